@@ -1,0 +1,125 @@
+package io.onelog.core.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Reads what a {@link WireWriter} wrote, advancing the buffer's position. Truncated input throws
+ * {@link DecodeException}, and nothing is allocated for a length that the input cannot hold.
+ */
+public final class WireReader {
+  private final ByteBuffer buffer;
+
+  public WireReader(ByteBuffer buffer) {
+    this.buffer = buffer;
+  }
+
+  public WireReader(byte[] bytes) {
+    this(ByteBuffer.wrap(bytes));
+  }
+
+  public boolean hasRemaining() {
+    return buffer.hasRemaining();
+  }
+
+  /** Returns the underlying buffer, positioned at the next unread byte. */
+  public ByteBuffer getBuffer() {
+    return buffer;
+  }
+
+  private ByteBuffer require(long length) {
+    if (length < 0 || length > buffer.remaining()) {
+      throw new DecodeException(
+          "length=" + length + " is outside remainingBytes=" + buffer.remaining());
+    }
+    return buffer;
+  }
+
+  public byte readByte() {
+    return require(Byte.BYTES).get();
+  }
+
+  public boolean readBoolean() {
+    return readByte() != 0;
+  }
+
+  public int readUnsignedShort() {
+    return Short.toUnsignedInt(require(Short.BYTES).getShort());
+  }
+
+  public int readInt() {
+    return require(Integer.BYTES).getInt();
+  }
+
+  public long readLong() {
+    return require(Long.BYTES).getLong();
+  }
+
+  public long readUnsignedVarint() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      byte next = readByte();
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new DecodeException("varint is longer than 10 bytes");
+  }
+
+  public long readVarint() {
+    long zigZag = readUnsignedVarint();
+    return (zigZag >>> 1) ^ -(zigZag & 1);
+  }
+
+  /** Reads a signed varint that must fit an {@code int}. */
+  public int readIntVarint() {
+    long value = readVarint();
+    if (value != (int) value) {
+      throw new DecodeException("varint value=" + value + " does not fit 32 bits");
+    }
+    return (int) value;
+  }
+
+  /** Reads an unsigned varint count of bytes, or of elements that take at least one byte each. */
+  public int readLength() {
+    long length = readUnsignedVarint();
+    require(length);
+    return (int) length;
+  }
+
+  /** Advances past {@code length} bytes and returns the index of the first. */
+  public int skip(int length) {
+    int index = require(length).position();
+    buffer.position(index + length);
+    return index;
+  }
+
+  /** Returns the next {@code length} bytes as a view of the input. */
+  public ByteBuffer readSlice(int length) {
+    return buffer.slice(skip(length), length);
+  }
+
+  /** Returns length-prefixed bytes as a view of the input. */
+  public ByteBuffer readSlice() {
+    return readSlice(readLength());
+  }
+
+  /** Returns a copy of the next {@code length} bytes. */
+  public byte[] readBytes(int length) {
+    require(length);
+    byte[] bytes = new byte[length];
+    buffer.get(bytes);
+    return bytes;
+  }
+
+  /** Returns a copy of length-prefixed bytes. */
+  public byte[] readBytes() {
+    return readBytes(readLength());
+  }
+
+  public String readString() {
+    return new String(readBytes(), UTF_8);
+  }
+}

@@ -1,0 +1,149 @@
+package io.onelog.core.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * A growable, reusable, big-endian output buffer. Varints are base 128, least significant group
+ * first; signed ones are zigzag-encoded, as in Kafka records.
+ */
+public final class WireWriter {
+  private static final int DEFAULT_CAPACITY = 256;
+  private static final int MAX_VARINT_BYTES = 10;
+
+  private ByteBuffer buffer;
+
+  public WireWriter() {
+    this(DEFAULT_CAPACITY);
+  }
+
+  public WireWriter(int initialCapacity) {
+    buffer = ByteBuffer.allocate(initialCapacity);
+  }
+
+  /** Returns the number of bytes that {@link #writeUnsignedVarint} writes for {@code value}. */
+  public static int getUnsignedVarintSize(long value) {
+    return (Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7;
+  }
+
+  /** Returns the number of bytes that {@link #writeVarint} writes for {@code value}. */
+  public static int getVarintSize(long value) {
+    return getUnsignedVarintSize(encodeZigZag(value));
+  }
+
+  private static long encodeZigZag(long value) {
+    return (value << 1) ^ (value >> 63);
+  }
+
+  public int getSize() {
+    return buffer.position();
+  }
+
+  /** Discards everything after the first {@code size} bytes. */
+  public void truncate(int size) {
+    buffer.position(size);
+  }
+
+  /** Discards the contents and keeps the capacity. */
+  public WireWriter clear() {
+    buffer.clear();
+    return this;
+  }
+
+  /** Returns a writable view of the contents, valid until the next write. */
+  public ByteBuffer getView() {
+    return buffer.slice(0, buffer.position());
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer.array(), buffer.position());
+  }
+
+  /**
+   * Ensures room for {@code length} more bytes and returns the underlying buffer, valid until the
+   * next write. Relative puts on it append; absolute puts patch earlier bytes.
+   */
+  public ByteBuffer reserve(int length) {
+    if (buffer.remaining() < length) {
+      int capacity = Math.max(Math.addExact(buffer.position(), length), 2 * buffer.capacity());
+      buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+    }
+    return buffer;
+  }
+
+  public WireWriter writeByte(int value) {
+    reserve(Byte.BYTES).put((byte) value);
+    return this;
+  }
+
+  public WireWriter writeBoolean(boolean value) {
+    return writeByte(value ? 1 : 0);
+  }
+
+  public WireWriter writeShort(int value) {
+    reserve(Short.BYTES).putShort((short) value);
+    return this;
+  }
+
+  public WireWriter writeInt(int value) {
+    reserve(Integer.BYTES).putInt(value);
+    return this;
+  }
+
+  public WireWriter writeLong(long value) {
+    reserve(Long.BYTES).putLong(value);
+    return this;
+  }
+
+  public WireWriter writeUnsignedVarint(long value) {
+    ByteBuffer target = reserve(MAX_VARINT_BYTES);
+    long remaining = value;
+    while ((remaining & ~0x7FL) != 0) {
+      target.put((byte) (remaining | 0x80));
+      remaining >>>= 7;
+    }
+    target.put((byte) remaining);
+    return this;
+  }
+
+  public WireWriter writeVarint(long value) {
+    return writeUnsignedVarint(encodeZigZag(value));
+  }
+
+  /** Appends {@code bytes} with no length prefix. */
+  public WireWriter writeRaw(byte[] bytes) {
+    reserve(bytes.length).put(bytes);
+    return this;
+  }
+
+  /** Appends the remaining bytes of {@code source} with no length prefix, leaving its position. */
+  public WireWriter writeRaw(ByteBuffer source) {
+    return writeRaw(source, source.position(), source.remaining());
+  }
+
+  /** Appends {@code length} bytes of {@code source} from {@code index} with no length prefix. */
+  public WireWriter writeRaw(ByteBuffer source, int index, int length) {
+    ByteBuffer target = reserve(length);
+    target.put(target.position(), source, index, length).position(target.position() + length);
+    return this;
+  }
+
+  /** Appends an unsigned varint length and {@code bytes}. */
+  public WireWriter writeBytes(byte[] bytes) {
+    return writeUnsignedVarint(bytes.length).writeRaw(bytes);
+  }
+
+  /**
+   * Appends an unsigned varint length and the remaining bytes of {@code source}, leaving its
+   * position.
+   */
+  public WireWriter writeBytes(ByteBuffer source) {
+    return writeUnsignedVarint(source.remaining()).writeRaw(source);
+  }
+
+  public WireWriter writeString(String value) {
+    return writeBytes(value.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,31 @@
+package io.onelog.core.loop;
+
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/**
+ * A single thread with a clock and a random source. Only {@link #execute} may be called from other
+ * threads. An exception that escapes a task stops the node.
+ */
+public interface EventLoop {
+  /**
+   * Returns a non-negative time that never decreases and keeps running while the process is paused.
+   */
+  long getMonotonicNanos();
+
+  /** Returns milliseconds since the Unix epoch. The value may jump in either direction. */
+  long getWallClockMillis();
+
+  RandomGenerator getRandom();
+
+  /** Runs {@code task} after the current I/O cycle, in submission order. */
+  void execute(Runnable task);
+
+  /** Runs {@code task} once, no earlier than {@code delay} from now. */
+  Cancellable schedule(Duration delay, Runnable task);
+
+  /** Runs {@code task} repeatedly, with {@code interval} before the first run and between runs. */
+  default Cancellable schedulePeriodic(Duration interval, Runnable task) {
+    return new PeriodicTimer(this, interval, task);
+  }
+}

@@ -1,0 +1,31 @@
+package io.onelog.core.net;
+
+import io.onelog.core.HostPort;
+import java.nio.ByteBuffer;
+
+/** One end of a byte stream. No method calls the {@link ConnectionHandler} synchronously. */
+public interface Connection {
+  /**
+   * Copies the remaining bytes of {@code data}, without changing its position, and sends them at
+   * the end of the loop cycle together with the cycle's other writes. Does nothing after a close.
+   * The caller bounds the queue with {@link #getQueuedBytes}.
+   */
+  void write(ByteBuffer data);
+
+  /** Returns the number of written bytes that the kernel has not yet accepted. */
+  long getQueuedBytes();
+
+  /**
+   * Stops or resumes calls to {@link ConnectionHandler#onData}. On resumption, bytes that the
+   * handler left unconsumed are offered again.
+   */
+  void setReadEnabled(boolean enabled);
+
+  /** Stops reading, sends the queued bytes for a bounded time, then closes. */
+  void close();
+
+  /** Closes at once and discards the queued bytes. */
+  void abort();
+
+  HostPort getRemoteAddress();
+}

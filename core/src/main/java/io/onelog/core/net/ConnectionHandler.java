@@ -1,0 +1,19 @@
+package io.onelog.core.net;
+
+import java.nio.ByteBuffer;
+
+/** Receives the events of one {@link Connection}. */
+public interface ConnectionHandler {
+  /**
+   * Consumes whole frames by advancing the position of {@code data}, which is borrowed and may be
+   * direct. Unconsumed bytes are offered again with the next bytes to arrive, so the handler must
+   * close the connection when a frame's claimed length exceeds its limit.
+   */
+  void onData(ByteBuffer data);
+
+  /** Called when {@link Connection#getQueuedBytes} has returned to zero. */
+  default void onDrained() {}
+
+  /** Called exactly once, last, whichever side closed the connection. */
+  void onClosed();
+}

@@ -1,0 +1,54 @@
+package io.onelog.core.net;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the bytes that a {@link ConnectionHandler} has not consumed. Its memory follows the bytes
+ * received, and it holds none between complete frames.
+ */
+public final class ReceiveBuffer {
+  private @Nullable ByteBuffer remainder;
+
+  /**
+   * Offers the kept bytes followed by {@code data} to {@code handler}, and keeps what it leaves.
+   */
+  public void deliver(ByteBuffer data, ConnectionHandler handler) {
+    if (remainder == null) {
+      int limit = data.limit();
+      handler.onData(data);
+      append(data.limit(limit));
+    } else {
+      append(data);
+      redeliver(handler);
+    }
+  }
+
+  /** Offers the kept bytes, if any, to {@code handler}. */
+  public void redeliver(ConnectionHandler handler) {
+    ByteBuffer kept = remainder;
+    if (kept != null) {
+      int limit = kept.limit();
+      handler.onData(kept);
+      if (!kept.limit(limit).hasRemaining()) {
+        remainder = null;
+      }
+    }
+  }
+
+  /** Copies {@code data} behind the kept bytes without offering it. */
+  public void append(ByteBuffer data) {
+    int length = data.remaining();
+    if (length == 0) {
+      return;
+    }
+    ByteBuffer kept = remainder;
+    if (kept == null) {
+      kept = ByteBuffer.allocate(2 * length).limit(0);
+    } else if (kept.capacity() - kept.limit() < length) {
+      kept = ByteBuffer.allocate(2 * (kept.remaining() + length)).put(kept).flip();
+    }
+    int end = kept.limit();
+    remainder = kept.limit(end + length).put(end, data, data.position(), length);
+  }
+}

@@ -1,0 +1,18 @@
+package io.onelog.transport;
+
+/**
+ * Learns of changes to a {@link Messenger}'s connections. It is never called from within a send.
+ */
+public interface PeerListener {
+  /** A connection on {@link Lane#LIVE} is open. */
+  default void onConnected(Endpoint peer) {}
+
+  /** Messages to or from {@code peer} on {@link Lane#LIVE} may have been lost. */
+  default void onDisconnected(Endpoint peer) {}
+
+  /** Messages to or from {@code peer} on {@link Lane#BULK} may have been lost. */
+  default void onBulkDisconnected(Endpoint peer) {}
+
+  /** The peer's host reports that nothing listens on its address, so its process has ended. */
+  default void onConnectionRefused(Endpoint peer) {}
+}
