@@ -1,0 +1,192 @@
+package io.onelog.storage;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * A reusable view of one encoded log entry, and its encoder. The write-ahead log, the segments and
+ * the replication protocol all carry this encoding. No method but {@link #encode} and the {@code
+ * copy} methods changes a buffer's position, and those change only the target's.
+ *
+ * <pre>
+ *  0  int32  length of the whole entry
+ *  4  int32  CRC32C of everything from byte 8 on
+ *  8  int8   format version
+ *  9  int8   type
+ * 10  int16  reserved, zero
+ * 12  int32  leader epoch
+ * 16  int64  index, from 1
+ * 24  int64  base offset: the first record's offset, or the next one if there is no record
+ * 32  int64  greatest record timestamp, or NO_TIMESTAMP
+ * 40  int32  record count
+ * 44  int32  state length
+ * 48         state bytes, then Kafka v2 record batches up to the end
+ * </pre>
+ */
+public final class Entry {
+  public static final int HEADER_BYTES = 48;
+  public static final long NO_TIMESTAMP = -1;
+
+  private static final byte FORMAT_VERSION = 1;
+  private static final int CHECKSUM_AT = 4;
+  private static final int VERSION_AT = 8;
+  private static final int TYPE_AT = 9;
+  private static final int EPOCH_AT = 12;
+  private static final int INDEX_AT = 16;
+  private static final int BASE_OFFSET_AT = 24;
+  private static final int MAX_TIMESTAMP_AT = 32;
+  private static final int RECORD_COUNT_AT = 40;
+  private static final int STATE_LENGTH_AT = 44;
+
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private int position;
+
+  /** Returns the encoded length of an entry with parts of these lengths. */
+  public static int computeLength(int stateLength, int recordsLength) {
+    return HEADER_BYTES + stateLength + recordsLength;
+  }
+
+  /**
+   * Returns whether a whole entry with a correct checksum starts at {@code position} and ends at or
+   * before the limit of {@code buffer}. Bytes from a disk or a socket must pass this before they
+   * are wrapped.
+   */
+  public static boolean isValid(ByteBuffer buffer, int position) {
+    int available = buffer.limit() - position;
+    if (available < HEADER_BYTES) {
+      return false;
+    }
+    int length = buffer.getInt(position);
+    int stateLength = buffer.getInt(position + STATE_LENGTH_AT);
+    return length >= HEADER_BYTES
+        && length <= available
+        && buffer.get(position + VERSION_AT) == FORMAT_VERSION
+        && stateLength >= 0
+        && stateLength <= length - HEADER_BYTES
+        && buffer.getInt(position + CHECKSUM_AT) == computeChecksum(buffer, position, length);
+  }
+
+  /** Points this view at the entry that starts at {@code position}, and returns this view. */
+  public Entry wrap(ByteBuffer buffer, int position) {
+    this.buffer = buffer;
+    this.position = position;
+    return this;
+  }
+
+  /**
+   * Writes an entry at the position of {@code target}, advances that position, and points this view
+   * at the entry. The remaining bytes of {@code state} and {@code records} are not consumed.
+   */
+  public Entry encode(
+      ByteBuffer target,
+      EntryType type,
+      int epoch,
+      long index,
+      long baseOffset,
+      int recordCount,
+      long maxTimestamp,
+      ByteBuffer state,
+      ByteBuffer records) {
+    int start = target.position();
+    int length = computeLength(state.remaining(), records.remaining());
+    target.putInt(length).putInt(0).put(FORMAT_VERSION).put(type.getCode()).putShort((short) 0);
+    target.putInt(epoch).putLong(index).putLong(baseOffset).putLong(maxTimestamp);
+    target.putInt(recordCount).putInt(state.remaining());
+    copyRange(state, state.position(), state.remaining(), target);
+    copyRange(records, records.position(), records.remaining(), target);
+    target.putInt(start + CHECKSUM_AT, computeChecksum(target, start, length));
+    return wrap(target, start);
+  }
+
+  /** Returns the wrapped buffer, which must not be changed. */
+  public ByteBuffer getBuffer() {
+    return buffer;
+  }
+
+  /** Returns where the entry starts in {@link #getBuffer}. */
+  public int getPosition() {
+    return position;
+  }
+
+  /** Returns the encoded length, including the header. */
+  public int getLength() {
+    return buffer.getInt(position);
+  }
+
+  public EntryType getType() {
+    return EntryType.fromCode(buffer.get(position + TYPE_AT));
+  }
+
+  public int getEpoch() {
+    return buffer.getInt(position + EPOCH_AT);
+  }
+
+  public long getIndex() {
+    return buffer.getLong(position + INDEX_AT);
+  }
+
+  public long getBaseOffset() {
+    return buffer.getLong(position + BASE_OFFSET_AT);
+  }
+
+  /** Returns the offset that follows the entry's last record. */
+  public long getEndOffset() {
+    return getBaseOffset() + getRecordCount();
+  }
+
+  public int getRecordCount() {
+    return buffer.getInt(position + RECORD_COUNT_AT);
+  }
+
+  public long getMaxTimestamp() {
+    return buffer.getLong(position + MAX_TIMESTAMP_AT);
+  }
+
+  /** Returns where the state bytes start in {@link #getBuffer}. */
+  public int getStatePosition() {
+    return position + HEADER_BYTES;
+  }
+
+  public int getStateLength() {
+    return buffer.getInt(position + STATE_LENGTH_AT);
+  }
+
+  /** Returns where the record batches start in {@link #getBuffer}. */
+  public int getRecordsPosition() {
+    return getStatePosition() + getStateLength();
+  }
+
+  public int getRecordsLength() {
+    return getLength() - HEADER_BYTES - getStateLength();
+  }
+
+  /** Returns a view of the state bytes that shares the wrapped buffer's memory. */
+  public ByteBuffer sliceState() {
+    return buffer.slice(getStatePosition(), getStateLength());
+  }
+
+  /** Returns a view of the record batches that shares the wrapped buffer's memory. */
+  public ByteBuffer sliceRecords() {
+    return buffer.slice(getRecordsPosition(), getRecordsLength());
+  }
+
+  /** Appends the whole encoded entry to {@code target}. */
+  public void copyTo(ByteBuffer target) {
+    copyRange(buffer, position, getLength(), target);
+  }
+
+  /** Appends only the record batches to {@code target}. */
+  public void copyRecordsTo(ByteBuffer target) {
+    copyRange(buffer, getRecordsPosition(), getRecordsLength(), target);
+  }
+
+  private static void copyRange(ByteBuffer source, int start, int length, ByteBuffer target) {
+    target.put(target.position(), source, start, length).position(target.position() + length);
+  }
+
+  private static int computeChecksum(ByteBuffer buffer, int position, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(buffer.slice(position + VERSION_AT, length - VERSION_AT));
+    return (int) checksum.getValue();
+  }
+}

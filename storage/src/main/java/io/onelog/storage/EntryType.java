@@ -1,0 +1,30 @@
+package io.onelog.storage;
+
+/** What an {@link Entry} means to replication. Storage treats all types alike. */
+public enum EntryType {
+  /** State changes and record batches for the shard's state machine. */
+  DATA(1),
+  /** The first entry of a leader epoch. */
+  EPOCH_START(2),
+  /** Advances the replicated log start offset. */
+  LOG_START(3);
+
+  private final byte code;
+
+  EntryType(int code) {
+    this.code = (byte) code;
+  }
+
+  byte getCode() {
+    return code;
+  }
+
+  static EntryType fromCode(byte code) {
+    return switch (code) {
+      case 1 -> DATA;
+      case 2 -> EPOCH_START;
+      case 3 -> LOG_START;
+      default -> throw new IllegalArgumentException("unknown entry type code=" + code);
+    };
+  }
+}

@@ -1,0 +1,56 @@
+package io.onelog.storage;
+
+import io.onelog.core.ShardId;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * All shard logs of a node. Changes take effect in memory at once and become durable in the order
+ * in which they were made, across all logs, so a crash loses only a suffix of them.
+ */
+public interface LogStore extends AutoCloseable {
+  /** Receives the store's events on the loop. */
+  interface Listener {
+    /** A group commit raised the durable index of each of the borrowed {@code logs}. */
+    void onDurable(List<ShardLog> logs);
+
+    /** A write or sync failed. Nothing becomes durable afterwards, so the node must stop. */
+    void onFailure(IOException cause);
+  }
+
+  /** Sets the only listener. Without one, a disk failure is thrown on the loop. */
+  void setListener(Listener listener);
+
+  /** Returns the shards that have a log, in ascending order. */
+  List<ShardId> getShardIds();
+
+  /** Returns the log of {@code shardId}, and creates an empty one if there is none. */
+  ShardLog openLog(ShardId shardId);
+
+  /** Deletes the log of {@code shardId}, if any. Its {@link ShardLog} must not be changed again. */
+  void deleteLog(ShardId shardId);
+
+  /** Starts a group commit of all changes so far, or queues one if one is running. */
+  void sync();
+
+  /**
+   * Returns false while the disk or the write buffer is nearly full, and after a failure. Callers
+   * must then stop the flow of data. Changes are still taken, so that retention can free space; the
+   * excess waits on the heap.
+   */
+  boolean isAcceptingWrites();
+
+  /**
+   * Returns whether recovery found that durable changes were lost. All logs were then marked as
+   * damaged, and so is every log that is created before {@link #clearDamaged}, because the record
+   * of its existence may have been lost too.
+   */
+  boolean isDamaged();
+
+  /** Declares that every log which may have existed before the damage has been opened. */
+  void clearDamaged();
+
+  /** Stops all timers and callbacks. Changes that are not durable may be lost. */
+  @Override
+  void close();
+}
