@@ -1,0 +1,180 @@
+package io.onelog.metadata;
+
+import io.onelog.core.ShardId;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable image of the cluster's nodes and streams, safe to share between threads.
+ *
+ * <p>Successive images share the {@link NodeInfo}, {@link StreamInfo} and {@link ShardInfo} objects
+ * that did not change, except after a controller failover or a reconnection. An image may skip
+ * intermediate states, such as the leaderless phase of an election.
+ */
+public final class ClusterMetadata {
+  public static final int DEFAULT_COMMIT_QUORUM = 2;
+
+  /** The image of a node that has not registered yet. */
+  public static final ClusterMetadata EMPTY =
+      new ClusterMetadata(0, "", ShardInfo.NO_NODE, DEFAULT_COMMIT_QUORUM, 0, List.of(), List.of());
+
+  private final long version;
+  private final String clusterId;
+  private final int controllerId;
+  private final int commitQuorum;
+  private final int nextStreamId;
+  private final List<NodeInfo> nodes;
+  private final List<StreamInfo> streams;
+  private final Int2ObjectHashMap<NodeInfo> nodesById = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<StreamInfo> streamsById = new Int2ObjectHashMap<>();
+  private final Map<String, StreamInfo> clientStreamsByName = new HashMap<>();
+  private final Map<UUID, StreamInfo> clientStreamsByUuid = new HashMap<>();
+
+  public ClusterMetadata(
+      long version,
+      String clusterId,
+      int controllerId,
+      int commitQuorum,
+      int nextStreamId,
+      Collection<NodeInfo> nodes,
+      Collection<StreamInfo> streams) {
+    this.version = version;
+    this.clusterId = clusterId;
+    this.controllerId = controllerId;
+    this.commitQuorum = commitQuorum;
+    this.nextStreamId = nextStreamId;
+    this.nodes = nodes.stream().sorted(Comparator.comparingInt(NodeInfo::id)).toList();
+    this.streams = streams.stream().sorted(Comparator.comparingInt(StreamInfo::id)).toList();
+    for (NodeInfo node : nodes) {
+      nodesById.put(node.id(), node);
+    }
+    for (StreamInfo stream : streams) {
+      streamsById.put(stream.id(), stream);
+      if (!stream.isInternal()) {
+        clientStreamsByName.put(stream.name(), stream);
+        clientStreamsByUuid.put(stream.uuid(), stream);
+      }
+    }
+  }
+
+  /** Returns a number that increases with each change and is comparable between nodes. */
+  public long getVersion() {
+    return version;
+  }
+
+  public String getClusterId() {
+    return clusterId;
+  }
+
+  /** Returns the last known leader of the controller, or {@link ShardInfo#NO_NODE}. */
+  public int getControllerId() {
+    return controllerId;
+  }
+
+  /** Returns the configured Q. A value at or above the ISR's size means all of the ISR. */
+  public int getCommitQuorum() {
+    return commitQuorum;
+  }
+
+  /** Returns every node that has ever registered, by ascending id. */
+  public List<NodeInfo> getNodes() {
+    return nodes;
+  }
+
+  /** Returns the nodes that are alive and have {@code role}, by ascending id. */
+  public List<NodeInfo> getLiveNodes(NodeRole role) {
+    return nodes.stream().filter(node -> node.alive() && node.hasRole(role)).toList();
+  }
+
+  public @Nullable NodeInfo getNode(int nodeId) {
+    return nodesById.get(nodeId);
+  }
+
+  public boolean isAlive(int nodeId) {
+    NodeInfo node = getNode(nodeId);
+    return node != null && node.alive();
+  }
+
+  /** Returns the current incarnation of {@code nodeId}, or 0 if it has never registered. */
+  public long getIncarnation(int nodeId) {
+    NodeInfo node = getNode(nodeId);
+    return node == null ? 0 : node.incarnation();
+  }
+
+  /** Returns all streams by ascending id, the internal one included. */
+  public List<StreamInfo> getStreams() {
+    return streams;
+  }
+
+  public @Nullable StreamInfo getStream(int streamId) {
+    return streamsById.get(streamId);
+  }
+
+  /** Returns the id that the next new stream gets. */
+  public int getNextStreamId() {
+    return nextStreamId;
+  }
+
+  /** Returns whether the stream existed and is gone, as opposed to being newer than this image. */
+  public boolean isStreamDeleted(int streamId) {
+    return streamId < nextStreamId && getStream(streamId) == null;
+  }
+
+  /** Returns the stream called {@code name}; never the internal stream. */
+  public @Nullable StreamInfo getStreamByName(String name) {
+    return clientStreamsByName.get(name);
+  }
+
+  /** Returns the stream with the Kafka topic id {@code uuid}; never the internal stream. */
+  public @Nullable StreamInfo getStreamByUuid(UUID uuid) {
+    return clientStreamsByUuid.get(uuid);
+  }
+
+  /** Returns the internal session stream, or null until the initial streams are created. */
+  public @Nullable StreamInfo getSessionStream() {
+    return getStream(StreamInfo.SESSION_STREAM_ID);
+  }
+
+  /** Returns the stream that owns the MQTT {@code topic}, in time linear in the stream count. */
+  public @Nullable StreamInfo findStreamForTopic(String topic) {
+    StreamInfo catchAll = null;
+    for (StreamInfo stream : streams) {
+      TopicTemplate template = stream.config().template();
+      if (template.isCatchAll()) {
+        catchAll = stream;
+      } else if (!stream.isInternal() && template.matches(topic)) {
+        return stream;
+      }
+    }
+    return catchAll;
+  }
+
+  public @Nullable ShardInfo getShard(ShardId shardId) {
+    StreamInfo stream = getStream(shardId.streamId());
+    return stream == null || shardId.index() < 0 || shardId.index() >= stream.getShardCount()
+        ? null
+        : stream.shards().get(shardId.index());
+  }
+
+  /** Returns the leader, or {@link ShardInfo#NO_NODE} if the shard has none or does not exist. */
+  public int getLeaderId(ShardId shardId) {
+    ShardInfo shard = getShard(shardId);
+    return shard == null ? ShardInfo.NO_NODE : shard.leaderId();
+  }
+
+  /** Visits every shard by ascending stream id and index. */
+  public void forEachShard(BiConsumer<ShardId, ShardInfo> visitor) {
+    for (StreamInfo stream : streams) {
+      for (int index = 0; index < stream.getShardCount(); index++) {
+        visitor.accept(new ShardId(stream.id(), index), stream.shards().get(index));
+      }
+    }
+  }
+}

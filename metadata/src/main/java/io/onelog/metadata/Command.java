@@ -1,0 +1,115 @@
+package io.onelog.metadata;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.TypeId;
+import java.util.List;
+import java.util.Map;
+
+/** A change that a node asks the controller to commit. See {@link MetadataClient#submit}. */
+public sealed interface Command {
+
+  /** Changes nothing. Its result proves that the local images include every earlier commit. */
+  @TypeId(1)
+  record Barrier() implements Command {}
+
+  /**
+   * Changes ISRs of shards that the sender leads. Each change is accepted or refused by itself, and
+   * the status is {@code CONFLICT} if any was refused. After any definite result the local image
+   * shows each shard's outcome.
+   */
+  @TypeId(2)
+  record ChangeIsr(List<IsrChange> changes) implements Command {}
+
+  /**
+   * One shard's part of {@link ChangeIsr}. It is refused unless {@code leaderEpoch} and {@code
+   * isrVersion} are current, {@code isr} holds the leader and at least 2 replicas, and every added
+   * or repaired member is alive in the named incarnation. An accepted change increases {@code
+   * isrVersion} even if the sets stay the same.
+   *
+   * @param repaired the damaged members that have caught up and get their vote back. Other damaged
+   *     members stay damaged until they leave the ISR.
+   */
+  record IsrChange(
+      ShardId shardId,
+      int leaderEpoch,
+      int isrVersion,
+      List<IsrMember> isr,
+      List<Integer> repaired) {}
+
+  /** A proposed ISR member, in the incarnation whose progress the leader observed. */
+  record IsrMember(int nodeId, long incarnation) {}
+
+  /**
+   * Takes the vote from the sender's replicas of {@code shardIds}, and starts an election for each
+   * that it leads.
+   */
+  @TypeId(3)
+  record ReportDamagedReplicas(List<ShardId> shardIds) implements Command {}
+
+  /**
+   * Starts an election for a shard that the sender leads in {@code leaderEpoch}.
+   *
+   * @param successorId the replica to elect if its log allows it, or {@link ShardInfo#NO_NODE}
+   */
+  @TypeId(4)
+  record ResignLeadership(ShardId shardId, int leaderEpoch, int successorId) implements Command {}
+
+  /**
+   * Creates a stream with the cluster's replication factor. The result's value is the stream id.
+   *
+   * @param validateOnly whether to report the outcome without creating the stream
+   */
+  @TypeId(5)
+  record CreateStream(String name, int shardCount, StreamConfig config, boolean validateOnly)
+      implements Command {}
+
+  /** Deletes a stream and every group's offsets in it. */
+  @TypeId(6)
+  record DeleteStream(int streamId) implements Command {}
+
+  /** Replaces a stream's settings. The template must stay the same. */
+  @TypeId(7)
+  record UpdateStreamConfig(int streamId, StreamConfig config) implements Command {}
+
+  /** Reserves {@code count} consecutive producer ids. The result's value is the first. */
+  @TypeId(8)
+  record AllocateProducerIds(int count) implements Command {}
+
+  /** Commits an incarnation of the sender. Only {@link MetadataClient} itself submits it. */
+  @TypeId(9)
+  record RegisterNode(NodeDescriptor descriptor, long diskId, long previousIncarnation)
+      implements Command {}
+
+  /** A command on a consumer group. These never delay the other commands. */
+  sealed interface GroupCommand extends Command {
+    String groupId();
+  }
+
+  /**
+   * Replaces a group's membership, creating the group if necessary. The group's version becomes
+   * {@code expectedVersion + 1}, which is also the result's value.
+   *
+   * @param expectedVersion the current {@link GroupInfo#version()}; 0 if the group does not exist
+   */
+  @TypeId(10)
+  record SaveGroup(String groupId, long expectedVersion, GroupMembership membership)
+      implements GroupCommand {}
+
+  /**
+   * Stores offsets, creating the group if necessary. Offsets of unknown shards are discarded.
+   *
+   * @param generation refused with {@code CONFLICT} if below the saved generation, except that a
+   *     negative value is accepted while the group has no members
+   */
+  @TypeId(11)
+  record CommitOffsets(String groupId, int generation, Map<ShardId, CommittedOffset> offsets)
+      implements GroupCommand {}
+
+  /** Deletes a group that has no members, with its offsets. */
+  @TypeId(12)
+  record DeleteGroup(String groupId) implements GroupCommand {}
+
+  /** Deletes a group's offsets in {@code shardIds}. */
+  @TypeId(13)
+  record DeleteOffsets(String groupId, List<ShardId> shardIds) implements GroupCommand {}
+}

@@ -1,0 +1,31 @@
+package io.onelog.metadata;
+
+import java.time.Duration;
+
+/**
+ * The settings of a stream.
+ *
+ * @param template fixed at creation
+ * @param retentionMs the age after which records may be deleted, or {@link #UNLIMITED}
+ * @param retentionBytes the size per shard above which records may be deleted, or {@link
+ *     #UNLIMITED}
+ * @param deleteUnread whether retention may delete records that a known reader has yet to read
+ */
+public record StreamConfig(
+    TopicTemplate template, long retentionMs, long retentionBytes, boolean deleteUnread) {
+
+  /** The value of a retention limit that is switched off. */
+  public static final long UNLIMITED = -1;
+
+  public static final long DEFAULT_RETENTION_MS = Duration.ofDays(7).toMillis();
+
+  /** Returns the default settings, with the template {@code $streams/NAME/{key}/#}. */
+  public static StreamConfig createDefault(String streamName) {
+    return new StreamConfig(
+        TopicTemplate.createDefault(streamName), DEFAULT_RETENTION_MS, UNLIMITED, false);
+  }
+
+  public StreamConfig withTemplate(TopicTemplate newTemplate) {
+    return new StreamConfig(newTemplate, retentionMs, retentionBytes, deleteUnread);
+  }
+}

@@ -1,0 +1,122 @@
+package io.onelog.metadata.testing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.HostPort;
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.NodeDescriptor;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.TopicTemplate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+
+/**
+ * Builds {@link ClusterMetadata} images for tests that run without a controller. It may be changed
+ * and built repeatedly; each image has a higher version.
+ */
+public final class ClusterMetadataBuilder {
+  private static final int REPLICATION_FACTOR = 3;
+
+  private final SortedMap<Integer, NodeInfo> nodes = new TreeMap<>();
+  private final SortedMap<Integer, StreamInfo> streams = new TreeMap<>();
+  private int commitQuorum = ClusterMetadata.DEFAULT_COMMIT_QUORUM;
+  private long version;
+  private int nextStreamId;
+
+  /** Returns a descriptor with the host {@code node<ID>} and the standard ports. */
+  public static NodeDescriptor createDescriptor(int nodeId, NodeRole... roles) {
+    String host = "node" + nodeId;
+    return new NodeDescriptor(
+        nodeId,
+        List.of(roles),
+        "",
+        new HostPort(host, 7000),
+        new HostPort(host, 9092),
+        new HostPort(host, 1883),
+        new HostPort(host, 8080));
+  }
+
+  /** Adds live nodes 0 to {@code count - 1} with all roles, in incarnation 1. */
+  public ClusterMetadataBuilder addNodes(int count) {
+    for (int nodeId = 0; nodeId < count; nodeId++) {
+      putNode(new NodeInfo(createDescriptor(nodeId, NodeRole.values()), 1, true));
+    }
+    return this;
+  }
+
+  public ClusterMetadataBuilder putNode(NodeInfo node) {
+    nodes.put(node.id(), node);
+    return this;
+  }
+
+  public ClusterMetadataBuilder updateNode(int nodeId, UnaryOperator<NodeInfo> update) {
+    return putNode(update.apply(requireNonNull(nodes.get(nodeId))));
+  }
+
+  /** Adds the session stream (id 0), readings (1), commands (2) and mqtt (3). */
+  public ClusterMetadataBuilder addInitialStreams(int shardCount) {
+    return addStream(0, "__sessions", "$sessions/{key}", shardCount)
+        .addStream(1, "readings", "devices/{key}/readings/#", shardCount)
+        .addStream(2, "commands", "devices/{key}/commands/#", shardCount)
+        .addStream(3, "mqtt", "#", shardCount);
+  }
+
+  /** Adds a stream whose shard {@code i} is led in epoch 1 by the i-th storage node, cyclically. */
+  public ClusterMetadataBuilder addStream(
+      int streamId, String name, String template, int shardCount) {
+    List<Integer> nodeIds =
+        nodes.values().stream()
+            .filter(node -> node.hasRole(NodeRole.STORAGE))
+            .map(NodeInfo::id)
+            .toList();
+    List<ShardInfo> shards = new ArrayList<>();
+    for (int index = 0; index < shardCount; index++) {
+      List<Integer> rotated = new ArrayList<>(nodeIds);
+      Collections.rotate(rotated, -index);
+      List<Integer> replicas = rotated.subList(0, Math.min(REPLICATION_FACTOR, rotated.size()));
+      shards.add(new ShardInfo(replicas, replicas.getFirst(), 1, replicas, List.of(), 0));
+    }
+    StreamConfig config =
+        StreamConfig.createDefault(name).withTemplate(TopicTemplate.parse(template));
+    return putStream(new StreamInfo(streamId, new UUID(1, streamId), name, config, shards));
+  }
+
+  public ClusterMetadataBuilder putStream(StreamInfo stream) {
+    streams.put(stream.id(), stream);
+    nextStreamId = Math.max(nextStreamId, stream.id() + 1);
+    return this;
+  }
+
+  public ClusterMetadataBuilder removeStream(int streamId) {
+    streams.remove(streamId);
+    return this;
+  }
+
+  /** Replaces one shard, for example with {@code shard.withElection(-1, -1).withLeader(2)}. */
+  public ClusterMetadataBuilder updateShard(ShardId shardId, UnaryOperator<ShardInfo> update) {
+    StreamInfo stream = requireNonNull(streams.get(shardId.streamId()));
+    List<ShardInfo> shards = new ArrayList<>(stream.shards());
+    shards.set(shardId.index(), update.apply(shards.get(shardId.index())));
+    return putStream(stream.withShards(shards));
+  }
+
+  public ClusterMetadataBuilder setCommitQuorum(int quorum) {
+    commitQuorum = quorum;
+    return this;
+  }
+
+  public ClusterMetadata build() {
+    return new ClusterMetadata(
+        ++version, "test-cluster", 0, commitQuorum, nextStreamId, nodes.values(), streams.values());
+  }
+}
