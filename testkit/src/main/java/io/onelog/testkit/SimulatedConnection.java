@@ -1,0 +1,226 @@
+package io.onelog.testkit;
+
+import io.onelog.core.HostPort;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.core.net.Connection;
+import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.ReceiveBuffer;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a simulated TCP connection. Written bytes pass through the process's queue, which a
+ * crash loses, then the link, then the peer's kernel buffer. Segments are split at random, and
+ * borrowed buffers are overwritten after use to expose handlers that keep them.
+ */
+final class SimulatedConnection implements Connection {
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+  private static final int SPLIT_ONE_IN = 8;
+  private static final byte POISON = (byte) 0xDE;
+
+  /** Data in transit. No bytes means that the sender closed. */
+  private record Segment(long arrivalNanos, byte[] bytes) {}
+
+  private final Simulator simulator;
+  private final SimulatedProcess process;
+  private final HostPort remoteAddress;
+  private final Consumer<SimulatedConnection> onTerminated;
+  private final WireWriter queued = new WireWriter();
+  private final Queue<Segment> inTransit = new ArrayDeque<>();
+  private final Queue<byte[]> received = new ArrayDeque<>();
+  private final ReceiveBuffer receiveBuffer = new ReceiveBuffer();
+  private SimulatedConnection peer = this;
+  private @Nullable ConnectionHandler handler;
+  private int unreadByPeerBytes;
+  private boolean flushScheduled;
+  private boolean readEnabled = true;
+  private boolean closing;
+  private boolean closed;
+  private boolean closeSent;
+
+  SimulatedConnection(
+      Simulator simulator,
+      SimulatedProcess process,
+      HostPort remoteAddress,
+      Consumer<SimulatedConnection> onTerminated) {
+    this.simulator = simulator;
+    this.process = process;
+    this.remoteAddress = remoteAddress;
+    this.onTerminated = onTerminated;
+  }
+
+  static void pair(SimulatedConnection first, SimulatedConnection second) {
+    first.peer = second;
+    second.peer = first;
+  }
+
+  void open(Function<Connection, ConnectionHandler> handlerFactory) {
+    boolean closedBeforeOpen = closed;
+    ConnectionHandler created = handlerFactory.apply(this);
+    handler = created;
+    process.execute(closedBeforeOpen ? created::onClosed : this::readSegments);
+  }
+
+  @Override
+  public void write(ByteBuffer data) {
+    if (!closing && !closed) {
+      queued.writeRaw(data);
+      scheduleFlush();
+    }
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return queued.getSize();
+  }
+
+  @Override
+  public void setReadEnabled(boolean enabled) {
+    if (enabled && !readEnabled) {
+      process.execute(
+          () -> {
+            if (handler != null && isReading()) {
+              receiveBuffer.redeliver(handler);
+            }
+            readSegments();
+          });
+    }
+    readEnabled = enabled;
+  }
+
+  @Override
+  public void close() {
+    if (!closing && !closed) {
+      closing = true;
+      scheduleFlush();
+      process.schedule(CLOSE_TIMEOUT, this::abort);
+    }
+  }
+
+  @Override
+  public void abort() {
+    terminate(true);
+  }
+
+  @Override
+  public HostPort getRemoteAddress() {
+    return remoteAddress;
+  }
+
+  /** Closes both ends and loses the data in transit. */
+  void reset() {
+    inTransit.removeIf(segment -> segment.bytes().length > 0);
+    abort();
+  }
+
+  void terminate(boolean notifyPeer) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    queued.clear();
+    received.clear();
+    onTerminated.accept(this);
+    if (notifyPeer) {
+      sendClose();
+    }
+    if (handler != null) {
+      process.execute(handler::onClosed);
+    }
+  }
+
+  private boolean isReading() {
+    return readEnabled && !closing && !closed;
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      process.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    int length =
+        Math.min(queued.getSize(), simulator.getNetwork().getWindowBytes() - unreadByPeerBytes);
+    if (length > 0) {
+      byte[] bytes = queued.toByteArray();
+      queued.clear().writeRaw(ByteBuffer.wrap(bytes), length, bytes.length - length);
+      unreadByPeerBytes += length;
+      int splitIndex =
+          simulator.getRandom().nextInt(SPLIT_ONE_IN) == 0
+              ? simulator.getRandom().nextInt(length)
+              : 0;
+      if (splitIndex > 0) {
+        sendSegment(Arrays.copyOf(bytes, splitIndex));
+      }
+      sendSegment(Arrays.copyOfRange(bytes, splitIndex, length));
+    }
+    if (queued.getSize() == 0 && closing) {
+      abort();
+    } else if (queued.getSize() == 0 && length > 0 && handler != null) {
+      handler.onDrained();
+    }
+  }
+
+  private void sendClose() {
+    if (!closeSent) {
+      closeSent = true;
+      sendSegment(new byte[0]);
+    }
+  }
+
+  private void sendSegment(byte[] bytes) {
+    long arrivalNanos = simulator.getNetwork().drawArrivalNanos();
+    inTransit.add(new Segment(arrivalNanos, bytes));
+    simulator.scheduleAt(arrivalNanos, this::transmitSegments);
+  }
+
+  private void transmitSegments() {
+    SimulatedNetwork network = simulator.getNetwork();
+    if (!network.isReachable(process.getHost().getName(), remoteAddress.host())) {
+      network.retryAfterHeal(this::transmitSegments);
+      return;
+    }
+    while (!inTransit.isEmpty() && inTransit.element().arrivalNanos() <= simulator.getNowNanos()) {
+      peer.receiveSegment(inTransit.remove().bytes());
+    }
+  }
+
+  private void receiveSegment(byte[] bytes) {
+    if (closed) {
+      // A host that lost power answers with a reset once a segment reaches it.
+      sendClose();
+    } else {
+      received.add(bytes);
+      process.execute(this::readSegments);
+    }
+  }
+
+  private void readSegments() {
+    while (handler != null && isReading() && !received.isEmpty()) {
+      byte[] bytes = received.remove();
+      if (bytes.length == 0) {
+        abort();
+        return;
+      }
+      peer.unreadByPeerBytes -= bytes.length;
+      if (peer.queued.getSize() > 0) {
+        peer.scheduleFlush();
+      }
+      receiveBuffer.deliver(ByteBuffer.wrap(bytes), handler);
+      Arrays.fill(bytes, POISON);
+    }
+    // As epoll does, report a close even while reading is disabled.
+    if (handler != null && !readEnabled && received.stream().anyMatch(bytes -> bytes.length == 0)) {
+      abort();
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.onelog.testkit;
+
+import io.onelog.core.HostPort;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** A machine: a network name, a disk and a wall clock, which outlive its processes. */
+public final class SimulatedHost {
+  private static final long EPOCH_OFFSET_MILLIS = 1_800_000_000_000L;
+
+  private final Simulator simulator;
+  private final String name;
+  private final SimulatedDisk disk;
+  private final List<SimulatedProcess> processes = new ArrayList<>();
+  private long clockOffsetMillis = EPOCH_OFFSET_MILLIS;
+
+  SimulatedHost(Simulator simulator, String name) {
+    this.simulator = simulator;
+    this.name = name;
+    this.disk = new SimulatedDisk(simulator.getRandom().split());
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Returns the address of {@code port} on this host. */
+  public HostPort getAddress(int port) {
+    return new HostPort(name, port);
+  }
+
+  public SimulatedProcess startProcess() {
+    processes.removeIf(process -> !process.isAlive());
+    SimulatedProcess process = new SimulatedProcess(simulator, this);
+    processes.add(process);
+    return process;
+  }
+
+  /** Ends every process without closing its connections, and tears or drops unsynced writes. */
+  public void losePower() {
+    processes.forEach(process -> process.terminate(false));
+    disk.losePower();
+  }
+
+  /** Moves the wall clock by {@code offset}, which may be negative. */
+  public void adjustClock(Duration offset) {
+    clockOffsetMillis += offset.toMillis();
+  }
+
+  long getWallClockMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(simulator.getNowNanos()) + clockOffsetMillis;
+  }
+}

@@ -1,0 +1,89 @@
+package io.onelog.testkit;
+
+import io.onelog.core.HostPort;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The links between hosts. As with TCP, a blocked link delays a connection's data until the link
+ * heals; data is lost only when its connection closes.
+ */
+public final class SimulatedNetwork {
+  private record Link(String source, String target) {}
+
+  private final Simulator simulator;
+  private final Set<Link> blockedLinks = new HashSet<>();
+  private final Map<HostPort, SimulatedListener> listeners = new HashMap<>();
+  private final List<Runnable> retransmissions = new ArrayList<>();
+  private long minDelayNanos = Duration.ofNanos(50_000).toNanos();
+  private long maxDelayNanos = Duration.ofNanos(300_000).toNanos();
+  private int windowBytes = 256 << 10;
+
+  SimulatedNetwork(Simulator simulator) {
+    this.simulator = simulator;
+  }
+
+  /** Sets the range of the one-way delay. */
+  public void setDelay(Duration min, Duration max) {
+    minDelayNanos = min.toNanos();
+    maxDelayNanos = max.toNanos();
+  }
+
+  /** Sets how many unread bytes the kernels hold for one direction of a connection. */
+  public void setWindowBytes(int windowBytes) {
+    this.windowBytes = windowBytes;
+  }
+
+  /** Blocks packets from host {@code source} to host {@code target}, in that direction only. */
+  public void blockLink(String source, String target) {
+    blockedLinks.add(new Link(source, target));
+  }
+
+  /**
+   * Blocks both directions between each host of {@code firstSide} and each of {@code secondSide}.
+   */
+  public void partition(Collection<String> firstSide, Collection<String> secondSide) {
+    for (String first : firstSide) {
+      for (String second : secondSide) {
+        blockLink(first, second);
+        blockLink(second, first);
+      }
+    }
+  }
+
+  /** Unblocks every link. */
+  public void heal() {
+    blockedLinks.clear();
+    retransmissions.forEach(action -> simulator.scheduleAt(drawArrivalNanos(), action));
+    retransmissions.clear();
+  }
+
+  public boolean isReachable(String source, String target) {
+    return blockedLinks.isEmpty()
+        || source.equals(target)
+        || !blockedLinks.contains(new Link(source, target));
+  }
+
+  int getWindowBytes() {
+    return windowBytes;
+  }
+
+  Map<HostPort, SimulatedListener> getListeners() {
+    return listeners;
+  }
+
+  long drawArrivalNanos() {
+    return simulator.getNowNanos()
+        + simulator.getRandom().nextLong(minDelayNanos, maxDelayNanos + 1);
+  }
+
+  void retryAfterHeal(Runnable action) {
+    retransmissions.add(action);
+  }
+}

@@ -1,0 +1,142 @@
+package io.onelog.testkit;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.onelog.core.Environment;
+import io.onelog.core.disk.FileSystem;
+import io.onelog.core.loop.Cancellable;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.core.net.Network;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a program on a host. It is its own event loop. */
+public final class SimulatedProcess implements EventLoop {
+  private final Simulator simulator;
+  private final SimulatedHost host;
+  private final RandomGenerator random;
+  private final MeterRegistry metrics = new SimpleMeterRegistry();
+  private final SimulatedSockets sockets;
+  private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private boolean alive = true;
+  private boolean paused;
+
+  SimulatedProcess(Simulator simulator, SimulatedHost host) {
+    this.simulator = simulator;
+    this.host = host;
+    this.random = simulator.getRandom().split();
+    this.sockets = new SimulatedSockets(simulator, this);
+  }
+
+  public SimulatedHost getHost() {
+    return host;
+  }
+
+  public Environment getEnvironment() {
+    return new Environment(this, metrics);
+  }
+
+  public Network getNetwork() {
+    return sockets;
+  }
+
+  public FileSystem getFileSystem() {
+    return new SimulatedFileSystem(this, host.getDisk());
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  /**
+   * Ends the process as SIGKILL does: connections close and unsynced writes stay in the page cache.
+   */
+  public void crash() {
+    terminate(true);
+  }
+
+  /** Freezes the process as SIGSTOP does. Its kernel still accepts connections and buffers data. */
+  public void pause() {
+    paused = true;
+  }
+
+  /** Runs what became due during the pause, in order. */
+  public void resume() {
+    paused = false;
+    simulator.schedule(Duration.ZERO, this::runDeferredTasks);
+  }
+
+  /** Resets every connection of this process, as a middlebox would. */
+  public void resetConnections() {
+    sockets.resetConnections();
+  }
+
+  void terminate(boolean notifyPeers) {
+    if (alive) {
+      alive = false;
+      deferredTasks.clear();
+      sockets.closeAll(notifyPeers);
+    }
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return simulator.getNowNanos();
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return host.getWallClockMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    simulator.schedule(Duration.ZERO, () -> dispatchTask(task));
+  }
+
+  @Override
+  public Cancellable schedule(Duration delay, Runnable task) {
+    AtomicReference<@Nullable Runnable> pending = new AtomicReference<>(task);
+    simulator.schedule(
+        delay,
+        () ->
+            dispatchTask(
+                () -> {
+                  Runnable due = pending.get();
+                  if (due != null) {
+                    due.run();
+                  }
+                }));
+    return () -> pending.set(null);
+  }
+
+  private void dispatchTask(Runnable task) {
+    if (alive) {
+      deferredTasks.add(task);
+      runDeferredTasks();
+    }
+  }
+
+  private void runDeferredTasks() {
+    while (!paused && !deferredTasks.isEmpty()) {
+      try {
+        deferredTasks.remove().run();
+      } catch (PowerLossError _) {
+        host.losePower();
+      }
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.onelog.testkit;
+
+import io.onelog.core.HostPort;
+import io.onelog.core.net.Connection;
+import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.Listener;
+import io.onelog.core.net.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The sockets of one process. */
+final class SimulatedSockets implements Network {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
+
+  private final Simulator simulator;
+  private final SimulatedProcess process;
+  private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+  private final List<SimulatedListener> listeners = new ArrayList<>();
+  private int nextPort = 32_768;
+
+  SimulatedSockets(Simulator simulator, SimulatedProcess process) {
+    this.simulator = simulator;
+    this.process = process;
+  }
+
+  @Override
+  public Listener listen(HostPort address, Function<Connection, ConnectionHandler> acceptor) {
+    Map<HostPort, SimulatedListener> bound = simulator.getNetwork().getListeners();
+    HostPort localAddress = process.getHost().getAddress(address.port());
+    if (bound.containsKey(localAddress)) {
+      throw new UncheckedIOException(new IOException("address " + localAddress + " is in use"));
+    }
+    SimulatedListener listener = new SimulatedListener(this, bound, localAddress, acceptor);
+    bound.put(localAddress, listener);
+    listeners.add(listener);
+    return listener;
+  }
+
+  @Override
+  public void connect(
+      HostPort address,
+      Function<Connection, ConnectionHandler> onConnected,
+      Consumer<IOException> onFailure) {
+    simulator.scheduleAt(
+        simulator.getNetwork().drawArrivalNanos(),
+        () -> {
+          if (process.isAlive()) {
+            completeHandshake(address, onConnected, onFailure);
+          }
+        });
+  }
+
+  private void completeHandshake(
+      HostPort address,
+      Function<Connection, ConnectionHandler> onConnected,
+      Consumer<IOException> onFailure) {
+    SimulatedNetwork network = simulator.getNetwork();
+    String host = process.getHost().getName();
+    SimulatedListener listener = network.getListeners().get(address);
+    if (!network.isReachable(host, address.host()) || !network.isReachable(address.host(), host)) {
+      process.schedule(
+          CONNECT_TIMEOUT,
+          () -> onFailure.accept(new IOException("timed out connecting to " + address)));
+    } else if (listener == null) {
+      process.execute(
+          () -> onFailure.accept(new ConnectException("connection refused by " + address)));
+    } else {
+      nextPort = nextPort % 60_000 + 1;
+      SimulatedConnection client = createConnection(address);
+      SimulatedConnection server =
+          listener.createConnection(process.getHost().getAddress(nextPort));
+      SimulatedConnection.pair(client, server);
+      process.execute(() -> client.open(onConnected));
+    }
+  }
+
+  SimulatedProcess getProcess() {
+    return process;
+  }
+
+  SimulatedConnection createConnection(HostPort remoteAddress) {
+    SimulatedConnection connection =
+        new SimulatedConnection(simulator, process, remoteAddress, connections::remove);
+    connections.add(connection);
+    return connection;
+  }
+
+  void resetConnections() {
+    List.copyOf(connections).forEach(SimulatedConnection::reset);
+  }
+
+  void closeAll(boolean notifyPeers) {
+    listeners.forEach(SimulatedListener::unbind);
+    List.copyOf(connections).forEach(connection -> connection.terminate(notifyPeers));
+  }
+}

@@ -1,0 +1,176 @@
+package io.onelog.transport;
+
+import static io.onelog.core.Invariants.checkInvariant;
+
+import io.onelog.core.Environment;
+import io.onelog.core.HostPort;
+import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.WireReader;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.core.net.Connection;
+import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.Listener;
+import io.onelog.core.net.Network;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Messenger} over a {@link Network}: it dispatches messages and keeps one {@link PeerLink}
+ * per peer and lane.
+ */
+public final class NetworkMessenger implements Messenger {
+  private record LinkKey(Endpoint peer, Lane lane) {}
+
+  private record Registration<M>(RecordCodec<M> codec, BiConsumer<Endpoint, M> handler) {
+    Runnable decodeMessage(Endpoint sender, WireReader frame) {
+      M message = codec.read(frame);
+      return () -> handler.accept(sender, message);
+    }
+  }
+
+  private final Environment environment;
+  private final Network network;
+  private final Endpoint localEndpoint;
+  private final TransportConfig config;
+  private final long bootId;
+  private final Map<LinkKey, PeerLink> links = new LinkedHashMap<>();
+  private final Set<PeerConnection> connections = new LinkedHashSet<>();
+  private final Map<Integer, HostPort> addresses = new HashMap<>();
+  private final Map<Integer, Registration<?>> registrations = new HashMap<>();
+  private final List<PeerListener> listeners = new ArrayList<>();
+  private final WireWriter frameWriter = new WireWriter();
+  private final LoopbackQueue loopback;
+
+  public NetworkMessenger(
+      Environment environment, Network network, Endpoint localEndpoint, TransportConfig config) {
+    this.environment = environment;
+    this.network = network;
+    this.localEndpoint = localEndpoint;
+    this.config = config;
+    this.bootId = environment.loop().getRandom().nextLong();
+    this.loopback =
+        new LoopbackQueue(
+            environment.loop(),
+            frame -> decodeMessage(localEndpoint, frame.readUnsignedShort(), frame).run());
+    environment
+        .loop()
+        .schedulePeriodic(
+            config.pingInterval(),
+            () -> List.copyOf(connections).forEach(PeerConnection::checkLiveness));
+  }
+
+  /**
+   * Accepts other endpoints on {@code bindAddress}, and tells those that it dials to use {@code
+   * advertisedAddress}.
+   */
+  public Listener listen(HostPort bindAddress, HostPort advertisedAddress) {
+    setAddress(localEndpoint.nodeId(), advertisedAddress);
+    return network.listen(bindAddress, this::acceptConnection);
+  }
+
+  /** Returns the handler of a connection that another endpoint opened. */
+  public ConnectionHandler acceptConnection(Connection connection) {
+    return trackConnection(connection, null);
+  }
+
+  @Override
+  public Endpoint getLocalEndpoint() {
+    return localEndpoint;
+  }
+
+  @Override
+  public void setAddress(int nodeId, HostPort address) {
+    addresses.put(nodeId, address);
+  }
+
+  @Override
+  public void send(Endpoint peer, Lane lane, Message message) {
+    if (peer.equals(localEndpoint)) {
+      loopback.add(message);
+    } else {
+      getLink(peer, lane).send(message);
+    }
+  }
+
+  @Override
+  public <M extends Message> void register(Class<M> type, BiConsumer<Endpoint, M> handler) {
+    int typeId = RecordCodec.getTypeId(type);
+    Registration<?> previous =
+        registrations.put(typeId, new Registration<>(RecordCodec.of(type), handler));
+    checkInvariant(previous == null, "typeId=%d already has a handler", typeId);
+  }
+
+  @Override
+  public void addListener(PeerListener listener) {
+    listeners.add(listener);
+  }
+
+  PeerLink getLink(Endpoint peer, Lane lane) {
+    return links.computeIfAbsent(new LinkKey(peer, lane), _ -> new PeerLink(this, peer, lane));
+  }
+
+  PeerConnection trackConnection(Connection connection, @Nullable PeerLink link) {
+    PeerConnection tracked = new PeerConnection(this, connection, link);
+    connections.add(tracked);
+    return tracked;
+  }
+
+  void forgetConnection(PeerConnection connection) {
+    connections.remove(connection);
+  }
+
+  /**
+   * Returns the call of the handler, so that the caller can tell a malformed frame from a failed
+   * handler.
+   */
+  Runnable decodeMessage(Endpoint sender, int typeId, WireReader frame) {
+    Registration<?> registration = registrations.get(typeId);
+    return registration == null
+        ? () -> countEvent("unhandled_messages")
+        : registration.decodeMessage(sender, frame);
+  }
+
+  /** Returns the frame of {@code message}, valid until the next call. */
+  ByteBuffer encodeFrame(Message message) {
+    Frames.writeFrame(frameWriter.clear(), message);
+    return frameWriter.getView();
+  }
+
+  void notifyListeners(Consumer<PeerListener> event) {
+    List.copyOf(listeners).forEach(event);
+  }
+
+  void countEvent(String name) {
+    environment.metrics().counter("onelog.transport." + name).increment();
+  }
+
+  @Nullable HostPort getAddress(Endpoint endpoint) {
+    return endpoint.isMain() ? addresses.get(endpoint.nodeId()) : null;
+  }
+
+  EventLoop getLoop() {
+    return environment.loop();
+  }
+
+  Network getNetwork() {
+    return network;
+  }
+
+  TransportConfig getConfig() {
+    return config;
+  }
+
+  long getBootId() {
+    return bootId;
+  }
+}

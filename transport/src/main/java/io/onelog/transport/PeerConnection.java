@@ -1,0 +1,124 @@
+package io.onelog.transport;
+
+import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.WireReader;
+import io.onelog.core.net.Connection;
+import io.onelog.core.net.ConnectionHandler;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node-to-node connection: its handshake, framing and liveness. */
+final class PeerConnection implements ConnectionHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerConnection.class);
+  private static final RecordCodec<Frames.Hello> HELLO_CODEC = RecordCodec.of(Frames.Hello.class);
+  private static final RecordCodec<Frames.Select> SELECT_CODEC =
+      RecordCodec.of(Frames.Select.class);
+  private static final int HELLO_TYPE = RecordCodec.getTypeId(Frames.Hello.class);
+  private static final int SELECT_TYPE = RecordCodec.getTypeId(Frames.Select.class);
+  private static final int PING_TYPE = RecordCodec.getTypeId(Frames.Ping.class);
+
+  private final NetworkMessenger messenger;
+  private final Connection connection;
+  private @Nullable PeerLink link;
+  private int silentIntervalCount;
+  private boolean wroteInInterval;
+  private boolean aborted;
+
+  /** {@code link} is null for an accepted connection, whose first frame names the peer. */
+  PeerConnection(NetworkMessenger messenger, Connection connection, @Nullable PeerLink link) {
+    this.messenger = messenger;
+    this.connection = connection;
+    this.link = link;
+  }
+
+  void writeFrames(ByteBuffer frames) {
+    wroteInInterval = true;
+    connection.write(frames);
+    if (!aborted && connection.getQueuedBytes() > messenger.getConfig().maxQueuedBytes()) {
+      messenger.countEvent("overflows");
+      abort();
+    }
+  }
+
+  void abort() {
+    aborted = true;
+    connection.abort();
+  }
+
+  /**
+   * Runs once per ping interval. It counts intervals, not time, so this process's own pause is not
+   * taken for silence.
+   */
+  void checkLiveness() {
+    TransportConfig config = messenger.getConfig();
+    if (++silentIntervalCount > config.silenceTimeout().dividedBy(config.pingInterval())) {
+      messenger.countEvent("silence_timeouts");
+      abort();
+    } else if (!wroteInInterval) {
+      writeFrames(messenger.encodeFrame(new Frames.Ping()));
+    }
+    wroteInInterval = false;
+  }
+
+  @Override
+  public void onData(ByteBuffer data) {
+    silentIntervalCount = 0;
+    while (!aborted) {
+      Runnable action;
+      try {
+        WireReader frame =
+            Frames.readFrame(
+                data, link == null ? Frames.MAX_HELLO_BYTES : Messenger.MAX_MESSAGE_BYTES);
+        if (frame == null) {
+          return;
+        }
+        action = decodeFrame(frame);
+      } catch (DecodeException e) {
+        LOGGER.debug("Closing the connection from {}", connection.getRemoteAddress(), e);
+        messenger.countEvent("malformed_frames");
+        abort();
+        return;
+      }
+      action.run();
+    }
+  }
+
+  private Runnable decodeFrame(WireReader frame) {
+    int typeId = frame.readUnsignedShort();
+    PeerLink currentLink = link;
+    if (typeId == PING_TYPE) {
+      return () -> {};
+    } else if (currentLink == null && typeId == HELLO_TYPE) {
+      acceptHello(HELLO_CODEC.read(frame));
+      return () -> {};
+    } else if (currentLink != null && typeId == SELECT_TYPE) {
+      Frames.Select selection = SELECT_CODEC.read(frame);
+      return () -> currentLink.selectConnection(this, selection);
+    } else if (currentLink != null && currentLink.isReceivingOn(this)) {
+      return messenger.decodeMessage(currentLink.getPeer(), typeId, frame);
+    }
+    throw new DecodeException("typeId=" + typeId + " arrived before the handshake");
+  }
+
+  private void acceptHello(Frames.Hello hello) {
+    if (hello.magic() != Frames.MAGIC
+        || hello.targetNodeId() != messenger.getLocalEndpoint().nodeId()) {
+      throw new DecodeException("the handshake is for another version or node: " + hello);
+    }
+    if (hello.sourceAddress() != null && messenger.getAddress(hello.source()) == null) {
+      messenger.setAddress(hello.source().nodeId(), hello.sourceAddress());
+    }
+    link = messenger.getLink(hello.source(), hello.lane());
+  }
+
+  @Override
+  public void onClosed() {
+    messenger.forgetConnection(this);
+    if (link != null) {
+      link.removeConnection(this, false);
+    }
+  }
+}

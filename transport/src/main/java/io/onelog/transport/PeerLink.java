@@ -1,0 +1,172 @@
+package io.onelog.transport;
+
+import io.onelog.core.HostPort;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.core.net.Connection;
+import io.onelog.core.net.ConnectionHandler;
+import java.net.ConnectException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ordered message stream to and from one peer on one lane. It sends on one connection, opened
+ * by either side, until that closes. If both sides dial at once, each direction uses its own.
+ */
+final class PeerLink {
+  private final NetworkMessenger messenger;
+  private final Endpoint peer;
+  private final Lane lane;
+  private @Nullable PeerConnection sendConnection;
+  private @Nullable PeerConnection receiveConnection;
+  private Frames.Select receiveSelection = new Frames.Select(0, 0);
+  private WireWriter pendingFrames = new WireWriter();
+  private long sendGeneration;
+  private boolean dialing;
+  private long earliestDialNanos;
+
+  PeerLink(NetworkMessenger messenger, Endpoint peer, Lane lane) {
+    this.messenger = messenger;
+    this.peer = peer;
+    this.lane = lane;
+  }
+
+  Endpoint getPeer() {
+    return peer;
+  }
+
+  void send(Message message) {
+    if (sendConnection != null) {
+      sendConnection.writeFrames(messenger.encodeFrame(message));
+      return;
+    }
+    Frames.writeFrame(pendingFrames, message);
+    if (pendingFrames.getSize() > messenger.getConfig().maxQueuedBytes()) {
+      // Nothing may follow a gap unannounced, so the whole queue goes.
+      pendingFrames = new WireWriter();
+      messenger.countEvent("overflows");
+      messenger.getLoop().execute(this::reportLoss);
+    }
+    startDial();
+  }
+
+  /** Adopts {@code connection} for sending unless another one is in use. */
+  void offerConnection(PeerConnection connection) {
+    if (sendConnection != null) {
+      return;
+    }
+    sendConnection = connection;
+    send(new Frames.Select(messenger.getBootId(), ++sendGeneration));
+    connection.writeFrames(pendingFrames.getView());
+    pendingFrames = new WireWriter();
+    if (lane == Lane.LIVE) {
+      messenger.notifyListeners(listener -> listener.onConnected(peer));
+    }
+  }
+
+  /**
+   * Makes {@code connection} the source of the peer's messages, unless the peer has already moved
+   * on.
+   */
+  void selectConnection(PeerConnection connection, Frames.Select selection) {
+    if (selection.bootId() == receiveSelection.bootId()
+        && selection.generation() <= receiveSelection.generation()) {
+      connection.abort();
+      return;
+    }
+    PeerConnection previous = receiveConnection;
+    receiveSelection = selection;
+    receiveConnection = connection;
+    if (previous != null && !previous.equals(connection)) {
+      previous.abort();
+      removeConnection(previous, true);
+    }
+    offerConnection(connection);
+  }
+
+  boolean isReceivingOn(PeerConnection connection) {
+    return connection.equals(receiveConnection);
+  }
+
+  void removeConnection(PeerConnection connection, boolean carriedMessages) {
+    boolean wasReceiving = connection.equals(receiveConnection);
+    boolean wasSending = connection.equals(sendConnection);
+    if (wasReceiving) {
+      receiveConnection = null;
+    }
+    if (wasSending) {
+      sendConnection = null;
+      if (receiveConnection != null) {
+        receiveConnection.abort();
+      }
+      // The answer to a new dial tells a dead process from a broken connection.
+      if (lane == Lane.LIVE) {
+        startDial();
+      }
+    }
+    if (carriedMessages || wasReceiving || wasSending) {
+      messenger.countEvent("disconnects");
+      reportLoss();
+    }
+  }
+
+  private void startDial() {
+    if (dialing) {
+      return;
+    }
+    dialing = true;
+    long delayNanos = Math.max(0, earliestDialNanos - messenger.getLoop().getMonotonicNanos());
+    messenger.getLoop().schedule(Duration.ofNanos(delayNanos), this::dial);
+  }
+
+  private void dial() {
+    HostPort address = messenger.getAddress(peer);
+    earliestDialNanos =
+        messenger.getLoop().getMonotonicNanos()
+            + messenger.getConfig().reconnectBackoff().toNanos();
+    if (address == null || sendConnection != null) {
+      failDial(false);
+    } else {
+      messenger
+          .getNetwork()
+          .connect(
+              address, this::completeDial, error -> failDial(error instanceof ConnectException));
+    }
+  }
+
+  private ConnectionHandler completeDial(Connection connection) {
+    dialing = false;
+    PeerConnection dialed = messenger.trackConnection(connection, this);
+    if (sendConnection != null) {
+      dialed.abort();
+      return dialed;
+    }
+    Endpoint local = messenger.getLocalEndpoint();
+    dialed.writeFrames(
+        messenger.encodeFrame(
+            new Frames.Hello(
+                Frames.MAGIC, local, peer.nodeId(), lane, messenger.getAddress(local))));
+    offerConnection(dialed);
+    return dialed;
+  }
+
+  private void failDial(boolean refused) {
+    dialing = false;
+    if (sendConnection != null) {
+      return;
+    }
+    if (pendingFrames.getSize() > 0) {
+      pendingFrames = new WireWriter();
+      reportLoss();
+    }
+    if (refused) {
+      messenger.notifyListeners(listener -> listener.onConnectionRefused(peer));
+    }
+  }
+
+  private void reportLoss() {
+    messenger.notifyListeners(
+        lane == Lane.LIVE
+            ? listener -> listener.onDisconnected(peer)
+            : listener -> listener.onBulkDisconnected(peer));
+  }
+}

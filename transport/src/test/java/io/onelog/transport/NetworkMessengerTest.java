@@ -1,0 +1,182 @@
+package io.onelog.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.HostPort;
+import io.onelog.core.codec.TypeId;
+import io.onelog.core.net.ConnectionHandler;
+import io.onelog.testkit.SimulatedProcess;
+import io.onelog.testkit.Simulator;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class NetworkMessengerTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int PORT = 7000;
+
+  @TypeId(100)
+  record Numbered(int sequence, ByteBuffer payload) implements Message {}
+
+  private static final class Peer implements PeerListener {
+    final SimulatedProcess process;
+    final NetworkMessenger messenger;
+    final List<Integer> received = new ArrayList<>();
+    int disconnectCount;
+    boolean refused;
+    int nextSequence;
+
+    Peer(Simulator simulator, int nodeId, int instance) {
+      process = simulator.getHost("host" + nodeId).startProcess();
+      messenger =
+          new NetworkMessenger(
+              process.getEnvironment(),
+              process.getNetwork(),
+              new Endpoint(nodeId, instance),
+              TransportConfig.DEFAULT);
+      if (instance == 0) {
+        messenger.listen(process.getHost().getAddress(PORT), process.getHost().getAddress(PORT));
+      }
+      messenger.setAddress(0, new HostPort("host0", PORT));
+      messenger.setAddress(1, new HostPort("host1", PORT));
+      messenger.register(Numbered.class, (_, message) -> received.add(message.sequence()));
+      messenger.addListener(this);
+    }
+
+    void sendTo(Peer peer) {
+      messenger.send(
+          peer.messenger.getLocalEndpoint(),
+          new Numbered(nextSequence++, ByteBuffer.allocate(100)));
+    }
+
+    @Override
+    public void onDisconnected(Endpoint peer) {
+      disconnectCount++;
+    }
+
+    @Override
+    public void onConnectionRefused(Endpoint peer) {
+      refused = true;
+    }
+  }
+
+  private final Simulator simulator = new Simulator(1);
+  private final Peer first = new Peer(simulator, 0, 0);
+  private final Peer second = new Peer(simulator, 1, 0);
+
+  @Test
+  void shouldDeliverBothWaysWhenBothSidesDialAtOnce() {
+    first.sendTo(second);
+    second.sendTo(first);
+    first.sendTo(second);
+    simulator.runFor(TIMEOUT);
+    assertThat(second.received).containsExactly(0, 1);
+    assertThat(first.received).containsExactly(0);
+    assertThat(first.disconnectCount + second.disconnectCount).isZero();
+  }
+
+  @Test
+  void shouldDeliverToItselfAsynchronously() {
+    first.sendTo(first);
+    assertThat(first.received).isEmpty();
+    simulator.runFor(TIMEOUT);
+    assertThat(first.received).containsExactly(0);
+  }
+
+  @Test
+  void shouldReachGatewayOnlyAfterItHasSent() {
+    Peer gateway = new Peer(simulator, 2, 1);
+    first.sendTo(gateway);
+    simulator.runUntil(() -> first.disconnectCount == 1, TIMEOUT);
+    gateway.sendTo(first);
+    simulator.runUntil(() -> !first.received.isEmpty(), TIMEOUT);
+    first.sendTo(gateway);
+    simulator.runFor(TIMEOUT);
+    assertThat(gateway.received).containsExactly(1);
+  }
+
+  @Test
+  void shouldReportRefusalAfterCrashButNotAfterPartition() {
+    first.sendTo(second);
+    simulator.runFor(TIMEOUT);
+    simulator.getNetwork().partition(List.of("host0"), List.of("host1"));
+    simulator.runFor(TIMEOUT);
+    assertThat(first.disconnectCount).isPositive();
+    assertThat(first.refused).isFalse();
+    simulator.getNetwork().heal();
+    first.sendTo(second);
+    simulator.runFor(TIMEOUT);
+    second.process.crash();
+    simulator.runUntil(() -> first.refused, Duration.ofMillis(2));
+  }
+
+  @Test
+  void shouldCloseConnectionThatClaimsOversizedFrame() {
+    AtomicBoolean closed = new AtomicBoolean();
+    second
+        .process
+        .getNetwork()
+        .connect(
+            new HostPort("host0", PORT),
+            connection -> {
+              connection.write(ByteBuffer.allocate(Integer.BYTES).putInt(0, 1 << 20));
+              return new ConnectionHandler() {
+                @Override
+                public void onData(ByteBuffer data) {}
+
+                @Override
+                public void onClosed() {
+                  closed.set(true);
+                }
+              };
+            },
+            _ -> {});
+    simulator.runUntil(closed::get, Duration.ofMillis(10));
+    assertThat(
+            first
+                .process
+                .getEnvironment()
+                .metrics()
+                .counter("onelog.transport.malformed_frames")
+                .count())
+        .isEqualTo(1);
+  }
+
+  @Property(tries = 200, seed = "1")
+  void shouldKeepOrderAndReportEveryLossUnderFaults(@ForAll long seed) {
+    Simulator faulty = new Simulator(seed);
+    faulty.getNetwork().setDelay(Duration.ZERO, Duration.ofMillis(80));
+    List<Peer> peers = List.of(new Peer(faulty, 0, 0), new Peer(faulty, 1, 0));
+    for (int step = 0; step < 200; step++) {
+      int index = faulty.getRandom().nextInt(2);
+      switch (faulty.getRandom().nextInt(30)) {
+        case 0 -> peers.get(index).process.resetConnections();
+        case 1 -> faulty.getNetwork().blockLink("host" + index, "host" + (1 - index));
+        case 2, 3, 4 -> faulty.getNetwork().heal();
+        default -> peers.get(index).sendTo(peers.get(1 - index));
+      }
+      faulty.runFor(Duration.ofMillis(faulty.getRandom().nextInt(200)));
+    }
+    faulty.getNetwork().heal();
+    faulty.runFor(TIMEOUT);
+    peers.get(0).sendTo(peers.get(1));
+    peers.get(1).sendTo(peers.get(0));
+    faulty.runFor(TIMEOUT);
+    for (int index = 0; index < 2; index++) {
+      Peer sender = peers.get(index);
+      List<Integer> received = peers.get(1 - index).received;
+      assertThat(received).isSorted().doesNotHaveDuplicates().endsWith(sender.nextSequence - 1);
+      long gapCount =
+          IntStream.range(1, received.size())
+              .filter(i -> received.get(i) != received.get(i - 1) + 1)
+              .count();
+      assertThat((long) sender.disconnectCount).isGreaterThanOrEqualTo(gapCount);
+    }
+  }
+}
