@@ -1,0 +1,100 @@
+package io.onelog.transport.netty;
+
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.onelog.core.loop.Cancellable;
+import io.onelog.core.loop.EventLoop;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** An {@link EventLoop} on its own thread. */
+public final class NettyEventLoop implements EventLoop, AutoCloseable {
+  private static final long ORIGIN_NANOS = System.nanoTime() - Duration.ofHours(1).toNanos();
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
+
+  private final SocketTransport transport = SocketTransport.detect();
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final IoEventLoop nettyLoop;
+  private final Consumer<Throwable> failureHandler;
+
+  /**
+   * {@code failureHandler} gets whatever escapes a task or a handler, and should stop the process.
+   */
+  public NettyEventLoop(String threadName, Consumer<Throwable> failureHandler) {
+    this.nettyLoop =
+        new SingleThreadIoEventLoop(
+            null, new DefaultThreadFactory(threadName), transport.ioHandlers());
+    this.failureHandler = failureHandler;
+  }
+
+  /**
+   * Runs {@code task} on this loop, waits for it, and returns its result or throws its exception.
+   */
+  public <T> T call(Callable<T> task) {
+    return nettyLoop.submit(task).syncUninterruptibly().getNow();
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime() - ORIGIN_NANOS;
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    nettyLoop.execute(() -> runGuarded(task));
+  }
+
+  @Override
+  public Cancellable schedule(Duration delay, Runnable task) {
+    Future<?> future =
+        nettyLoop.schedule(() -> runGuarded(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  /** Closes the loop's sockets and ends its thread. */
+  @Override
+  public void close() {
+    nettyLoop
+        .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .syncUninterruptibly();
+  }
+
+  void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      reportFailure(failure);
+    }
+  }
+
+  void reportFailure(Throwable failure) {
+    if (!nettyLoop.isShuttingDown()) {
+      failureHandler.accept(failure);
+    }
+  }
+
+  io.netty.channel.EventLoop getNettyLoop() {
+    return nettyLoop;
+  }
+
+  SocketTransport getTransport() {
+    return transport;
+  }
+}

@@ -1,0 +1,132 @@
+package io.onelog.transport.netty;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.unix.UnixChannelOption;
+import io.onelog.core.HostPort;
+import io.onelog.core.net.Connection;
+import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.Listener;
+import io.onelog.core.net.Network;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The TCP sockets of one {@link NettyEventLoop}. Call it on that loop. */
+@SuppressWarnings(
+    "FutureReturnValueIgnored") // Failures arrive through listeners and channel events.
+public final class NettyNetwork implements Network {
+  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final int READ_BUFFER_BYTES = 256 << 10;
+
+  private final NettyEventLoop loop;
+  private final boolean sharesPorts;
+  private final RecvByteBufAllocator readBuffer = new SharedReadBuffer(READ_BUFFER_BYTES);
+  private final Queue<NettyConnection> unflushedConnections = new ArrayDeque<>();
+
+  /**
+   * With {@code sharesPorts}, several loops may listen on one address and the kernel spreads
+   * connections over them.
+   */
+  public NettyNetwork(NettyEventLoop loop, boolean sharesPorts) {
+    this.loop = loop;
+    this.sharesPorts = sharesPorts;
+  }
+
+  @Override
+  public Listener listen(HostPort address, Function<Connection, ConnectionHandler> acceptor) {
+    Channel channel = loop.getTransport().serverChannels().get();
+    if (sharesPorts) {
+      channel.config().setOption(UnixChannelOption.SO_REUSEPORT, true);
+    }
+    NettyListener listener =
+        new NettyListener(
+            loop,
+            channel,
+            accepted -> {
+              registerChannel(accepted);
+              NettyConnection.attach(this, accepted, acceptor);
+            });
+    listener.bind(address);
+    return listener;
+  }
+
+  @Override
+  public void connect(
+      HostPort address,
+      Function<Connection, ConnectionHandler> onConnected,
+      Consumer<IOException> onFailure) {
+    // Name resolution blocks, so it runs away from the loop.
+    Thread.startVirtualThread(
+        () -> {
+          InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+          loop.execute(() -> connectResolved(resolved, onConnected, onFailure));
+        });
+  }
+
+  private void connectResolved(
+      InetSocketAddress address,
+      Function<Connection, ConnectionHandler> onConnected,
+      Consumer<IOException> onFailure) {
+    Channel channel;
+    try {
+      channel = loop.getTransport().clientChannels().get();
+    } catch (io.netty.channel.ChannelException e) {
+      onFailure.accept(new IOException("cannot open a socket for " + address, e));
+      return;
+    }
+    channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+    registerChannel(channel);
+    channel
+        .connect(address)
+        .addListener(
+            future ->
+                loop.runGuarded(
+                    () -> {
+                      if (future.isSuccess()) {
+                        NettyConnection.attach(this, channel, onConnected);
+                      } else {
+                        channel.close();
+                        onFailure.accept(translateConnectFailure(address, future.cause()));
+                      }
+                    }));
+  }
+
+  /**
+   * Netty reports timeouts and unreachable hosts as {@link ConnectException} too; only a refusal
+   * may stay one.
+   */
+  private static IOException translateConnectFailure(InetSocketAddress address, Throwable cause) {
+    return cause instanceof ConnectException refusal
+            && String.valueOf(cause.getMessage()).contains("refused")
+        ? refusal
+        : new IOException("cannot connect to " + address, cause);
+  }
+
+  private void registerChannel(Channel channel) {
+    channel.config().setRecvByteBufAllocator(readBuffer);
+    loop.getNettyLoop().register(channel);
+  }
+
+  void scheduleFlush(NettyConnection connection) {
+    if (unflushedConnections.isEmpty()) {
+      loop.execute(this::flushConnections);
+    }
+    unflushedConnections.add(connection);
+  }
+
+  private void flushConnections() {
+    for (NettyConnection next; (next = unflushedConnections.poll()) != null; ) {
+      next.flush();
+    }
+  }
+
+  NettyEventLoop getLoop() {
+    return loop;
+  }
+}

@@ -1,0 +1,156 @@
+package io.onelog.transport.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.onelog.core.HostPort;
+import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.Listener;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class NettyNetworkTest {
+  private static final int TIMEOUT_SECONDS = 30;
+
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final NettyEventLoop loop = new NettyEventLoop("test", failures::add);
+  private final NettyNetwork network = new NettyNetwork(loop, false);
+  private HostPort address;
+
+  @BeforeEach
+  void choosePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new HostPort("127.0.0.1", socket.getLocalPort());
+    }
+  }
+
+  @AfterEach
+  void closeLoop() {
+    loop.close();
+    assertThat(failures).isEmpty();
+  }
+
+  private Socket openSocket() throws IOException {
+    Socket socket = new Socket(address.host(), address.port());
+    socket.setSoTimeout(TIMEOUT_SECONDS * 1000);
+    return socket;
+  }
+
+  private static ConnectionHandler createHandler(Consumer<ByteBuffer> onData, Runnable onDrained) {
+    return new ConnectionHandler() {
+      @Override
+      public void onData(ByteBuffer data) {
+        onData.accept(data);
+      }
+
+      @Override
+      public void onDrained() {
+        onDrained.run();
+      }
+
+      @Override
+      public void onClosed() {}
+    };
+  }
+
+  @Test
+  void shouldKeepPartialFramesAndSendQueuedBytesBeforeClosing() throws IOException {
+    byte[] frame = new byte[20 << 20];
+    new Random(1).nextBytes(frame);
+    loop.call(
+        () ->
+            network.listen(
+                address,
+                connection ->
+                    createHandler(
+                        data -> {
+                          if (data.remaining() == frame.length) {
+                            connection.write(data);
+                            data.position(data.limit());
+                            connection.close();
+                          }
+                        },
+                        () -> {})));
+    try (Socket socket = openSocket()) {
+      socket.getOutputStream().write(frame);
+      assertThat(Arrays.equals(socket.getInputStream().readAllBytes(), frame)).isTrue();
+    }
+  }
+
+  @Test
+  void shouldOfferUnconsumedBytesAgainWhenDrainingResumesReads() throws IOException {
+    int replyBytes = 16 << 20;
+    loop.call(
+        () ->
+            network.listen(
+                address,
+                connection ->
+                    createHandler(
+                        data -> {
+                          connection.write(ByteBuffer.allocate(replyBytes).put(0, data.get()));
+                          connection.setReadEnabled(false);
+                        },
+                        () -> connection.setReadEnabled(true))));
+    try (Socket socket = openSocket()) {
+      socket.getOutputStream().write(new byte[] {1, 2, 3});
+      for (int expected = 1; expected <= 3; expected++) {
+        assertThat(socket.getInputStream().readNBytes(replyBytes)[0]).isEqualTo((byte) expected);
+      }
+    }
+  }
+
+  @Test
+  void shouldCloseConnectionsInDiscardedBacklog() throws IOException {
+    Socket stale =
+        loop.call(
+            () -> {
+              Listener listener =
+                  network.listen(
+                      address,
+                      connection -> {
+                        connection.write(ByteBuffer.allocate(1));
+                        return createHandler(_ -> {}, () -> {});
+                      });
+              Socket socket = openSocket();
+              listener.discardBacklog();
+              return socket;
+            });
+    try (stale) {
+      assertThat(stale.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void shouldReportRefusedConnection() throws Exception {
+    CompletableFuture<IOException> failure = new CompletableFuture<>();
+    loop.execute(
+        () -> network.connect(address, _ -> createHandler(_ -> {}, () -> {}), failure::complete));
+    assertThat(failure.get(TIMEOUT_SECONDS, TimeUnit.SECONDS)).isInstanceOf(ConnectException.class);
+  }
+
+  @Test
+  void shouldNameAddressThatIsInUse() {
+    Callable<Listener> listen =
+        () -> network.listen(address, _ -> createHandler(_ -> {}, () -> {}));
+    loop.call(listen);
+    assertThatThrownBy(() -> loop.call(listen))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining(address.toString());
+  }
+}
