@@ -1,0 +1,127 @@
+package io.onelog.replication;
+
+import io.onelog.core.ShardId;
+import io.onelog.storage.IoClass;
+import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of one shard. An <em>index</em> numbers entries, from 1. An <em>offset</em>
+ * numbers records, from 0; end offsets are exclusive.
+ */
+public interface Replica {
+  /** The result of {@link #readCachedRecords} when the first entry is not in memory. */
+  long CACHE_MISS = -1;
+
+  /** The result of {@link #findOffsetByTimestamp} when no committed record is that recent. */
+  long OFFSET_NOT_FOUND = -1;
+
+  /** The result of {@link #findOffsetByTimestamp} when the log cannot be read at present. */
+  long OFFSET_UNAVAILABLE = -2;
+
+  /** The greatest leader epoch not above a requested one, and the offset at which it ends. */
+  record EpochEnd(int epoch, long endOffset) {}
+
+  ShardId getShardId();
+
+  ShardStateMachine getStateMachine();
+
+  /**
+   * Returns whether this replica is a ready leader: see {@link
+   * ShardStateMachine#onLeadershipAcquired}. A deposed leader may not know it yet.
+   */
+  boolean isLeader();
+
+  /**
+   * Returns whether new writes should be accepted: this is a ready leader with at least two
+   * responsive in-sync replicas, the disks accept writes, uncommitted bytes are within their limit
+   * and no handover is in progress. After a false result, {@link ShardStateMachine#onWritable}
+   * signals the change.
+   */
+  boolean isWritable();
+
+  /** Returns the greatest leader epoch that this replica knows. */
+  int getLeaderEpoch();
+
+  long getLastIndex();
+
+  /** Returns the greatest index that this replica knows to be committed. */
+  long getCommitIndex();
+
+  /** Returns the offset of the next appended record. */
+  long getEndOffset();
+
+  /** Returns the end offset of the committed records: the high watermark. */
+  long getCommitOffset();
+
+  /** Returns the committed start offset of the log. */
+  long getLogStartOffset();
+
+  /** Makes the next group commit call {@link ShardStateMachine#flush}. Repeated calls are cheap. */
+  void requestFlush();
+
+  /**
+   * Appends one data entry and returns its index. It requires {@link #isLeader} and never fails,
+   * whatever {@link #isWritable} says. It calls nothing on the state machine.
+   *
+   * @param state the state changes; the remaining bytes are copied
+   * @param records Kafka record batches whose offsets start at {@link #getEndOffset}; the remaining
+   *     bytes are copied
+   * @param maxTimestamp the greatest record timestamp, or -1 if {@code recordCount} is 0
+   */
+  long append(ByteBuffer state, ByteBuffer records, int recordCount, long maxTimestamp);
+
+  /**
+   * Checks, by one round trip and no disk write, that no newer leader existed when this call was
+   * made. After success, {@link #getCommitOffset} covers every write acknowledged before the call.
+   * The callback fails on a timeout or the loss of leadership, and never runs during the call.
+   */
+  void confirmLeadership(ResultCallback callback);
+
+  /**
+   * Raises the log start to {@code offset}, at most {@link #getCommitOffset}, whoever still reads
+   * below it. The callback succeeds on commit, and fails if this replica does not or no longer
+   * lead. It never runs during the call.
+   */
+  void advanceLogStart(long offset, ResultCallback callback);
+
+  /**
+   * Returns whether this is an intact member of the in-sync set, in any role, and so may serve
+   * records below {@link #getCommitOffset}.
+   */
+  boolean canServeReads();
+
+  /** Returns whether this replica was elected, or its elected leader's node is connected. */
+  boolean isLeaderReachable();
+
+  /**
+   * Visits committed entries from memory, starting with the one that holds {@code offset}, until
+   * the visitor stops, the cache misses or the next entry's records would exceed {@code maxBytes}.
+   * The first entry is visited whatever its size. Within one loop task, equal calls give equal
+   * results.
+   *
+   * @return the offset after the last visited entry; {@code offset} if it is not below {@link
+   *     #getCommitOffset}; or {@link #CACHE_MISS}
+   */
+  long readCachedRecords(long offset, int maxBytes, EntryVisitor visitor);
+
+  /**
+   * As {@link #readCachedRecords}, but from disk if necessary. Checksums are verified, and damage
+   * is repaired from a peer and never served. The listener never runs during the call.
+   */
+  void readRecords(long offset, int maxBytes, IoClass ioClass, ReadListener listener);
+
+  /**
+   * Gives {@code callback} the base offset of the first retained, committed entry with a record at
+   * or after {@code timestampMillis}, raised to the log start; or {@link #OFFSET_NOT_FOUND} or
+   * {@link #OFFSET_UNAVAILABLE}. The callback never runs during the call.
+   */
+  void findOffsetByTimestamp(long timestampMillis, LongConsumer callback);
+
+  /**
+   * Answers Kafka's OffsetForLeaderEpoch, also for epochs without entries. The latest epoch ends at
+   * {@link #getEndOffset}. Returns null if {@code epoch} exceeds {@link #getLeaderEpoch}.
+   */
+  @Nullable EpochEnd getEndOffsetForEpoch(int epoch);
+}

@@ -1,0 +1,18 @@
+package io.onelog.replication;
+
+import io.onelog.core.ShardId;
+import java.util.function.LongConsumer;
+
+/** Keeps retention from deleting records that routers or persistent sessions have yet to read. */
+@FunctionalInterface
+public interface RetentionGuard {
+  /** The guard of a node without such readers. */
+  RetentionGuard NONE = (shardId, candidateOffset, callback) -> callback.accept(candidateOffset);
+
+  /**
+   * Gives {@code callback} the greatest offset, at most {@code candidateOffset}, below which no
+   * reader needs a record of {@code shardId}. The callback may run during the call or later. If the
+   * answer is unknown it need not run: nothing is deleted, and the leader asks again.
+   */
+  void limitLogStart(ShardId shardId, long candidateOffset, LongConsumer callback);
+}

@@ -1,0 +1,55 @@
+package io.onelog.replication;
+
+import io.onelog.storage.Entry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that a shard's log describes. It reflects the end of the log, uncommitted entries
+ * included, so a reply that depends on it must wait for {@link #onCommit}.
+ *
+ * <p>A leader changes its state as it accepts requests, buffers the matching bytes, calls {@link
+ * Replica#requestFlush}, and appends the bytes in {@link #flush}. Those entries are not passed to
+ * {@link #apply}. Followers and recovery get the same state from {@link #apply}. After a
+ * truncation, the replica restores the last snapshot and applies the remaining entries again.
+ */
+public interface ShardStateMachine {
+  /** Applies the next data entry, which is borrowed. It is never called on a ready leader. */
+  void apply(Entry entry);
+
+  /** Encodes the state. On a leader, {@link #flush} has just run. */
+  byte[] takeSnapshot();
+
+  /**
+   * Replaces the whole state with {@code snapshot}, or with the initial state if that is null. It
+   * runs before the first {@link #apply}, and never on a ready leader.
+   */
+  void restoreSnapshot(byte @Nullable [] snapshot);
+
+  /**
+   * Appends everything that the leader has buffered. It runs at the group commit after {@link
+   * Replica#requestFlush}, and always before a snapshot, a control entry or the loss of leadership,
+   * so state and log never diverge.
+   */
+  void flush();
+
+  /**
+   * This replica leads, its state covers the whole log, and the whole log is committed. {@link
+   * Replica#isLeader} is true from here until {@link #onLeadershipLost}.
+   */
+  void onLeadershipAcquired();
+
+  /**
+   * Nothing may be appended any more. The outcome of every uncommitted entry is unknown: its index
+   * may later commit with other contents, so all waiting requests must fail.
+   */
+  void onLeadershipLost();
+
+  /** Entries up to {@code commitIndex} are committed. It runs on leaders and on followers. */
+  void onCommit(long commitIndex);
+
+  /** {@link Replica#isWritable} is true again after a call to it returned false on this leader. */
+  default void onWritable() {}
+
+  /** The replica was removed. On a leader, {@link #onLeadershipLost} has run. */
+  void close();
+}
