@@ -158,9 +158,7 @@ public final class ClusterMetadata {
 
   public @Nullable ShardInfo getShard(ShardId shardId) {
     StreamInfo stream = getStream(shardId.streamId());
-    return stream == null || shardId.index() < 0 || shardId.index() >= stream.getShardCount()
-        ? null
-        : stream.shards().get(shardId.index());
+    return stream == null ? null : stream.getShard(shardId.index());
   }
 
   /** Returns the leader, or {@link ShardInfo#NO_NODE} if the shard has none or does not exist. */

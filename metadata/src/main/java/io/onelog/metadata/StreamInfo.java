@@ -2,6 +2,7 @@ package io.onelog.metadata;
 
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream, which Kafka clients see as a topic.
@@ -26,6 +27,11 @@ public record StreamInfo(
 
   public int getShardCount() {
     return shards.size();
+  }
+
+  /** Returns the shard at {@code index}, or null if that is out of range. */
+  public @Nullable ShardInfo getShard(int index) {
+    return index >= 0 && index < shards.size() ? shards.get(index) : null;
   }
 
   public StreamInfo withConfig(StreamConfig newConfig) {

@@ -1,0 +1,84 @@
+package io.onelog.metadata;
+
+import java.time.Duration;
+
+/**
+ * The timers and limits of the controller and its client.
+ *
+ * @param heartbeatInterval how often a node sends a heartbeat to each voter
+ * @param failureTimeout the silence after which the controller declares a node dead
+ * @param retryInterval how long an unanswered request or proposal waits before it is repeated
+ * @param commandTimeout when {@link MetadataClient#submit} reports an unknown outcome
+ * @param voteTimeout how long an election that has enough votes waits for the other live members
+ * @param groupCommitInterval the least time between two log entries for group commands alone
+ * @param generationInterval how often a node raises and syncs its disk generation
+ * @param groupRetention the controller running time after which an unused, empty group expires
+ * @param maxQueuedCommands the capacity of each of the client's two command queues
+ */
+public record MetadataConfig(
+    ClusterSettings clusterSettings,
+    Duration heartbeatInterval,
+    Duration failureTimeout,
+    Duration retryInterval,
+    Duration commandTimeout,
+    Duration voteTimeout,
+    Duration groupCommitInterval,
+    Duration generationInterval,
+    Duration groupRetention,
+    int maxQueuedCommands) {
+
+  public static final MetadataConfig DEFAULT =
+      new MetadataConfig(
+          ClusterSettings.DEFAULT,
+          Duration.ofMillis(200),
+          Duration.ofSeconds(1),
+          Duration.ofMillis(400),
+          Duration.ofSeconds(5),
+          Duration.ofMillis(300),
+          Duration.ofMillis(20),
+          Duration.ofMillis(500),
+          Duration.ofDays(7),
+          16_384);
+
+  public MetadataConfig withClusterSettings(ClusterSettings settings) {
+    return new MetadataConfig(
+        settings,
+        heartbeatInterval,
+        failureTimeout,
+        retryInterval,
+        commandTimeout,
+        voteTimeout,
+        groupCommitInterval,
+        generationInterval,
+        groupRetention,
+        maxQueuedCommands);
+  }
+
+  public MetadataConfig withFailureTimeout(Duration timeout) {
+    return new MetadataConfig(
+        clusterSettings,
+        heartbeatInterval,
+        timeout,
+        retryInterval,
+        commandTimeout,
+        voteTimeout,
+        groupCommitInterval,
+        generationInterval,
+        groupRetention,
+        maxQueuedCommands);
+  }
+
+  public MetadataConfig withGroupRetention(Duration retention) {
+    return new MetadataConfig(
+        clusterSettings,
+        heartbeatInterval,
+        failureTimeout,
+        retryInterval,
+        commandTimeout,
+        voteTimeout,
+        groupCommitInterval,
+        generationInterval,
+        retention,
+        maxQueuedCommands);
+  }
+}

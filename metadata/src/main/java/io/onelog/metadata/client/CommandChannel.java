@@ -1,0 +1,206 @@
+package io.onelog.metadata.client;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.CommandResult.Status;
+import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.protocol.CommandRequest;
+import io.onelog.metadata.protocol.CommandResponse;
+import io.onelog.metadata.state.CommandLane;
+import io.onelog.metadata.state.ControllerRecord.CommandBatch;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Submits the commands of one lane. One batch is in flight at a time and is repeated unchanged
+ * until it is answered. The controller remembers the last batch's results, so each command is
+ * applied at most once and in order, and the commands that queue up meanwhile share the next round
+ * trip.
+ */
+final class CommandChannel {
+  private static final RecordCodec<Command> COMMAND_CODEC = RecordCodec.of(Command.class);
+  private static final int MAX_BATCH_BYTES = 2 << 20;
+  private static final long MAX_QUEUED_BYTES = 16L * MAX_BATCH_BYTES;
+
+  private final EventLoop loop;
+  private final MetadataConfig config;
+  private final int nodeId;
+  private final long bootId;
+  private final CommandLane lane;
+  private final Consumer<CommandRequest> sender;
+  private final CoalescingTimer sendTimer;
+  private final Counter timeouts;
+  private final Counter refusals;
+  private final Deque<Submission> queue = new ArrayDeque<>();
+
+  private List<Submission> inFlight = List.of();
+  private @Nullable Submission registration;
+  private boolean isOpen;
+  private long queuedBytes;
+  private long sequence;
+  private long lastSendNanos;
+
+  private static final class Submission {
+    final Command command;
+    final int sizeBytes;
+    final long deadlineNanos;
+    final Consumer<CommandResult> callback;
+    boolean isCompleted;
+
+    Submission(Command command, long deadlineNanos, Consumer<CommandResult> callback) {
+      this.command = command;
+      this.sizeBytes = COMMAND_CODEC.encode(command).length;
+      this.deadlineNanos = deadlineNanos;
+      this.callback = callback;
+    }
+
+    void complete(CommandResult result) {
+      if (!isCompleted) {
+        isCompleted = true;
+        callback.accept(result);
+      }
+    }
+  }
+
+  /** {@code sender} passes a request to the controller's leader, or drops it if none is known. */
+  CommandChannel(
+      Environment environment,
+      MetadataConfig config,
+      int nodeId,
+      long bootId,
+      CommandLane lane,
+      Consumer<CommandRequest> sender) {
+    this.loop = environment.loop();
+    this.config = config;
+    this.nodeId = nodeId;
+    this.bootId = bootId;
+    this.lane = lane;
+    this.sender = sender;
+    this.sendTimer = new CoalescingTimer(loop, Duration.ZERO, this::sendNextBatch);
+    this.timeouts = environment.metrics().counter("onelog.metadata.commands.timeouts");
+    this.refusals = environment.metrics().counter("onelog.metadata.commands.refused");
+  }
+
+  /** Starts to send the queued commands. Until then, only a registration is sent. */
+  void open() {
+    isOpen = true;
+    sendTimer.request();
+  }
+
+  /** Sends {@code command} as the next batch, with no timeout. */
+  void submitRegistration(Command.RegisterNode command, Consumer<CommandResult> callback) {
+    registration = new Submission(command, Long.MAX_VALUE, callback);
+    sendTimer.request();
+  }
+
+  void submit(Command command, Consumer<CommandResult> callback) {
+    Submission submission =
+        new Submission(
+            command, loop.getMonotonicNanos() + config.commandTimeout().toNanos(), callback);
+    if (submission.sizeBytes > MAX_BATCH_BYTES) {
+      refuse(
+          submission,
+          Status.LIMIT_EXCEEDED,
+          "sizeBytes=" + submission.sizeBytes + " exceeds " + MAX_BATCH_BYTES);
+    } else if (queue.size() >= config.maxQueuedCommands() || queuedBytes >= MAX_QUEUED_BYTES) {
+      refuse(
+          submission, Status.OVERLOADED, queue.size() + " commands are waiting for the controller");
+    } else {
+      queue.add(submission);
+      queuedBytes += submission.sizeBytes;
+      sendTimer.request();
+    }
+  }
+
+  void onResponse(CommandResponse response) {
+    if (response.bootId() != bootId || response.sequence() != sequence) {
+      return;
+    }
+    List<Submission> answered = inFlight;
+    inFlight = List.of();
+    for (int index = 0; index < answered.size(); index++) {
+      CommandResult result = response.results().get(index);
+      if (!result.isOk()) {
+        refusals.increment();
+      }
+      answered.get(index).complete(result);
+    }
+    sendTimer.request();
+  }
+
+  /** Sends the batch in flight, if there is one. */
+  void sendBatch() {
+    if (!inFlight.isEmpty()) {
+      lastSendNanos = loop.getMonotonicNanos();
+      List<Command> commands = inFlight.stream().map(submission -> submission.command).toList();
+      sender.accept(new CommandRequest(new CommandBatch(nodeId, bootId, lane, sequence, commands)));
+    }
+  }
+
+  /** Repeats an unanswered batch and reports the commands whose deadline has passed. */
+  void checkTimeouts() {
+    long nowNanos = loop.getMonotonicNanos();
+    if (nowNanos - lastSendNanos >= config.retryInterval().toNanos()) {
+      sendBatch();
+    }
+    for (Submission submission : inFlight) {
+      if (!submission.isCompleted && submission.deadlineNanos <= nowNanos) {
+        reportTimeout(submission);
+      }
+    }
+    while (!queue.isEmpty() && queue.getFirst().deadlineNanos <= nowNanos) {
+      reportTimeout(removeFirst());
+    }
+  }
+
+  private void sendNextBatch() {
+    if (!inFlight.isEmpty()) {
+      return;
+    }
+    List<Submission> batch = new ArrayList<>();
+    if (registration != null) {
+      batch.add(registration);
+      registration = null;
+    } else if (isOpen) {
+      int batchBytes = 0;
+      while (!queue.isEmpty() && batchBytes + queue.getFirst().sizeBytes <= MAX_BATCH_BYTES) {
+        batchBytes += queue.getFirst().sizeBytes;
+        batch.add(removeFirst());
+      }
+    }
+    if (!batch.isEmpty()) {
+      inFlight = batch;
+      sequence++;
+      sendBatch();
+    }
+  }
+
+  private Submission removeFirst() {
+    Submission submission = queue.removeFirst();
+    queuedBytes -= submission.sizeBytes;
+    return submission;
+  }
+
+  private void refuse(Submission submission, Status status, String message) {
+    refusals.increment();
+    loop.execute(() -> submission.complete(CommandResult.createFailure(status, message)));
+  }
+
+  private void reportTimeout(Submission submission) {
+    timeouts.increment();
+    submission.complete(
+        CommandResult.createFailure(
+            Status.TIMEOUT,
+            "the controller did not answer within " + config.commandTimeout().toMillis() + " ms"));
+  }
+}

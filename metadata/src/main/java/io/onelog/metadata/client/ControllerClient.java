@@ -1,0 +1,312 @@
+package io.onelog.metadata.client;
+
+import static io.onelog.metadata.ShardInfo.NO_NODE;
+
+import io.onelog.core.Environment;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.GroupDirectory;
+import io.onelog.metadata.LogEnd;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.NodeDescriptor;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRefusedException;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.identity.DiskIdentity;
+import io.onelog.metadata.identity.IdentityKeeper;
+import io.onelog.metadata.protocol.CommandResponse;
+import io.onelog.metadata.protocol.GroupDelta;
+import io.onelog.metadata.protocol.Heartbeat;
+import io.onelog.metadata.protocol.MetadataDelta;
+import io.onelog.metadata.protocol.MetadataUpdate;
+import io.onelog.metadata.state.CommandLane;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Message;
+import io.onelog.transport.Messenger;
+import io.onelog.transport.PeerListener;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link MetadataClient} that talks to the controller's voters. */
+public final class ControllerClient implements MetadataClient {
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerClient.class);
+
+  private final EventLoop loop;
+  private final MetadataConfig config;
+  private final NodeDescriptor node;
+  private final List<Integer> voterNodeIds;
+  private final Messenger messenger;
+  private final @Nullable IdentityKeeper identityKeeper;
+  private final long bootId;
+  private final CommandChannel clusterChannel;
+  private final CommandChannel groupChannel;
+  private final VoteReporter voteReporter;
+  private final MutableMetadataView view = new MutableMetadataView();
+  private final List<Consumer<GroupDirectory>> groupListeners = new ArrayList<>();
+
+  /** The latest image, which the view hides until this process has registered. */
+  private ClusterMetadata received = ClusterMetadata.EMPTY;
+
+  private GroupDirectory groups = GroupDirectory.EMPTY;
+  private long clusterId;
+  private long version;
+  private long controllerTerm;
+  private int controllerId = NO_NODE;
+  private long lastUpdateNanos;
+  private boolean needsSnapshot = true;
+  private long registeredIncarnation;
+  private boolean isRegistering;
+  private boolean isStarted;
+
+  /** {@code identityKeeper} is null on a node that has no data directory. */
+  public ControllerClient(
+      Environment environment,
+      MetadataConfig config,
+      NodeDescriptor node,
+      List<Integer> voterNodeIds,
+      Messenger messenger,
+      @Nullable IdentityKeeper identityKeeper) {
+    this.loop = environment.loop();
+    this.config = config;
+    this.node = node;
+    this.voterNodeIds = voterNodeIds;
+    this.messenger = messenger;
+    this.identityKeeper = identityKeeper;
+    this.bootId = DiskIdentity.createId(loop.getRandom());
+    this.clusterChannel =
+        new CommandChannel(
+            environment, config, node.id(), bootId, CommandLane.CLUSTER, this::sendToController);
+    this.groupChannel =
+        new CommandChannel(
+            environment, config, node.id(), bootId, CommandLane.GROUP, this::sendToController);
+    this.voteReporter = new VoteReporter(loop, this::sendToController);
+    loop.schedulePeriodic(config.heartbeatInterval(), this::onTick);
+  }
+
+  /** Starts to send heartbeats and to register. The data directory, if any, must be verified. */
+  public void start() {
+    clusterId = identityKeeper == null ? 0 : identityKeeper.getClusterId();
+    messenger.register(MetadataUpdate.class, this::onUpdate);
+    messenger.register(CommandResponse.class, this::onResponse);
+    messenger.addListener(
+        new PeerListener() {
+          @Override
+          public void onConnected(Endpoint peer) {
+            if (peer.isMain() && voterNodeIds.contains(peer.nodeId())) {
+              sendHeartbeat(peer.nodeId());
+            }
+          }
+        });
+    isStarted = true;
+    voterNodeIds.forEach(this::sendHeartbeat);
+  }
+
+  @Override
+  public ClusterMetadata getMetadata() {
+    return view.getMetadata();
+  }
+
+  @Override
+  public void addListener(Consumer<ClusterMetadata> listener) {
+    view.addListener(listener);
+  }
+
+  @Override
+  public int getNodeId() {
+    return node.id();
+  }
+
+  @Override
+  public long getIncarnation() {
+    return getMetadata().getIncarnation(node.id());
+  }
+
+  @Override
+  public boolean isControllerReachable() {
+    return isRegistered()
+        && loop.getMonotonicNanos() - lastUpdateNanos < config.failureTimeout().toNanos();
+  }
+
+  @Override
+  public GroupDirectory getGroups() {
+    return isRegistered() ? groups : GroupDirectory.EMPTY;
+  }
+
+  @Override
+  public void addGroupListener(Consumer<GroupDirectory> listener) {
+    groupListeners.add(listener);
+  }
+
+  @Override
+  public void submit(Command command, Consumer<CommandResult> callback) {
+    getChannel(CommandLane.of(command)).submit(command, callback);
+  }
+
+  @Override
+  public void reportLogEnds(List<LogEnd> logEnds) {
+    voteReporter.addVotes(logEnds);
+    voteReporter.removeObsoleteVotes(received);
+  }
+
+  @Override
+  public void renewIncarnation() {
+    if (isRegistered() && !isRegistering) {
+      register(registeredIncarnation);
+    }
+  }
+
+  private boolean isRegistered() {
+    return registeredIncarnation > 0;
+  }
+
+  private CommandChannel getChannel(CommandLane lane) {
+    return lane == CommandLane.CLUSTER ? clusterChannel : groupChannel;
+  }
+
+  private void onTick() {
+    if (isStarted) {
+      voterNodeIds.forEach(this::sendHeartbeat);
+    }
+    voteReporter.sendVotes();
+    clusterChannel.checkTimeouts();
+    groupChannel.checkTimeouts();
+  }
+
+  private void sendHeartbeat(int voterNodeId) {
+    DiskIdentity identity = identityKeeper == null ? null : identityKeeper.getDurableIdentity();
+    messenger.send(
+        Endpoint.ofNode(voterNodeId),
+        new Heartbeat(
+            clusterId,
+            bootId,
+            node.hasRole(NodeRole.STORAGE),
+            needsSnapshot,
+            identity == null ? 0 : identity.generation(),
+            identity == null ? 0 : identity.voterId()));
+  }
+
+  /** Drops {@code message} while the leader is silent, so that retries do not queue up for it. */
+  private void sendToController(Message message) {
+    if (controllerId != NO_NODE
+        && loop.getMonotonicNanos() - lastUpdateNanos < config.failureTimeout().toNanos()) {
+      messenger.send(Endpoint.ofNode(controllerId), message);
+    }
+  }
+
+  private void onUpdate(Endpoint sender, MetadataUpdate update) {
+    if ((clusterId != 0 && update.clusterId() != clusterId)
+        || update.term() < controllerTerm
+        || update.version() < version) {
+      return;
+    }
+    boolean isSnapshot = update.baseVersion() == 0;
+    if (!isSnapshot && update.baseVersion() != version) {
+      if (!needsSnapshot) {
+        needsSnapshot = true;
+        sendHeartbeat(sender.nodeId());
+      }
+      return;
+    }
+    boolean isNewController = update.term() > controllerTerm;
+    clusterId = update.clusterId();
+    controllerTerm = update.term();
+    controllerId = sender.nodeId();
+    version = update.version();
+    lastUpdateNanos = loop.getMonotonicNanos();
+    needsSnapshot = false;
+    applyUpdate(update, isSnapshot);
+    if (!isRegistered() && !isRegistering) {
+      register(received.getIncarnation(node.id()));
+    }
+    if (isNewController) {
+      clusterChannel.sendBatch();
+      groupChannel.sendBatch();
+      voteReporter.sendVotes();
+    }
+  }
+
+  /** Replaces both images before any listener runs, so that listeners see one version. */
+  private void applyUpdate(MetadataUpdate update, boolean isSnapshot) {
+    GroupDelta groupDelta = update.groups();
+    if (groupDelta != null) {
+      groups = groupDelta.applyTo(isSnapshot ? GroupDirectory.EMPTY : groups);
+    }
+    MetadataDelta metadataDelta = update.metadata();
+    if (metadataDelta != null) {
+      received = metadataDelta.applyTo(isSnapshot ? ClusterMetadata.EMPTY : received, controllerId);
+      for (NodeInfo changed : metadataDelta.nodes()) {
+        if (!voterNodeIds.contains(changed.id())) {
+          messenger.setAddress(changed.id(), changed.descriptor().clusterAddress());
+        }
+      }
+      voteReporter.removeObsoleteVotes(received);
+      publishMetadata();
+    }
+    if (groupDelta != null) {
+      publishGroups();
+    }
+  }
+
+  private void onResponse(Endpoint sender, CommandResponse response) {
+    // If the preceding update was lost, the batch is repeated and answered again.
+    if (response.version() <= version) {
+      getChannel(response.lane()).onResponse(response);
+    }
+  }
+
+  private void register(long previousIncarnation) {
+    isRegistering = true;
+    long diskId = identityKeeper == null ? 0 : identityKeeper.getDurableIdentity().diskId();
+    clusterChannel.submitRegistration(
+        new Command.RegisterNode(node, diskId, previousIncarnation), this::onRegistrationResult);
+  }
+
+  private void onRegistrationResult(CommandResult result) {
+    isRegistering = false;
+    if (result.isOk()) {
+      registeredIncarnation = result.value();
+      LOG.info(
+          "Registered nodeId={} in incarnation={} with clusterId={}",
+          node.id(),
+          registeredIncarnation,
+          received.getClusterId());
+      clusterChannel.open();
+      groupChannel.open();
+    } else if (!isRegistered()) {
+      register(received.getIncarnation(node.id()));
+    }
+    publishMetadata();
+    publishGroups();
+  }
+
+  /**
+   * Shows the latest image if it holds this process's incarnation. During a renewal, an image with
+   * a later one waits for the response that says whose it is.
+   */
+  private void publishMetadata() {
+    long incarnation = received.getIncarnation(node.id());
+    if (isRegistered() && incarnation == registeredIncarnation) {
+      view.publish(received);
+    } else if (isRegistered() && !isRegistering) {
+      throw new NodeRefusedException(
+          "another process has registered as nodeId="
+              + node.id()
+              + " in incarnation="
+              + incarnation);
+    }
+  }
+
+  private void publishGroups() {
+    if (isRegistered()) {
+      List.copyOf(groupListeners).forEach(listener -> listener.accept(groups));
+    }
+  }
+}

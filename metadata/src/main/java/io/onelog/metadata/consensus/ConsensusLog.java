@@ -1,0 +1,60 @@
+package io.onelog.metadata.consensus;
+
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * One voter's handle on the controller's replicated log. All methods and callbacks run on the main
+ * loop, and no callback runs inside a method.
+ */
+public interface ConsensusLog {
+  /** The largest entry that {@link #append} accepts. */
+  int MAX_ENTRY_BYTES = 3 << 20;
+
+  /**
+   * Who this voter is.
+   *
+   * @param voterId names this voter's stored votes and log. A node that may have lost any of them
+   *     takes a new id, which has no vote until {@link #ensureVoter} has admitted it.
+   * @param founders the voter ids, by node id, with which the cluster formed
+   * @param minimumIndex an index that this voter has applied before; a stored log that ends earlier
+   *     is damaged
+   */
+  record Membership(long clusterId, long voterId, Map<Integer, Long> founders, long minimumIndex) {}
+
+  /** The replicated state machine. */
+  interface Listener {
+    /** Delivers committed entries in order. Indexes are positive and may have gaps. */
+    void onCommitted(long index, byte[] entry);
+
+    /** Delivers the state up to {@code index}, in place of its entries. */
+    void onSnapshot(long index, byte[] snapshot);
+
+    /** Returns an encoder of the current state that any thread may run later. */
+    Supplier<byte[]> captureSnapshot();
+
+    /** This voter leads, and every entry of earlier terms has been delivered. */
+    void onLeadershipAcquired(long term);
+
+    /** This voter no longer leads. Its undelivered entries may or may not commit. */
+    void onLeadershipLost();
+
+    /** The stored log is unusable. Nothing more is delivered until {@link #open} with a new id. */
+    void onStorageDamaged();
+  }
+
+  /** Starts this voter. It delivers the latest snapshot, if any, and then the later entries. */
+  void open(Membership membership, Listener listener);
+
+  /** Tries to commit {@code entry}. A failure is silent, so callers repeat what they do not see. */
+  void append(byte[] entry);
+
+  /**
+   * On the leader, makes {@code voterId} the voter of {@code nodeId}: it first catches up without a
+   * vote, then replaces the node's previous id. Does nothing if that is done or under way.
+   */
+  void ensureVoter(int nodeId, long voterId);
+
+  /** Stops this voter. */
+  void close();
+}

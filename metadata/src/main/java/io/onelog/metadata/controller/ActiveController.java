@@ -1,0 +1,188 @@
+package io.onelog.metadata.controller;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.loop.Cancellable;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.GroupDirectory;
+import io.onelog.metadata.LogEnd;
+import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.consensus.ConsensusLog;
+import io.onelog.metadata.protocol.CommandResponse;
+import io.onelog.metadata.protocol.GroupDelta;
+import io.onelog.metadata.protocol.Heartbeat;
+import io.onelog.metadata.protocol.MetadataDelta;
+import io.onelog.metadata.state.ControllerEntry;
+import io.onelog.metadata.state.ControllerRecord;
+import io.onelog.metadata.state.ControllerRecord.CommandBatch;
+import io.onelog.metadata.state.ControllerRecord.SetLiveness;
+import io.onelog.metadata.state.ControllerStateMachine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The work of the controller's leader during one term. */
+final class ActiveController {
+  private static final Logger LOG = LoggerFactory.getLogger(ActiveController.class);
+
+  /** Expiry is checked this many times per retention period: every 10 minutes for 7 days. */
+  private static final int EXPIRY_CHECKS_PER_RETENTION = 1000;
+
+  private final MetadataConfig config;
+  private final long clusterId;
+  private final ControllerStateMachine stateMachine;
+  private final FailureDetector detector;
+  private final ProposalQueue proposals;
+  private final ElectionCoordinator elections;
+  private final UpdatePublisher publisher;
+  private final Cancellable expiryTimer;
+  private final Counter nodeFailures;
+  private final Counter electionCount;
+  private final Counter expiredGroups;
+
+  ActiveController(
+      Environment environment,
+      MetadataConfig config,
+      long clusterId,
+      ControllerStateMachine stateMachine,
+      FailureDetector detector,
+      ConsensusLog log,
+      UpdatePublisher publisher) {
+    EventLoop loop = environment.loop();
+    this.config = config;
+    this.clusterId = clusterId;
+    this.stateMachine = stateMachine;
+    this.detector = detector;
+    this.publisher = publisher;
+    this.proposals = new ProposalQueue(loop, config, log, stateMachine.getRunningTimeMs());
+    this.elections = new ElectionCoordinator(loop, config, proposals);
+    this.nodeFailures = environment.metrics().counter("onelog.metadata.node.failures");
+    this.electionCount = environment.metrics().counter("onelog.metadata.elections");
+    this.expiredGroups = environment.metrics().counter("onelog.metadata.groups.expired");
+    Duration expiryInterval =
+        config
+            .groupRetention()
+            .dividedBy(EXPIRY_CHECKS_PER_RETENTION)
+            .plus(config.failureTimeout());
+    this.expiryTimer = loop.schedulePeriodic(expiryInterval, this::expireGroups);
+  }
+
+  /** Announces this leader to the nodes and acts on what the failure detector already knows. */
+  void start() {
+    detector.startGracePeriod();
+    proposeDueChanges();
+    detector.forEachResponsiveNode(this::answerHeartbeat);
+  }
+
+  void close() {
+    proposals.close();
+    expiryTimer.cancel();
+  }
+
+  void answerHeartbeat(int nodeId, Heartbeat heartbeat) {
+    if (stateMachine.isInitialized()) {
+      publisher.answerHeartbeat(nodeId, heartbeat);
+    }
+  }
+
+  void onCommandBatch(CommandBatch batch) {
+    if (stateMachine.isInitialized()) {
+      proposals.proposeBatch(batch);
+    }
+  }
+
+  void onLogEnds(int nodeId, List<LogEnd> logEnds) {
+    elections.addVotes(stateMachine.getMetadata(), nodeId, logEnds);
+    elections.decideElections(stateMachine.getMetadata());
+  }
+
+  /** Proposes whatever the state, the failure detector and the votes call for. */
+  void proposeDueChanges() {
+    proposals.expireProposals();
+    if (!stateMachine.isInitialized()) {
+      proposals.proposeOnce(
+          new ControllerRecord.InitializeCluster(clusterId, config.clusterSettings()));
+      return;
+    }
+    detector.detectOwnPause();
+    ClusterMetadata metadata = stateMachine.getMetadata();
+    for (NodeInfo node : metadata.getNodes()) {
+      if (detector.isAlive(node, stateMachine.getBootId(node.id())) != node.alive()) {
+        proposals.proposeOnce(new SetLiveness(node.id(), node.incarnation(), !node.alive()));
+      }
+    }
+    elections.decideElections(metadata);
+  }
+
+  /** Applies a committed entry and tells the nodes its effects. */
+  void applyEntry(long index, ControllerEntry entry) {
+    ClusterMetadata previousMetadata = stateMachine.getMetadata();
+    GroupDirectory previousGroups = stateMachine.getGroups();
+    List<Runnable> responses = new ArrayList<>();
+    stateMachine.apply(
+        index,
+        entry,
+        (batch, results) -> {
+          CommandResponse response =
+              new CommandResponse(batch.bootId(), batch.lane(), batch.sequence(), index, results);
+          responses.add(() -> publisher.sendResponse(batch.nodeId(), response));
+        });
+    proposals.onCommitted(entry);
+    // A silent node gets its delta when it returns, so nothing queues up for it meanwhile.
+    publisher.publishChanges(detector::isResponsive);
+    responses.forEach(Runnable::run);
+    if (entry.records().stream().anyMatch(ControllerRecord.ExpireGroups.class::isInstance)) {
+      reportExpiredGroups(previousGroups);
+    }
+    if (stateMachine.getMetadata().getVersion() != previousMetadata.getVersion()) {
+      reportChanges(previousMetadata, stateMachine.getMetadata());
+      proposeDueChanges();
+    }
+  }
+
+  private void expireGroups() {
+    if (stateMachine.getGroups().getGroups().stream().anyMatch(group -> !group.hasMembers())) {
+      proposals.proposeOnce(new ControllerRecord.ExpireGroups(config.groupRetention().toMillis()));
+    }
+  }
+
+  private void reportExpiredGroups(GroupDirectory previousGroups) {
+    List<String> groupIds =
+        GroupDelta.between(previousGroups, stateMachine.getGroups()).deletedGroupIds();
+    if (!groupIds.isEmpty()) {
+      expiredGroups.increment(groupIds.size());
+      LOG.info(
+          "Expired {} groups that were unused for {}, the first being '{}'",
+          groupIds.size(),
+          config.groupRetention(),
+          groupIds.getFirst());
+    }
+  }
+
+  private void reportChanges(ClusterMetadata previous, ClusterMetadata metadata) {
+    MetadataDelta delta = MetadataDelta.between(previous, metadata);
+    for (NodeInfo node : delta.nodes()) {
+      LOG.info(
+          "nodeId={} is {} in incarnation={}",
+          node.id(),
+          node.alive() ? "alive" : "dead",
+          node.incarnation());
+      if (!node.alive()) {
+        nodeFailures.increment();
+      }
+    }
+    delta
+        .shards()
+        .forEach(
+            (shardId, shard) -> {
+              if (shard.hasLeader() && previous.getLeaderId(shardId) == ShardInfo.NO_NODE) {
+                electionCount.increment();
+              }
+            });
+  }
+}

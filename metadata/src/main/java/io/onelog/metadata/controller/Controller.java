@@ -1,0 +1,189 @@
+package io.onelog.metadata.controller;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.consensus.ConsensusLog;
+import io.onelog.metadata.identity.DiskIdentity;
+import io.onelog.metadata.identity.IdentityKeeper;
+import io.onelog.metadata.protocol.CommandRequest;
+import io.onelog.metadata.protocol.Heartbeat;
+import io.onelog.metadata.protocol.LogEndReport;
+import io.onelog.metadata.state.ControllerEntry;
+import io.onelog.metadata.state.ControllerStateMachine;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import io.onelog.transport.PeerListener;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One voter of the controller. It always applies the log and listens to heartbeats, and runs an
+ * {@link ActiveController} while it leads.
+ */
+public final class Controller implements ConsensusLog.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
+  private final Environment environment;
+  private final MetadataConfig config;
+  private final List<Integer> voterNodeIds;
+  private final Messenger messenger;
+  private final IdentityKeeper identityKeeper;
+  private final ConsensusLog log;
+  private final ControllerStateMachine stateMachine = new ControllerStateMachine();
+  private final FailureDetector detector;
+  private final Counter foreignHeartbeats;
+  private final Counter termsLed;
+  private final Counter replacedVoters;
+  private final Set<Integer> reportedForeignNodeIds = new HashSet<>();
+  private @Nullable ActiveController active;
+
+  public Controller(
+      Environment environment,
+      MetadataConfig config,
+      List<Integer> voterNodeIds,
+      Messenger messenger,
+      IdentityKeeper identityKeeper,
+      ConsensusLog log) {
+    this.environment = environment;
+    this.config = config;
+    this.voterNodeIds = voterNodeIds;
+    this.messenger = messenger;
+    this.identityKeeper = identityKeeper;
+    this.log = log;
+    this.detector = new FailureDetector(environment.loop(), config);
+    this.foreignHeartbeats = environment.metrics().counter("onelog.metadata.heartbeats.foreign");
+    this.termsLed = environment.metrics().counter("onelog.metadata.controller.terms");
+    this.replacedVoters = environment.metrics().counter("onelog.metadata.voter.replacements");
+  }
+
+  /** Starts to serve nodes and to vote. {@code identity} is verified and durable. */
+  public void start(DiskIdentity identity) {
+    messenger.register(Heartbeat.class, this::onHeartbeat);
+    messenger.register(
+        CommandRequest.class,
+        (_, request) -> runIfLeader(leader -> leader.onCommandBatch(request.batch())));
+    messenger.register(
+        LogEndReport.class,
+        (sender, report) ->
+            runIfLeader(leader -> leader.onLogEnds(sender.nodeId(), report.logEnds())));
+    messenger.addListener(
+        new PeerListener() {
+          @Override
+          public void onConnectionRefused(Endpoint peer) {
+            if (peer.isMain()) {
+              detector.onConnectionRefused(peer.nodeId());
+              runIfLeader(ActiveController::proposeDueChanges);
+            }
+          }
+        });
+    environment
+        .loop()
+        .schedulePeriodic(
+            config.heartbeatInterval().dividedBy(2),
+            () -> runIfLeader(ActiveController::proposeDueChanges));
+    openLog(identity);
+  }
+
+  public boolean isLeader() {
+    return active != null;
+  }
+
+  @Override
+  public void onCommitted(long index, byte[] bytes) {
+    ControllerEntry entry = ControllerEntry.CODEC.decode(bytes);
+    if (active == null) {
+      stateMachine.apply(index, entry, (_, _) -> {});
+    } else {
+      active.applyEntry(index, entry);
+    }
+    identityKeeper.setAppliedIndex(index);
+  }
+
+  @Override
+  public void onSnapshot(long index, byte[] snapshot) {
+    stateMachine.restoreSnapshot(snapshot);
+    identityKeeper.setAppliedIndex(index);
+  }
+
+  @Override
+  public Supplier<byte[]> captureSnapshot() {
+    return stateMachine.captureSnapshot();
+  }
+
+  @Override
+  public void onLeadershipAcquired(long term) {
+    onLeadershipLost();
+    LOG.info("Leading the controller in term={}", term);
+    termsLed.increment();
+    long clusterId = identityKeeper.getClusterId();
+    active =
+        new ActiveController(
+            environment,
+            config,
+            clusterId,
+            stateMachine,
+            detector,
+            log,
+            new UpdatePublisher(messenger, stateMachine, clusterId, term));
+    active.start();
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    if (active != null) {
+      LOG.info("No longer leading the controller");
+      active.close();
+      active = null;
+    }
+  }
+
+  @Override
+  public void onStorageDamaged() {
+    onLeadershipLost();
+    replacedVoters.increment();
+    identityKeeper.replaceVoter(this::openLog);
+  }
+
+  private void openLog(DiskIdentity identity) {
+    log.open(
+        new ConsensusLog.Membership(
+            identity.clusterId(),
+            identity.voterId(),
+            identity.founders(),
+            identity.consensusIndex()),
+        this);
+  }
+
+  private void onHeartbeat(Endpoint sender, Heartbeat heartbeat) {
+    int nodeId = sender.nodeId();
+    if (heartbeat.clusterId() != 0 && heartbeat.clusterId() != identityKeeper.getClusterId()) {
+      foreignHeartbeats.increment();
+      if (reportedForeignNodeIds.add(nodeId)) {
+        LOG.warn(
+            "Refusing nodeId={}, which belongs to clusterId={}",
+            nodeId,
+            Long.toHexString(heartbeat.clusterId()));
+      }
+      return;
+    }
+    identityKeeper.witnessGeneration(nodeId, heartbeat.generation());
+    detector.onHeartbeat(nodeId, heartbeat);
+    if (active != null && voterNodeIds.contains(nodeId) && heartbeat.voterId() != 0) {
+      log.ensureVoter(nodeId, heartbeat.voterId());
+    }
+    runIfLeader(leader -> leader.answerHeartbeat(nodeId, heartbeat));
+  }
+
+  private void runIfLeader(Consumer<ActiveController> action) {
+    if (active != null) {
+      action.accept(active);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.onelog.metadata.controller;
+
+import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.consensus.ConsensusLog;
+import io.onelog.metadata.state.CommandLane;
+import io.onelog.metadata.state.ControllerEntry;
+import io.onelog.metadata.state.ControllerRecord;
+import io.onelog.metadata.state.ControllerRecord.CommandBatch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Packs one term's records into log entries. Group commands wait in their own buffer, which is
+ * appended at a limited rate, so they do not pile up ahead of a leader change.
+ */
+final class ProposalQueue {
+  private static final RecordCodec<ControllerRecord> RECORD_CODEC =
+      RecordCodec.of(ControllerRecord.class);
+
+  /** Leaves room in an entry for one more record of the largest size. */
+  private static final int FLUSH_THRESHOLD_BYTES = ConsensusLog.MAX_ENTRY_BYTES / 4;
+
+  private final EventLoop loop;
+  private final ConsensusLog log;
+  private final long retryIntervalNanos;
+  private final long runningTimeOriginNanos;
+  private final RecordBuffer urgentRecords;
+  private final RecordBuffer groupRecords;
+  private final Map<ControllerRecord, Long> proposalTimesNanos = new HashMap<>();
+  private boolean isClosed;
+
+  /** {@code runningTimeMs} is the value at the start of the term. */
+  ProposalQueue(EventLoop loop, MetadataConfig config, ConsensusLog log, long runningTimeMs) {
+    this.loop = loop;
+    this.log = log;
+    this.retryIntervalNanos = config.retryInterval().toNanos();
+    this.runningTimeOriginNanos =
+        loop.getMonotonicNanos() - Duration.ofMillis(runningTimeMs).toNanos();
+    this.urgentRecords = new RecordBuffer(Duration.ZERO);
+    this.groupRecords = new RecordBuffer(config.groupCommitInterval());
+  }
+
+  void proposeBatch(CommandBatch batch) {
+    (batch.lane() == CommandLane.GROUP ? groupRecords : urgentRecords).add(batch);
+  }
+
+  /** Proposes {@code record}, unless an equal one is in flight and not yet due for a retry. */
+  void proposeOnce(ControllerRecord record) {
+    if (proposalTimesNanos.putIfAbsent(record, loop.getMonotonicNanos()) == null) {
+      urgentRecords.add(record);
+    }
+  }
+
+  void onCommitted(ControllerEntry entry) {
+    entry.records().stream()
+        .filter(record -> !(record instanceof CommandBatch))
+        .forEach(proposalTimesNanos::remove);
+  }
+
+  /** Lets {@link #proposeOnce} repeat the records that have been in flight for too long. */
+  void expireProposals() {
+    long nowNanos = loop.getMonotonicNanos();
+    proposalTimesNanos.values().removeIf(timeNanos -> nowNanos - timeNanos >= retryIntervalNanos);
+  }
+
+  /** Discards what has not been appended. */
+  void close() {
+    isClosed = true;
+  }
+
+  private final class RecordBuffer {
+    private final CoalescingTimer flushTimer;
+    private final List<ControllerRecord> records = new ArrayList<>();
+    private int sizeBytes;
+
+    RecordBuffer(Duration minInterval) {
+      flushTimer = new CoalescingTimer(loop, minInterval, this::flush);
+    }
+
+    void add(ControllerRecord record) {
+      records.add(record);
+      sizeBytes += RECORD_CODEC.encode(record).length;
+      if (sizeBytes >= FLUSH_THRESHOLD_BYTES) {
+        flush();
+      } else {
+        flushTimer.request();
+      }
+    }
+
+    private void flush() {
+      if (!isClosed && !records.isEmpty()) {
+        long runningTimeMs =
+            Duration.ofNanos(loop.getMonotonicNanos() - runningTimeOriginNanos).toMillis();
+        log.append(ControllerEntry.CODEC.encode(new ControllerEntry(runningTimeMs, records)));
+      }
+      records.clear();
+      sizeBytes = 0;
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.onelog.metadata.identity;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * The contents of the identity file.
+ *
+ * @param clusterId 0 until the node has formed or joined a cluster
+ * @param diskId changes when the directory may have lost anything that the node acknowledged
+ * @param voterId changes with {@code diskId}, and when the consensus log alone is damaged
+ * @param generation increases with each write of the file, across all disks of the node
+ * @param consensusIndex an index that {@code voterId} has applied
+ * @param founders the voter ids, by node id, with which the cluster formed
+ * @param witnessedGenerations on a voter, the greatest generation that each node has announced
+ */
+public record DiskIdentity(
+    int nodeId,
+    long clusterId,
+    long diskId,
+    long voterId,
+    long generation,
+    long consensusIndex,
+    Map<Integer, Long> founders,
+    Map<Integer, Long> witnessedGenerations) {
+
+  /**
+   * How far a replaced disk moves past the greatest known generation. An unreachable voter may have
+   * witnessed a later one, and the new disk must not look older than that.
+   */
+  private static final long REPLACEMENT_GENERATION_STEP = 1L << 32;
+
+  static DiskIdentity createEmpty(int nodeId, RandomGenerator random) {
+    return new DiskIdentity(
+        nodeId, 0, createId(random), createId(random), 0, 0, Map.of(), Map.of());
+  }
+
+  /** Returns a positive random id. */
+  public static long createId(RandomGenerator random) {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
+
+  DiskIdentity withCluster(long newClusterId, Map<Integer, Long> newFounders) {
+    return new DiskIdentity(
+        nodeId,
+        newClusterId,
+        diskId,
+        voterId,
+        generation,
+        consensusIndex,
+        new TreeMap<>(newFounders),
+        witnessedGenerations);
+  }
+
+  DiskIdentity withNewDisk(long witnessedGeneration, RandomGenerator random) {
+    return new DiskIdentity(
+        nodeId,
+        clusterId,
+        createId(random),
+        createId(random),
+        witnessedGeneration + REPLACEMENT_GENERATION_STEP,
+        0,
+        founders,
+        witnessedGenerations);
+  }
+
+  DiskIdentity withNewVoter(RandomGenerator random) {
+    return new DiskIdentity(
+        nodeId, clusterId, diskId, createId(random), generation, 0, founders, witnessedGenerations);
+  }
+
+  DiskIdentity withNextGeneration(long appliedIndex, Map<Integer, Long> newWitnessedGenerations) {
+    return new DiskIdentity(
+        nodeId,
+        clusterId,
+        diskId,
+        voterId,
+        generation + 1,
+        Math.max(consensusIndex, appliedIndex),
+        founders,
+        new TreeMap<>(newWitnessedGenerations));
+  }
+}

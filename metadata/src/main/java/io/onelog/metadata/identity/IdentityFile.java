@@ -1,0 +1,59 @@
+package io.onelog.metadata.identity;
+
+import io.onelog.core.disk.DiskFile;
+import io.onelog.core.disk.FileSystem;
+import io.onelog.metadata.consensus.ChecksumFrame;
+import io.onelog.metadata.state.VersionedCodec;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Stores a {@link DiskIdentity} in two files that are overwritten alternately, so that a torn write
+ * leaves the previous identity and a full disk does not stop the writes. All methods block.
+ */
+final class IdentityFile {
+  private static final List<String> PATHS = List.of("identity-0", "identity-1");
+  private static final int FILE_BYTES = 4096;
+  private static final VersionedCodec<DiskIdentity> CODEC =
+      new VersionedCodec<>(DiskIdentity.class, 1);
+
+  private final FileSystem fileSystem;
+  private int nextPathIndex;
+
+  IdentityFile(FileSystem fileSystem) {
+    this.fileSystem = fileSystem;
+  }
+
+  /**
+   * Returns the intact identity with the greatest generation, or else stores and returns {@code
+   * fallback}. The result is durable, even if the last process ended before its sync.
+   */
+  DiskIdentity loadOrCreate(DiskIdentity fallback) throws IOException {
+    DiskIdentity latest = null;
+    for (int index = 0; index < PATHS.size(); index++) {
+      byte[] frame = fileSystem.readFile(PATHS.get(index));
+      byte[] payload = frame == null ? null : ChecksumFrame.unwrap(frame);
+      DiskIdentity identity = payload == null ? null : CODEC.decode(payload);
+      if (identity != null && (latest == null || identity.generation() > latest.generation())) {
+        latest = identity;
+        nextPathIndex = 1 - index;
+      }
+      try (DiskFile file = fileSystem.open(PATHS.get(index), false)) {
+        file.allocate(FILE_BYTES);
+        file.sync();
+      }
+    }
+    fileSystem.syncDirectory("");
+    return latest == null ? write(fallback) : latest;
+  }
+
+  /** Makes {@code identity} durable and returns it. */
+  DiskIdentity write(DiskIdentity identity) throws IOException {
+    try (DiskFile file = fileSystem.open(PATHS.get(nextPathIndex), false)) {
+      file.write(ChecksumFrame.wrap(CODEC.encode(identity)), 0);
+      file.sync();
+    }
+    nextPathIndex = 1 - nextPathIndex;
+    return identity;
+  }
+}

@@ -1,0 +1,25 @@
+package io.onelog.metadata.protocol;
+
+import io.onelog.core.codec.TypeId;
+import io.onelog.transport.Message;
+
+/**
+ * Sent by every node to every voter, so that a new leader already knows who is alive. The leader
+ * answers with a {@link MetadataUpdate}.
+ *
+ * @param clusterId 0 if the node has no disk and has not yet heard from the controller
+ * @param bootId the random id of the sending process
+ * @param needsGroups whether updates must include consumer groups
+ * @param needsSnapshot whether the node lacks the base of the deltas that it is being sent
+ * @param generation the durable generation of the node's disk; 0 if it has none
+ * @param voterId the node's identity in the consensus group; 0 if it has no disk
+ */
+@TypeId(100)
+public record Heartbeat(
+    long clusterId,
+    long bootId,
+    boolean needsGroups,
+    boolean needsSnapshot,
+    long generation,
+    long voterId)
+    implements Message {}

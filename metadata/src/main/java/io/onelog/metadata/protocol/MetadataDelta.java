@@ -1,0 +1,91 @@
+package io.onelog.metadata.protocol;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * The difference between two {@link ClusterMetadata} images. Nodes are never removed.
+ *
+ * @param nodes the new and changed nodes
+ * @param streams the new streams, and those whose settings changed
+ * @param shards the changed shards of the other streams
+ */
+public record MetadataDelta(
+    long version,
+    String clusterId,
+    int commitQuorum,
+    int nextStreamId,
+    List<NodeInfo> nodes,
+    List<StreamInfo> streams,
+    Map<ShardId, ShardInfo> shards,
+    List<Integer> deletedStreamIds) {
+
+  /** Returns the delta that turns {@code base} into {@code target}. */
+  public static MetadataDelta between(ClusterMetadata base, ClusterMetadata target) {
+    List<StreamInfo> streams = new ArrayList<>();
+    Map<ShardId, ShardInfo> shards = new LinkedHashMap<>();
+    for (StreamInfo stream : target.getStreams()) {
+      StreamInfo previous = base.getStream(stream.id());
+      if (previous == null || !previous.config().equals(stream.config())) {
+        streams.add(stream);
+        continue;
+      }
+      for (int index = 0; index < stream.getShardCount(); index++) {
+        if (!Objects.equals(previous.getShard(index), stream.getShard(index))) {
+          shards.put(new ShardId(stream.id(), index), stream.shards().get(index));
+        }
+      }
+    }
+    return new MetadataDelta(
+        target.getVersion(),
+        target.getClusterId(),
+        target.getCommitQuorum(),
+        target.getNextStreamId(),
+        target.getNodes().stream().filter(node -> !node.equals(base.getNode(node.id()))).toList(),
+        streams,
+        shards,
+        base.getStreams().stream().map(StreamInfo::id).filter(target::isStreamDeleted).toList());
+  }
+
+  /** Returns the target image, with {@code controllerId} as its controller. */
+  public ClusterMetadata applyTo(ClusterMetadata base, int controllerId) {
+    Map<Integer, NodeInfo> newNodes = new TreeMap<>();
+    base.getNodes().forEach(node -> newNodes.put(node.id(), node));
+    nodes.forEach(node -> newNodes.put(node.id(), node));
+
+    Map<Integer, StreamInfo> newStreams = new TreeMap<>();
+    base.getStreams().forEach(stream -> newStreams.put(stream.id(), stream));
+    streams.forEach(stream -> newStreams.put(stream.id(), stream));
+    deletedStreamIds.forEach(newStreams::remove);
+
+    Map<Integer, List<ShardInfo>> changedShardLists = new TreeMap<>();
+    shards.forEach(
+        (shardId, shard) ->
+            changedShardLists
+                .computeIfAbsent(
+                    shardId.streamId(),
+                    id -> new ArrayList<>(requireNonNull(base.getStream(id)).shards()))
+                .set(shardId.index(), shard));
+    changedShardLists.forEach(
+        (id, list) -> newStreams.put(id, requireNonNull(base.getStream(id)).withShards(list)));
+    return new ClusterMetadata(
+        version,
+        clusterId,
+        controllerId,
+        commitQuorum,
+        nextStreamId,
+        newNodes.values(),
+        newStreams.values());
+  }
+}

@@ -1,0 +1,24 @@
+package io.onelog.metadata.protocol;
+
+import io.onelog.core.codec.TypeId;
+import io.onelog.transport.Message;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a node's images from {@code baseVersion} to {@code version}. Versions are indexes of the
+ * consensus log.
+ *
+ * @param term the sender's consensus term
+ * @param baseVersion 0 for a snapshot, whose deltas apply to empty images
+ * @param metadata null if no node or stream changed
+ * @param groups null if no group changed
+ */
+@TypeId(101)
+public record MetadataUpdate(
+    long clusterId,
+    long term,
+    long baseVersion,
+    long version,
+    @Nullable MetadataDelta metadata,
+    @Nullable GroupDelta groups)
+    implements Message {}

@@ -1,0 +1,106 @@
+package io.onelog.metadata.service;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.Environment;
+import io.onelog.core.HostPort;
+import io.onelog.core.disk.FileSystem;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.NodeDescriptor;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.client.ControllerClient;
+import io.onelog.metadata.consensus.ConsensusLog;
+import io.onelog.metadata.controller.Controller;
+import io.onelog.metadata.identity.IdentityKeeper;
+import io.onelog.transport.Messenger;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A node's metadata client, with its disk identity and its controller voter if it has them. */
+public final class MetadataService {
+  private final ControllerClient client;
+  private final @Nullable IdentityKeeper identityKeeper;
+  private final @Nullable Controller controller;
+  private final @Nullable ConsensusLog log;
+
+  /**
+   * Creates the components. The service keeps the addresses in {@code messenger} up to date.
+   *
+   * @param voters the cluster addresses of the controller's voters by node id; equal on all nodes
+   * @param fileSystem the data directory; ignored, and may be null, on a gateway-only node
+   * @param log null unless {@code node} is a voter
+   */
+  public MetadataService(
+      Environment environment,
+      MetadataConfig config,
+      NodeDescriptor node,
+      Map<Integer, HostPort> voters,
+      Messenger messenger,
+      @Nullable FileSystem fileSystem,
+      @Nullable ConsensusLog log) {
+    boolean isVoter = node.hasRole(NodeRole.CONTROLLER);
+    if (voters.isEmpty() || isVoter != voters.containsKey(node.id()) || isVoter != (log != null)) {
+      throw new IllegalArgumentException(
+          "a node has the controller role exactly if it is a voter: nodeId=%d, roles=%s, voters=%s"
+              .formatted(node.id(), node.roles(), voters));
+    }
+    List<Integer> voterNodeIds = voters.keySet().stream().sorted().toList();
+    new TreeMap<>(voters).forEach(messenger::setAddress);
+    this.log = log;
+    this.identityKeeper =
+        isVoter || node.hasRole(NodeRole.STORAGE)
+            ? new IdentityKeeper(
+                environment,
+                config,
+                node,
+                voterNodeIds,
+                messenger,
+                requireNonNull(fileSystem, "fileSystem"))
+            : null;
+    this.controller =
+        log == null
+            ? null
+            : new Controller(
+                environment, config, voterNodeIds, messenger, requireNonNull(identityKeeper), log);
+    this.client =
+        new ControllerClient(environment, config, node, voterNodeIds, messenger, identityKeeper);
+  }
+
+  /** Returns the client. It may be used before {@link #start}. */
+  public MetadataClient getClient() {
+    return client;
+  }
+
+  /** Returns whether this node leads the controller. */
+  public boolean isControllerLeader() {
+    return controller != null && controller.isLeader();
+  }
+
+  /**
+   * Verifies the data directory, then starts the voter and registers the node, all asynchronously.
+   * A {@link io.onelog.metadata.NodeRefusedException} may later escape to the loop.
+   */
+  public void start() {
+    if (identityKeeper == null) {
+      client.start();
+      return;
+    }
+    identityKeeper.start(
+        identity -> {
+          if (controller != null) {
+            controller.start(identity);
+          }
+          client.start();
+        });
+  }
+
+  /** Stops the voter. The other components end with the loop. */
+  public void close() {
+    if (log != null) {
+      log.close();
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.onelog.metadata.state;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.TypeId;
+import io.onelog.metadata.ClusterSettings;
+import io.onelog.metadata.Command;
+import java.util.List;
+
+/** One change in the controller's log. Applying a record again, or too late, has no effect. */
+public sealed interface ControllerRecord {
+
+  /** The first record of a cluster. */
+  @TypeId(1)
+  record InitializeCluster(long clusterId, ClusterSettings settings) implements ControllerRecord {}
+
+  /**
+   * Commands from one node. A node has at most one batch per lane in flight.
+   *
+   * @param bootId the random id of the sending process
+   * @param sequence counts the batches of this process and lane, from 1
+   */
+  @TypeId(2)
+  record CommandBatch(
+      int nodeId, long bootId, CommandLane lane, long sequence, List<Command> commands)
+      implements ControllerRecord {}
+
+  /** Declares an incarnation dead or alive. */
+  @TypeId(3)
+  record SetLiveness(int nodeId, long incarnation, boolean alive) implements ControllerRecord {}
+
+  /** Ends the election of {@code leaderEpoch}. */
+  @TypeId(4)
+  record ElectLeader(ShardId shardId, int leaderEpoch, int leaderId) implements ControllerRecord {}
+
+  /** Deletes the groups that have no members and have been unused for {@code retentionMs}. */
+  @TypeId(5)
+  record ExpireGroups(long retentionMs) implements ControllerRecord {}
+}

@@ -1,0 +1,187 @@
+package io.onelog.metadata.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.ClusterSettings;
+import io.onelog.metadata.GroupDirectory;
+import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The controller's tables. It builds an immutable image of them at most once per change. */
+final class ControllerState {
+  private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
+      new VersionedCodec<>(Snapshot.class, 1);
+
+  /** The index of the last applied log entry. */
+  long version;
+
+  long runningTimeMs;
+  long clusterId;
+  ClusterSettings settings = ClusterSettings.DEFAULT;
+  long nextProducerId;
+  final SortedMap<Integer, NodeSession> sessions = new TreeMap<>();
+
+  private final SortedMap<Integer, NodeInfo> nodes = new TreeMap<>();
+  private final SortedMap<Integer, StreamInfo> streams = new TreeMap<>();
+  private final SortedMap<String, GroupInfo> groups = new TreeMap<>();
+  private int nextStreamId;
+  private long metadataVersion;
+  private @Nullable ClusterMetadata metadataImage;
+  private @Nullable GroupDirectory groupImage;
+
+  record Snapshot(
+      long version,
+      long metadataVersion,
+      long runningTimeMs,
+      long clusterId,
+      ClusterSettings settings,
+      long nextProducerId,
+      int nextStreamId,
+      Map<Integer, NodeSession> sessions,
+      List<NodeInfo> nodes,
+      List<StreamInfo> streams,
+      List<GroupInfo> groups) {}
+
+  static ControllerState decodeSnapshot(byte[] bytes) {
+    Snapshot snapshot = SNAPSHOT_CODEC.decode(bytes);
+    ControllerState state = new ControllerState();
+    snapshot.nodes().forEach(state::putNode);
+    snapshot.streams().forEach(state::putStream);
+    snapshot.groups().forEach(state::putGroup);
+    state.sessions.putAll(snapshot.sessions());
+    state.version = snapshot.version();
+    state.metadataVersion = snapshot.metadataVersion();
+    state.runningTimeMs = snapshot.runningTimeMs();
+    state.clusterId = snapshot.clusterId();
+    state.settings = snapshot.settings();
+    state.nextProducerId = snapshot.nextProducerId();
+    state.nextStreamId = snapshot.nextStreamId();
+    return state;
+  }
+
+  /** Returns an encoder of the current state that any thread may run later. */
+  Supplier<byte[]> captureSnapshot() {
+    Snapshot snapshot =
+        new Snapshot(
+            version,
+            metadataVersion,
+            runningTimeMs,
+            clusterId,
+            settings,
+            nextProducerId,
+            nextStreamId,
+            new TreeMap<>(sessions),
+            List.copyOf(nodes.values()),
+            List.copyOf(streams.values()),
+            List.copyOf(groups.values()));
+    return () -> SNAPSHOT_CODEC.encode(snapshot);
+  }
+
+  void initialize(long newClusterId, ClusterSettings newSettings) {
+    clusterId = newClusterId;
+    settings = newSettings;
+    invalidateMetadata();
+  }
+
+  ClusterMetadata getMetadata() {
+    if (metadataImage == null) {
+      metadataImage =
+          new ClusterMetadata(
+              metadataVersion,
+              Long.toHexString(clusterId),
+              ShardInfo.NO_NODE,
+              settings.commitQuorum(),
+              nextStreamId,
+              nodes.values(),
+              streams.values());
+    }
+    return metadataImage;
+  }
+
+  GroupDirectory getGroups() {
+    if (groupImage == null) {
+      groupImage = new GroupDirectory(groups.values());
+    }
+    return groupImage;
+  }
+
+  @Nullable NodeInfo getNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  void putNode(NodeInfo node) {
+    nodes.put(node.id(), node);
+    invalidateMetadata();
+  }
+
+  void putStream(StreamInfo stream) {
+    streams.put(stream.id(), stream);
+    nextStreamId = Math.max(nextStreamId, stream.id() + 1);
+    invalidateMetadata();
+  }
+
+  void removeStream(int streamId) {
+    streams.remove(streamId);
+    invalidateMetadata();
+  }
+
+  @Nullable ShardInfo getShard(ShardId shardId) {
+    StreamInfo stream = streams.get(shardId.streamId());
+    return stream == null ? null : stream.getShard(shardId.index());
+  }
+
+  void putShard(ShardId shardId, ShardInfo shard) {
+    StreamInfo stream = requireNonNull(streams.get(shardId.streamId()));
+    List<ShardInfo> shards = new ArrayList<>(stream.shards());
+    shards.set(shardId.index(), shard);
+    putStream(stream.withShards(shards));
+  }
+
+  /** Replaces each shard that has a replica on {@code nodeId} by the result of {@code update}. */
+  void updateShardsOf(int nodeId, UnaryOperator<ShardInfo> update) {
+    for (StreamInfo stream : List.copyOf(streams.values())) {
+      List<ShardInfo> shards =
+          stream.shards().stream()
+              .map(shard -> shard.replicas().contains(nodeId) ? update.apply(shard) : shard)
+              .toList();
+      if (!shards.equals(stream.shards())) {
+        putStream(stream.withShards(shards));
+      }
+    }
+  }
+
+  @Nullable GroupInfo getGroup(String groupId) {
+    return groups.get(groupId);
+  }
+
+  int getGroupCount() {
+    return groups.size();
+  }
+
+  void putGroup(GroupInfo group) {
+    groups.put(group.groupId(), group);
+    groupImage = null;
+  }
+
+  void removeGroup(String groupId) {
+    groups.remove(groupId);
+    groupImage = null;
+  }
+
+  private void invalidateMetadata() {
+    metadataImage = null;
+    metadataVersion = version;
+  }
+}

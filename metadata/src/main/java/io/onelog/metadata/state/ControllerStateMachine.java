@@ -1,0 +1,152 @@
+package io.onelog.metadata.state;
+
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.CommandResult.Status;
+import io.onelog.metadata.GroupDirectory;
+import io.onelog.metadata.state.ControllerRecord.CommandBatch;
+import io.onelog.metadata.state.NodeSession.AppliedBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the consensus log's entries to the controller's state. */
+public final class ControllerStateMachine {
+  private ControllerState state = new ControllerState();
+
+  /** Returns the index of the last applied entry. */
+  public long getVersion() {
+    return state.version;
+  }
+
+  public boolean isInitialized() {
+    return state.clusterId != 0;
+  }
+
+  /** See {@link ControllerEntry#runningTimeMs()}. */
+  public long getRunningTimeMs() {
+    return state.runningTimeMs;
+  }
+
+  /** Returns the same object until a node or stream changes. It names no controller. */
+  public ClusterMetadata getMetadata() {
+    return state.getMetadata();
+  }
+
+  /** Returns the same object until a group changes. */
+  public GroupDirectory getGroups() {
+    return state.getGroups();
+  }
+
+  /** Returns the boot id of the process that last registered as {@code nodeId}, or 0. */
+  public long getBootId(int nodeId) {
+    NodeSession session = state.sessions.get(nodeId);
+    return session == null ? 0 : session.bootId();
+  }
+
+  /** Returns an encoder of the current state that any thread may run later. */
+  public Supplier<byte[]> captureSnapshot() {
+    return state.captureSnapshot();
+  }
+
+  /** Replaces the state, unless it is already more recent than {@code snapshot}. */
+  public void restoreSnapshot(byte[] snapshot) {
+    ControllerState restored = ControllerState.decodeSnapshot(snapshot);
+    if (restored.version > state.version) {
+      state = restored;
+    }
+  }
+
+  /**
+   * Applies {@code entry}, unless the state already includes {@code index}.
+   *
+   * @param resultListener gets the results of each command batch; for a repeated batch, the
+   *     original ones
+   */
+  public void apply(
+      long index,
+      ControllerEntry entry,
+      BiConsumer<CommandBatch, List<CommandResult>> resultListener) {
+    if (index <= state.version) {
+      return;
+    }
+    state.version = index;
+    state.runningTimeMs = Math.max(state.runningTimeMs, entry.runningTimeMs());
+    for (ControllerRecord record : entry.records()) {
+      switch (record) {
+        case ControllerRecord.InitializeCluster initialize -> {
+          if (!isInitialized()) {
+            state.initialize(initialize.clusterId(), initialize.settings());
+          }
+        }
+        case CommandBatch batch -> applyBatch(batch, resultListener);
+        case ControllerRecord.SetLiveness liveness -> NodeRules.setLiveness(state, liveness);
+        case ControllerRecord.ElectLeader election -> ShardRules.electLeader(state, election);
+        case ControllerRecord.ExpireGroups expiry -> GroupRules.expireGroups(state, expiry);
+      }
+    }
+  }
+
+  private void applyBatch(
+      CommandBatch batch, BiConsumer<CommandBatch, List<CommandResult>> resultListener) {
+    NodeSession session = getSession(batch);
+    AppliedBatch last = session == null ? AppliedBatch.NONE : session.getLastBatch(batch.lane());
+    if (batch.sequence() == last.sequence()) {
+      resultListener.accept(batch, last.results());
+    } else if (batch.sequence() > last.sequence()) {
+      List<CommandResult> results = new ArrayList<>();
+      for (Command command : batch.commands()) {
+        results.add(applyCommand(batch, command));
+      }
+      // The batch itself may have registered its sender.
+      session = getSession(batch);
+      if (session != null) {
+        state.sessions.put(
+            batch.nodeId(),
+            session.withLastBatch(batch.lane(), new AppliedBatch(batch.sequence(), results)));
+      }
+      resultListener.accept(batch, results);
+    }
+  }
+
+  private @Nullable NodeSession getSession(CommandBatch batch) {
+    NodeSession session = state.sessions.get(batch.nodeId());
+    return session != null && session.bootId() == batch.bootId() ? session : null;
+  }
+
+  private CommandResult applyCommand(CommandBatch batch, Command command) {
+    int nodeId = batch.nodeId();
+    if (getSession(batch) == null && !(command instanceof Command.RegisterNode)) {
+      return CommandResult.createFailure(
+          Status.CONFLICT, "another process is registered as nodeId=" + nodeId);
+    }
+    return switch (command) {
+      case Command.Barrier _ -> CommandResult.OK;
+      case Command.RegisterNode register -> NodeRules.registerNode(state, batch.bootId(), register);
+      case Command.ChangeIsr change -> ShardRules.changeIsrs(state, nodeId, change);
+      case Command.ReportDamagedReplicas report -> ShardRules.reportDamage(state, nodeId, report);
+      case Command.ResignLeadership resign -> ShardRules.resignLeadership(state, nodeId, resign);
+      case Command.CreateStream create -> StreamRules.createStream(state, create);
+      case Command.DeleteStream delete -> StreamRules.deleteStream(state, delete);
+      case Command.UpdateStreamConfig update -> StreamRules.updateConfig(state, update);
+      case Command.AllocateProducerIds allocate -> allocateProducerIds(allocate.count());
+      case Command.SaveGroup save -> GroupRules.saveGroup(state, save);
+      case Command.CommitOffsets commit -> GroupRules.commitOffsets(state, commit);
+      case Command.DeleteGroup delete -> GroupRules.deleteGroup(state, delete);
+      case Command.DeleteOffsets delete -> GroupRules.deleteOffsets(state, delete);
+    };
+  }
+
+  private CommandResult allocateProducerIds(int count) {
+    if (count <= 0) {
+      return CommandResult.createFailure(
+          Status.INVALID_CONFIG, "expected a positive count, got " + count);
+    }
+    long firstId = state.nextProducerId;
+    state.nextProducerId += count;
+    return CommandResult.createSuccess(firstId);
+  }
+}

@@ -1,0 +1,60 @@
+package io.onelog.metadata.state;
+
+import static io.onelog.metadata.ShardInfo.NO_NODE;
+
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.CommandResult.Status;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.state.NodeSession.AppliedBatch;
+
+/** Registration and liveness of nodes. */
+final class NodeRules {
+  private NodeRules() {}
+
+  /**
+   * Commits the next incarnation. The compare-and-set on the previous one keeps a delayed request
+   * of a dead process from displacing its successor.
+   */
+  static CommandResult registerNode(
+      ControllerState state, long bootId, Command.RegisterNode command) {
+    int nodeId = command.descriptor().id();
+    NodeInfo previous = state.getNode(nodeId);
+    long previousIncarnation = previous == null ? 0 : previous.incarnation();
+    if (command.previousIncarnation() != previousIncarnation) {
+      return CommandResult.createFailure(
+          Status.CONFLICT, "nodeId=" + nodeId + " is in incarnation=" + previousIncarnation);
+    }
+    NodeSession session = state.sessions.get(nodeId);
+    boolean isDiskReplaced = session != null && session.diskId() != command.diskId();
+    if (session == null || session.bootId() != bootId) {
+      state.sessions.put(
+          nodeId, new NodeSession(bootId, command.diskId(), AppliedBatch.NONE, AppliedBatch.NONE));
+    }
+    state.putNode(new NodeInfo(command.descriptor(), previousIncarnation + 1, true));
+    state.updateShardsOf(
+        nodeId,
+        shard ->
+            isDiskReplaced
+                ? ShardRules.markDamaged(shard, nodeId)
+                : ShardRules.revokeAuthority(shard, nodeId));
+    StreamRules.createInitialStreams(state);
+    return CommandResult.createSuccess(previousIncarnation + 1);
+  }
+
+  /** Records liveness. A death starts the elections of all the node's shards in the same entry. */
+  static void setLiveness(ControllerState state, ControllerRecord.SetLiveness record) {
+    NodeInfo node = state.getNode(record.nodeId());
+    if (node == null
+        || node.incarnation() != record.incarnation()
+        || node.alive() == record.alive()) {
+      return;
+    }
+    state.putNode(node.withAlive(record.alive()));
+    if (!record.alive()) {
+      state.updateShardsOf(
+          node.id(),
+          shard -> shard.leaderId() == node.id() ? shard.withElection(NO_NODE, NO_NODE) : shard);
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.onelog.metadata.state;
+
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ShardInfo;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Chooses the replicas of a new stream. A shard's replicas go to distinct racks where possible.
+ * Within that rule, preferred leaders and replicas are balanced first within the stream, because
+ * streams differ greatly in traffic, and then across all streams.
+ */
+final class ReplicaPlacement {
+  private ReplicaPlacement() {}
+
+  /** The replicas that one storage node has been given. */
+  private static final class Load {
+    final NodeInfo node;
+    int streamLeaderCount;
+    int streamReplicaCount;
+    int otherLeaderCount;
+    int otherReplicaCount;
+
+    Load(NodeInfo node) {
+      this.node = node;
+    }
+
+    boolean sharesRack(Load other) {
+      String rack = node.descriptor().rack();
+      return !rack.isEmpty() && rack.equals(other.node.descriptor().rack());
+    }
+  }
+
+  /** Returns whether enough storage nodes have registered and one of them is alive. */
+  static boolean isPossible(ClusterMetadata metadata, int replicationFactor) {
+    return !metadata.getLiveNodes(NodeRole.STORAGE).isEmpty()
+        && getCandidates(metadata, replicationFactor).size() >= replicationFactor;
+  }
+
+  /** Requires {@link #isPossible}. All logs start empty, so each shard has its leader at once. */
+  static List<ShardInfo> placeShards(
+      ClusterMetadata metadata, int replicationFactor, int shardCount) {
+    SortedMap<Integer, Load> loads = new TreeMap<>();
+    getCandidates(metadata, replicationFactor)
+        .forEach(node -> loads.put(node.id(), new Load(node)));
+    metadata.forEachShard(
+        (_, shard) -> {
+          for (int nodeId : shard.replicas()) {
+            Load load = loads.get(nodeId);
+            if (load != null) {
+              load.otherReplicaCount++;
+              load.otherLeaderCount += nodeId == shard.getPreferredLeaderId() ? 1 : 0;
+            }
+          }
+        });
+    List<ShardInfo> shards = new ArrayList<>();
+    for (int index = 0; index < shardCount; index++) {
+      List<Integer> replicas = chooseReplicas(loads.values(), replicationFactor);
+      List<Integer> live = replicas.stream().filter(metadata::isAlive).toList();
+      List<Integer> isr = live.size() >= ShardInfo.MIN_ISR_SIZE ? live : replicas;
+      shards.add(
+          new ShardInfo(
+              replicas,
+              live.isEmpty() ? ShardInfo.NO_NODE : live.getFirst(),
+              1,
+              isr,
+              List.of(),
+              0));
+    }
+    return shards;
+  }
+
+  /** Dead nodes get replicas only if there are too few live ones. */
+  private static List<NodeInfo> getCandidates(ClusterMetadata metadata, int replicationFactor) {
+    List<NodeInfo> live = metadata.getLiveNodes(NodeRole.STORAGE);
+    return live.size() >= replicationFactor
+        ? live
+        : metadata.getNodes().stream().filter(node -> node.hasRole(NodeRole.STORAGE)).toList();
+  }
+
+  private static List<Integer> chooseReplicas(Collection<Load> loads, int replicationFactor) {
+    List<Load> remaining = new ArrayList<>(loads);
+    List<Load> chosen = new ArrayList<>();
+    Comparator<Load> leaderOrder =
+        Comparator.<Load>comparingInt(load -> load.streamLeaderCount)
+            .thenComparingInt(load -> load.otherLeaderCount)
+            .thenComparingInt(load -> load.streamReplicaCount);
+    Comparator<Load> followerOrder =
+        Comparator.<Load>comparingLong(load -> chosen.stream().filter(load::sharesRack).count())
+            .thenComparingInt(load -> load.streamReplicaCount)
+            .thenComparingInt(load -> -load.streamLeaderCount)
+            .thenComparingInt(load -> load.otherReplicaCount);
+    while (chosen.size() < replicationFactor) {
+      Load next = Collections.min(remaining, chosen.isEmpty() ? leaderOrder : followerOrder);
+      next.streamLeaderCount += chosen.isEmpty() ? 1 : 0;
+      next.streamReplicaCount++;
+      remaining.remove(next);
+      chosen.add(next);
+    }
+    return chosen.stream().map(load -> load.node.id()).toList();
+  }
+}

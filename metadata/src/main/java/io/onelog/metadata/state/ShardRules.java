@@ -1,0 +1,131 @@
+package io.onelog.metadata.state;
+
+import static io.onelog.core.Invariants.checkInvariant;
+import static io.onelog.metadata.ShardInfo.NO_NODE;
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.Command.IsrChange;
+import io.onelog.metadata.Command.IsrMember;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.CommandResult.Status;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.ShardInfo;
+import java.util.List;
+
+/** Leadership and ISR transitions of shards. */
+final class ShardRules {
+  private ShardRules() {}
+
+  static void electLeader(ControllerState state, ControllerRecord.ElectLeader record) {
+    ShardInfo shard = state.getShard(record.shardId());
+    NodeInfo winner = state.getNode(record.leaderId());
+    if (shard != null
+        && !shard.hasLeader()
+        && shard.leaderEpoch() == record.leaderEpoch()
+        && winner != null
+        && winner.alive()) {
+      checkInvariant(
+          shard.isIntactIsrMember(winner.id()),
+          "%s elects an ineligible replica of %s",
+          record,
+          shard);
+      state.putShard(record.shardId(), shard.withLeader(winner.id()));
+    }
+  }
+
+  static CommandResult resignLeadership(
+      ControllerState state, int nodeId, Command.ResignLeadership command) {
+    ShardInfo shard = state.getShard(command.shardId());
+    if (shard == null
+        || shard.leaderId() != nodeId
+        || shard.leaderEpoch() != command.leaderEpoch()) {
+      return CommandResult.createFailure(
+          Status.CONFLICT,
+          "nodeId="
+              + nodeId
+              + " does not lead shardId="
+              + command.shardId()
+              + " in leaderEpoch="
+              + command.leaderEpoch());
+    }
+    state.putShard(command.shardId(), shard.withElection(command.successorId(), nodeId));
+    return CommandResult.OK;
+  }
+
+  static CommandResult reportDamage(
+      ControllerState state, int nodeId, Command.ReportDamagedReplicas command) {
+    for (ShardId shardId : command.shardIds()) {
+      ShardInfo shard = state.getShard(shardId);
+      if (shard != null && shard.replicas().contains(nodeId)) {
+        state.putShard(shardId, markDamaged(shard, nodeId));
+      }
+    }
+    return CommandResult.OK;
+  }
+
+  static CommandResult changeIsrs(ControllerState state, int nodeId, Command.ChangeIsr command) {
+    int refusedCount = 0;
+    for (IsrChange change : command.changes()) {
+      ShardInfo shard = state.getShard(change.shardId());
+      if (shard != null && shard.leaderId() == nodeId && isAcceptable(state, shard, change)) {
+        List<Integer> isr = getMemberIds(change);
+        List<Integer> damaged =
+            shard.damaged().stream()
+                .filter(id -> isr.contains(id) && !change.repaired().contains(id))
+                .toList();
+        state.putShard(change.shardId(), shard.withIsr(isr, damaged));
+      } else {
+        refusedCount++;
+      }
+    }
+    return refusedCount == 0
+        ? CommandResult.OK
+        : CommandResult.createFailure(Status.CONFLICT, "refusedCount=" + refusedCount);
+  }
+
+  /**
+   * Voids what the log of {@code nodeId} has earned so far: its leadership, or the vote that it may
+   * have cast in a running election. Both start a new epoch.
+   */
+  static ShardInfo revokeAuthority(ShardInfo shard, int nodeId) {
+    boolean hasAuthority =
+        shard.hasLeader() ? shard.leaderId() == nodeId : shard.isIntactIsrMember(nodeId);
+    return hasAuthority ? shard.withElection(NO_NODE, NO_NODE) : shard;
+  }
+
+  /**
+   * Takes the vote from {@code nodeId}. The ISR version increases even if it is no member, to void
+   * a proposal in flight that would add it on the strength of the data that it has lost.
+   */
+  static ShardInfo markDamaged(ShardInfo shard, int nodeId) {
+    List<Integer> damaged =
+        shard.isr().stream().filter(id -> id == nodeId || shard.damaged().contains(id)).toList();
+    return revokeAuthority(shard, nodeId).withIsr(shard.isr(), damaged);
+  }
+
+  private static boolean isAcceptable(ControllerState state, ShardInfo shard, IsrChange change) {
+    List<Integer> isr = getMemberIds(change);
+    if (change.leaderEpoch() != shard.leaderEpoch()
+        || change.isrVersion() != shard.isrVersion()
+        || isr.size() < ShardInfo.MIN_ISR_SIZE
+        || !isr.contains(shard.leaderId())
+        || !shard.replicas().containsAll(isr)) {
+      return false;
+    }
+    for (IsrMember member : change.isr()) {
+      boolean gainsVote =
+          !shard.isr().contains(member.nodeId()) || change.repaired().contains(member.nodeId());
+      NodeInfo node = requireNonNull(state.getNode(member.nodeId()));
+      if (gainsVote && (!node.alive() || node.incarnation() != member.incarnation())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static List<Integer> getMemberIds(IsrChange change) {
+    return change.isr().stream().map(IsrMember::nodeId).distinct().toList();
+  }
+}

@@ -1,0 +1,140 @@
+package io.onelog.metadata.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.onelog.metadata.Command;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.testing.SimulatedMetadataCluster;
+import io.onelog.testkit.SimulatedDisk;
+import io.onelog.testkit.Simulator;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DiskIdentityTest extends ClusterTestBase {
+  @Test
+  void shouldNotFormClusterUntilEveryVoterHasAnswered() {
+    cluster.startNode(0);
+    cluster.startNode(1);
+    simulator.runFor(TIMEOUT);
+    assertThat(cluster.getConsensus().getClusterCount()).isZero();
+    cluster.startNode(2);
+    cluster.waitUntilReady();
+    assertThat(cluster.getConsensus().getClusterCount()).isEqualTo(1);
+  }
+
+  @Test
+  void shouldNotFormSecondClusterFromMajorityOfErasedVoters() {
+    startAndRun();
+    List.of(0, 1, 2).forEach(this::crashNode);
+    for (int nodeId : List.of(0, 1)) {
+      getDisk(nodeId).erase();
+      cluster.startNode(nodeId);
+    }
+    simulator.runFor(TIMEOUT);
+    cluster.startNode(2);
+    simulator.runFor(TIMEOUT);
+    assertThat(cluster.getConsensus().getClusterCount()).isEqualTo(1);
+    assertThat(cluster.getControllerLeaderId()).isEqualTo(ShardInfo.NO_NODE);
+  }
+
+  @Test
+  void shouldKeepVotesAfterPowerLossOfAllNodes() {
+    startAndRun();
+    List.of(0, 1, 2).forEach(nodeId -> cluster.getNode(nodeId).process().getHost().losePower());
+    cluster.startVoters();
+    simulator.runFor(TIMEOUT);
+    assertThat(getShards()).allMatch(shard -> shard.hasLeader() && shard.damaged().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void shouldMarkReplicasOfErasedDiskDamagedAndReadmitItsVoter(int nodeId) {
+    startAndRun();
+    crashNode(nodeId);
+    getDisk(nodeId).erase();
+    startAndRegister(nodeId);
+    assertAllReplicasDamaged(nodeId);
+
+    simulator.runFor(Duration.ofSeconds(1));
+    crashNode((nodeId + 1) % 3);
+    assertThat(cluster.executeCommand(nodeId, new Command.Barrier()).isOk()).isTrue();
+  }
+
+  @Test
+  void shouldDetectOlderCopyAfterPowerLossOfAllNodes() {
+    startAndRun();
+    SimulatedDisk.Image copy = getDisk(1).copyImage();
+    simulator.runFor(Duration.ofSeconds(2));
+    List.of(0, 1, 2).forEach(nodeId -> cluster.getNode(nodeId).process().getHost().losePower());
+    getDisk(1).restoreImage(copy);
+
+    // The copy runs alone for longer than it is behind.
+    cluster.startNode(1);
+    simulator.runFor(TIMEOUT);
+    cluster.startNode(0);
+    simulator.runFor(TIMEOUT);
+    assertThat(cluster.getControllerLeaderId()).isEqualTo(ShardInfo.NO_NODE);
+
+    cluster.startNode(2);
+    cluster.waitUntilReady();
+    assertAllReplicasDamaged(1);
+  }
+
+  @Test
+  void shouldTreatUnreadableIdentityAsErasedDisk() {
+    startAndRun();
+    crashNode(2);
+    getDisk(2).flipBit("identity-0", 100);
+    getDisk(2).flipBit("identity-1", 100);
+    startAndRegister(2);
+    assertAllReplicasDamaged(2);
+  }
+
+  @Test
+  void shouldKeepRaisingGenerationOnFullDiskAndAfterFailedSync() {
+    startAndRun();
+    getDisk(2).setCapacityBytes(getDisk(2).getUsedBytes());
+    getDisk(2).failNextSync();
+    simulator.runFor(Duration.ofSeconds(2));
+    assertThat(sumCounter("onelog.metadata.identity.write.failures")).isEqualTo(1);
+    crashNode(2);
+    startAndRegister(2);
+    assertThat(getShards()).allMatch(shard -> shard.damaged().isEmpty());
+  }
+
+  @Test
+  void shouldRefuseDirectoryOfAnotherCluster() {
+    Simulator otherSimulator = new Simulator(2);
+    new SimulatedMetadataCluster(otherSimulator, 3, SETTINGS).startVoters();
+    startAndRun();
+    crashNode(2);
+    getDisk(2).restoreImage(otherSimulator.getHost("node2").getDisk().copyImage());
+    cluster.startNode(2);
+    assertThatThrownBy(() -> simulator.runFor(TIMEOUT))
+        .hasStackTraceContaining("belongs to another cluster");
+  }
+
+  @Test
+  void shouldRefuseDirectoryOfAnotherNode() {
+    startAndRun();
+    crashNode(2);
+    getDisk(2).restoreImage(getDisk(1).copyImage());
+    cluster.startNode(2);
+    assertThatThrownBy(() -> simulator.runFor(TIMEOUT))
+        .hasStackTraceContaining("belongs to nodeId=1, not nodeId=2");
+  }
+
+  private void startAndRun() {
+    cluster.startVoters();
+    simulator.runFor(Duration.ofSeconds(2));
+  }
+
+  private void assertAllReplicasDamaged(int nodeId) {
+    assertThat(getShards())
+        .allMatch(shard -> shard.damaged().equals(List.of(nodeId)) && shard.leaderId() != nodeId);
+  }
+}

@@ -1,0 +1,72 @@
+package io.onelog.metadata.testing;
+
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.consensus.ConsensusLog;
+import io.onelog.transport.Messenger;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The durable side of simulated consensus: what a correct Raft group would have committed. It
+ * outlives processes and disks, and holds one group per cluster id.
+ */
+public final class SimulatedConsensus {
+  private final Map<Long, Group> groups = new HashMap<>();
+
+  /** The state that one cluster's voters have agreed on. */
+  static final class Group {
+    final Map<Integer, Long> voters;
+
+    /** The committed entries; the first has index 1. */
+    final List<byte[]> committed = new ArrayList<>();
+
+    /** The entries that the current leader has appended and not committed. */
+    final List<byte[]> uncommitted = new ArrayList<>();
+
+    long term;
+    int snapshotIndex;
+    byte[] snapshot = new byte[0];
+
+    Group(Map<Integer, Long> founders) {
+      voters = new TreeMap<>(founders);
+    }
+
+    boolean isVoter(int nodeId, long voterId) {
+      return Objects.equals(voters.get(nodeId), voterId);
+    }
+
+    boolean isMajority(Set<Integer> nodeIds) {
+      return nodeIds.size() > voters.size() / 2;
+    }
+
+    void commitEntries(int count) {
+      List<byte[]> prefix = uncommitted.subList(0, count);
+      committed.addAll(prefix);
+      prefix.clear();
+    }
+  }
+
+  /** Returns the log of the voter that runs on {@code loop}. It uses type ids 190 to 199. */
+  public ConsensusLog createLog(EventLoop loop, Messenger messenger) {
+    return new SimulatedConsensusLog(this, loop, messenger);
+  }
+
+  /** Returns the number of clusters that have formed. */
+  public int getClusterCount() {
+    return groups.size();
+  }
+
+  /** Returns the number of committed entries in all clusters. */
+  public int getEntryCount() {
+    return groups.values().stream().mapToInt(group -> group.committed.size()).sum();
+  }
+
+  Group getGroup(ConsensusLog.Membership membership) {
+    return groups.computeIfAbsent(membership.clusterId(), _ -> new Group(membership.founders()));
+  }
+}
