@@ -1,0 +1,29 @@
+package io.onelog.stream.client;
+
+import io.onelog.core.ShardId;
+
+/**
+ * Creates and removes sessions' QoS 2 state in stream shards, for one leader epoch of one session
+ * shard. Its requests reach a stream shard once each and in order, and are retried until {@link
+ * #cancel}. Once a stream shard has accepted a request of a later leader epoch it ignores this
+ * client, so a deposed leader cannot recreate a closed session.
+ *
+ * <p>{@code onDone} runs once the request is committed or the stream is deleted, and never from
+ * within the submitting call.
+ */
+public interface FenceClient {
+  /**
+   * Opens {@code sessionId} in {@code shard}. An open session keeps its packet ids, and its fence
+   * rises to at least {@code connectionEpoch}.
+   */
+  void openSession(ShardId shard, long sessionId, long connectionEpoch, Runnable onDone);
+
+  /** Removes all state of {@code sessionId} from {@code shard}, if it has any. */
+  void closeSession(ShardId shard, long sessionId, Runnable onDone);
+
+  /**
+   * Stops retrying, drops all callbacks and ignores later requests. Requests that were already sent
+   * may still commit.
+   */
+  void cancel();
+}

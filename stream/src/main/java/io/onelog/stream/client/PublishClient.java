@@ -1,0 +1,66 @@
+package io.onelog.stream.client;
+
+import io.onelog.core.ShardId;
+import io.onelog.stream.mapping.Publication;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends MQTT messages to their shards. Publishes and releases reach a shard once each and in
+ * submission order, across any number of leader changes. They are retried without a time limit.
+ *
+ * <p>A write names its connection by {@code sessionId} and {@code connectionEpoch}. If the session
+ * is open in the shard (see {@link FenceClient}), an older epoch is fenced and a newer epoch raises
+ * the fence.
+ */
+public interface PublishClient {
+  /** The {@code sessionId} of a publish that is never fenced. */
+  long NO_SESSION = 0;
+
+  /** The {@code packetId} of a publish that the shard does not deduplicate. */
+  int NO_PACKET_ID = 0;
+
+  /**
+   * Returns the shard of the topic of {@code publication}, and stores the record key in it. It
+   * allocates nothing, and is cheaper than a cache per connection.
+   *
+   * @return null while no stream covers the topic, which is transient: the cluster has not created
+   *     its default streams yet
+   */
+  @Nullable ShardId resolve(Publication publication);
+
+  /** Returns whether the buffer has room for another publish to {@code shard}, of any size. */
+  boolean hasCapacity(ShardId shard);
+
+  /** Runs {@code callback} once, never from within this call, when {@code shard} has capacity. */
+  void awaitCapacity(ShardId shard, Runnable callback);
+
+  /**
+   * Copies {@code publication} into the buffer. The caller bounds the buffer by checking {@link
+   * #hasCapacity} first.
+   *
+   * @param shard the result of {@link #resolve} for the current topic of {@code publication}
+   * @param packetId the QoS 2 packet id to hold, or {@link #NO_PACKET_ID}. An id that is already
+   *     held appends nothing. An id for a session that is not open in the shard is fenced.
+   * @return false, with no later completion, if the record exceeds {@code maxBatchBytes}
+   */
+  boolean publish(
+      ShardId shard,
+      Publication publication,
+      long sessionId,
+      long connectionEpoch,
+      int packetId,
+      PublishListener listener,
+      int token);
+
+  /**
+   * Releases {@code packetId} in {@code shard}, whether or not it is held there. It needs no
+   * capacity. A session that is not open in the shard is fenced.
+   */
+  void release(
+      ShardId shard,
+      long sessionId,
+      long connectionEpoch,
+      int packetId,
+      PublishListener listener,
+      int token);
+}

@@ -1,0 +1,11 @@
+package io.onelog.stream.client;
+
+/** How a write ended. Transient faults have no outcome: the client retries them. */
+public enum PublishOutcome {
+  /** The write, or the earlier one that it duplicates, is committed. */
+  COMMITTED,
+  /** Nothing was written, because the session has a newer connection or has ended. */
+  FENCED,
+  /** The stream no longer exists. */
+  STREAM_DELETED
+}

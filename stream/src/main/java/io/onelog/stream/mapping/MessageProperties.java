@@ -1,0 +1,49 @@
+package io.onelog.stream.mapping;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The MQTT 5 properties that a broker forwards with a message.
+ *
+ * @param utf8Payload the Payload Format Indicator
+ * @param expirySeconds the Message Expiry Interval, or {@link #NO_EXPIRY}. In the log it runs from
+ *     the record's timestamp.
+ * @param publisherId marks the publishing session for no-local subscriptions, or is {@link
+ *     #NO_PUBLISHER}. It is never sent to a device.
+ */
+public record MessageProperties(
+    boolean utf8Payload,
+    long expirySeconds,
+    @Nullable String contentType,
+    @Nullable String responseTopic,
+    byte @Nullable [] correlationData,
+    List<UserProperty> userProperties,
+    long publisherId) {
+  public static final long NO_EXPIRY = -1;
+  public static final long NO_PUBLISHER = 0;
+  public static final MessageProperties NONE =
+      new MessageProperties(false, NO_EXPIRY, null, null, null, List.of(), NO_PUBLISHER);
+
+  public MessageProperties withExpirySeconds(long seconds) {
+    return new MessageProperties(
+        utf8Payload,
+        seconds,
+        contentType,
+        responseTopic,
+        correlationData,
+        userProperties,
+        publisherId);
+  }
+
+  public MessageProperties withPublisherId(long id) {
+    return new MessageProperties(
+        utf8Payload,
+        expirySeconds,
+        contentType,
+        responseTopic,
+        correlationData,
+        userProperties,
+        id);
+  }
+}

@@ -1,0 +1,58 @@
+package io.onelog.stream.mapping;
+
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.stream.record.InvalidBatchException;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.record.Slice;
+import java.util.function.Consumer;
+
+/** Refuses a record from a Kafka producer that one shard could not deliver over MQTT as asked. */
+public final class ProducedRecordCheck implements Consumer<RecordReader> {
+  private final TopicResolver resolver;
+  private final TopicTemplate template;
+  private final int shardCount;
+  private final int shardIndex;
+
+  public ProducedRecordCheck(TopicResolver resolver, StreamInfo stream, int shardIndex) {
+    this.resolver = resolver;
+    this.template = stream.config().template();
+    this.shardCount = stream.getShardCount();
+    this.shardIndex = shardIndex;
+  }
+
+  @Override
+  public void accept(RecordReader record) {
+    Slice key = record.getKey();
+    if (template.isCatchAll() && resolver.matchesTemplate(key) && MqttStrings.isTopic(key)) {
+      throw createError("key '" + key + "' is a topic of another stream");
+    }
+    while (record.nextHeader()) {
+      MqttHeader header = MqttHeader.findByName(record.getHeaderName());
+      if (header != null) {
+        checkHeader(header, record);
+      }
+    }
+  }
+
+  private void checkHeader(MqttHeader header, RecordReader record) {
+    if (!header.isValidValue(record.getHeaderValue())) {
+      throw createError("header " + record.getHeaderName() + " has an invalid value");
+    }
+    if (header == MqttHeader.TOPIC && !template.hasWildcard()) {
+      throw createError("template '" + template + "' has no levels for header mqtt.topic");
+    }
+    if (header == MqttHeader.RETAIN && MqttHeader.parseNumber(record.getHeaderValue()) == 1) {
+      int keyShardIndex = Partitioner.selectShard(record.getKey(), shardCount);
+      if (keyShardIndex != shardIndex) {
+        throw createError(
+            "a retained record belongs in partition " + keyShardIndex + ", not " + shardIndex);
+      }
+    }
+  }
+
+  private static InvalidBatchException createError(String message) {
+    return new InvalidBatchException(ProduceError.INVALID_RECORD, message);
+  }
+}

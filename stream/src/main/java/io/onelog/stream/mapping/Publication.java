@@ -1,0 +1,88 @@
+package io.onelog.stream.mapping;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.onelog.stream.record.Slice;
+import java.nio.ByteBuffer;
+
+/**
+ * A reusable view of one inbound message, whose topic and payload stay in the receive buffer. One
+ * instance serves all connections of a loop. Every value stays until it is set again.
+ */
+public final class Publication {
+  private final Slice topic = new Slice();
+  private final Slice payload = new Slice();
+  private final Slice key = new Slice();
+  private final Slice subtopic = new Slice();
+  private int qos;
+  private boolean retain;
+  private MessageProperties properties = MessageProperties.NONE;
+
+  /** Sets a valid MQTT topic name, at the absolute index {@code offset}. */
+  public Publication setTopic(ByteBuffer buffer, int offset, int length) {
+    topic.wrap(buffer, offset, length);
+    return this;
+  }
+
+  public Publication setPayload(ByteBuffer buffer, int offset, int length) {
+    payload.wrap(buffer, offset, length);
+    return this;
+  }
+
+  public Publication setQos(int qos) {
+    this.qos = qos;
+    return this;
+  }
+
+  public Publication setRetain(boolean retain) {
+    this.retain = retain;
+    return this;
+  }
+
+  public Publication setProperties(MessageProperties properties) {
+    this.properties = properties;
+    return this;
+  }
+
+  /** Sets every value from {@code message}. */
+  public Publication setMessage(MqttMessage message) {
+    topic.wrap(message.topic().getBytes(UTF_8));
+    payload.wrap(message.payload());
+    return setQos(message.qos()).setRetain(message.retain()).setProperties(message.properties());
+  }
+
+  public Slice getTopic() {
+    return topic;
+  }
+
+  public Slice getPayload() {
+    return payload;
+  }
+
+  public int getQos() {
+    return qos;
+  }
+
+  public boolean isRetain() {
+    return retain;
+  }
+
+  public MessageProperties getProperties() {
+    return properties;
+  }
+
+  /** Returns a copy that owns its bytes. */
+  public MqttMessage toMessage() {
+    return new MqttMessage(topic.toString(), qos, retain, payload.toByteArray(), properties);
+  }
+
+  /** Returns the record key, which {@link TopicResolver} sets. */
+  Slice getKey() {
+    return key;
+  }
+
+  /** Returns the levels under the template's {@code #}, which {@link TopicResolver} sets. */
+  Slice getSubtopic() {
+    return subtopic;
+  }
+}

@@ -1,0 +1,107 @@
+package io.onelog.stream.mapping;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.record.Slice;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the MQTT view of the current record of a reader. The values of {@code mqtt.*} headers were
+ * validated on write; if one repeats, the last wins.
+ */
+public final class RecordDecoder {
+  private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
+
+  private RecordDecoder() {}
+
+  /** Returns the topic, or null if it would be empty or longer than MQTT allows. */
+  public static @Nullable String decodeTopic(TopicTemplate template, RecordReader record) {
+    String subtopic = null;
+    record.rewindHeaders();
+    while (record.nextHeader()) {
+      if (MqttHeader.findByName(record.getHeaderName()) == MqttHeader.TOPIC) {
+        subtopic = record.getHeaderValue().toString();
+      }
+    }
+    String key = KeyEncoding.forTemplate(template).encode(record.getKey());
+    String topic = template.formatTopic(key, subtopic);
+    boolean fits =
+        topic.length() <= MqttStrings.MAX_BYTES / MAX_UTF8_BYTES_PER_CHAR
+            || topic.getBytes(UTF_8).length <= MqttStrings.MAX_BYTES;
+    return fits && !topic.isEmpty() ? topic : null;
+  }
+
+  /**
+   * Returns a copy of the message, or null if {@link #decodeTopic} does. A null value is an empty
+   * payload. A header that is not a pair of MQTT strings is left out.
+   */
+  public static @Nullable MqttMessage decodeMessage(TopicTemplate template, RecordReader record) {
+    String topic = decodeTopic(template, record);
+    if (topic == null) {
+      return null;
+    }
+    HeaderValues values = new HeaderValues();
+    record.rewindHeaders();
+    while (record.nextHeader()) {
+      values.addHeader(record.getHeaderName(), record.getHeaderValue());
+    }
+    return new MqttMessage(
+        topic, values.qos, values.retain, record.getValue().toByteArray(), values.toProperties());
+  }
+
+  private static final class HeaderValues {
+    private final List<UserProperty> userProperties = new ArrayList<>();
+    private int qos = MqttHeader.DEFAULT_QOS;
+    private boolean retain;
+    private boolean utf8Payload;
+    private long expirySeconds = MessageProperties.NO_EXPIRY;
+    private @Nullable String contentType;
+    private @Nullable String responseTopic;
+    private byte @Nullable [] correlationData;
+    private long publisherId = MessageProperties.NO_PUBLISHER;
+
+    void addHeader(Slice name, Slice value) {
+      MqttHeader header = MqttHeader.findByName(name);
+      if (header == null) {
+        addUserProperty(name, value);
+        return;
+      }
+      switch (header) {
+        case TOPIC -> {}
+        case QOS -> qos = (int) MqttHeader.parseNumber(value);
+        case RETAIN -> retain = MqttHeader.parseNumber(value) == 1;
+        case PAYLOAD_FORMAT -> utf8Payload = MqttHeader.parseNumber(value) == 1;
+        case MESSAGE_EXPIRY -> expirySeconds = MqttHeader.parseNumber(value);
+        case CONTENT_TYPE -> contentType = value.toString();
+        case RESPONSE_TOPIC -> responseTopic = value.toString();
+        case CORRELATION_DATA -> correlationData = value.toByteArray();
+        case PUBLISHER -> publisherId = MqttHeader.parseNumber(value);
+      }
+    }
+
+    private void addUserProperty(Slice name, Slice value) {
+      boolean isEscaped =
+          name.toString().startsWith(MqttHeader.ESCAPE_PREFIX + MqttHeader.RESERVED_PREFIX);
+      int nameStart = isEscaped ? MqttHeader.ESCAPE_PREFIX.length() : 0;
+      Slice propertyName = new Slice().wrap(name, nameStart, name.getLength());
+      if (MqttStrings.isString(propertyName) && MqttStrings.isString(value)) {
+        userProperties.add(new UserProperty(propertyName.toString(), value.toString()));
+      }
+    }
+
+    MessageProperties toProperties() {
+      return new MessageProperties(
+          utf8Payload,
+          expirySeconds,
+          contentType,
+          responseTopic,
+          correlationData,
+          List.copyOf(userProperties),
+          publisherId);
+    }
+  }
+}

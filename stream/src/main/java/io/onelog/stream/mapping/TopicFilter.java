@@ -1,0 +1,54 @@
+package io.onelog.stream.mapping;
+
+/** The syntax and matching rules of MQTT topic filters (MQTT 5, section 4.7). */
+public final class TopicFilter {
+  private TopicFilter() {}
+
+  /** Returns whether {@code filter} is not empty and has wildcards only where they may stand. */
+  public static boolean isValid(String filter) {
+    for (int i = 0; i < filter.length(); i++) {
+      char next = filter.charAt(i);
+      if (next != '+' && next != '#') {
+        continue;
+      }
+      boolean startsLevel = i == 0 || filter.charAt(i - 1) == '/';
+      boolean isLast = i == filter.length() - 1;
+      if (!startsLevel || !(isLast || (next == '+' && filter.charAt(i + 1) == '/'))) {
+        return false;
+      }
+    }
+    return !filter.isEmpty();
+  }
+
+  /** Returns whether the valid {@code filter} matches {@code topic}. It allocates nothing. */
+  public static boolean matches(String filter, String topic) {
+    if (topic.startsWith("$") && !filter.startsWith("$")) {
+      return false;
+    }
+    int filterStart = 0;
+    int topicStart = 0;
+    while (filterStart <= filter.length()) {
+      if (filter.startsWith("#", filterStart)) {
+        return true;
+      }
+      if (topicStart > topic.length()) {
+        return false;
+      }
+      int filterLevelLength = findLevelEnd(filter, filterStart) - filterStart;
+      int topicLevelLength = findLevelEnd(topic, topicStart) - topicStart;
+      if (!filter.startsWith("+", filterStart)
+          && (filterLevelLength != topicLevelLength
+              || !filter.regionMatches(filterStart, topic, topicStart, topicLevelLength))) {
+        return false;
+      }
+      filterStart += filterLevelLength + 1;
+      topicStart += topicLevelLength + 1;
+    }
+    return topicStart > topic.length();
+  }
+
+  private static int findLevelEnd(String text, int start) {
+    int separator = text.indexOf('/', start);
+    return separator < 0 ? text.length() : separator;
+  }
+}

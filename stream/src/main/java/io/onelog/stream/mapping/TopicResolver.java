@@ -1,0 +1,139 @@
+package io.onelog.stream.mapping;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.stream.record.Slice;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the shard and key of a topic from its bytes, without allocation, in a trie of the streams'
+ * templates. Templates do not overlap, so at most one path matches.
+ */
+public final class TopicResolver {
+  private final MetadataView view;
+  private final Slice level = new Slice();
+  private Node root = new Node();
+  private @Nullable Target catchAll;
+  private int indexedNextStreamId = -1;
+  private int indexedStreamCount;
+
+  private static final class Node {
+    final TreeMap<Slice, Node> literalChildren = new TreeMap<>(Slice::compareContent);
+    @Nullable Node keyChild;
+    @Nullable Target target;
+  }
+
+  private record Target(
+      ShardId[] shards, boolean hasWildcard, int beforeKeyBytes, int afterKeyBytes) {}
+
+  public TopicResolver(MetadataView view) {
+    this.view = view;
+  }
+
+  /**
+   * Returns the shard of the topic of {@code publication} and stores the record key and the levels
+   * under {@code #} in it, or returns null if no stream covers the topic.
+   */
+  public @Nullable ShardId resolve(Publication publication) {
+    Slice topic = publication.getTopic();
+    Slice key = publication.getKey();
+    Slice subtopic = publication.getSubtopic().setNull();
+    Target target = findTarget(topic);
+    if (target != null) {
+      int keyEnd = topic.findByte('/', target.beforeKeyBytes());
+      KeyEncoding.LEVEL.decodeInPlace(key.wrap(topic, target.beforeKeyBytes(), keyEnd));
+      int literalEnd = keyEnd + target.afterKeyBytes();
+      if (literalEnd < topic.getLength()) {
+        subtopic.wrap(topic, literalEnd + 1, topic.getLength());
+      }
+    } else if (catchAll != null) {
+      target = catchAll;
+      KeyEncoding.TOPIC.decodeInPlace(key.wrap(topic, 0, topic.getLength()));
+    } else {
+      return null;
+    }
+    return target.shards()[Partitioner.selectShard(key, target.shards().length)];
+  }
+
+  /** Returns whether a stream other than the catch-all stream covers {@code topic}. */
+  boolean matchesTemplate(Slice topic) {
+    return findTarget(topic) != null;
+  }
+
+  private @Nullable Target findTarget(Slice topic) {
+    // Ids are never reused, and templates and shard counts never change.
+    ClusterMetadata metadata = view.getMetadata();
+    if (metadata.getNextStreamId() != indexedNextStreamId
+        || metadata.getStreams().size() != indexedStreamCount) {
+      rebuildIndex(metadata);
+    }
+    return search(root, topic, 0);
+  }
+
+  private @Nullable Target search(Node node, Slice topic, int levelStart) {
+    if (levelStart > topic.getLength() || (node.target != null && node.target.hasWildcard())) {
+      return node.target;
+    }
+    int levelEnd = topic.findByte('/', levelStart);
+    Node literalChild = node.literalChildren.get(level.wrap(topic, levelStart, levelEnd));
+    Target target = literalChild == null ? null : search(literalChild, topic, levelEnd + 1);
+    return target != null || node.keyChild == null
+        ? target
+        : search(node.keyChild, topic, levelEnd + 1);
+  }
+
+  private void rebuildIndex(ClusterMetadata metadata) {
+    indexedNextStreamId = metadata.getNextStreamId();
+    indexedStreamCount = metadata.getStreams().size();
+    root = new Node();
+    catchAll = null;
+    for (StreamInfo stream : metadata.getStreams()) {
+      if (stream.isInternal()) {
+        continue;
+      }
+      if (stream.config().template().isCatchAll()) {
+        catchAll = createTarget(stream);
+      } else {
+        insertTemplate(stream.config().template()).target = createTarget(stream);
+      }
+    }
+  }
+
+  private Node insertTemplate(TopicTemplate template) {
+    Node node = root;
+    List<String> levels = template.getLevels();
+    int keyLevelIndex = template.getKeyLevelIndex();
+    for (int i = 0; i < levels.size(); i++) {
+      if (i != keyLevelIndex) {
+        Slice literal = new Slice().wrap(levels.get(i).getBytes(UTF_8));
+        node = node.literalChildren.computeIfAbsent(literal, _ -> new Node());
+      } else {
+        if (node.keyChild == null) {
+          node.keyChild = new Node();
+        }
+        node = node.keyChild;
+      }
+    }
+    return node;
+  }
+
+  private static Target createTarget(StreamInfo stream) {
+    ShardId[] shards = new ShardId[stream.getShardCount()];
+    for (int index = 0; index < shards.length; index++) {
+      shards[index] = new ShardId(stream.id(), index);
+    }
+    TopicTemplate template = stream.config().template();
+    return new Target(
+        shards,
+        template.hasWildcard(),
+        template.beforeKey().getBytes(UTF_8).length,
+        template.afterKey().getBytes(UTF_8).length);
+  }
+}

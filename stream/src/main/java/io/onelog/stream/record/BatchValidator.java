@@ -1,0 +1,97 @@
+package io.onelog.stream.record;
+
+import io.onelog.core.codec.DecodeException;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/**
+ * Checks every byte of a produced batch before it enters the log, where a malformed record would
+ * stop every consumer of the shard.
+ */
+public final class BatchValidator {
+  private final RecordBatch batch = new RecordBatch();
+  private final RecordReader reader;
+  private final int maxBatchBytes;
+
+  public BatchValidator(Decompressor decompressor, int maxBatchBytes, int maxDecompressedBytes) {
+    this.reader = new RecordReader(decompressor, maxDecompressedBytes);
+    this.maxBatchBytes = maxBatchBytes;
+  }
+
+  /**
+   * Validates {@code source} as exactly one batch and returns its greatest record timestamp.
+   *
+   * @param timestampLimit the greatest record timestamp that is accepted
+   * @param recordCheck inspects each record, and may throw {@link InvalidBatchException}
+   * @throws InvalidBatchException if the batch must be refused
+   */
+  public long validate(ByteBuffer source, long timestampLimit, Consumer<RecordReader> recordCheck) {
+    validateHeader(source);
+    try {
+      return validateRecords(source, timestampLimit, recordCheck);
+    } catch (DecodeException e) {
+      throw new InvalidBatchException(
+          ProduceError.INVALID_RECORD, "malformed record: " + e.getMessage(), e);
+    }
+  }
+
+  private void validateHeader(ByteBuffer source) {
+    if (source.remaining() > maxBatchBytes) {
+      throw new InvalidBatchException(
+          ProduceError.MESSAGE_TOO_LARGE,
+          "batchBytes=" + source.remaining() + " exceeds maxBatchBytes=" + maxBatchBytes);
+    }
+    batch.wrap(source, source.position());
+    if (!batch.hasValidChecksum()) {
+      throw new InvalidBatchException(ProduceError.CORRUPT_MESSAGE, "batch has a wrong checksum");
+    }
+    if (batch.getSizeBytes() != source.remaining()) {
+      throw createRecordError("expected one batch, but it ends at byte " + batch.getSizeBytes());
+    }
+    if (batch.getFlags() != 0) {
+      throw createRecordError(
+          "transactional, control and log-append-time batches are not supported: flags="
+              + batch.getFlags());
+    }
+    if (batch.getRecordCount() <= 0 || batch.getLastOffsetDelta() != batch.getRecordCount() - 1) {
+      throw createRecordError(
+          "recordCount=%d is not positive or does not match lastOffsetDelta=%d"
+              .formatted(batch.getRecordCount(), batch.getLastOffsetDelta()));
+    }
+    if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID
+        && (batch.getProducerId() | batch.getProducerEpoch() | batch.getBaseSequence()) < 0) {
+      throw createRecordError(
+          "producerId=%d, producerEpoch=%d and baseSequence=%d must not be negative"
+              .formatted(batch.getProducerId(), batch.getProducerEpoch(), batch.getBaseSequence()));
+    }
+  }
+
+  private long validateRecords(
+      ByteBuffer source, long timestampLimit, Consumer<RecordReader> recordCheck) {
+    long maxTimestamp = RecordBatch.NO_TIMESTAMP;
+    reader.wrap(source);
+    for (int index = 0; reader.next(); index++) {
+      long offsetDelta = reader.getOffset() - batch.getBaseOffset();
+      if (offsetDelta != index) {
+        throw createRecordError("record at index=" + index + " has offsetDelta=" + offsetDelta);
+      }
+      long timestamp = reader.getTimestamp();
+      if (timestamp < RecordBatch.NO_TIMESTAMP || timestamp > timestampLimit) {
+        throw new InvalidBatchException(
+            ProduceError.INVALID_TIMESTAMP,
+            "timestamp=" + timestamp + " is outside -1 to timestampLimit=" + timestampLimit);
+      }
+      maxTimestamp = Math.max(maxTimestamp, timestamp);
+      while (reader.nextHeader()) {
+        // Reading a header checks its framing.
+      }
+      reader.rewindHeaders();
+      recordCheck.accept(reader);
+    }
+    return maxTimestamp;
+  }
+
+  private static InvalidBatchException createRecordError(String message) {
+    return new InvalidBatchException(ProduceError.INVALID_RECORD, message);
+  }
+}

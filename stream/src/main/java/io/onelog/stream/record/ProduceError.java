@@ -1,0 +1,29 @@
+package io.onelog.stream.record;
+
+/** The outcome of producing one batch, named and numbered as in the Kafka protocol. */
+public enum ProduceError {
+  /** The batch, or the earlier copy that it duplicates, is committed. */
+  NONE(0),
+  CORRUPT_MESSAGE(2),
+  /** This node does not lead the shard, or stopped leading it. The batch may still commit. */
+  NOT_LEADER_OR_FOLLOWER(6),
+  MESSAGE_TOO_LARGE(10),
+  /** The shard refuses writes for now. Nothing was appended. */
+  NOT_ENOUGH_REPLICAS(19),
+  INVALID_TIMESTAMP(32),
+  UNSUPPORTED_FOR_MESSAGE_FORMAT(43),
+  OUT_OF_ORDER_SEQUENCE_NUMBER(45),
+  INVALID_PRODUCER_EPOCH(47),
+  UNSUPPORTED_COMPRESSION_TYPE(76),
+  INVALID_RECORD(87);
+
+  private final short code;
+
+  ProduceError(int code) {
+    this.code = (short) code;
+  }
+
+  public short getCode() {
+    return code;
+  }
+}

@@ -1,0 +1,213 @@
+package io.onelog.stream.record;
+
+import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.WireReader;
+import io.onelog.core.codec.WireWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+
+/**
+ * Iterates over the records of consecutive batches, and allocates nothing per record. The slices
+ * that it returns are valid until the next call of {@link #next}. Malformed input throws {@link
+ * InvalidBatchException} or {@link DecodeException}; batches from the log were validated on write.
+ *
+ * <pre>
+ * record: varint length, int8 attributes, varlong timestampDelta, varint offsetDelta, body
+ * body:   field key, field value, varint headerCount, (field name, field value) per header
+ * field:  varint length (-1 for null), bytes
+ * </pre>
+ */
+public final class RecordReader {
+  private static final int MAX_INT_VARINT_BYTES = 5;
+  private static final int DECOMPRESSION_CHUNK_BYTES = 8 << 10;
+
+  private final Decompressor decompressor;
+  private final int maxDecompressedBytes;
+  private final WireWriter decompressed = new WireWriter(0);
+  private final RecordBatch batch = new RecordBatch();
+  private final Slice key = new Slice();
+  private final Slice value = new Slice();
+  private final Slice headerName = new Slice();
+  private final Slice headerValue = new Slice();
+
+  private ByteBuffer batches = ByteBuffer.allocate(0);
+  private int nextBatchStart;
+  private long firstOffset;
+
+  /** The current batch's records. Its limit is the end of the current record. */
+  private ByteBuffer records = batches;
+
+  private WireReader input = new WireReader(records);
+  private int remainingRecordCount;
+  private long offset;
+  private long timestamp;
+  private int headersStart;
+  private int headerCount;
+  private int remainingHeaderCount;
+
+  /** Creates a reader for batches from the log, whose decompressed size was bounded on write. */
+  public RecordReader(Decompressor decompressor) {
+    this(decompressor, Integer.MAX_VALUE);
+  }
+
+  RecordReader(Decompressor decompressor, int maxDecompressedBytes) {
+    this.decompressor = decompressor;
+    this.maxDecompressedBytes = maxDecompressedBytes;
+  }
+
+  /** Starts before the first record of {@code batches}, whose position does not change. */
+  public RecordReader wrap(ByteBuffer batches) {
+    return wrap(batches, Long.MIN_VALUE);
+  }
+
+  /**
+   * Starts before the first record whose offset is at least {@code firstOffset}. Earlier batches
+   * are not decompressed.
+   */
+  public RecordReader wrap(ByteBuffer batches, long firstOffset) {
+    this.batches = batches.slice();
+    this.firstOffset = firstOffset;
+    nextBatchStart = 0;
+    remainingRecordCount = 0;
+    return this;
+  }
+
+  /** Advances to the next record and returns whether there is one. */
+  public boolean next() {
+    do {
+      while (remainingRecordCount <= 0) {
+        if (nextBatchStart == batches.limit()) {
+          return false;
+        }
+        openNextBatch();
+      }
+      readRecord();
+    } while (offset < firstOffset);
+    return true;
+  }
+
+  /** Returns the batch of the current record. */
+  public RecordBatch getBatch() {
+    return batch;
+  }
+
+  public long getOffset() {
+    return offset;
+  }
+
+  public long getTimestamp() {
+    return timestamp;
+  }
+
+  public Slice getKey() {
+    return key;
+  }
+
+  public Slice getValue() {
+    return value;
+  }
+
+  /** Moves back to before the current record's first header. */
+  public void rewindHeaders() {
+    records.position(headersStart);
+    remainingHeaderCount = headerCount;
+  }
+
+  /** Advances to the current record's next header and returns whether there is one. */
+  public boolean nextHeader() {
+    if (remainingHeaderCount == 0) {
+      if (records.hasRemaining()) {
+        throw new DecodeException("record has trailingBytes=" + records.remaining());
+      }
+      return false;
+    }
+    remainingHeaderCount--;
+    readField(headerName);
+    if (headerName.isNull()) {
+      throw new DecodeException("header name is null");
+    }
+    readField(headerValue);
+    return true;
+  }
+
+  public Slice getHeaderName() {
+    return headerName;
+  }
+
+  public Slice getHeaderValue() {
+    return headerValue;
+  }
+
+  private void openNextBatch() {
+    batch.wrap(batches, nextBatchStart);
+    nextBatchStart += batch.getSizeBytes();
+    if (batch.getEndOffset() - 1 < firstOffset) {
+      return;
+    }
+    Compression compression = batch.getCompression();
+    records = compression == Compression.NONE ? batch.getRecordBytes() : decompress(compression);
+    input = new WireReader(records.limit(0));
+    remainingRecordCount = batch.getRecordCount();
+  }
+
+  private ByteBuffer decompress(Compression compression) {
+    decompressed.clear();
+    try (InputStream stream = decompressor.openStream(compression, batch.getRecordBytes())) {
+      while (decompressed.getSize() <= maxDecompressedBytes) {
+        ByteBuffer target = decompressed.reserve(DECOMPRESSION_CHUNK_BYTES);
+        int readBytes = stream.read(target.array(), target.position(), target.remaining());
+        if (readBytes < 0) {
+          return decompressed.getView();
+        }
+        target.position(target.position() + readBytes);
+      }
+    } catch (IOException | RuntimeException e) {
+      throw new InvalidBatchException(
+          ProduceError.CORRUPT_MESSAGE, "records are not valid " + compression + " data", e);
+    }
+    throw new InvalidBatchException(
+        ProduceError.MESSAGE_TOO_LARGE,
+        "batch exceeds maxDecompressedBytes=" + maxDecompressedBytes);
+  }
+
+  private void readRecord() {
+    records.position(records.limit()).limit(records.capacity());
+    int length = readInt();
+    int start = input.skip(length);
+    if (--remainingRecordCount == 0 && records.hasRemaining()) {
+      throw new DecodeException("batch has trailingBytes=" + records.remaining());
+    }
+    records.position(start).limit(start + length);
+    input.skip(1);
+    timestamp = batch.getBaseTimestamp() + input.readVarint();
+    offset = batch.getBaseOffset() + readInt();
+    readField(key);
+    readField(value);
+    headerCount = readInt();
+    if (headerCount < 0) {
+      throw new DecodeException("headerCount=" + headerCount + " is negative");
+    }
+    headersStart = records.position();
+    remainingHeaderCount = headerCount;
+  }
+
+  private void readField(Slice field) {
+    int length = readInt();
+    if (length == -1) {
+      field.setNull();
+    } else {
+      field.wrap(records, input.skip(length), length);
+    }
+  }
+
+  /** Refuses padded varints, because a Java consumer could not read past them. */
+  private int readInt() {
+    int start = records.position();
+    int result = input.readIntVarint();
+    if (records.position() - start > MAX_INT_VARINT_BYTES) {
+      throw new DecodeException("32-bit varint has length=" + (records.position() - start));
+    }
+    return result;
+  }
+}
