@@ -2,6 +2,7 @@ package io.onelog.core.disk;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,14 @@ public interface FileSystem {
    * @param direct whether to bypass the page cache, which requires aligned I/O
    */
   DiskFile open(String path, boolean direct) throws IOException;
+
+  /** Like {@link #open}, but throws {@link NoSuchFileException} if {@code path} is missing. */
+  default DiskFile openForReading(String path, boolean direct) throws IOException {
+    if (!exists(path)) {
+      throw new NoSuchFileException(path);
+    }
+    return open(path, direct);
+  }
 
   boolean exists(String path) throws IOException;
 

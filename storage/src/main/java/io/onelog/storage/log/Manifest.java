@@ -1,0 +1,88 @@
+package io.onelog.storage.log;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.disk.FileSystem;
+import io.onelog.storage.EpochStart;
+import io.onelog.storage.SegmentSummary;
+import io.onelog.storage.log.LogChange.SetCommitPoint;
+import io.onelog.storage.log.LogChange.SetSnapshot;
+import io.onelog.storage.segment.DataPaths;
+import io.onelog.storage.wal.WalCursor;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of all logs at {@code cursor} in the write-ahead log. Its file holds two equal copies
+ * in {@link FileEnvelope}s, because losing it means losing every log.
+ *
+ * @param walBytes the size of the write-ahead log, or {@link #NO_WAL}
+ */
+record Manifest(WalCursor cursor, int walBytes, boolean damaged, List<LogImage> logs) {
+  /** Nothing follows the cursor, and the write-ahead log's file is to be created. */
+  static final int NO_WAL = 0;
+
+  private static final RecordCodec<Manifest> CODEC = RecordCodec.of(Manifest.class);
+
+  record LogImage(
+      ShardId shardId,
+      long firstIndex,
+      long startOffset,
+      List<EpochStart> epochs,
+      List<SegmentImage> segments,
+      SetCommitPoint commitPoint,
+      SetSnapshot snapshot,
+      boolean damaged) {}
+
+  record SegmentImage(long fileId, SegmentSummary summary) {}
+
+  /** Returns null if the file is missing or both copies are damaged. */
+  static @Nullable Manifest read(FileSystem fileSystem) throws IOException {
+    byte[] contents = fileSystem.readFile(DataPaths.MANIFEST);
+    if (contents == null) {
+      return null;
+    }
+    int copyLength = contents.length / 2;
+    for (int copy = 0; copy < 2; copy++) {
+      ByteBuffer payload =
+          FileEnvelope.unwrap(ByteBuffer.wrap(contents).slice(copy * copyLength, copyLength));
+      if (payload != null) {
+        return CODEC.decode(payload);
+      }
+    }
+    return null;
+  }
+
+  /** Atomically and durably replaces the file, and returns this manifest. */
+  Manifest write(FileSystem fileSystem) throws IOException {
+    byte[] copy = FileEnvelope.wrap(CODEC.encode(this));
+    fileSystem.replaceFile(
+        DataPaths.MANIFEST, ByteBuffer.allocate(2 * copy.length).put(copy).put(copy).flip());
+    return this;
+  }
+
+  Manifest withWal(WalCursor newCursor, int newWalBytes) {
+    return new Manifest(newCursor, newWalBytes, damaged, logs);
+  }
+
+  /** Returns the manifest of a store that has lost everything after the cursor. */
+  Manifest withLostWal() {
+    List<LogImage> damagedLogs =
+        logs.stream()
+            .map(
+                log ->
+                    new LogImage(
+                        log.shardId,
+                        log.firstIndex,
+                        log.startOffset,
+                        log.epochs,
+                        log.segments,
+                        log.commitPoint,
+                        log.snapshot,
+                        true))
+            .toList();
+    return new Manifest(cursor, NO_WAL, true, damagedLogs);
+  }
+}

@@ -1,0 +1,117 @@
+package io.onelog.storage.log;
+
+import io.onelog.storage.Entry;
+import io.onelog.storage.segment.EntryQuery;
+import io.onelog.storage.segment.Segment;
+import io.onelog.storage.segment.SegmentFile;
+import io.onelog.storage.segment.SpanIndex;
+import io.onelog.storage.wal.WalBuffer;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Decides a read's next step from what is in memory. A plan holds until the log changes. */
+final class ReadPlanner {
+  sealed interface Plan {}
+
+  record NotFound() implements Plan {}
+
+  record Damaged(long firstIndex, long lastIndex) implements Plan {}
+
+  /** The answer is in the tail cache, from entry {@code index} on. */
+  record CopyCached(Segment segment, long index) implements Plan {}
+
+  record LoadIndex(Segment segment) implements Plan {}
+
+  record ReadSpans(Segment segment, SpanIndex spans, EntryQuery query) implements Plan {}
+
+  private final WalBuffer cache;
+  private final Entry entry = new Entry();
+  private ByteBuffer copyBuffer = ByteBuffer.allocate(0);
+
+  ReadPlanner(WalBuffer cache) {
+    this.cache = cache;
+  }
+
+  Plan createPlan(ReadRequest request) {
+    if (request.isTargetDeleted()) {
+      return new NotFound();
+    }
+    EntryQuery query = request.query();
+    while (true) {
+      Segment segment = request.log().getSegments().find(query);
+      if (segment == null) {
+        return new NotFound();
+      }
+      Plan plan = searchSegment(segment, query.skipTo(segment.getFirstIndex()), request.maxBytes());
+      if (plan != null) {
+        return plan;
+      }
+      // The greatest timestamp of a segment that has been cut is only an upper bound.
+      query = query.skipTo(segment.getLastIndex() + 1);
+    }
+  }
+
+  /** Returns the cached entries of {@code plan} in a buffer that the next call reuses. */
+  ByteBuffer copyCached(CopyCached plan, int maxBytes) {
+    Segment segment = plan.segment;
+    copyBuffer.clear();
+    for (long index = plan.index; index <= segment.getLastIndex(); index++) {
+      segment.getFile().readCached(index, cache, entry);
+      int length = copyBuffer.position() + entry.getLength();
+      if (index > plan.index && length > maxBytes) {
+        break;
+      }
+      if (length > copyBuffer.capacity()) {
+        copyBuffer = ByteBuffer.allocate(2 * length).put(copyBuffer.flip());
+      }
+      entry.copyTo(copyBuffer);
+    }
+    return copyBuffer.flip();
+  }
+
+  /** Returns null if nothing in {@code segment} matches. */
+  private @Nullable Plan searchSegment(Segment segment, EntryQuery query, int maxBytes) {
+    SpanIndex index = segment.getFile().getIndex();
+    if (index == null) {
+      return new LoadIndex(segment);
+    }
+    int span = index.findSpan(query);
+    if (span == index.getSpanCount()) {
+      long firstUnindexed = Math.max(query.minIndex(), index.getLastIndex() + 1);
+      return firstUnindexed > segment.getLastIndex()
+          ? null
+          : new Damaged(firstUnindexed, segment.getLastIndex());
+    }
+    long firstCandidate = Math.max(query.minIndex(), index.getFirstIndex(span));
+    if (firstCandidate > segment.getLastIndex()) {
+      return null;
+    }
+    if (segment.getFile().isCached(firstCandidate, cache)) {
+      return searchCache(segment, query, firstCandidate);
+    }
+    return new ReadSpans(segment, selectSpans(segment, index, span, maxBytes), query);
+  }
+
+  private @Nullable Plan searchCache(Segment segment, EntryQuery query, long firstCandidate) {
+    for (long index = firstCandidate; index <= segment.getLastIndex(); index++) {
+      segment.getFile().readCached(index, cache, entry);
+      if (query.matches(entry)) {
+        return new CopyCached(segment, index);
+      }
+    }
+    return null;
+  }
+
+  /** A span whose first entry has left the cache is on disk in full; later ones may not be. */
+  private SpanIndex selectSpans(Segment segment, SpanIndex index, int firstSpan, int maxBytes) {
+    SegmentFile file = segment.getFile();
+    int endSpan = firstSpan + 1;
+    while (endSpan < index.getSpanCount()
+        && index.getEnd(endSpan) - index.getStart(firstSpan) <= maxBytes
+        && index.getFirstIndex(endSpan) <= segment.getLastIndex()
+        && !file.isCached(index.getFirstIndex(endSpan), cache)) {
+      endSpan++;
+    }
+    return index.copySpans(firstSpan, endSpan);
+  }
+}

@@ -1,0 +1,183 @@
+package io.onelog.storage.log;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.disk.IoExecutor;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.storage.IoClass;
+import io.onelog.storage.StorageConfig;
+import io.onelog.storage.log.ReadPlanner.CopyCached;
+import io.onelog.storage.log.ReadPlanner.Damaged;
+import io.onelog.storage.log.ReadPlanner.LoadIndex;
+import io.onelog.storage.log.ReadPlanner.NotFound;
+import io.onelog.storage.log.ReadPlanner.ReadSpans;
+import io.onelog.storage.segment.Segment;
+import io.onelog.storage.segment.SegmentFile;
+import io.onelog.storage.segment.SegmentFiles;
+import io.onelog.storage.segment.SegmentReader;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the reads of one {@link IoClass}. Those that need the disk take turns in arrival order,
+ * which shares it fairly among callers that each have one read in flight.
+ */
+final class ReadQueue {
+  private static final Logger LOG = LoggerFactory.getLogger(ReadQueue.class);
+
+  /** One reader's buffer is being filled while the loop consumes the other's. */
+  private static final int READER_COUNT = 2;
+
+  private record Reader(IoExecutor executor, SegmentReader segments) {}
+
+  private final EventLoop loop;
+  private final Disk disk;
+  private final SegmentFiles files;
+  private final CommitLatency latency;
+  private final ReadPlanner planner;
+  private final int indexIntervalBytes;
+  private final int pauseFactor;
+  private final ArrayDeque<Reader> idleReaders = new ArrayDeque<>();
+  private final ArrayDeque<ReadRequest> waiting = new ArrayDeque<>();
+  private final Counter diskBytes;
+  private final Counter damagedReads;
+  private long lastDamagedFileId;
+
+  ReadQueue(
+      Environment environment, Disk disk, Journal journal, StorageConfig config, IoClass ioClass) {
+    this.loop = environment.loop();
+    this.disk = disk;
+    files = journal.getState().getFiles();
+    latency = journal.getLatency();
+    planner = new ReadPlanner(journal.getWal().getBuffer());
+    indexIntervalBytes = config.indexIntervalBytes();
+    pauseFactor =
+        switch (ioClass) {
+          case REDELIVERY -> 0;
+          case CATCH_UP -> 1;
+          case HISTORICAL -> 3;
+        };
+    String name = ioClass.name().toLowerCase(Locale.ROOT);
+    for (int i = 0; i < READER_COUNT; i++) {
+      idleReaders.add(
+          new Reader(
+              disk.createExecutor(name + "-" + i),
+              new SegmentReader(disk.getFileSystem(), config.ioBufferBytes())));
+    }
+    diskBytes = environment.metrics().counter("onelog.storage.read.bytes", "class", name);
+    damagedReads = environment.metrics().counter("onelog.storage.read.damaged");
+  }
+
+  void submit(ReadRequest request) {
+    disk.schedule(Duration.ZERO, () -> serve(request));
+  }
+
+  private void serve(ReadRequest request) {
+    switch (planner.createPlan(request)) {
+      case NotFound() -> request.callback().onNotFound();
+      case Damaged(long first, long last) -> reportDamage(request, first, last, "no intact entry");
+      case CopyCached plan ->
+          request.callback().onEntries(planner.copyCached(plan, request.maxBytes()));
+      case LoadIndex plan when !idleReaders.isEmpty() -> loadIndex(request, plan.segment());
+      case ReadSpans plan when !idleReaders.isEmpty() -> readSpans(request, plan);
+      default -> waiting.add(request);
+    }
+  }
+
+  private void loadIndex(ReadRequest request, Segment segment) {
+    SegmentFile file = segment.getFile();
+    Reader reader = idleReaders.removeLast();
+    int revision = request.log().getRevision();
+    reader.executor.submit(
+        () -> reader.segments.loadIndex(file.getPath(), file.getIndexPath(), indexIntervalBytes),
+        index -> {
+          // The request goes on at once, before another one can unload its index.
+          files.installIndex(file, index);
+          idleReaders.add(reader);
+          serve(request);
+          serveWaiting();
+        },
+        cause -> {
+          if (request.log().getRevision() == revision) {
+            long first = Math.max(segment.getFirstIndex(), request.query().minIndex());
+            reportDamage(request, first, segment.getLastIndex(), cause.toString());
+          } else {
+            waiting.addFirst(request);
+          }
+          releaseReader(reader);
+        });
+  }
+
+  private void readSpans(ReadRequest request, ReadSpans plan) {
+    SegmentFile file = plan.segment().getFile();
+    files.markIndexUsed(file);
+    Reader reader = idleReaders.removeLast();
+    long lastIndex = plan.segment().getLastIndex();
+    int revision = request.log().getRevision();
+    long startNanos = loop.getMonotonicNanos();
+    Consumer<SegmentReader.Result> onResult =
+        result -> {
+          Duration pause = latency.computePause(startNanos, pauseFactor);
+          if (request.log().getRevision() == revision) {
+            deliverResult(request, plan, result);
+          } else {
+            waiting.addFirst(request);
+          }
+          if (pause.isZero()) {
+            releaseReader(reader);
+          } else {
+            disk.schedule(pause, () -> releaseReader(reader));
+          }
+        };
+    reader.executor.submit(
+        () ->
+            reader.segments.readSpans(
+                file.getPath(), plan.spans(), plan.query(), lastIndex, request.maxBytes()),
+        onResult,
+        cause ->
+            onResult.accept(
+                new SegmentReader.Damaged(
+                    plan.spans().getFirstIndex(0), plan.spans().getLastIndex(), cause.toString())));
+  }
+
+  private void deliverResult(ReadRequest request, ReadSpans plan, SegmentReader.Result result) {
+    switch (result) {
+      case SegmentReader.Found found -> {
+        diskBytes.increment(found.entries().remaining());
+        request.callback().onEntries(found.entries());
+      }
+      case SegmentReader.NoMatch(long lastIndex) -> waiting.addFirst(request.skipTo(lastIndex + 1));
+      case SegmentReader.Damaged(long first, long last, String reason) ->
+          reportDamage(
+              request,
+              Math.max(first, plan.query().minIndex()),
+              Math.min(last, plan.segment().getLastIndex()),
+              reason);
+    }
+  }
+
+  private void releaseReader(Reader reader) {
+    idleReaders.add(reader);
+    serveWaiting();
+  }
+
+  private void serveWaiting() {
+    while (!idleReaders.isEmpty() && !waiting.isEmpty()) {
+      serve(waiting.removeFirst());
+    }
+  }
+
+  private void reportDamage(ReadRequest request, long firstIndex, long lastIndex, String reason) {
+    damagedReads.increment();
+    SegmentFile file = request.log().getSegments().getByIndex(firstIndex).getFile();
+    if (file.getId() != lastDamagedFileId) {
+      lastDamagedFileId = file.getId();
+      LOG.warn("Entries {}-{} in {} are damaged: {}", firstIndex, lastIndex, file.getPath(), reason);
+    }
+    request.callback().onDamaged(firstIndex, lastIndex);
+  }
+}

@@ -1,0 +1,109 @@
+package io.onelog.storage.log;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.disk.DiskFile;
+import io.onelog.core.disk.FileSystem;
+import io.onelog.core.disk.IoExecutor;
+import io.onelog.storage.Snapshot;
+import io.onelog.storage.log.LogChange.SetSnapshot;
+import io.onelog.storage.segment.DataPaths;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Stores each snapshot in a new file, which a record in the write-ahead log then makes current. */
+final class SnapshotFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotFiles.class);
+
+  private final Disk disk;
+  private final FileSystem fileSystem;
+  private final Journal journal;
+  private final IoExecutor executor;
+  private final Counter damagedCounter;
+
+  SnapshotFiles(Environment environment, Disk disk, Journal journal) {
+    this.disk = disk;
+    this.fileSystem = disk.getFileSystem();
+    this.journal = journal;
+    executor = disk.createExecutor("snapshot");
+    damagedCounter = environment.metrics().counter("onelog.storage.snapshot.damaged");
+  }
+
+  void writeSnapshot(LogState log, Snapshot snapshot, Consumer<Boolean> callback) {
+    long fileId = journal.getState().getFiles().allocateFileId();
+    String path = DataPaths.getSnapshotPath(log.getShardId(), fileId);
+    Runnable discard =
+        () -> {
+          disk.deleteFile(path);
+          callback.accept(false);
+        };
+    executor.submit(
+        () -> writeFile(path, snapshot.state()),
+        written -> {
+          if (log.isDeleted()) {
+            discard.run();
+            return;
+          }
+          journal.applyChange(log.getShardId(), new SetSnapshot(snapshot.index(), fileId));
+          journal.runWhenDurable(() -> callback.accept(true));
+          journal.sync();
+        },
+        disk.handleWriteFailure(discard));
+  }
+
+  void readSnapshot(LogState log, Consumer<@Nullable Snapshot> callback) {
+    SetSnapshot current = log.getSnapshot();
+    if (current.equals(LogState.NO_SNAPSHOT)) {
+      disk.schedule(Duration.ZERO, () -> completeRead(log, current, null, callback));
+      return;
+    }
+    String path = DataPaths.getSnapshotPath(log.getShardId(), current.fileId());
+    executor.submit(
+        () -> new Snapshot(current.index(), readFile(path)),
+        snapshot -> completeRead(log, current, snapshot, callback),
+        cause -> {
+          if (log.getSnapshot().equals(current)) {
+            damagedCounter.increment();
+            LOG.warn("Snapshot {} is unreadable: {}", path, cause.toString());
+          }
+          completeRead(log, current, null, callback);
+        });
+  }
+
+  private void completeRead(
+      LogState log,
+      SetSnapshot requested,
+      @Nullable Snapshot snapshot,
+      Consumer<@Nullable Snapshot> callback) {
+    if (log.getSnapshot().equals(requested)) {
+      callback.accept(snapshot);
+    } else {
+      readSnapshot(log, callback);
+    }
+  }
+
+  private String writeFile(String path, byte[] state) throws IOException {
+    try (DiskFile file = fileSystem.open(path, false)) {
+      file.write(ByteBuffer.wrap(FileEnvelope.wrap(state)), 0);
+      file.sync();
+    }
+    fileSystem.syncDirectory(DataPaths.SHARDS);
+    return path;
+  }
+
+  private byte[] readFile(String path) throws IOException {
+    byte[] contents = fileSystem.readFile(path);
+    ByteBuffer payload = contents == null ? null : FileEnvelope.unwrap(ByteBuffer.wrap(contents));
+    if (payload == null) {
+      throw new IOException("the file is missing or its checksum is wrong");
+    }
+    byte[] state = new byte[payload.remaining()];
+    payload.get(state);
+    return state;
+  }
+}

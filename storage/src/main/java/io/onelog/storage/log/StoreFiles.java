@@ -1,0 +1,79 @@
+package io.onelog.storage.log;
+
+import io.onelog.core.disk.DiskFile;
+import io.onelog.core.disk.FileSystem;
+import io.onelog.storage.segment.DataPaths;
+import io.onelog.storage.wal.WalCursor;
+import io.onelog.storage.wal.WalFile;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The manifest and the write-ahead log that a boot starts from. A manifest without a write-ahead
+ * log is written before one is created, so a missing file is always damage and never a first boot
+ * that was interrupted.
+ */
+record StoreFiles(Manifest manifest, WalFile wal) {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreFiles.class);
+
+  /** Opens both files. It creates those that are missing, and records any loss in the manifest. */
+  static StoreFiles open(FileSystem fileSystem, int walBytes, RandomGenerator random)
+      throws IOException {
+    fileSystem.createDirectories(DataPaths.SHARDS);
+    // After a process crash, the manifest that is visible may not be the durable one.
+    fileSystem.syncDirectory("");
+    fileSystem.syncDirectory(DataPaths.ROOT);
+    Manifest manifest = Manifest.read(fileSystem);
+    if (manifest == null) {
+      manifest = createEmptyManifest(fileSystem);
+    } else if (manifest.walBytes() != Manifest.NO_WAL) {
+      if (getWalSize(fileSystem) == manifest.walBytes()) {
+        return new StoreFiles(
+            manifest,
+            WalFile.recover(fileSystem, DataPaths.WAL, manifest.walBytes(), manifest.cursor()));
+      }
+      LOG.error("{} is missing or has the wrong size; all logs are damaged", DataPaths.WAL);
+      manifest = manifest.withLostWal().write(fileSystem);
+    }
+    WalCursor cursor = new WalCursor(random.nextLong(), 0, manifest.cursor().generation());
+    WalFile wal = WalFile.create(fileSystem, DataPaths.WAL, walBytes, cursor);
+    fileSystem.syncDirectory(DataPaths.ROOT);
+    return new StoreFiles(manifest.withWal(cursor, walBytes).write(fileSystem), wal);
+  }
+
+  /** Deletes every shard file but {@code usedPaths}, durably, because its name may be reused. */
+  static void deleteUnusedFiles(FileSystem fileSystem, Set<String> usedPaths) throws IOException {
+    for (String name : fileSystem.list(DataPaths.SHARDS)) {
+      String path = DataPaths.SHARDS + "/" + name;
+      if (!usedPaths.contains(path)) {
+        fileSystem.delete(path);
+      }
+    }
+    fileSystem.syncDirectory(DataPaths.SHARDS);
+  }
+
+  private static Manifest createEmptyManifest(FileSystem fileSystem) throws IOException {
+    boolean damaged =
+        fileSystem.exists(DataPaths.MANIFEST)
+            || fileSystem.exists(DataPaths.WAL)
+            || !fileSystem.list(DataPaths.SHARDS).isEmpty();
+    if (damaged) {
+      LOG.error("{} is missing or damaged; all logs are lost", DataPaths.MANIFEST);
+    }
+    return new Manifest(new WalCursor(0, 0, 0), Manifest.NO_WAL, damaged, List.of())
+        .write(fileSystem);
+  }
+
+  private static long getWalSize(FileSystem fileSystem) throws IOException {
+    if (!fileSystem.exists(DataPaths.WAL)) {
+      return -1;
+    }
+    try (DiskFile file = fileSystem.openForReading(DataPaths.WAL, true)) {
+      return file.getSize();
+    }
+  }
+}

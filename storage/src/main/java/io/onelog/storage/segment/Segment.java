@@ -1,0 +1,75 @@
+package io.onelog.storage.segment;
+
+import io.onelog.storage.SegmentSummary;
+
+/** A range of a log's entries, all of which one file holds. The file may hold others too. */
+public final class Segment {
+  private final SegmentFile file;
+  private final long firstIndex;
+  private final long baseOffset;
+  private long lastIndex;
+  private long endOffset;
+  private long maxTimestamp;
+  private long sizeBytes;
+
+  Segment(SegmentFile file, SegmentSummary summary) {
+    this.file = file;
+    firstIndex = summary.firstIndex();
+    baseOffset = summary.baseOffset();
+    lastIndex = summary.lastIndex();
+    endOffset = summary.endOffset();
+    maxTimestamp = summary.maxTimestamp();
+    sizeBytes = summary.sizeBytes();
+  }
+
+  public SegmentFile getFile() {
+    return file;
+  }
+
+  public long getFirstIndex() {
+    return firstIndex;
+  }
+
+  public long getLastIndex() {
+    return lastIndex;
+  }
+
+  public long getEndOffset() {
+    return endOffset;
+  }
+
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  public SegmentSummary getSummary() {
+    return new SegmentSummary(
+        firstIndex, lastIndex, baseOffset, endOffset, maxTimestamp, sizeBytes);
+  }
+
+  long getMaxTimestamp() {
+    return maxTimestamp;
+  }
+
+  void extend(long newLastIndex, long newEndOffset, long timestamp, long addedBytes) {
+    lastIndex = newLastIndex;
+    endOffset = newEndOffset;
+    maxTimestamp = Math.max(maxTimestamp, timestamp);
+    sizeBytes += addedBytes;
+  }
+
+  /** Returns the entries before {@code index}, whose base offset is {@code offset}. */
+  SegmentSummary summarizeBefore(long index, long offset) {
+    return summarizePart(firstIndex, index - 1, baseOffset, offset);
+  }
+
+  /** Returns the entries after {@code index}, whose end offset is {@code offset}. */
+  SegmentSummary summarizeAfter(long index, long offset) {
+    return summarizePart(index + 1, lastIndex, offset, endOffset);
+  }
+
+  private SegmentSummary summarizePart(long first, long last, long base, long end) {
+    double share = (double) (last - first + 1) / (lastIndex - firstIndex + 1);
+    return new SegmentSummary(first, last, base, end, maxTimestamp, (long) (sizeBytes * share));
+  }
+}

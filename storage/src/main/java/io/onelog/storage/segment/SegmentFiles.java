@@ -1,0 +1,146 @@
+package io.onelog.storage.segment;
+
+import io.onelog.core.ShardId;
+import io.onelog.storage.segment.SegmentFile.Source;
+import io.onelog.storage.wal.WalBuffer;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * All segment files of a node. It names new files, deletes those that nothing refers to, and bounds
+ * the memory of their indexes.
+ */
+public final class SegmentFiles {
+  private final long maxIndexBytes;
+  private final Consumer<Runnable> whenDurable;
+  private final Consumer<String> deleteFile;
+  private final Long2ObjectHashMap<SegmentFile> filesById = new Long2ObjectHashMap<>();
+
+  /** Files that were created in this boot and may still be {@link SegmentFile#isActive}. */
+  private final Set<SegmentFile> activeFiles = new LinkedHashSet<>();
+
+  /** The memory of each loaded index, least recently used first. */
+  private final LinkedHashMap<SegmentFile, Long> loadedIndexes = new LinkedHashMap<>();
+
+  private long loadedIndexBytes;
+  private long nextFileId;
+
+  /**
+   * Creates an empty registry.
+   *
+   * @param generation the write-ahead log's, which makes file ids unique across boots
+   * @param whenDurable runs an action once all changes so far are durable
+   */
+  public SegmentFiles(
+      int generation,
+      long maxIndexBytes,
+      Consumer<Runnable> whenDurable,
+      Consumer<String> deleteFile) {
+    this.nextFileId = (long) generation << Integer.SIZE;
+    this.maxIndexBytes = maxIndexBytes;
+    this.whenDurable = whenDurable;
+    this.deleteFile = deleteFile;
+  }
+
+  public long allocateFileId() {
+    return nextFileId++;
+  }
+
+  public Collection<SegmentFile> getAll() {
+    return filesById.values();
+  }
+
+  /** Keeps {@code file} from being deleted until a matching {@link #release}. */
+  public void retain(SegmentFile file) {
+    file.addReferences(1);
+  }
+
+  public void release(SegmentFile file) {
+    if (file.addReferences(-1) == 0) {
+      filesById.remove(file.getId());
+      activeFiles.remove(file);
+      unloadIndex(file);
+      deleteFile.accept(file.getPath());
+      deleteFile.accept(file.getIndexPath());
+    }
+  }
+
+  /** Returns a run for each file with entries that only the write-ahead log holds. */
+  public List<SegmentRun> takeWalRuns(WalBuffer buffer, int blockSize) {
+    LongFunction<ByteBuffer> payloadReader = buffer.createPayloadReader();
+    List<SegmentRun> runs = new ArrayList<>();
+    for (SegmentFile file : activeFiles) {
+      if (file.hasUnwrittenEntries()) {
+        runs.add(file.takeWalRun(payloadReader, blockSize));
+      }
+    }
+    return runs;
+  }
+
+  /** Forgets overwritten cache entries, and the indexes of closed files that have left the cache. */
+  public void trimMemory(WalBuffer buffer) {
+    for (var iterator = activeFiles.iterator(); iterator.hasNext(); ) {
+      SegmentFile file = iterator.next();
+      file.getCachedEntries().removeOverwritten(buffer);
+      if (!file.isActive()) {
+        file.setIndex(null);
+        iterator.remove();
+      }
+    }
+  }
+
+  /** Gives {@code file} an index from disk, and unloads the least recently used ones. */
+  public void installIndex(SegmentFile file, SpanIndex index) {
+    if (file.getIndex() != null || !filesById.containsKey(file.getId())) {
+      return;
+    }
+    while (!loadedIndexes.isEmpty() && loadedIndexBytes + index.getMemoryBytes() > maxIndexBytes) {
+      Map.Entry<SegmentFile, Long> oldest = loadedIndexes.firstEntry();
+      unloadIndex(oldest.getKey());
+    }
+    file.setIndex(index);
+    loadedIndexes.put(file, index.getMemoryBytes());
+    loadedIndexBytes += index.getMemoryBytes();
+  }
+
+  public void markIndexUsed(SegmentFile file) {
+    Long memoryBytes = loadedIndexes.get(file);
+    if (memoryBytes != null) {
+      loadedIndexes.putLast(file, memoryBytes);
+    }
+  }
+
+  /** Releases {@code file} once no recovery can bring back a state that refers to it. */
+  void releaseWhenDurable(SegmentFile file) {
+    whenDurable.accept(() -> release(file));
+  }
+
+  SegmentFile createFile(ShardId shardId, Source source) {
+    SegmentFile file = new SegmentFile(shardId, allocateFileId(), source);
+    filesById.put(file.getId(), file);
+    activeFiles.add(file);
+    return file;
+  }
+
+  /** Returns file {@code id}. One that is unknown was written by an earlier boot. */
+  SegmentFile getFile(ShardId shardId, long id) {
+    return filesById.computeIfAbsent(id, (long unknownId) -> new SegmentFile(shardId, id, null));
+  }
+
+  private void unloadIndex(SegmentFile file) {
+    Long memoryBytes = loadedIndexes.remove(file);
+    if (memoryBytes != null) {
+      loadedIndexBytes -= memoryBytes;
+      file.setIndex(null);
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.onelog.storage.segment;
+
+import io.onelog.core.ShardId;
+import io.onelog.storage.Entry;
+import io.onelog.storage.SegmentSummary;
+import io.onelog.storage.StorageConfig;
+import io.onelog.storage.segment.SegmentFile.Source;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One log's segments in index order, each of which holds a reference to its file. */
+public final class SegmentList {
+  /** Segments of a large log grow with it, which bounds their count and the manifest's size. */
+  private static final int TARGET_SEGMENT_COUNT = 32;
+
+  private static final int MAX_SEGMENT_GROWTH = 16;
+
+  private final ShardId shardId;
+  private final SegmentFiles files;
+  private final StorageConfig config;
+  private final List<Segment> segments = new ArrayList<>();
+  private long sizeBytes;
+
+  public SegmentList(ShardId shardId, SegmentFiles files, StorageConfig config) {
+    this.shardId = shardId;
+    this.files = files;
+    this.config = config;
+  }
+
+  public List<Segment> getAll() {
+    return Collections.unmodifiableList(segments);
+  }
+
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns the segment of {@code index}, which must lie in the log. */
+  public Segment getByIndex(long index) {
+    Segment last = segments.getLast();
+    return index >= last.getFirstIndex() ? last : segments.get(findSlot(index));
+  }
+
+  /** Returns the segment of {@code offset}, which must lie in the log. */
+  public Segment getByOffset(long offset) {
+    return segments.get(
+        Bisection.findFirst(segments.size(), slot -> segments.get(slot).getEndOffset() > offset));
+  }
+
+  /** Returns the first segment that can hold a match of {@code query}, or null. */
+  public @Nullable Segment find(EntryQuery query) {
+    int slot =
+        Bisection.findFirst(
+            segments.size(),
+            i -> query.isReachedBy(segments.get(i).getLastIndex(), segments.get(i).getEndOffset()));
+    while (slot < segments.size() && segments.get(slot).getMaxTimestamp() < query.minTimestamp()) {
+      slot++;
+    }
+    return slot < segments.size() ? segments.get(slot) : null;
+  }
+
+  /** Adds the log's next entry, which the write-ahead log holds at {@code walPosition}. */
+  public void append(Entry entry, long walPosition) {
+    long index = entry.getIndex();
+    SegmentFile file = selectFile(Source.WAL, index);
+    if (segments.isEmpty() || segments.getLast().getFile() != file) {
+      long offset = entry.getBaseOffset();
+      insert(
+          segments.size(),
+          file,
+          new SegmentSummary(index, index - 1, offset, offset, Entry.NO_TIMESTAMP, 0));
+    }
+    file.addEntry(entry, config.indexIntervalBytes());
+    file.getCachedEntries().add(index, entry.getBaseOffset(), walPosition);
+    segments.getLast().extend(index, entry.getEndOffset(), entry.getMaxTimestamp(), entry.getLength());
+    sizeBytes += entry.getLength();
+  }
+
+  /**
+   * Lays {@code entries} out in a file, which the caller must write and then {@link #put}. Entries
+   * that do not continue the log get a closed file of their own.
+   */
+  public SegmentFile layOutBulk(ByteBuffer entries, boolean continuesLog) {
+    Entry entry = new Entry().wrap(entries, 0);
+    SegmentFile file =
+        continuesLog
+            ? selectFile(Source.BULK, entry.getIndex())
+            : files.createFile(shardId, Source.BULK);
+    for (int at = 0; at < entries.limit(); at += entry.getLength()) {
+      file.addEntry(entry.wrap(entries, at), config.indexIntervalBytes());
+    }
+    if (!continuesLog) {
+      file.close();
+    }
+    return file;
+  }
+
+  /** Makes file {@code fileId} the holder of the entries of {@code summary}. */
+  public void put(long fileId, SegmentSummary summary) {
+    SegmentFile file = files.getFile(shardId, fileId);
+    remove(summary.firstIndex(), summary.baseOffset(), summary.lastIndex(), summary.endOffset());
+    int slot = findSlot(summary.firstIndex());
+    if (slot > 0 && segments.get(slot - 1).getFile() == file) {
+      Segment previous = segments.get(slot - 1);
+      previous.extend(
+          summary.lastIndex(), summary.endOffset(), summary.maxTimestamp(), summary.sizeBytes());
+      sizeBytes += summary.sizeBytes();
+    } else {
+      insert(slot, file, summary);
+    }
+  }
+
+  /**
+   * Removes the entries {@code firstIndex} to {@code lastIndex}, which cover {@code baseOffset} up
+   * to {@code endOffset}. Segments that hold other entries too are cut; their files do not change.
+   */
+  public void remove(long firstIndex, long baseOffset, long lastIndex, long endOffset) {
+    int slot = findSlot(firstIndex);
+    while (slot < segments.size() && segments.get(slot).getFirstIndex() <= lastIndex) {
+      Segment segment = segments.remove(slot);
+      sizeBytes -= segment.getSizeBytes();
+      if (segment.getFirstIndex() < firstIndex) {
+        insert(slot++, segment.getFile(), segment.summarizeBefore(firstIndex, baseOffset));
+      }
+      if (segment.getLastIndex() > lastIndex) {
+        insert(slot++, segment.getFile(), segment.summarizeAfter(lastIndex, endOffset));
+      }
+      files.releaseWhenDurable(segment.getFile());
+    }
+  }
+
+  public void removeAll() {
+    remove(0, 0, Long.MAX_VALUE, 0);
+  }
+
+  /** Returns the last file if it can take entry {@code index}, and otherwise a new one. */
+  private SegmentFile selectFile(Source source, long index) {
+    if (!segments.isEmpty()) {
+      SegmentFile last = segments.getLast().getFile();
+      long segmentBytes = config.segmentBytes();
+      long maxBytes =
+          Math.clamp(
+              sizeBytes / TARGET_SEGMENT_COUNT, segmentBytes, MAX_SEGMENT_GROWTH * segmentBytes);
+      if (last.canAppend(source, index, maxBytes)) {
+        return last;
+      }
+      last.close();
+    }
+    return files.createFile(shardId, source);
+  }
+
+  private int findSlot(long index) {
+    return Bisection.findFirst(segments.size(), i -> segments.get(i).getLastIndex() >= index);
+  }
+
+  private void insert(int slot, SegmentFile file, SegmentSummary summary) {
+    files.retain(file);
+    segments.add(slot, new Segment(file, summary));
+    sizeBytes += summary.sizeBytes();
+  }
+}

@@ -1,0 +1,158 @@
+package io.onelog.storage.segment;
+
+import static org.agrona.BitUtil.align;
+
+import io.onelog.core.disk.DiskFile;
+import io.onelog.core.disk.FileSystem;
+import io.onelog.storage.Entry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * Reads and verifies segment files with direct I/O, so that cold reads evict nothing. It blocks,
+ * and belongs to one executor. A file is open only during a call.
+ */
+public final class SegmentReader {
+  /** What a read of some spans found. */
+  public sealed interface Result {}
+
+  /** Verified entries, valid until the reader's next call. */
+  public record Found(ByteBuffer entries) implements Result {}
+
+  /** No entry up to {@code lastIndex} matches. */
+  public record NoMatch(long lastIndex) implements Result {}
+
+  /** A match cannot be looked for in these entries. */
+  public record Damaged(long firstIndex, long lastIndex, String reason) implements Result {}
+
+  private final FileSystem fileSystem;
+  private final int blockSize;
+  private final int bufferBytes;
+  private final Entry entry = new Entry();
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private long bufferStart;
+
+  public SegmentReader(FileSystem fileSystem, int bufferBytes) {
+    this.fileSystem = fileSystem;
+    this.blockSize = fileSystem.getBlockSize();
+    this.bufferBytes = bufferBytes;
+  }
+
+  /**
+   * Reads {@code spans} and returns the entries from the first match of {@code query} up to {@code
+   * lastIndex}: at least one, and otherwise at most {@code maxBytes}. Damage is reported only if it
+   * precedes the first match.
+   */
+  public Result readSpans(
+      String path, SpanIndex spans, EntryQuery query, long lastIndex, int maxBytes)
+      throws IOException {
+    try (DiskFile file = fileSystem.openForReading(path, true)) {
+      fillBuffer(file, spans.getStart(0), spans.getEnd(spans.getSpanCount() - 1));
+    }
+    int outputStart = 0;
+    int outputLength = 0;
+    int span = 0;
+    int at = (int) (spans.getStart(0) - bufferStart);
+    long endIndex = Math.min(lastIndex, spans.getLastIndex());
+    for (long index = spans.getFirstIndex(0); index <= endIndex; index++) {
+      if (index > spans.getLastIndex(span)) {
+        at = (int) (spans.getStart(++span) - bufferStart);
+      }
+      if (!isEntryAt(at, index)) {
+        if (outputLength > 0) {
+          break;
+        }
+        return new Damaged(index, spans.getLastIndex(span), "checksum or index mismatch");
+      }
+      int length = entry.getLength();
+      if (outputLength == 0 && query.matches(entry)) {
+        outputStart = at;
+        outputLength = length;
+      } else if (outputLength > 0) {
+        if (outputLength + length > maxBytes) {
+          break;
+        }
+        if (at != outputStart + outputLength) {
+          // Closes the gap that the padding between two runs leaves.
+          buffer.put(outputStart + outputLength, buffer, at, length);
+        }
+        outputLength += length;
+      }
+      at += length;
+    }
+    return outputLength == 0
+        ? new NoMatch(endIndex)
+        : new Found(buffer.slice(outputStart, outputLength));
+  }
+
+  /**
+   * Returns a file's index: the intact records of its index file, extended by scanning the entries
+   * after them up to the first that is not intact.
+   */
+  public SpanIndex loadIndex(String path, String indexPath, int intervalBytes) throws IOException {
+    SpanIndex index = SpanIndex.decode(readIndexFile(indexPath));
+    long position = index.getSpanCount() == 0 ? 0 : index.getEnd(index.getSpanCount() - 1);
+    try (DiskFile file = fileSystem.openForReading(path, true)) {
+      long fileSize = file.getSize();
+      buffer.limit(0);
+      while (true) {
+        if (!scanEntry(file, fileSize, position, index.getLastIndex())) {
+          position = align(position, blockSize);
+          if (!scanEntry(file, fileSize, position, index.getLastIndex())) {
+            return index;
+          }
+        }
+        index.addEntry(position, entry, intervalBytes);
+        position += entry.getLength();
+      }
+    }
+  }
+
+  private ByteBuffer readIndexFile(String indexPath) {
+    try (DiskFile file = fileSystem.openForReading(indexPath, false)) {
+      ByteBuffer records = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
+      file.read(records, 0);
+      return records.flip();
+    } catch (IOException missingOrUnreadable) {
+      return ByteBuffer.allocate(0);
+    }
+  }
+
+  /** Wraps the entry at {@code position} if it is intact and follows {@code previousIndex}. */
+  private boolean scanEntry(DiskFile file, long fileSize, long position, long previousIndex)
+      throws IOException {
+    if (!ensureBuffered(file, fileSize, position, Entry.HEADER_BYTES)) {
+      return false;
+    }
+    entry.wrap(buffer, (int) (position - bufferStart));
+    long index = entry.getIndex();
+    return (previousIndex == 0 || index == previousIndex + 1)
+        && ensureBuffered(file, fileSize, position, entry.getLength())
+        && isEntryAt((int) (position - bufferStart), index);
+  }
+
+  private boolean ensureBuffered(DiskFile file, long fileSize, long position, int length)
+      throws IOException {
+    if (length < 0 || position + length > fileSize) {
+      return false;
+    }
+    if (position < bufferStart || position + length > bufferStart + buffer.limit()) {
+      fillBuffer(file, position, Math.min(fileSize, position + Math.max(length, bufferBytes)));
+    }
+    return position + length <= bufferStart + buffer.limit();
+  }
+
+  private void fillBuffer(DiskFile file, long start, long end) throws IOException {
+    bufferStart = start - start % blockSize;
+    int length = Math.toIntExact(align(end, blockSize) - bufferStart);
+    if (buffer.capacity() < length) {
+      buffer = fileSystem.allocateAligned(align(length + length / 2, blockSize));
+    }
+    file.read(buffer.clear().limit(length), bufferStart);
+    buffer.flip();
+  }
+
+  private boolean isEntryAt(int at, long index) {
+    return Entry.isValid(buffer, at) && entry.wrap(buffer, at).getIndex() == index;
+  }
+}

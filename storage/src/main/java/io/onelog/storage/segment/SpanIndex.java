@@ -1,0 +1,154 @@
+package io.onelog.storage.segment;
+
+import io.onelog.storage.Entry;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/**
+ * The sparse index of one segment file, by entry index, offset and time. It divides the file into
+ * spans: consecutive entries with no padding between them. The index file repeats this record:
+ *
+ * <pre>
+ *  0  int64  file position of the first entry
+ *  8  int64  file position after the last entry
+ * 16  int64  first index
+ * 24  int64  last index
+ * 32  int64  end offset
+ * 40  int64  greatest timestamp
+ * 48  int32  format version
+ * 52  int32  CRC32C of the fields above
+ * </pre>
+ */
+public final class SpanIndex {
+  static final int RECORD_BYTES = 56;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int START = 0;
+  private static final int END = 1;
+  private static final int FIRST_INDEX = 2;
+  private static final int LAST_INDEX = 3;
+  private static final int END_OFFSET = 4;
+  private static final int MAX_TIMESTAMP = 5;
+  private static final int FIELD_COUNT = 6;
+  private static final int VERSION_AT = 48;
+  private static final int CHECKSUM_AT = 52;
+
+  private long[] fields = new long[FIELD_COUNT];
+  private int spanCount;
+  private boolean lastSpanOpen;
+
+  /** Returns the spans of an index file up to its first damaged record. */
+  static SpanIndex decode(ByteBuffer records) {
+    SpanIndex index = new SpanIndex();
+    for (int at = 0; at + RECORD_BYTES <= records.limit(); at += RECORD_BYTES) {
+      if (records.getInt(at + VERSION_AT) != FORMAT_VERSION
+          || records.getInt(at + CHECKSUM_AT) != computeChecksum(records, at)) {
+        break;
+      }
+      int base = index.addSpan();
+      for (int field = 0; field < FIELD_COUNT; field++) {
+        index.fields[base + field] = records.getLong(at + field * Long.BYTES);
+      }
+    }
+    return index;
+  }
+
+  /** Returns the first span that can hold a match of {@code query}, or the span count. */
+  public int findSpan(EntryQuery query) {
+    int span =
+        Bisection.findFirst(
+            spanCount, i -> query.isReachedBy(getLastIndex(i), getField(i, END_OFFSET)));
+    while (span < spanCount && getField(span, MAX_TIMESTAMP) < query.minTimestamp()) {
+      span++;
+    }
+    return span;
+  }
+
+  public int getSpanCount() {
+    return spanCount;
+  }
+
+  public long getStart(int span) {
+    return getField(span, START);
+  }
+
+  public long getEnd(int span) {
+    return getField(span, END);
+  }
+
+  public long getFirstIndex(int span) {
+    return getField(span, FIRST_INDEX);
+  }
+
+  long getLastIndex(int span) {
+    return getField(span, LAST_INDEX);
+  }
+
+  /** Returns the last indexed entry, or 0 if there is none. */
+  public long getLastIndex() {
+    return spanCount == 0 ? 0 : getLastIndex(spanCount - 1);
+  }
+
+  /** Returns a copy of the spans {@code from} up to but excluding {@code to}. */
+  public SpanIndex copySpans(int from, int to) {
+    SpanIndex copy = new SpanIndex();
+    copy.fields = Arrays.copyOfRange(fields, from * FIELD_COUNT, to * FIELD_COUNT);
+    copy.spanCount = to - from;
+    return copy;
+  }
+
+  long getMemoryBytes() {
+    return (long) fields.length * Long.BYTES;
+  }
+
+  /** Adds the file's next entry. A span ends once it holds {@code intervalBytes}. */
+  void addEntry(long position, Entry entry, int intervalBytes) {
+    int base = (spanCount - 1) * FIELD_COUNT;
+    if (!lastSpanOpen || fields[base + END] != position) {
+      base = addSpan();
+      fields[base + START] = position;
+      fields[base + FIRST_INDEX] = entry.getIndex();
+      fields[base + MAX_TIMESTAMP] = Long.MIN_VALUE;
+    }
+    fields[base + END] = position + entry.getLength();
+    fields[base + LAST_INDEX] = entry.getIndex();
+    fields[base + END_OFFSET] = entry.getEndOffset();
+    fields[base + MAX_TIMESTAMP] = Math.max(fields[base + MAX_TIMESTAMP], entry.getMaxTimestamp());
+    lastSpanOpen = fields[base + END] - fields[base + START] < intervalBytes;
+  }
+
+  /** Makes the next entry start a new span. */
+  void closeSpan() {
+    lastSpanOpen = false;
+  }
+
+  ByteBuffer encode() {
+    ByteBuffer records = ByteBuffer.allocate(spanCount * RECORD_BYTES);
+    for (int span = 0; span < spanCount; span++) {
+      for (int field = 0; field < FIELD_COUNT; field++) {
+        records.putLong(getField(span, field));
+      }
+      records.putInt(FORMAT_VERSION).putInt(computeChecksum(records, span * RECORD_BYTES));
+    }
+    return records.flip();
+  }
+
+  private long getField(int span, int field) {
+    return fields[span * FIELD_COUNT + field];
+  }
+
+  private int addSpan() {
+    int base = spanCount++ * FIELD_COUNT;
+    if (base == fields.length) {
+      fields = Arrays.copyOf(fields, 2 * base);
+    }
+    return base;
+  }
+
+  private static int computeChecksum(ByteBuffer records, int at) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(records.slice(at, CHECKSUM_AT));
+    return (int) checksum.getValue();
+  }
+}

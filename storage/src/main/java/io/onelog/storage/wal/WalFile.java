@@ -1,0 +1,154 @@
+package io.onelog.storage.wal;
+
+import static org.agrona.BitUtil.align;
+
+import io.onelog.core.disk.DiskFile;
+import io.onelog.core.disk.FileSystem;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The write-ahead log's file and its image in memory. All methods that do I/O block. */
+public final class WalFile {
+  private final DiskFile file;
+  private final ByteBuffer ring;
+  private final int blockSize;
+  private final WalCursor start;
+  private final List<FrameHeader> recoveredFrames = new ArrayList<>();
+  private long recoveredEnd;
+  private int nextGeneration;
+  private boolean damaged;
+
+  private WalFile(FileSystem fileSystem, String path, int size, WalCursor start)
+      throws IOException {
+    this.blockSize = fileSystem.getBlockSize();
+    if (size % blockSize != 0 || size < 8 * blockSize) {
+      throw new IllegalArgumentException(
+          "walBytes=" + size + " must be 8 or more whole blocks of " + blockSize + " bytes");
+    }
+    this.ring = fileSystem.allocateAligned(size);
+    this.file = fileSystem.open(path, true);
+    this.start = start;
+    recoveredEnd = start.position();
+    nextGeneration = start.generation() + 1;
+  }
+
+  /**
+   * Creates an empty log. Every block is written once, because the first write to a block that is
+   * only reserved changes file metadata, which makes its sync several times slower.
+   */
+  public static WalFile create(FileSystem fileSystem, String path, int size, WalCursor start)
+      throws IOException {
+    fileSystem.delete(path);
+    WalFile wal = new WalFile(fileSystem, path, size, start);
+    wal.file.allocate(size);
+    wal.file.write(wal.ring.duplicate(), 0);
+    wal.file.sync();
+    return wal;
+  }
+
+  /**
+   * Loads a log and finds its frames from {@code start} on. It syncs the file first, because after
+   * a process crash the last frames can be readable without being durable.
+   */
+  public static WalFile recover(FileSystem fileSystem, String path, int size, WalCursor start)
+      throws IOException {
+    WalFile wal = new WalFile(fileSystem, path, size, start);
+    wal.file.sync();
+    wal.file.read(wal.ring.duplicate(), 0);
+    wal.scanBlocks(wal.followFrames());
+    return wal;
+  }
+
+  /** Returns whether the recovered frames end before a position that had been durable. */
+  public boolean isDamaged() {
+    return damaged;
+  }
+
+  /** Returns the generation of this boot, which is above that of every frame in the file. */
+  public int getNextGeneration() {
+    return nextGeneration;
+  }
+
+  public void close() throws IOException {
+    file.close();
+  }
+
+  WalCursor getStart() {
+    return start;
+  }
+
+  List<FrameHeader> takeRecoveredFrames() {
+    List<FrameHeader> frames = List.copyOf(recoveredFrames);
+    recoveredFrames.clear();
+    return frames;
+  }
+
+  long getRecoveredEnd() {
+    return recoveredEnd;
+  }
+
+  ByteBuffer getRing() {
+    return ring;
+  }
+
+  int getBlockSize() {
+    return blockSize;
+  }
+
+  /** Completes {@code frames} in the ring, writes and syncs them, and returns their end. */
+  long writeFrames(List<FrameHeader> frames) throws IOException {
+    for (FrameHeader frame : frames) {
+      frame.write(ring);
+      int ringIndex = frame.getRingIndex(ring);
+      file.write(ring.slice(ringIndex, align(frame.length(), blockSize)), ringIndex);
+    }
+    file.sync();
+    return getEnd(frames.getLast());
+  }
+
+  private long getEnd(FrameHeader frame) {
+    return frame.position() + align(frame.length(), blockSize);
+  }
+
+  /** Follows the chain of intact frames, and returns the generation of the last one. */
+  private int followFrames() {
+    int generation = start.generation();
+    while (true) {
+      FrameHeader frame = readSuccessor((int) (recoveredEnd % ring.capacity()), generation);
+      if (frame == null) {
+        frame = readSuccessor(0, generation);
+      }
+      if (frame == null) {
+        return generation;
+      }
+      recoveredFrames.add(frame);
+      recoveredEnd = getEnd(frame);
+      generation = frame.generation();
+    }
+  }
+
+  /** A lower generation marks a frame that an earlier boot left behind a tail that was cut. */
+  private @Nullable FrameHeader readSuccessor(int ringIndex, int minGeneration) {
+    FrameHeader frame = FrameHeader.read(ring, ringIndex, start.walId());
+    return frame != null
+            && frame.previousEnd() == recoveredEnd
+            && frame.generation() >= minGeneration
+            && frame.hasIntactRecords(ring)
+        ? frame
+        : null;
+  }
+
+  /** Tells damage from a torn tail: no frame says that a torn one had become durable. */
+  private void scanBlocks(int lastGeneration) {
+    for (int ringIndex = 0; ringIndex < ring.capacity(); ringIndex += blockSize) {
+      FrameHeader frame = FrameHeader.read(ring, ringIndex, start.walId());
+      if (frame != null) {
+        nextGeneration = Math.max(nextGeneration, frame.generation() + 1);
+        damaged |= frame.generation() >= lastGeneration && frame.durablePosition() > recoveredEnd;
+      }
+    }
+  }
+}
