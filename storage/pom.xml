@@ -12,6 +12,11 @@
   <artifactId>onelog-storage</artifactId>
   <description>The write-ahead log and the segmented log of each shard.</description>
 
+  <properties>
+    <!-- The tests inject hundreds of disk faults, each of which logs an error. -->
+    <test.log.level>off</test.log.level>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.onelog</groupId>

@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.onelog.core.disk.DiskFile;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.disk.IoExecutor;
@@ -35,6 +34,7 @@ public final class LocalFileSystem implements FileSystem, Closeable {
 
   private static final Logger LOG = LoggerFactory.getLogger(LocalFileSystem.class);
   private static final String LOCK_FILE = "lock";
+  private static final OpenOption DIRECT = findDirectOption();
 
   private final Path root;
   private final EventLoop loop;
@@ -150,12 +150,22 @@ public final class LocalFileSystem implements FileSystem, Closeable {
     Path file = root.resolve(path);
     Set<OpenOption> options = new HashSet<>(Arrays.asList(modes));
     if (direct && supportsDirectIo) {
-      options.add(ExtendedOpenOption.DIRECT);
+      options.add(DIRECT);
     }
     try {
       return new LocalFile(file, FileChannel.open(file, options), direct);
     } catch (IOException e) {
       throw LocalFile.classifyFailure(e, file);
+    }
+  }
+
+  /** The JDK exports this option, but naming it draws a warning that cannot be suppressed. */
+  private static OpenOption findDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("the runtime lacks the module jdk.unsupported", e);
     }
   }
 
@@ -176,7 +186,7 @@ public final class LocalFileSystem implements FileSystem, Closeable {
   private static boolean probeDirectIo(Path root) throws IOException {
     Path probe = root.resolve("direct-io-probe");
     try {
-      FileChannel.open(probe, WRITE, CREATE, ExtendedOpenOption.DIRECT).close();
+      FileChannel.open(probe, WRITE, CREATE, DIRECT).close();
       if (BLOCK_SIZE % Files.getFileStore(root).getBlockSize() == 0) {
         return true;
       }

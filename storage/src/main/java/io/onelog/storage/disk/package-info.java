@@ -1,5 +1,6 @@
 /**
- * The real file system. This is the only package of the module that starts threads: one for each executor.
+ * The real file system. This is the only package of the module that starts threads: one for each
+ * executor.
  */
 @NullMarked
 package io.onelog.storage.disk;

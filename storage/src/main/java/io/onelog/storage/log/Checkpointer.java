@@ -106,7 +106,8 @@ final class Checkpointer {
     Checkpoint(int walBytes) {
       manifest = state.createManifest(wal.beginCheckpoint(), walBytes);
       unwrittenRuns =
-          new ArrayDeque<>(state.getFiles().takeWalRuns(wal.getBuffer(), fileSystem.getBlockSize()));
+          new ArrayDeque<>(
+              state.getFiles().takeWalRuns(wal.getBuffer(), fileSystem.getBlockSize()));
       unwrittenRuns.forEach(run -> state.getFiles().retain(run.file()));
     }
 

@@ -45,7 +45,9 @@ final class Journal implements WriteAheadLog.Listener {
   private final List<LogState> durableLogs = new ArrayList<>();
   private boolean lazySyncScheduled;
 
-  /** Whether the newest durable frame holds changes, so that damage to it would look like a tear. */
+  /**
+   * Whether the newest durable frame holds changes, so that damage to it would look like a tear.
+   */
   private boolean needsSuccessorFrame;
 
   Journal(

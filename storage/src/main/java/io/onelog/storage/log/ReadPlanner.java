@@ -36,13 +36,14 @@ final class ReadPlanner {
     if (request.isTargetDeleted()) {
       return new NotFound();
     }
-    EntryQuery query = request.query();
+    EntryQuery query = request.getQuery();
     while (true) {
-      Segment segment = request.log().getSegments().find(query);
+      Segment segment = request.getLog().getSegments().find(query);
       if (segment == null) {
         return new NotFound();
       }
-      Plan plan = searchSegment(segment, query.skipTo(segment.getFirstIndex()), request.maxBytes());
+      Plan plan =
+          searchSegment(segment, query.skipTo(segment.getFirstIndex()), request.getMaxBytes());
       if (plan != null) {
         return plan;
       }

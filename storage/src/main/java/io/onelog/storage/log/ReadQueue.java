@@ -78,10 +78,10 @@ final class ReadQueue {
 
   private void serve(ReadRequest request) {
     switch (planner.createPlan(request)) {
-      case NotFound() -> request.callback().onNotFound();
+      case NotFound() -> request.getCallback().onNotFound();
       case Damaged(long first, long last) -> reportDamage(request, first, last, "no intact entry");
       case CopyCached plan ->
-          request.callback().onEntries(planner.copyCached(plan, request.maxBytes()));
+          request.getCallback().onEntries(planner.copyCached(plan, request.getMaxBytes()));
       case LoadIndex plan when !idleReaders.isEmpty() -> loadIndex(request, plan.segment());
       case ReadSpans plan when !idleReaders.isEmpty() -> readSpans(request, plan);
       default -> waiting.add(request);
@@ -91,7 +91,7 @@ final class ReadQueue {
   private void loadIndex(ReadRequest request, Segment segment) {
     SegmentFile file = segment.getFile();
     Reader reader = idleReaders.removeLast();
-    int revision = request.log().getRevision();
+    int revision = request.getLog().getRevision();
     reader.executor.submit(
         () -> reader.segments.loadIndex(file.getPath(), file.getIndexPath(), indexIntervalBytes),
         index -> {
@@ -102,8 +102,8 @@ final class ReadQueue {
           serveWaiting();
         },
         cause -> {
-          if (request.log().getRevision() == revision) {
-            long first = Math.max(segment.getFirstIndex(), request.query().minIndex());
+          if (request.getLog().getRevision() == revision) {
+            long first = Math.max(segment.getFirstIndex(), request.getQuery().minIndex());
             reportDamage(request, first, segment.getLastIndex(), cause.toString());
           } else {
             waiting.addFirst(request);
@@ -117,12 +117,12 @@ final class ReadQueue {
     files.markIndexUsed(file);
     Reader reader = idleReaders.removeLast();
     long lastIndex = plan.segment().getLastIndex();
-    int revision = request.log().getRevision();
+    int revision = request.getLog().getRevision();
     long startNanos = loop.getMonotonicNanos();
     Consumer<SegmentReader.Result> onResult =
         result -> {
           Duration pause = latency.computePause(startNanos, pauseFactor);
-          if (request.log().getRevision() == revision) {
+          if (request.getLog().getRevision() == revision) {
             deliverResult(request, plan, result);
           } else {
             waiting.addFirst(request);
@@ -136,7 +136,7 @@ final class ReadQueue {
     reader.executor.submit(
         () ->
             reader.segments.readSpans(
-                file.getPath(), plan.spans(), plan.query(), lastIndex, request.maxBytes()),
+                file.getPath(), plan.spans(), plan.query(), lastIndex, request.getMaxBytes()),
         onResult,
         cause ->
             onResult.accept(
@@ -148,9 +148,12 @@ final class ReadQueue {
     switch (result) {
       case SegmentReader.Found found -> {
         diskBytes.increment(found.entries().remaining());
-        request.callback().onEntries(found.entries());
+        request.getCallback().onEntries(found.entries());
       }
-      case SegmentReader.NoMatch(long lastIndex) -> waiting.addFirst(request.skipTo(lastIndex + 1));
+      case SegmentReader.NoMatch(long lastIndex) -> {
+        request.markSearched(lastIndex);
+        waiting.addFirst(request);
+      }
       case SegmentReader.Damaged(long first, long last, String reason) ->
           reportDamage(
               request,
@@ -173,11 +176,12 @@ final class ReadQueue {
 
   private void reportDamage(ReadRequest request, long firstIndex, long lastIndex, String reason) {
     damagedReads.increment();
-    SegmentFile file = request.log().getSegments().getByIndex(firstIndex).getFile();
+    SegmentFile file = request.getLog().getSegments().getByIndex(firstIndex).getFile();
     if (file.getId() != lastDamagedFileId) {
       lastDamagedFileId = file.getId();
-      LOG.warn("Entries {}-{} in {} are damaged: {}", firstIndex, lastIndex, file.getPath(), reason);
+      LOG.warn(
+          "Entries {}-{} in {} are damaged: {}", firstIndex, lastIndex, file.getPath(), reason);
     }
-    request.callback().onDamaged(firstIndex, lastIndex);
+    request.getCallback().onDamaged(firstIndex, lastIndex);
   }
 }

@@ -6,7 +6,9 @@ import java.util.function.IntPredicate;
 public final class Bisection {
   private Bisection() {}
 
-  /** Returns the first of {@code count} indexes from which {@code predicate} holds, or the count. */
+  /**
+   * Returns the first of {@code count} indexes from which {@code predicate} holds, or the count.
+   */
   public static int findFirst(int count, IntPredicate predicate) {
     int low = 0;
     int high = count;

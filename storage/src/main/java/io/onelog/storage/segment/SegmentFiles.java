@@ -86,7 +86,9 @@ public final class SegmentFiles {
     return runs;
   }
 
-  /** Forgets overwritten cache entries, and the indexes of closed files that have left the cache. */
+  /**
+   * Forgets overwritten cache entries, and the indexes of closed files that have left the cache.
+   */
   public void trimMemory(WalBuffer buffer) {
     for (var iterator = activeFiles.iterator(); iterator.hasNext(); ) {
       SegmentFile file = iterator.next();

@@ -75,7 +75,9 @@ public final class SegmentList {
     }
     file.addEntry(entry, config.indexIntervalBytes());
     file.getCachedEntries().add(index, entry.getBaseOffset(), walPosition);
-    segments.getLast().extend(index, entry.getEndOffset(), entry.getMaxTimestamp(), entry.getLength());
+    segments
+        .getLast()
+        .extend(index, entry.getEndOffset(), entry.getMaxTimestamp(), entry.getLength());
     sizeBytes += entry.getLength();
   }
 

@@ -60,7 +60,8 @@ public final class SegmentWriter {
         }
       }
     }
-    staging.put(new byte[align(staging.position(), fileSystem.getBlockSize()) - staging.position()]);
+    staging.put(
+        new byte[align(staging.position(), fileSystem.getBlockSize()) - staging.position()]);
     return position + flushStaging(file, position) - run.position();
   }
 

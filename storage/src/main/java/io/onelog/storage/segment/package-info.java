@@ -1,5 +1,6 @@
 /**
- * Segment files and their sparse indexes. The main loop owns the bookkeeping; the writer, the reader and the index loader run on I/O executors and work on copies of it.
+ * Segment files and their sparse indexes. The main loop owns the bookkeeping; the writer, the
+ * reader and the index loader run on I/O executors and work on copies of it.
  */
 @NullMarked
 package io.onelog.storage.segment;

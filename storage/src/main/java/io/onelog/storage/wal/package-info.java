@@ -1,5 +1,7 @@
 /**
- * The write-ahead log that all shards share: a circular file, and a ring buffer that mirrors it and doubles as the tail cache. It belongs to the main loop and knows nothing about what its records mean.
+ * The write-ahead log that all shards share: a circular file, and a ring buffer that mirrors it and
+ * doubles as the tail cache. It belongs to the main loop and knows nothing about what its records
+ * mean.
  */
 @NullMarked
 package io.onelog.storage.wal;

@@ -1,0 +1,39 @@
+package io.onelog.storage;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** An entry whose bytes follow from its fields. */
+public record TestEntry(
+    int epoch, long index, long baseOffset, int recordCount, long timestamp, int payloadBytes) {
+  /** Returns {@code entries} back to back. */
+  public static ByteBuffer encodeAll(List<TestEntry> entries) {
+    ByteBuffer buffer =
+        ByteBuffer.allocate(
+            entries.stream().mapToInt(entry -> Entry.computeLength(0, entry.payloadBytes)).sum());
+    entries.forEach(entry -> entry.encode().copyTo(buffer));
+    return buffer.flip();
+  }
+
+  public long getEndOffset() {
+    return baseOffset + recordCount;
+  }
+
+  public Entry encode() {
+    byte[] payload = new byte[payloadBytes];
+    new SplittableRandom(hashCode()).nextBytes(payload);
+    int stateLength = payloadBytes / 4;
+    return new Entry()
+        .encode(
+            ByteBuffer.allocate(Entry.computeLength(0, payloadBytes)),
+            EntryType.DATA,
+            epoch,
+            index,
+            baseOffset,
+            recordCount,
+            timestamp,
+            ByteBuffer.wrap(payload, 0, stateLength),
+            ByteBuffer.wrap(payload, stateLength, payloadBytes - stateLength));
+  }
+}

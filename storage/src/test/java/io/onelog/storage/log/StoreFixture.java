@@ -1,0 +1,157 @@
+package io.onelog.storage.log;
+
+import io.onelog.storage.LogStore;
+import io.onelog.storage.ReadCallback;
+import io.onelog.storage.ShardLog;
+import io.onelog.storage.StorageConfig;
+import io.onelog.storage.WriteCallback;
+import io.onelog.testkit.PowerLossError;
+import io.onelog.testkit.SimulatedDisk;
+import io.onelog.testkit.SimulatedHost;
+import io.onelog.testkit.SimulatedProcess;
+import io.onelog.testkit.Simulator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** A store on a simulated host. */
+final class StoreFixture implements LogStore.Listener {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  sealed interface ReadResult {}
+
+  record Entries(ByteBuffer bytes) implements ReadResult {}
+
+  record NotFound() implements ReadResult {}
+
+  record Damaged(long firstIndex, long lastIndex) implements ReadResult {}
+
+  private final Simulator simulator;
+  private final SimulatedHost host;
+  private final Consumer<ShardLog> durabilityListener;
+  private final List<IOException> failures = new ArrayList<>();
+  private SimulatedProcess process;
+  private LogStore store;
+
+  StoreFixture(long seed, Consumer<ShardLog> durabilityListener) {
+    this.durabilityListener = durabilityListener;
+    simulator = new Simulator(seed);
+    host = simulator.getHost("node");
+  }
+
+  static ReadCallback adaptRead(Consumer<ReadResult> consumer) {
+    return new ReadCallback() {
+      @Override
+      public void onEntries(ByteBuffer entries) {
+        consumer.accept(new Entries(ByteBuffer.allocate(entries.remaining()).put(entries).flip()));
+      }
+
+      @Override
+      public void onNotFound() {
+        consumer.accept(new NotFound());
+      }
+
+      @Override
+      public void onDamaged(long firstIndex, long lastIndex) {
+        consumer.accept(new Damaged(firstIndex, lastIndex));
+      }
+    };
+  }
+
+  static WriteCallback adaptWrite(Consumer<Boolean> consumer) {
+    return new WriteCallback() {
+      @Override
+      public void onAppended(ByteBuffer entries) {
+        consumer.accept(true);
+      }
+
+      @Override
+      public void onRejected() {
+        consumer.accept(false);
+      }
+    };
+  }
+
+  /** Starts a process, and another for as long as the power fails during recovery. */
+  LogStore start(StorageConfig config) {
+    failures.clear();
+    while (true) {
+      process = host.startProcess();
+      try {
+        store = DiskLogStore.open(process.getEnvironment(), process.getFileSystem(), config);
+        store.setListener(this);
+        return store;
+      } catch (PowerLossError e) {
+        host.losePower();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  Simulator getSimulator() {
+    return simulator;
+  }
+
+  SimulatedProcess getProcess() {
+    return process;
+  }
+
+  SimulatedDisk getDisk() {
+    return host.getDisk();
+  }
+
+  List<IOException> getFailures() {
+    return failures;
+  }
+
+  List<String> listFiles(String suffix) {
+    return getDisk().listFiles().stream().filter(path -> path.endsWith(suffix)).toList();
+  }
+
+  void deleteFile(String path) {
+    try {
+      process.getFileSystem().delete(path);
+      process.getFileSystem().syncDirectory(path.substring(0, path.lastIndexOf('/')));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void losePower() {
+    host.losePower();
+  }
+
+  /** Runs until every change is durable and all background work is done. */
+  void runUntilIdle() {
+    store.sync();
+    simulator.runFor(Duration.ofSeconds(3));
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    simulator.runUntil(condition, TIMEOUT);
+  }
+
+  /** Starts an asynchronous operation and runs until it passes a result, which may be null. */
+  <T> T awaitResult(Consumer<Consumer<T>> operation) {
+    List<T> results = new ArrayList<>();
+    operation.accept(results::add);
+    runUntil(() -> !results.isEmpty());
+    return results.getFirst();
+  }
+
+  @Override
+  public void onDurable(List<ShardLog> logs) {
+    logs.forEach(durabilityListener);
+  }
+
+  @Override
+  public void onFailure(IOException cause) {
+    failures.add(cause);
+  }
+}
