@@ -25,6 +25,18 @@ public record StreamConfig(
         TopicTemplate.createDefault(streamName), DEFAULT_RETENTION_MS, UNLIMITED, false);
   }
 
+  public StreamConfig withRetentionMs(long newRetentionMs) {
+    return new StreamConfig(template, newRetentionMs, retentionBytes, deleteUnread);
+  }
+
+  public StreamConfig withRetentionBytes(long newRetentionBytes) {
+    return new StreamConfig(template, retentionMs, newRetentionBytes, deleteUnread);
+  }
+
+  public StreamConfig withDeleteUnread(boolean newDeleteUnread) {
+    return new StreamConfig(template, retentionMs, retentionBytes, newDeleteUnread);
+  }
+
   public StreamConfig withTemplate(TopicTemplate newTemplate) {
     return new StreamConfig(newTemplate, retentionMs, retentionBytes, deleteUnread);
   }

@@ -1,0 +1,35 @@
+package io.onelog.kafka;
+
+import io.onelog.kafka.fetch.FetchConfig;
+import io.onelog.kafka.group.GroupConfig;
+import io.onelog.kafka.produce.ProduceConfig;
+import io.onelog.kafka.protocol.ConnectionLimits;
+import java.time.Duration;
+
+/**
+ * The limits and timeouts of the Kafka front end.
+ *
+ * @param timeoutCheckInterval the resolution of group timeouts and of {@code isolationTimeout};
+ *     below one second
+ * @param isolationTimeout how long the controller must be unreachable before this node serves reads
+ *     without a quorum
+ * @param defaultShardCount the partition count of a topic that is created without one
+ */
+public record KafkaConfig(
+    ConnectionLimits connections,
+    ProduceConfig produce,
+    FetchConfig fetch,
+    GroupConfig groups,
+    Duration timeoutCheckInterval,
+    Duration isolationTimeout,
+    int defaultShardCount) {
+  public static final KafkaConfig DEFAULT =
+      new KafkaConfig(
+          ConnectionLimits.DEFAULT,
+          ProduceConfig.DEFAULT,
+          FetchConfig.DEFAULT,
+          GroupConfig.DEFAULT,
+          Duration.ofMillis(250),
+          Duration.ofSeconds(2),
+          12);
+}

@@ -1,0 +1,100 @@
+package io.onelog.kafka;
+
+import io.onelog.core.Environment;
+import io.onelog.core.HostPort;
+import io.onelog.core.loop.Cancellable;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.core.net.Listener;
+import io.onelog.core.net.Network;
+import io.onelog.kafka.admin.ConfigHandler;
+import io.onelog.kafka.admin.DeleteRecordsHandler;
+import io.onelog.kafka.admin.TopicHandler;
+import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.cluster.MetadataHandler;
+import io.onelog.kafka.cluster.ShardResolver;
+import io.onelog.kafka.fetch.FetchHandler;
+import io.onelog.kafka.fetch.LeaderEpochHandler;
+import io.onelog.kafka.fetch.ListOffsetsHandler;
+import io.onelog.kafka.group.GroupCoordinator;
+import io.onelog.kafka.produce.ProduceHandler;
+import io.onelog.kafka.produce.ProducerIdHandler;
+import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.ConnectionAcceptor;
+import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.replication.ReplicaManager;
+import io.onelog.stream.BatchProducer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the Kafka protocol on one storage node. */
+public final class KafkaService {
+  private final MetadataClient metadata;
+  private final ConnectionAcceptor acceptor;
+  private final Cancellable timeoutCheck;
+  private @Nullable Listener listener;
+  private boolean closed;
+
+  public KafkaService(
+      Environment environment,
+      KafkaConfig config,
+      MetadataClient metadata,
+      ReplicaManager replicas,
+      BatchProducer producer) {
+    this.metadata = metadata;
+    EventLoop loop = environment.loop();
+    ClusterView cluster = new ClusterView(loop, metadata, config.isolationTimeout());
+    ShardResolver shards = new ShardResolver(cluster, replicas);
+    ErrorCounter errors = new ErrorCounter(environment.metrics());
+    GroupCoordinator coordinator = new GroupCoordinator(environment, config.groups(), cluster);
+
+    ApiRegistry registry = new ApiRegistry();
+    new MetadataHandler(cluster, shards, loop.getRandom()).registerApis(registry);
+    new ProducerIdHandler(config.produce(), cluster, errors).registerApis(registry);
+    new ProduceHandler(environment, config.produce(), cluster, shards, producer, errors)
+        .registerApis(registry);
+    new FetchHandler(environment, config.fetch(), cluster, shards, replicas, errors)
+        .registerApis(registry);
+    new ListOffsetsHandler(cluster, shards, new KafkaDecompressor(), errors).registerApis(registry);
+    new LeaderEpochHandler(cluster, shards, errors).registerApis(registry);
+    new TopicHandler(cluster, config.defaultShardCount(), errors).registerApis(registry);
+    new ConfigHandler(cluster, errors).registerApis(registry);
+    new DeleteRecordsHandler(loop, cluster, shards, errors).registerApis(registry);
+    coordinator.registerApis(registry, errors);
+
+    acceptor = new ConnectionAcceptor(environment, config.connections(), registry);
+    timeoutCheck =
+        loop.schedulePeriodic(
+            config.timeoutCheckInterval(),
+            () -> {
+              cluster.checkControllerContact();
+              coordinator.checkTimeouts();
+            });
+  }
+
+  /**
+   * Listens on {@code address} as soon as this node has registered with the controller. Until then
+   * it has nothing to tell clients, and a refused connection sends them to another node at once.
+   */
+  public void listen(Network network, HostPort address) {
+    Consumer<ClusterMetadata> bindIfRegistered =
+        image -> {
+          if (listener == null && !closed && image.getNode(metadata.getNodeId()) != null) {
+            listener = network.listen(address, acceptor::acceptConnection);
+          }
+        };
+    metadata.addListener(bindIfRegistered);
+    bindIfRegistered.accept(metadata.getMetadata());
+  }
+
+  /** Stops listening and closes every connection. */
+  public void close() {
+    closed = true;
+    timeoutCheck.cancel();
+    if (listener != null) {
+      listener.close();
+    }
+    acceptor.close();
+  }
+}

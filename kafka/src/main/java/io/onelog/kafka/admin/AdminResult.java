@@ -1,0 +1,43 @@
+package io.onelog.kafka.admin;
+
+import io.onelog.metadata.CommandResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** The outcome for one resource of an administrative request. */
+record AdminResult(Errors error, @Nullable String message) {
+  private static final int MAX_MESSAGE_LENGTH = 1_000;
+
+  static final AdminResult OK = new AdminResult(Errors.NONE, null);
+
+  /** A message may quote the client's input, so it is cut to fit a protocol string. */
+  AdminResult {
+    if (message != null && message.length() > MAX_MESSAGE_LENGTH) {
+      message = message.substring(0, MAX_MESSAGE_LENGTH);
+    }
+  }
+
+  static AdminResult fromCommand(CommandResult result) {
+    Errors error =
+        switch (result.status()) {
+          case OK -> Errors.NONE;
+          case TIMEOUT, OVERLOADED, CONFLICT -> Errors.REQUEST_TIMED_OUT;
+          case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+          case ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
+          case INVALID_NAME -> Errors.INVALID_TOPIC_EXCEPTION;
+          case INVALID_SHARD_COUNT -> Errors.INVALID_PARTITIONS;
+          case INVALID_CONFIG -> Errors.INVALID_CONFIG;
+          case NOT_ENOUGH_NODES -> Errors.INVALID_REPLICATION_FACTOR;
+          default -> Errors.POLICY_VIOLATION;
+        };
+    return result.isOk() ? OK : new AdminResult(error, result.message());
+  }
+
+  static AdminResult createInvalidConfig(IllegalArgumentException cause) {
+    return new AdminResult(Errors.INVALID_CONFIG, cause.getMessage());
+  }
+
+  static AdminResult createUnknownTopic() {
+    return new AdminResult(Errors.UNKNOWN_TOPIC_OR_PARTITION, "the topic does not exist");
+  }
+}

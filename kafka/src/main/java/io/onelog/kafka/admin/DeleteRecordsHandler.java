@@ -1,0 +1,92 @@
+package io.onelog.kafka.admin;
+
+import io.onelog.core.loop.EventLoop;
+import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.cluster.ShardAccess;
+import io.onelog.kafka.cluster.ShardResolver;
+import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.CompletionCounter;
+import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.Request;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.Replica;
+import java.time.Duration;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Serves DeleteRecords, which raises a log's start offset whoever still reads below it. */
+public final class DeleteRecordsHandler {
+  private static final long HIGH_WATERMARK = -1;
+
+  private final EventLoop loop;
+  private final ClusterView cluster;
+  private final ShardResolver shards;
+  private final ErrorCounter errors;
+
+  public DeleteRecordsHandler(
+      EventLoop loop, ClusterView cluster, ShardResolver shards, ErrorCounter errors) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.shards = shards;
+    this.errors = errors;
+  }
+
+  public void registerApis(ApiRegistry registry) {
+    registry.register(
+        DeleteRecordsRequestData.class, 2, ApiKeys.DELETE_RECORDS, this::handleDeleteRecords);
+  }
+
+  private void handleDeleteRecords(Request request, DeleteRecordsRequestData body) {
+    DeleteRecordsResponseData response = new DeleteRecordsResponseData();
+    CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
+    for (DeleteRecordsTopic topic : body.topics()) {
+      DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
+      response.topics().add(topicResult);
+      StreamInfo stream = cluster.findStream(topic.name());
+      for (DeleteRecordsPartition query : topic.partitions()) {
+        DeleteRecordsPartitionResult result =
+            new DeleteRecordsPartitionResult()
+                .setPartitionIndex(query.partitionIndex())
+                .setLowWatermark(-1)
+                .setErrorCode(Errors.REQUEST_TIMED_OUT.code());
+        topicResult.partitions().add(result);
+        switch (shards.resolveShard(stream, query.partitionIndex(), ShardResolver.NO_EPOCH)) {
+          case ShardAccess.Denied denied -> result.setErrorCode(errors.recordError(denied.error()));
+          case ShardAccess.Granted granted when granted.isStandIn() ->
+              result.setErrorCode(errors.recordError(Errors.NOT_LEADER_OR_FOLLOWER));
+          case ShardAccess.Granted granted ->
+              deleteRecords(granted.replica(), query.offset(), result, completion);
+        }
+      }
+    }
+    completion.seal(loop, Duration.ofMillis(body.timeoutMs()));
+  }
+
+  private void deleteRecords(
+      Replica replica,
+      long requestedOffset,
+      DeleteRecordsPartitionResult result,
+      CompletionCounter completion) {
+    long offset = requestedOffset == HIGH_WATERMARK ? replica.getCommitOffset() : requestedOffset;
+    if (offset < 0 || offset > replica.getCommitOffset()) {
+      result.setErrorCode(errors.recordError(Errors.OFFSET_OUT_OF_RANGE));
+      return;
+    }
+    completion.startOperation();
+    replica.advanceLogStart(
+        offset,
+        committed -> {
+          result
+              .setErrorCode(
+                  errors.recordError(committed ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER))
+              .setLowWatermark(committed ? replica.getLogStartOffset() : -1);
+          completion.completeOperation();
+        });
+  }
+}

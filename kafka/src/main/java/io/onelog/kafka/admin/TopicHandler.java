@@ -1,0 +1,227 @@
+package io.onelog.kafka.admin;
+
+import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.CompletionCounter;
+import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.Request;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Serves CreateTopics and DeleteTopics, and refuses CreatePartitions. */
+public final class TopicHandler {
+  private static final int USE_DEFAULT = -1;
+  private static final int REPLICATION_FACTOR = 3;
+  private static final Pattern TOPIC_NAME = Pattern.compile("[a-zA-Z0-9._-]{1,249}");
+
+  private final ClusterView cluster;
+  private final int defaultShardCount;
+  private final ErrorCounter errors;
+
+  public TopicHandler(ClusterView cluster, int defaultShardCount, ErrorCounter errors) {
+    this.cluster = cluster;
+    this.defaultShardCount = defaultShardCount;
+    this.errors = errors;
+  }
+
+  public void registerApis(ApiRegistry registry) {
+    registry.register(
+        CreateTopicsRequestData.class, 7, ApiKeys.CREATE_TOPICS, this::handleCreateTopics);
+    registry.register(
+        DeleteTopicsRequestData.class, 6, ApiKeys.DELETE_TOPICS, this::handleDeleteTopics);
+    registry.register(
+        CreatePartitionsRequestData.class,
+        3,
+        ApiKeys.CREATE_PARTITIONS,
+        this::refuseCreatePartitions);
+  }
+
+  private void handleCreateTopics(Request request, CreateTopicsRequestData body) {
+    CreateTopicsResponseData response = new CreateTopicsResponseData();
+    CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
+    for (CreatableTopic topic : body.topics()) {
+      CreatableTopicResult result = new CreatableTopicResult().setName(topic.name());
+      response.topics().add(result);
+      completion.startOperation();
+      createTopic(
+          topic,
+          body.validateOnly(),
+          result,
+          outcome -> {
+            result
+                .setErrorCode(errors.recordError(outcome.error()))
+                .setErrorMessage(outcome.message());
+            completion.completeOperation();
+          });
+    }
+    completion.seal();
+  }
+
+  private void createTopic(
+      CreatableTopic topic,
+      boolean validateOnly,
+      CreatableTopicResult result,
+      Consumer<AdminResult> callback) {
+    AdminResult refusal = checkTopic(topic);
+    if (refusal != null) {
+      callback.accept(refusal);
+      return;
+    }
+    StreamConfig config = StreamConfig.createDefault(topic.name());
+    try {
+      for (CreatableTopicConfig entry : topic.configs()) {
+        config = TopicSetting.fromKey(entry.name()).applyValue(config, entry.value());
+      }
+    } catch (IllegalArgumentException e) {
+      callback.accept(AdminResult.createInvalidConfig(e));
+      return;
+    }
+    int shardCount =
+        topic.numPartitions() == USE_DEFAULT ? defaultShardCount : topic.numPartitions();
+    Command.CreateStream create =
+        new Command.CreateStream(topic.name(), shardCount, config, validateOnly);
+    cluster
+        .getClient()
+        .submit(
+            create,
+            outcome -> {
+              if (outcome.isOk()) {
+                describeCreatedTopic(create, result);
+              }
+              callback.accept(AdminResult.fromCommand(outcome));
+            });
+  }
+
+  private static @Nullable AdminResult checkTopic(CreatableTopic topic) {
+    if (!TOPIC_NAME.matcher(topic.name()).matches()) {
+      return new AdminResult(
+          Errors.INVALID_TOPIC_EXCEPTION, "a topic name must match " + TOPIC_NAME.pattern());
+    }
+    if (!topic.assignments().isEmpty()) {
+      return new AdminResult(
+          Errors.INVALID_REPLICA_ASSIGNMENT, "Onelog places replicas itself; omit the assignment");
+    }
+    int factor = topic.replicationFactor();
+    if (factor != USE_DEFAULT && (factor < 1 || factor > REPLICATION_FACTOR)) {
+      return new AdminResult(
+          Errors.INVALID_REPLICATION_FACTOR,
+          "replicationFactor=%d is not from 1 to %d".formatted(factor, REPLICATION_FACTOR));
+    }
+    return null;
+  }
+
+  private void describeCreatedTopic(Command.CreateStream create, CreatableTopicResult result) {
+    result.setNumPartitions(create.shardCount()).setReplicationFactor((short) REPLICATION_FACTOR);
+    StreamInfo stream = cluster.findStream(create.name());
+    if (stream != null) {
+      result
+          .setTopicId(ClusterView.getTopicId(stream))
+          .setReplicationFactor((short) stream.shards().getFirst().replicas().size());
+    }
+    for (TopicSetting setting : TopicSetting.values()) {
+      result
+          .configs()
+          .add(
+              new CreatableTopicConfigs()
+                  .setName(setting.getKey())
+                  .setValue(setting.getValue(create.config()))
+                  .setReadOnly(setting.isReadOnly())
+                  .setConfigSource(setting.getSourceId(create.name(), create.config())));
+    }
+  }
+
+  private void handleDeleteTopics(Request request, DeleteTopicsRequestData body) {
+    List<DeleteTopicState> topics = new ArrayList<>(body.topics());
+    body.topicNames().forEach(name -> topics.add(new DeleteTopicState().setName(name)));
+    DeleteTopicsResponseData response = new DeleteTopicsResponseData();
+    CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
+    // The barrier makes a topic visible that was created through another node a moment ago.
+    cluster
+        .getClient()
+        .submit(
+            new Command.Barrier(),
+            barrier -> {
+              topics.forEach(
+                  topic -> response.responses().add(deleteTopic(topic, barrier, completion)));
+              completion.seal();
+            });
+  }
+
+  private DeletableTopicResult deleteTopic(
+      DeleteTopicState topic, CommandResult barrier, CompletionCounter completion) {
+    DeletableTopicResult result =
+        new DeletableTopicResult().setName(topic.name()).setTopicId(topic.topicId());
+    completion.startOperation();
+    Consumer<AdminResult> callback =
+        outcome -> {
+          result
+              .setErrorCode(errors.recordError(outcome.error()))
+              .setErrorMessage(outcome.message());
+          completion.completeOperation();
+        };
+    StreamInfo stream =
+        topic.name() == null
+            ? cluster.findStream(topic.topicId())
+            : cluster.findStream(topic.name());
+    if (!barrier.isOk()) {
+      callback.accept(AdminResult.fromCommand(barrier));
+    } else if (stream == null) {
+      callback.accept(
+          topic.name() == null
+              ? new AdminResult(Errors.UNKNOWN_TOPIC_ID, "no topic has id " + topic.topicId())
+              : AdminResult.createUnknownTopic());
+    } else {
+      result.setName(stream.name()).setTopicId(ClusterView.getTopicId(stream));
+      cluster
+          .getClient()
+          .submit(
+              new Command.DeleteStream(stream.id()),
+              outcome -> callback.accept(AdminResult.fromCommand(outcome)));
+    }
+    return result;
+  }
+
+  private void refuseCreatePartitions(Request request, CreatePartitionsRequestData body) {
+    AdminResult refusal =
+        new AdminResult(
+            Errors.POLICY_VIOLATION,
+            "Onelog cannot add partitions: keys would move, and a retransmitted QoS 2 message"
+                + " could be stored twice");
+    CreatePartitionsResponseData response = new CreatePartitionsResponseData();
+    for (CreatePartitionsTopic topic : body.topics()) {
+      AdminResult outcome =
+          cluster.findStream(topic.name()) == null ? AdminResult.createUnknownTopic() : refusal;
+      response
+          .results()
+          .add(
+              new CreatePartitionsTopicResult()
+                  .setName(topic.name())
+                  .setErrorCode(errors.recordError(outcome.error()))
+                  .setErrorMessage(outcome.message()));
+    }
+    request.respond(response);
+  }
+}

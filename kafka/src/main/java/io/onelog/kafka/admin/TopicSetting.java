@@ -1,0 +1,142 @@
+package io.onelog.kafka.admin;
+
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.TopicTemplate;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The topic settings that Kafka clients can read and write. A fixed setting describes behavior that
+ * cannot be changed, and accepts only its own value.
+ */
+enum TopicSetting {
+  RETENTION_MS("retention.ms", Type.LONG),
+  RETENTION_BYTES("retention.bytes", Type.LONG),
+  DELETE_UNREAD("retention.delete.unread", Type.BOOLEAN),
+  MQTT_TEMPLATE("mqtt.topic.template", Type.STRING),
+  CLEANUP_POLICY("cleanup.policy", Type.LIST),
+  COMPRESSION_TYPE("compression.type", Type.STRING),
+  TIMESTAMP_TYPE("message.timestamp.type", Type.STRING),
+  MIN_INSYNC_REPLICAS("min.insync.replicas", Type.INT),
+  UNCLEAN_ELECTION("unclean.leader.election.enable", Type.BOOLEAN);
+
+  /** The value types of DescribeConfigs. */
+  private enum Type {
+    BOOLEAN(1),
+    STRING(2),
+    INT(3),
+    LONG(5),
+    LIST(7);
+
+    private final byte id;
+
+    Type(int id) {
+      this.id = (byte) id;
+    }
+  }
+
+  private static final byte TOPIC_SOURCE = 1;
+  private static final byte DEFAULT_SOURCE = 5;
+
+  private final String key;
+  private final Type type;
+
+  TopicSetting(String key, Type type) {
+    this.key = key;
+    this.type = type;
+  }
+
+  /** Returns the setting called {@code key}, or throws {@link IllegalArgumentException}. */
+  static TopicSetting fromKey(String key) {
+    for (TopicSetting setting : values()) {
+      if (setting.key.equals(key)) {
+        return setting;
+      }
+    }
+    throw new IllegalArgumentException(
+        "Onelog does not support the topic setting '%s'; it supports %s"
+            .formatted(key, Arrays.stream(values()).map(TopicSetting::getKey).toList()));
+  }
+
+  String getKey() {
+    return key;
+  }
+
+  byte getTypeId() {
+    return type.id;
+  }
+
+  /** Returns whether the setting cannot be changed once the topic exists. */
+  boolean isReadOnly() {
+    return this != RETENTION_MS && this != RETENTION_BYTES && this != DELETE_UNREAD;
+  }
+
+  /** Returns the protocol's code for where the value comes from. */
+  byte getSourceId(String topicName, StreamConfig config) {
+    return getValue(config).equals(getDefaultValue(topicName)) ? DEFAULT_SOURCE : TOPIC_SOURCE;
+  }
+
+  String getDefaultValue(String topicName) {
+    return getValue(StreamConfig.createDefault(topicName));
+  }
+
+  String getValue(StreamConfig config) {
+    return switch (this) {
+      case RETENTION_MS -> Long.toString(config.retentionMs());
+      case RETENTION_BYTES -> Long.toString(config.retentionBytes());
+      case DELETE_UNREAD -> Boolean.toString(config.deleteUnread());
+      case MQTT_TEMPLATE -> config.template().toString();
+      case CLEANUP_POLICY -> "delete";
+      case COMPRESSION_TYPE -> "producer";
+      case TIMESTAMP_TYPE -> "CreateTime";
+      case MIN_INSYNC_REPLICAS -> Integer.toString(ShardInfo.MIN_ISR_SIZE);
+      case UNCLEAN_ELECTION -> "false";
+    };
+  }
+
+  /** Returns {@code config} with this setting changed, or throws IllegalArgumentException. */
+  StreamConfig applyValue(StreamConfig config, @Nullable String value) {
+    if (value == null) {
+      throw new IllegalArgumentException(key + " needs a value");
+    }
+    String text = value.strip();
+    return switch (this) {
+      case RETENTION_MS -> config.withRetentionMs(parseLimit(text));
+      case RETENTION_BYTES -> config.withRetentionBytes(parseLimit(text));
+      case DELETE_UNREAD -> config.withDeleteUnread(parseBoolean(text));
+      case MQTT_TEMPLATE -> config.withTemplate(TopicTemplate.parse(text));
+      // A lower minimum is raised, like a lower replication factor.
+      case MIN_INSYNC_REPLICAS -> text.equals("1") ? config : checkFixedValue(config, text);
+      default -> checkFixedValue(config, text);
+    };
+  }
+
+  private StreamConfig checkFixedValue(StreamConfig config, String text) {
+    if (!text.equals(getValue(config))) {
+      throw new IllegalArgumentException(
+          "Onelog supports only %s=%s, got '%s'".formatted(key, getValue(config), text));
+    }
+    return config;
+  }
+
+  private long parseLimit(String text) {
+    String message = "%s must be -1 or a non-negative integer, got '%s'".formatted(key, text);
+    try {
+      long limit = Long.parseLong(text);
+      if (limit < StreamConfig.UNLIMITED) {
+        throw new IllegalArgumentException(message);
+      }
+      return limit;
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(message, e);
+    }
+  }
+
+  private boolean parseBoolean(String text) {
+    if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+      throw new IllegalArgumentException("%s must be true or false, got '%s'".formatted(key, text));
+    }
+    return Boolean.parseBoolean(text);
+  }
+}

@@ -1,0 +1,99 @@
+package io.onelog.kafka.cluster;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.StreamInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** Tells which nodes are brokers, and whether this node has lost contact with the controller. */
+public final class ClusterView {
+  private final EventLoop loop;
+  private final MetadataClient client;
+  private final long isolationTimeoutNanos;
+  private long lastContactNanos;
+
+  /**
+   * Creates a view whose owner calls {@link #checkControllerContact} periodically.
+   *
+   * @param isolationTimeout longer than an election of the controller's leader takes
+   */
+  public ClusterView(EventLoop loop, MetadataClient client, Duration isolationTimeout) {
+    this.loop = loop;
+    this.client = client;
+    this.isolationTimeoutNanos = isolationTimeout.toNanos();
+    this.lastContactNanos = loop.getMonotonicNanos();
+  }
+
+  public static Uuid getTopicId(StreamInfo stream) {
+    return new Uuid(
+        stream.uuid().getMostSignificantBits(), stream.uuid().getLeastSignificantBits());
+  }
+
+  public MetadataClient getClient() {
+    return client;
+  }
+
+  public ClusterMetadata getMetadata() {
+    return client.getMetadata();
+  }
+
+  public int getNodeId() {
+    return client.getNodeId();
+  }
+
+  public void checkControllerContact() {
+    if (client.isControllerReachable()) {
+      lastContactNanos = loop.getMonotonicNanos();
+    }
+  }
+
+  /**
+   * Returns whether the controller has been unreachable for the isolation timeout. This node cannot
+   * tell whether it is the last survivor or is cut off from a majority that carries on.
+   */
+  public boolean isIsolated() {
+    return !client.isControllerReachable()
+        && loop.getMonotonicNanos() - lastContactNanos >= isolationTimeoutNanos;
+  }
+
+  /** Returns the live storage nodes, or all of them while this node cannot tell which are live. */
+  public List<Broker> getBrokers() {
+    boolean isolated = isIsolated();
+    return getMetadata().getNodes().stream()
+        .filter(node -> isolated || node.alive())
+        .map(Broker::fromNode)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  public @Nullable Broker findBroker(int nodeId) {
+    NodeInfo node = getMetadata().getNode(nodeId);
+    return node == null ? null : Broker.fromNode(node);
+  }
+
+  public @Nullable StreamInfo findStream(String topicName) {
+    return getMetadata().getStreamByName(topicName);
+  }
+
+  public @Nullable StreamInfo findStream(Uuid topicId) {
+    return getMetadata()
+        .getStreamByUuid(
+            new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()));
+  }
+
+  /** Returns the shard behind a partition, or null if it does not exist. */
+  public @Nullable ShardId findShardId(String topicName, int partitionIndex) {
+    StreamInfo stream = findStream(topicName);
+    return stream == null || partitionIndex < 0 || partitionIndex >= stream.getShardCount()
+        ? null
+        : new ShardId(stream.id(), partitionIndex);
+  }
+}

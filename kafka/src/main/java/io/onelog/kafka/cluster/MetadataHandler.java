@@ -1,0 +1,164 @@
+package io.onelog.kafka.cluster;
+
+import io.onelog.core.ShardId;
+import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.Request;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Serves Metadata and DescribeCluster from the local image. */
+public final class MetadataHandler {
+  private static final byte BROKER_ENDPOINT_TYPE = 1;
+  private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
+
+  private final ClusterView cluster;
+  private final ShardResolver shards;
+  private final RandomGenerator random;
+
+  public MetadataHandler(ClusterView cluster, ShardResolver shards, RandomGenerator random) {
+    this.cluster = cluster;
+    this.shards = shards;
+    this.random = random;
+  }
+
+  public void registerApis(ApiRegistry registry) {
+    registry.register(MetadataRequestData.class, 12, ApiKeys.METADATA, this::handleMetadata);
+    registry.register(
+        DescribeClusterRequestData.class, 1, ApiKeys.DESCRIBE_CLUSTER, this::handleDescribeCluster);
+  }
+
+  private void handleMetadata(Request request, MetadataRequestData body) {
+    // Any broker forwards administrative requests, so each names itself as the controller.
+    MetadataResponseData response =
+        new MetadataResponseData()
+            .setClusterId(cluster.getMetadata().getClusterId())
+            .setControllerId(cluster.getNodeId());
+    List<Broker> brokers = cluster.getBrokers();
+    for (Broker broker : brokers) {
+      response
+          .brokers()
+          .add(
+              new MetadataResponseBroker()
+                  .setNodeId(broker.id())
+                  .setHost(broker.host())
+                  .setPort(broker.port())
+                  .setRack(broker.rack()));
+    }
+    int aliasId =
+        request.getClientState().takeRedirectRequest() && cluster.isIsolated()
+            ? pickOtherBrokerId(brokers)
+            : cluster.getNodeId();
+
+    Map<Integer, StreamInfo> streamsById = new LinkedHashMap<>();
+    if (body.topics() == null || (request.getVersion() == 0 && body.topics().isEmpty())) {
+      cluster.getMetadata().getStreams().stream()
+          .filter(stream -> !stream.isInternal())
+          .forEach(stream -> streamsById.put(stream.id(), stream));
+    } else {
+      for (MetadataRequestTopic topic : body.topics()) {
+        boolean isById = topic.name() == null || !topic.topicId().equals(Uuid.ZERO_UUID);
+        StreamInfo stream =
+            isById ? cluster.findStream(topic.topicId()) : cluster.findStream(topic.name());
+        if (stream == null) {
+          response.topics().add(describeUnknownTopic(topic, isById, request.getVersion()));
+        } else {
+          streamsById.put(stream.id(), stream);
+        }
+      }
+    }
+    streamsById.values().forEach(stream -> response.topics().add(describeTopic(stream, aliasId)));
+    request.respond(response);
+  }
+
+  /**
+   * Picks the node that an isolated node names in its own stead. A client that can reach that node
+   * learns the majority's metadata there; a client that cannot asks again and comes back.
+   */
+  private int pickOtherBrokerId(List<Broker> brokers) {
+    List<Broker> others =
+        brokers.stream().filter(broker -> broker.id() != cluster.getNodeId()).toList();
+    return others.isEmpty() ? cluster.getNodeId() : others.get(random.nextInt(others.size())).id();
+  }
+
+  private MetadataResponseTopic describeUnknownTopic(
+      MetadataRequestTopic topic, boolean isById, short version) {
+    Errors unknown = isById ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    boolean needsName = topic.name() == null && version < FIRST_VERSION_WITH_NULL_NAMES;
+    return new MetadataResponseTopic()
+        .setName(needsName ? "" : topic.name())
+        .setTopicId(topic.topicId())
+        .setErrorCode((cluster.isIsolated() ? Errors.LEADER_NOT_AVAILABLE : unknown).code());
+  }
+
+  /** Describes {@code stream}, naming {@code aliasId} wherever this node is the leader. */
+  private MetadataResponseTopic describeTopic(StreamInfo stream, int aliasId) {
+    ClusterMetadata metadata = cluster.getMetadata();
+    MetadataResponseTopic topic =
+        new MetadataResponseTopic()
+            .setName(stream.name())
+            .setTopicId(ClusterView.getTopicId(stream));
+    for (int index = 0; index < stream.getShardCount(); index++) {
+      ShardInfo shard = stream.shards().get(index);
+      int leaderId = shards.getAdvertisedLeaderId(new ShardId(stream.id(), index), shard);
+      Errors error = leaderId == ShardInfo.NO_NODE ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE;
+      topic
+          .partitions()
+          .add(
+              new MetadataResponsePartition()
+                  .setPartitionIndex(index)
+                  .setErrorCode(error.code())
+                  .setLeaderId(leaderId == cluster.getNodeId() ? aliasId : leaderId)
+                  .setLeaderEpoch(shard.leaderEpoch())
+                  .setReplicaNodes(shard.replicas())
+                  .setIsrNodes(
+                      shard.isr().stream()
+                          .filter(id -> metadata.isAlive(id) && shard.isIntactIsrMember(id))
+                          .toList())
+                  .setOfflineReplicas(
+                      shard.replicas().stream().filter(id -> !metadata.isAlive(id)).toList()));
+    }
+    return topic;
+  }
+
+  private void handleDescribeCluster(Request request, DescribeClusterRequestData body) {
+    DescribeClusterResponseData response = new DescribeClusterResponseData();
+    if (body.endpointType() != BROKER_ENDPOINT_TYPE) {
+      request.respond(
+          response
+              .setErrorCode(Errors.MISMATCHED_ENDPOINT_TYPE.code())
+              .setErrorMessage("Onelog has broker endpoints only; use bootstrap.servers"));
+      return;
+    }
+    for (Broker broker : cluster.getBrokers()) {
+      response
+          .brokers()
+          .add(
+              new DescribeClusterBroker()
+                  .setBrokerId(broker.id())
+                  .setHost(broker.host())
+                  .setPort(broker.port())
+                  .setRack(broker.rack()));
+    }
+    request.respond(
+        response
+            .setClusterId(cluster.getMetadata().getClusterId())
+            .setControllerId(cluster.getNodeId()));
+  }
+}

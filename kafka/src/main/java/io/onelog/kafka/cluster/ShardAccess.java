@@ -1,0 +1,28 @@
+package io.onelog.kafka.cluster;
+
+import io.onelog.replication.Replica;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Whether, and how, this node may serve a request for one partition. */
+public sealed interface ShardAccess {
+  /**
+   * The local replica serves the request.
+   *
+   * @param isStandIn whether the shard has no quorum as far as this node can tell, so that records
+   *     may be committed beyond the replica's commit offset
+   */
+  record Granted(Replica replica, boolean isStandIn) implements ShardAccess {}
+
+  /**
+   * The request gets {@code error}.
+   *
+   * @param leaderHint where the client should go instead, if that is known
+   * @param isElectionPending whether an election in progress is about to change the answer
+   */
+  record Denied(Errors error, @Nullable LeaderHint leaderHint, boolean isElectionPending)
+      implements ShardAccess {}
+
+  /** The current leader of a shard, sent with an error to save the client a Metadata request. */
+  record LeaderHint(Broker leader, int leaderEpoch) {}
+}

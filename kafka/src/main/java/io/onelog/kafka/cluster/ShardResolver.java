@@ -1,0 +1,100 @@
+package io.onelog.kafka.cluster;
+
+import io.onelog.core.ShardId;
+import io.onelog.kafka.cluster.ShardAccess.Denied;
+import io.onelog.kafka.cluster.ShardAccess.Granted;
+import io.onelog.kafka.cluster.ShardAccess.LeaderHint;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicaManager;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which node serves a partition.
+ *
+ * <p>Normally that is the shard's ready leader. When a shard has no quorum, an intact replica
+ * <em>stands in</em>: it is advertised as the leader of the last known epoch, serves the records
+ * that it knows to be committed, and refuses everything that it cannot prove.
+ */
+public final class ShardResolver {
+  /** The leader epoch of a request that asks for no epoch check. */
+  public static final int NO_EPOCH = -1;
+
+  private final ClusterView cluster;
+  private final ReplicaManager replicas;
+
+  public ShardResolver(ClusterView cluster, ReplicaManager replicas) {
+    this.cluster = cluster;
+    this.replicas = replicas;
+  }
+
+  /** Grants access on the shard's ready leader or its stand-in, if the client's epoch matches. */
+  public ShardAccess resolveShard(@Nullable StreamInfo stream, int index, int clientEpoch) {
+    if (stream == null || index < 0 || index >= stream.getShardCount()) {
+      return new Denied(Errors.UNKNOWN_TOPIC_OR_PARTITION, null, false);
+    }
+    ShardInfo shard = stream.shards().get(index);
+    if (clientEpoch > shard.leaderEpoch()) {
+      return new Denied(Errors.UNKNOWN_LEADER_EPOCH, null, !cluster.isIsolated());
+    }
+    Replica replica = replicas.getReplica(new ShardId(stream.id(), index));
+    boolean isStandIn = replica != null && isStandIn(shard, replica);
+    if (clientEpoch >= 0 && clientEpoch < shard.leaderEpoch()) {
+      return denyAccess(Errors.FENCED_LEADER_EPOCH, shard, !shard.hasLeader() && !isStandIn);
+    }
+    if (replica != null && (isStandIn || replica.isLeader())) {
+      return new Granted(replica, isStandIn);
+    }
+    boolean isElectionPending = !shard.hasLeader() || shard.leaderId() == cluster.getNodeId();
+    return denyAccess(Errors.NOT_LEADER_OR_FOLLOWER, shard, isElectionPending);
+  }
+
+  /** Returns the shard's live leader, unless this node is isolated and its knowledge is stale. */
+  public @Nullable LeaderHint findLeaderHint(ShardInfo shard) {
+    Broker leader = cluster.findBroker(shard.leaderId());
+    return leader == null || !cluster.getMetadata().isAlive(leader.id()) || cluster.isIsolated()
+        ? null
+        : new LeaderHint(leader, shard.leaderEpoch());
+  }
+
+  /** Returns the node to advertise as the leader, or {@link ShardInfo#NO_NODE}. */
+  int getAdvertisedLeaderId(ShardId shardId, ShardInfo shard) {
+    Replica replica = replicas.getReplica(shardId);
+    if (replica != null && isStandIn(shard, replica)) {
+      return cluster.getNodeId();
+    }
+    return cluster.getMetadata().isAlive(shard.leaderId())
+        ? shard.leaderId()
+        : findSoleSurvivorId(shard);
+  }
+
+  private Denied denyAccess(Errors error, ShardInfo shard, boolean isElectionPending) {
+    return new Denied(error, findLeaderHint(shard), isElectionPending && !cluster.isIsolated());
+  }
+
+  private boolean isStandIn(ShardInfo shard, Replica replica) {
+    int nodeId = cluster.getNodeId();
+    if (cluster.isIsolated()) {
+      boolean isLeaderServing =
+          shard.leaderId() == nodeId ? replica.isWritable() : replica.isLeaderReachable();
+      return !isLeaderServing && replica.canServeReads();
+    }
+    return !replica.isLeader() && replica.canServeReads() && findSoleSurvivorId(shard) == nodeId;
+  }
+
+  /** Returns the only live intact ISR member, or {@link ShardInfo#NO_NODE} unless there is one. */
+  private int findSoleSurvivorId(ShardInfo shard) {
+    int survivorId = ShardInfo.NO_NODE;
+    for (int nodeId : shard.isr()) {
+      if (cluster.getMetadata().isAlive(nodeId) && shard.isIntactIsrMember(nodeId)) {
+        if (survivorId != ShardInfo.NO_NODE) {
+          return ShardInfo.NO_NODE;
+        }
+        survivorId = nodeId;
+      }
+    }
+    return survivorId;
+  }
+}

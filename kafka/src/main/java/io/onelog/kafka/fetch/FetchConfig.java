@@ -1,0 +1,23 @@
+package io.onelog.kafka.fetch;
+
+import java.time.Duration;
+
+/**
+ * The limits and timing of Fetch.
+ *
+ * @param pacingInterval the least time between responses to a consumer that keeps up with a busy
+ *     stream; zero disables pacing
+ * @param maxWait the cap on a request's {@code max_wait_ms}
+ * @param maxResponseBytes the cap on a request's {@code max_bytes}
+ * @param maxColdFetches the number of requests on this node that read from disk at one time
+ * @param maxColdPartitions the number of partitions that one request reads from disk
+ */
+public record FetchConfig(
+    Duration pacingInterval,
+    Duration maxWait,
+    int maxResponseBytes,
+    int maxColdFetches,
+    int maxColdPartitions) {
+  public static final FetchConfig DEFAULT =
+      new FetchConfig(Duration.ofMillis(20), Duration.ofSeconds(60), 8 << 20, 4, 8);
+}

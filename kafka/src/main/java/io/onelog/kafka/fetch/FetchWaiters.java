@@ -1,0 +1,51 @@
+package io.onelog.kafka.fetch;
+
+import io.onelog.core.ShardId;
+import io.onelog.replication.Replica;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The fetches that found no records, indexed by shard so that a commit visits only its own. */
+final class FetchWaiters {
+  private final Set<FetchOperation> fetches = new LinkedHashSet<>();
+  private final Map<ShardId, Set<FetchOperation>> fetchesByShard = new HashMap<>();
+
+  void addFetch(FetchOperation fetch) {
+    if (fetches.add(fetch)) {
+      for (ShardId shardId : fetch.getShardIds()) {
+        fetchesByShard.computeIfAbsent(shardId, _ -> new LinkedHashSet<>()).add(fetch);
+      }
+    }
+  }
+
+  void removeFetch(FetchOperation fetch) {
+    if (fetches.remove(fetch)) {
+      for (ShardId shardId : fetch.getShardIds()) {
+        fetchesByShard.computeIfPresent(
+            shardId, (_, waiting) -> waiting.remove(fetch) && waiting.isEmpty() ? null : waiting);
+      }
+    }
+  }
+
+  /** Evaluates each fetch of {@code replicas} once, however many of its shards have advanced. */
+  void wakeCommitted(List<Replica> replicas) {
+    if (fetches.isEmpty()) {
+      return;
+    }
+    Set<FetchOperation> woken = new LinkedHashSet<>();
+    for (Replica replica : replicas) {
+      Set<FetchOperation> waiting = fetchesByShard.get(replica.getShardId());
+      if (waiting != null) {
+        woken.addAll(waiting);
+      }
+    }
+    woken.forEach(FetchOperation::evaluate);
+  }
+
+  void wakeAll() {
+    List.copyOf(fetches).forEach(FetchOperation::evaluate);
+  }
+}

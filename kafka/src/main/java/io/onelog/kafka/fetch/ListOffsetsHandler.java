@@ -1,0 +1,144 @@
+package io.onelog.kafka.fetch;
+
+import io.onelog.core.ShardId;
+import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.cluster.ShardAccess;
+import io.onelog.kafka.cluster.ShardResolver;
+import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.CompletionCounter;
+import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.Request;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.Replica;
+import io.onelog.stream.record.Decompressor;
+import io.onelog.stream.record.RecordReader;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Serves ListOffsets. An answer that depends on where the log ends is given only after a follower
+ * has confirmed the leadership, so the latest offset never goes backwards.
+ */
+public final class ListOffsetsHandler {
+  private static final long LATEST_TIMESTAMP = -1;
+  private static final long EARLIEST_TIMESTAMP = -2;
+  private static final int FIRST_VERSION_WITH_LEADER_EPOCH = 4;
+
+  private final ClusterView cluster;
+  private final ShardResolver shards;
+  private final RecordReader reader;
+  private final ErrorCounter errors;
+
+  public ListOffsetsHandler(
+      ClusterView cluster, ShardResolver shards, Decompressor decompressor, ErrorCounter errors) {
+    this.cluster = cluster;
+    this.shards = shards;
+    this.reader = new RecordReader(decompressor);
+    this.errors = errors;
+  }
+
+  public void registerApis(ApiRegistry registry) {
+    registry.register(
+        ListOffsetsRequestData.class, 6, ApiKeys.LIST_OFFSETS, this::handleListOffsets);
+  }
+
+  private void handleListOffsets(Request request, ListOffsetsRequestData body) {
+    ListOffsetsResponseData response = new ListOffsetsResponseData();
+    CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
+    Set<ShardId> seenShards = new HashSet<>();
+    for (ListOffsetsTopic topic : body.topics()) {
+      ListOffsetsTopicResponse topicResult = new ListOffsetsTopicResponse().setName(topic.name());
+      response.topics().add(topicResult);
+      StreamInfo stream = cluster.findStream(topic.name());
+      for (ListOffsetsPartition query : topic.partitions()) {
+        Lookup lookup = new Lookup(request, query.partitionIndex(), completion);
+        topicResult.partitions().add(lookup.result);
+        switch (shards.resolveShard(stream, query.partitionIndex(), query.currentLeaderEpoch())) {
+          case ShardAccess.Denied denied -> lookup.fail(denied.error());
+          case ShardAccess.Granted granted when !seenShards.add(granted.replica().getShardId()) ->
+              lookup.fail(Errors.INVALID_REQUEST);
+          case ShardAccess.Granted granted -> lookup.start(granted, query.timestamp());
+        }
+      }
+    }
+    completion.seal();
+  }
+
+  /** The lookup in one partition. It ends with {@link #succeed} or {@link #fail}. */
+  private final class Lookup {
+    private final Request request;
+    private final CompletionCounter completion;
+    private final ListOffsetsPartitionResponse result;
+
+    Lookup(Request request, int partitionIndex, CompletionCounter completion) {
+      this.request = request;
+      this.completion = completion;
+      this.result = new ListOffsetsPartitionResponse().setPartitionIndex(partitionIndex);
+      completion.startOperation();
+    }
+
+    void start(ShardAccess.Granted access, long timestamp) {
+      Replica replica = access.replica();
+      if (timestamp == EARLIEST_TIMESTAMP) {
+        succeed(replica.getLogStartOffset(), -1, ShardResolver.NO_EPOCH);
+      } else if (timestamp == LATEST_TIMESTAMP) {
+        confirmLeadership(
+            access, () -> succeed(replica.getCommitOffset(), -1, replica.getLeaderEpoch()));
+      } else if (timestamp < 0) {
+        fail(Errors.UNSUPPORTED_VERSION);
+      } else {
+        new TimestampSearch(replica, reader, timestamp, found -> completeSearch(access, found))
+            .start();
+      }
+    }
+
+    private void completeSearch(ShardAccess.Granted access, TimestampSearch.Result searchResult) {
+      switch (searchResult) {
+        case TimestampSearch.Found found ->
+            succeed(found.offset(), found.timestampMillis(), found.leaderEpoch());
+        case TimestampSearch.NotFound _ ->
+            confirmLeadership(access, () -> succeed(-1, -1, ShardResolver.NO_EPOCH));
+        case TimestampSearch.Unavailable _ -> fail(Errors.LEADER_NOT_AVAILABLE);
+      }
+    }
+
+    private void confirmLeadership(ShardAccess.Granted access, Runnable onConfirmed) {
+      if (access.isStandIn()) {
+        request.getClientState().requestRedirect();
+        fail(Errors.LEADER_NOT_AVAILABLE);
+        return;
+      }
+      access
+          .replica()
+          .confirmLeadership(
+              confirmed -> {
+                if (confirmed) {
+                  onConfirmed.run();
+                } else {
+                  fail(Errors.LEADER_NOT_AVAILABLE);
+                }
+              });
+    }
+
+    private void succeed(long offset, long timestamp, int leaderEpoch) {
+      result.setOffset(offset).setTimestamp(timestamp);
+      if (request.getVersion() >= FIRST_VERSION_WITH_LEADER_EPOCH) {
+        result.setLeaderEpoch(leaderEpoch);
+      }
+      completion.completeOperation();
+    }
+
+    void fail(Errors error) {
+      result.setErrorCode(errors.recordError(error));
+      completion.completeOperation();
+    }
+  }
+}

@@ -1,0 +1,245 @@
+package io.onelog.kafka.fetch;
+
+import static io.onelog.core.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.net.Connection;
+import io.onelog.kafka.cluster.ShardAccess;
+import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.StreamedRecords;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.EntryVisitor;
+import io.onelog.replication.ReadListener;
+import io.onelog.replication.Replica;
+import io.onelog.storage.Entry;
+import io.onelog.storage.IoClass;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a Fetch: what the log holds for it, and the source of its response records. */
+final class PartitionRead implements StreamedRecords {
+  /** The result of the latest {@link #inspectLog}. */
+  enum Status {
+    /** Nothing to send yet. It may carry an error, which an election is about to change. */
+    WAITING,
+    /** An error to send now. */
+    FAILED,
+    /** The offset exceeds the log end, which is an error only if this node still leads. */
+    BEYOND_END,
+    /** The records are on disk only. */
+    COLD,
+    /** Records exist, and as many as fit the limits are selected. */
+    AVAILABLE
+  }
+
+  private final FetchPartition query;
+  private final @Nullable ShardId shardId;
+  private final Errors unknownTopicError;
+  private final List<ByteBuffer> coldRecords = new ArrayList<>(0);
+  private Status status = Status.WAITING;
+  private Errors error = Errors.NONE;
+  private ShardAccess.@Nullable LeaderHint leaderHint;
+  private ShardAccess.@Nullable Granted access;
+  private @Nullable Errors asyncError;
+  private int maxCachedBytes;
+  private int sizeBytes;
+  private long nextOffset;
+
+  /**
+   * Creates the read of {@code query} in {@code stream}.
+   *
+   * @param unknownTopicError the error if {@code stream} is null
+   */
+  PartitionRead(FetchPartition query, @Nullable StreamInfo stream, Errors unknownTopicError) {
+    this.query = query;
+    this.shardId = stream == null ? null : new ShardId(stream.id(), query.partition());
+    this.unknownTopicError = unknownTopicError;
+  }
+
+  @Nullable ShardId getShardId() {
+    return shardId;
+  }
+
+  Status getStatus() {
+    return status;
+  }
+
+  int getMaxBytes() {
+    return Math.max(0, query.partitionMaxBytes());
+  }
+
+  boolean isFromDisk() {
+    return !coldRecords.isEmpty();
+  }
+
+  boolean isStandIn() {
+    return access != null && access.isStandIn();
+  }
+
+  long getRecordCount() {
+    return sizeBytes == 0 ? 0 : nextOffset - query.fetchOffset();
+  }
+
+  /** Returns whether committed records remain after the selected ones. */
+  boolean hasBacklog() {
+    return (status == Status.COLD || status == Status.AVAILABLE)
+        && query.fetchOffset() + getRecordCount() < getReplica().getCommitOffset();
+  }
+
+  ShardAccess.@Nullable LeaderHint getLeaderHint() {
+    return leaderHint;
+  }
+
+  /**
+   * Updates the status and selects cached records. The selection is valid in this loop task only.
+   *
+   * @param isResponseEmpty whether one entry may exceed {@code remainingBytes}, so that a consumer
+   *     always makes progress
+   */
+  void inspectLog(FetchContext context, int remainingBytes, boolean isResponseEmpty) {
+    if (isFromDisk()) {
+      status = Status.AVAILABLE;
+      return;
+    }
+    sizeBytes = 0;
+    error = Errors.NONE;
+    leaderHint = null;
+    access = null;
+    if (shardId == null) {
+      fail(unknownTopicError);
+      return;
+    }
+    StreamInfo stream = context.cluster().getMetadata().getStream(shardId.streamId());
+    switch (context.shards().resolveShard(stream, shardId.index(), query.currentLeaderEpoch())) {
+      case ShardAccess.Denied denied -> {
+        error = denied.error();
+        leaderHint = denied.leaderHint();
+        status = denied.isElectionPending() ? Status.WAITING : Status.FAILED;
+      }
+      case ShardAccess.Granted granted -> {
+        access = granted;
+        inspectReplica(granted.replica(), remainingBytes, isResponseEmpty);
+      }
+    }
+  }
+
+  /** Settles {@link Status#BEYOND_END}. A deposed leader's log may merely be short. */
+  void confirmLogEnd(Runnable onDone) {
+    Replica replica = getReplica();
+    replica.confirmLeadership(
+        confirmed -> {
+          if (!confirmed) {
+            asyncError = Errors.NOT_LEADER_OR_FOLLOWER;
+          } else if (query.fetchOffset() > replica.getEndOffset()) {
+            asyncError = Errors.OFFSET_OUT_OF_RANGE;
+          }
+          onDone.run();
+        });
+  }
+
+  /** Settles {@link Status#COLD} by copying at most {@code maxBytes}, or one entry, from disk. */
+  void readFromDisk(int maxBytes, Runnable onDone) {
+    ReadListener listener =
+        new ReadListener() {
+          @Override
+          public boolean visitEntry(Entry entry) {
+            ByteBuffer copy = ByteBuffer.allocate(entry.getRecordsLength());
+            entry.copyRecordsTo(copy);
+            coldRecords.add(copy.flip());
+            return measureEntry(entry);
+          }
+
+          @Override
+          public void onReadCompleted(long endOffset) {
+            nextOffset = endOffset;
+            onDone.run();
+          }
+
+          @Override
+          public void onReadFailed() {
+            asyncError = Errors.KAFKA_STORAGE_ERROR;
+            onDone.run();
+          }
+        };
+    getReplica().readRecords(query.fetchOffset(), maxBytes, IoClass.HISTORICAL, listener);
+  }
+
+  void fail(Errors newError) {
+    status = Status.FAILED;
+    error = newError;
+  }
+
+  PartitionData describeResult(ErrorCounter errors) {
+    PartitionData result =
+        new PartitionData()
+            .setPartitionIndex(query.partition())
+            .setErrorCode(errors.recordError(error))
+            .setHighWatermark(-1)
+            .setRecords(this);
+    if (error == Errors.NONE) {
+      Replica replica = getReplica();
+      result
+          .setHighWatermark(replica.getCommitOffset())
+          .setLastStableOffset(replica.getCommitOffset())
+          .setLogStartOffset(replica.getLogStartOffset());
+    }
+    return result;
+  }
+
+  @Override
+  public int sizeInBytes() {
+    return sizeBytes;
+  }
+
+  @Override
+  public void writeTo(Connection connection) {
+    if (isFromDisk()) {
+      coldRecords.forEach(connection::write);
+      return;
+    }
+    EntryVisitor writer =
+        entry -> {
+          connection.write(entry.sliceRecords());
+          return true;
+        };
+    long endOffset = getReplica().readCachedRecords(query.fetchOffset(), maxCachedBytes, writer);
+    checkInvariant(
+        endOffset == nextOffset, "wrote up to offset=%d but measured %d", endOffset, nextOffset);
+  }
+
+  private void inspectReplica(Replica replica, int remainingBytes, boolean isResponseEmpty) {
+    long offset = query.fetchOffset();
+    if (offset < replica.getLogStartOffset()) {
+      fail(Errors.OFFSET_OUT_OF_RANGE);
+    } else if (asyncError != null) {
+      fail(asyncError);
+    } else if (offset >= replica.getCommitOffset()) {
+      boolean isBeyondEnd = offset > replica.getEndOffset() && !isStandIn();
+      status = isBeyondEnd ? Status.BEYOND_END : Status.WAITING;
+    } else if (remainingBytes <= 0 && !isResponseEmpty) {
+      status = Status.AVAILABLE;
+    } else {
+      maxCachedBytes = Math.clamp(remainingBytes, 0, getMaxBytes());
+      nextOffset = replica.readCachedRecords(offset, maxCachedBytes, this::measureEntry);
+      status = nextOffset == Replica.CACHE_MISS ? Status.COLD : Status.AVAILABLE;
+      if (sizeBytes > remainingBytes && !isResponseEmpty) {
+        sizeBytes = 0;
+      }
+    }
+  }
+
+  private boolean measureEntry(Entry entry) {
+    sizeBytes += entry.getRecordsLength();
+    return true;
+  }
+
+  private Replica getReplica() {
+    return requireNonNull(access).replica();
+  }
+}

@@ -1,0 +1,416 @@
+package io.onelog.kafka.group;
+
+import static io.onelog.kafka.group.GroupState.COMPLETING_REBALANCE;
+import static io.onelog.kafka.group.GroupState.EMPTY;
+import static io.onelog.kafka.group.GroupState.PREPARING_REBALANCE;
+import static io.onelog.kafka.group.GroupState.STABLE;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.onelog.core.Environment;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.GroupMember;
+import io.onelog.metadata.GroupMembership;
+import io.onelog.metadata.MetadataClient;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData.JoinGroupResponseMember;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of one classic group. Protocols, subscriptions and assignments are opaque, so
+ * eager and cooperative rebalancing are the same to it.
+ *
+ * <pre>
+ * any state            -- a member joins, changes, leaves or expires --> PREPARING_REBALANCE
+ * PREPARING_REBALANCE  -- all have joined, or the timeout; generation + 1 --> COMPLETING_REBALANCE
+ * PREPARING_REBALANCE  -- no member remains; generation + 1, saved --> EMPTY
+ * COMPLETING_REBALANCE -- the leader's assignment is saved --> STABLE
+ * </pre>
+ *
+ * <p>No member learns an assignment before it is saved.
+ */
+final class Group {
+  /** A client may need a whole session timeout to give up on a silent coordinator. */
+  private static final int TAKEOVER_TIMEOUT_COUNT = 2;
+
+  private static final int MAX_MEMBER_ID_PREFIX_LENGTH = 128;
+
+  private final Environment environment;
+  private final GroupConfig config;
+  private final GroupWriter writer;
+  private final MemberTable members = new MemberTable();
+  private GroupState state;
+  private int generation;
+  private String protocolType;
+  private @Nullable String protocolName;
+  private @Nullable String leaderId;
+  private long phaseDeadlineNanos;
+  private long initialDelayEndNanos;
+  private boolean assignmentReceived;
+
+  Group(Environment environment, GroupConfig config, MetadataClient client, GroupInfo saved) {
+    this.environment = environment;
+    this.config = config;
+    this.writer = new GroupWriter(client, saved, this::handleSaveFailure);
+    GroupMembership membership = saved.membership();
+    generation = membership.generation();
+    protocolType = membership.protocolType();
+    protocolName = membership.protocolName();
+    leaderId = membership.leaderMemberId();
+    for (GroupMember member : membership.members()) {
+      members.addMember(Member.fromSaved(member, requireNonNull(protocolName)));
+    }
+    state = members.hasMembers() ? STABLE : EMPTY;
+    extendSessions();
+  }
+
+  GroupState getState() {
+    return state;
+  }
+
+  GroupMembership getMembership() {
+    List<GroupMember> saved =
+        members.getMembers().stream().map(member -> member.toSaved(protocolName)).toList();
+    return new GroupMembership(generation, protocolType, protocolName, leaderId, saved);
+  }
+
+  /** Returns whether this object must be replaced by one loaded from the controller's state. */
+  boolean isStale() {
+    return writer.isStale();
+  }
+
+  /** Returns whether this object holds nothing that the controller does not. */
+  boolean isUnused() {
+    return members.getIdCount() == 0 && !writer.isSaving();
+  }
+
+  void join(JoinAttempt attempt) {
+    JoinGroupRequestData body = attempt.body();
+    Member staticMember = members.findStaticMember(body.groupInstanceId());
+    Member known = staticMember != null ? staticMember : members.findMember(body.memberId());
+    if (!acceptsProtocols(body, known)) {
+      attempt.refuse(Errors.INCONSISTENT_GROUP_PROTOCOL);
+    } else if (body.memberId().isEmpty()) {
+      joinWithoutId(attempt, staticMember);
+    } else if (body.groupInstanceId() == null && members.redeemId(body.memberId())) {
+      addMember(attempt, body.memberId());
+    } else {
+      Errors error = members.checkIdentity(body.memberId(), body.groupInstanceId());
+      if (error == Errors.NONE) {
+        rejoin(attempt, requireNonNull(known));
+      } else {
+        attempt.refuse(error);
+      }
+    }
+  }
+
+  void sync(SyncGroupRequestData body, Consumer<SyncGroupResponseData> callback) {
+    Errors error = checkMember(body.memberId(), body.groupInstanceId(), body.generationId());
+    if (error == Errors.NONE && !matchesProtocol(body)) {
+      error = Errors.INCONSISTENT_GROUP_PROTOCOL;
+    } else if (error == Errors.NONE && state == PREPARING_REBALANCE) {
+      error = Errors.REBALANCE_IN_PROGRESS;
+    }
+    if (error != Errors.NONE) {
+      callback.accept(new SyncGroupResponseData().setErrorCode(error.code()));
+      return;
+    }
+    Member member = requireNonNull(members.findMember(body.memberId()));
+    member.awaitSync(callback);
+    if (state == STABLE) {
+      sendAssignment(member);
+    } else if (member.getId().equals(leaderId) && !assignmentReceived) {
+      saveAssignments(body.assignments());
+    }
+  }
+
+  Errors heartbeat(HeartbeatRequestData body) {
+    Errors error = checkMember(body.memberId(), body.groupInstanceId(), body.generationId());
+    return error == Errors.NONE && state == PREPARING_REBALANCE
+        ? Errors.REBALANCE_IN_PROGRESS
+        : error;
+  }
+
+  /** Removes a member. An administrator names a static member by {@code instanceId} alone. */
+  Errors leave(String memberId, @Nullable String instanceId) {
+    if (members.redeemId(memberId)) {
+      return Errors.NONE;
+    }
+    Member member =
+        instanceId == null ? members.findMember(memberId) : members.findStaticMember(instanceId);
+    if (member == null) {
+      return Errors.UNKNOWN_MEMBER_ID;
+    }
+    if (!memberId.isEmpty() && !memberId.equals(member.getId())) {
+      return Errors.FENCED_INSTANCE_ID;
+    }
+    members.removeMember(member, Errors.UNKNOWN_MEMBER_ID);
+    rebalance();
+    return Errors.NONE;
+  }
+
+  /** A commit needs the current generation, or no generation while the group has no members. */
+  Errors checkCommit(OffsetCommitRequestData body) {
+    if (body.generationIdOrMemberEpoch() < 0 && state == EMPTY) {
+      return Errors.NONE;
+    }
+    Errors error =
+        checkMember(body.memberId(), body.groupInstanceId(), body.generationIdOrMemberEpoch());
+    return error == Errors.NONE && state == COMPLETING_REBALANCE
+        ? Errors.REBALANCE_IN_PROGRESS
+        : error;
+  }
+
+  /** Expires silent members and ends a rebalance phase whose time is up. */
+  void checkTimeouts() {
+    long nowNanos = getNowNanos();
+    members.expireIssuedIds(nowNanos);
+    int expiredCount = members.removeMembers(member -> member.isExpired(nowNanos));
+    boolean isPhaseOver = nowNanos >= phaseDeadlineNanos;
+    if (state == PREPARING_REBALANCE && isPhaseOver) {
+      // A static member keeps its share until its session expires.
+      expiredCount +=
+          members.removeMembers(
+              member -> !member.isAwaitingJoin() && member.getInstanceId() == null);
+    } else if (state == COMPLETING_REBALANCE && isPhaseOver && !assignmentReceived) {
+      expiredCount += members.removeMembers(member -> !member.isAwaitingSync());
+    }
+    if (expiredCount > 0) {
+      environment.metrics().counter("onelog.kafka.group.members.expired").increment(expiredCount);
+    }
+    if (expiredCount > 0 || state == PREPARING_REBALANCE) {
+      rebalance();
+    }
+  }
+
+  /** Restarts every session timeout, after a period in which heartbeats could not arrive here. */
+  void extendSessions() {
+    long nowNanos = getNowNanos();
+    members.getMembers().forEach(member -> member.renewSession(nowNanos, TAKEOVER_TIMEOUT_COUNT));
+  }
+
+  void failRequests(Errors error) {
+    members.getMembers().forEach(member -> member.failRequests(error));
+  }
+
+  private Errors checkMember(String memberId, @Nullable String instanceId, int memberGeneration) {
+    Errors error = members.checkIdentity(memberId, instanceId);
+    if (error != Errors.NONE) {
+      return error;
+    }
+    if (memberGeneration != generation) {
+      return Errors.ILLEGAL_GENERATION;
+    }
+    requireNonNull(members.findMember(memberId)).renewSession(getNowNanos(), 1);
+    return Errors.NONE;
+  }
+
+  private boolean acceptsProtocols(JoinGroupRequestData body, @Nullable Member sender) {
+    return !body.protocolType().isEmpty()
+        && (!members.hasMembers() || body.protocolType().equals(protocolType))
+        && body.protocols().stream()
+            .anyMatch(protocol -> members.isProtocolSupported(protocol.name(), sender));
+  }
+
+  private boolean matchesProtocol(SyncGroupRequestData body) {
+    return (body.protocolType() == null || body.protocolType().equals(protocolType))
+        && (body.protocolName() == null || body.protocolName().equals(protocolName));
+  }
+
+  private void joinWithoutId(JoinAttempt attempt, @Nullable Member replaced) {
+    String prefix = requireNonNullElse(attempt.body().groupInstanceId(), attempt.clientId());
+    RandomGenerator random = environment.loop().getRandom();
+    String memberId =
+        prefix.substring(0, Math.min(prefix.length(), MAX_MEMBER_ID_PREFIX_LENGTH))
+            + "-"
+            + new UUID(random.nextLong(), random.nextLong());
+    if (replaced != null) {
+      replaceStaticMember(attempt, replaced, attempt.createMember(memberId));
+    } else if (members.getIdCount() >= config.maxMembers()) {
+      attempt.refuse(Errors.GROUP_MAX_SIZE_REACHED);
+    } else if (attempt.requiresIssuedId()) {
+      Duration timeout = Duration.ofMillis(attempt.body().sessionTimeoutMs());
+      members.issueId(memberId, getNowNanos() + timeout.toNanos());
+      attempt.refuse(Errors.MEMBER_ID_REQUIRED, memberId);
+    } else {
+      addMember(attempt, memberId);
+    }
+  }
+
+  private void addMember(JoinAttempt attempt, String memberId) {
+    if (state == EMPTY || getNowNanos() < initialDelayEndNanos) {
+      initialDelayEndNanos = getNowNanos() + config.initialRebalanceDelay().toNanos();
+    }
+    protocolType = attempt.body().protocolType();
+    Member member = attempt.createMember(memberId);
+    member.awaitJoin(attempt.callback());
+    members.addMember(member);
+    rebalance();
+  }
+
+  private void rejoin(JoinAttempt attempt, Member member) {
+    boolean changed = member.applyJoin(attempt.body());
+    member.awaitJoin(attempt.callback());
+    // The leader of a stable group rejoins to request a rebalance, such as for a new topic.
+    boolean isLeader = member.getId().equals(leaderId);
+    if (changed || state == PREPARING_REBALANCE || (state == STABLE && isLeader)) {
+      rebalance();
+    } else {
+      sendGeneration(member, describeGeneration(member));
+    }
+  }
+
+  /** Gives a restarted static member its old assignment, if possible without a rebalance. */
+  private void replaceStaticMember(JoinAttempt attempt, Member replaced, Member member) {
+    members.removeMember(replaced, Errors.FENCED_INSTANCE_ID);
+    members.addMember(member);
+    member.setAssignment(replaced.getAssignment());
+    member.awaitJoin(attempt.callback());
+    String previousLeaderId = leaderId;
+    if (replaced.getId().equals(leaderId)) {
+      leaderId = member.getId();
+    }
+    if (state != STABLE || !members.selectProtocol().equals(protocolName)) {
+      rebalance();
+      return;
+    }
+    JoinGroupResponseData response = describeGeneration(member);
+    if (attempt.canSkipAssignment()) {
+      response.setSkipAssignment(member.getId().equals(leaderId));
+    } else {
+      // Naming the old id keeps an older client from computing an assignment that is ignored.
+      response.setLeader(previousLeaderId).setMembers(List.of());
+    }
+    writer.saveMembership(
+        getMembership(),
+        () -> {
+          if (state == STABLE && generation == response.generationId()) {
+            sendGeneration(member, response);
+          }
+        });
+  }
+
+  /** Starts the join phase unless it is running, and completes it if possible. */
+  private void rebalance() {
+    long nowNanos = getNowNanos();
+    if (state != PREPARING_REBALANCE) {
+      state = PREPARING_REBALANCE;
+      phaseDeadlineNanos = nowNanos + members.getMaxRebalanceTimeout().toNanos();
+      environment.metrics().counter("onelog.kafka.group.rebalances").increment();
+      for (Member member : members.getMembers()) {
+        if (member.isAwaitingSync()) {
+          member.renewSession(nowNanos, 1);
+          member.failSync(Errors.REBALANCE_IN_PROGRESS);
+        }
+      }
+    }
+    List<Member> joined = members.getMembers().stream().filter(Member::isAwaitingJoin).toList();
+    boolean haveAllJoined =
+        joined.size() == members.getMembers().size() && nowNanos >= initialDelayEndNanos;
+    if (!members.hasMembers()) {
+      saveEmptyGeneration();
+    } else if (haveAllJoined || (nowNanos >= phaseDeadlineNanos && !joined.isEmpty())) {
+      startGeneration(joined);
+    }
+  }
+
+  private void saveEmptyGeneration() {
+    state = EMPTY;
+    generation++;
+    protocolName = null;
+    leaderId = null;
+    writer.saveMembership(getMembership(), () -> {});
+  }
+
+  private void startGeneration(List<Member> joined) {
+    state = COMPLETING_REBALANCE;
+    generation++;
+    protocolName = members.selectProtocol();
+    if (!joined.contains(members.findMember(leaderId))) {
+      leaderId = joined.getFirst().getId();
+    }
+    assignmentReceived = false;
+    initialDelayEndNanos = 0;
+    phaseDeadlineNanos = getNowNanos() + members.getMaxRebalanceTimeout().toNanos();
+    joined.forEach(member -> sendGeneration(member, describeGeneration(member)));
+  }
+
+  private JoinGroupResponseData describeGeneration(Member recipient) {
+    JoinGroupResponseData response =
+        new JoinGroupResponseData()
+            .setGenerationId(generation)
+            .setProtocolType(protocolType)
+            .setProtocolName(protocolName)
+            .setLeader(leaderId);
+    if (recipient.getId().equals(leaderId)) {
+      for (Member member : members.getMembers()) {
+        response
+            .members()
+            .add(
+                new JoinGroupResponseMember()
+                    .setMemberId(member.getId())
+                    .setGroupInstanceId(member.getInstanceId())
+                    .setMetadata(member.getSubscription(protocolName)));
+      }
+    }
+    return response;
+  }
+
+  private void sendGeneration(Member member, JoinGroupResponseData response) {
+    member.renewSession(getNowNanos(), 1);
+    member.completeJoin(response);
+  }
+
+  private void saveAssignments(List<SyncGroupRequestAssignment> assignments) {
+    Map<String, byte[]> assignmentsById = new HashMap<>();
+    assignments.forEach(entry -> assignmentsById.put(entry.memberId(), entry.assignment()));
+    members
+        .getMembers()
+        .forEach(member -> member.setAssignment(assignmentsById.get(member.getId())));
+    assignmentReceived = true;
+    int savedGeneration = generation;
+    writer.saveMembership(
+        getMembership(),
+        () -> {
+          if (state == COMPLETING_REBALANCE && generation == savedGeneration) {
+            state = STABLE;
+            members.getMembers().stream()
+                .filter(Member::isAwaitingSync)
+                .forEach(this::sendAssignment);
+          }
+        });
+  }
+
+  private void sendAssignment(Member member) {
+    member.renewSession(getNowNanos(), 1);
+    member.completeSync(
+        new SyncGroupResponseData()
+            .setProtocolType(protocolType)
+            .setProtocolName(protocolName)
+            .setAssignment(member.getAssignment()));
+  }
+
+  private void handleSaveFailure(CommandResult result) {
+    boolean isPermanent = result.status() == CommandResult.Status.LIMIT_EXCEEDED;
+    failRequests(isPermanent ? Errors.GROUP_MAX_SIZE_REACHED : Errors.COORDINATOR_NOT_AVAILABLE);
+  }
+
+  private long getNowNanos() {
+    return environment.loop().getMonotonicNanos();
+  }
+}

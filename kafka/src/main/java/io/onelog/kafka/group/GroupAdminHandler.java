@@ -1,0 +1,237 @@
+package io.onelog.kafka.group;
+
+import io.onelog.core.ShardId;
+import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.CompletionCounter;
+import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.Request;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.GroupMember;
+import io.onelog.metadata.GroupMembership;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.message.ConsumerProtocolSubscription;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroupMember;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Serves DescribeGroups, ListGroups, DeleteGroups and OffsetDelete. */
+final class GroupAdminHandler {
+  private static final String CLASSIC_GROUP_TYPE = "classic";
+  private static final String CONSUMER_PROTOCOL_TYPE = "consumer";
+  private static final String NONEXISTENT_GROUP_STATE = "Dead";
+
+  private final GroupCoordinator coordinator;
+  private final ClusterView cluster;
+  private final ErrorCounter errors;
+
+  GroupAdminHandler(GroupCoordinator coordinator, ClusterView cluster, ErrorCounter errors) {
+    this.coordinator = coordinator;
+    this.cluster = cluster;
+    this.errors = errors;
+  }
+
+  void registerApis(ApiRegistry registry) {
+    registry.register(
+        DescribeGroupsRequestData.class, 5, ApiKeys.DESCRIBE_GROUPS, this::handleDescribeGroups);
+    registry.register(ListGroupsRequestData.class, 5, ApiKeys.LIST_GROUPS, this::handleListGroups);
+    registry.register(
+        DeleteGroupsRequestData.class, 2, ApiKeys.DELETE_GROUPS, this::handleDeleteGroups);
+    registry.register(
+        OffsetDeleteRequestData.class, 0, ApiKeys.OFFSET_DELETE, this::handleDeleteOffsets);
+  }
+
+  private void handleDescribeGroups(Request request, DescribeGroupsRequestData body) {
+    request.respond(
+        new DescribeGroupsResponseData()
+            .setGroups(body.groups().stream().distinct().map(this::describeGroup).toList()));
+  }
+
+  private DescribedGroup describeGroup(String groupId) {
+    DescribedGroup result = new DescribedGroup().setGroupId(groupId);
+    Errors error = coordinator.checkReadable(groupId);
+    if (error != Errors.NONE) {
+      return result.setErrorCode(errors.recordError(error));
+    }
+    if (!coordinator.hasGroup(groupId)) {
+      return result.setGroupState(NONEXISTENT_GROUP_STATE);
+    }
+    Group group = coordinator.loadGroup(groupId);
+    GroupMembership membership = group.getMembership();
+    boolean isStable = group.getState() == GroupState.STABLE;
+    for (GroupMember member : membership.members()) {
+      DescribedGroupMember described =
+          new DescribedGroupMember()
+              .setMemberId(member.memberId())
+              .setGroupInstanceId(member.instanceId())
+              .setClientId(member.clientId())
+              .setClientHost("/" + member.clientHost());
+      if (isStable) {
+        described.setMemberMetadata(member.subscription()).setMemberAssignment(member.assignment());
+      }
+      result.members().add(described);
+    }
+    return result
+        .setGroupState(group.getState().getWireName())
+        .setProtocolType(membership.protocolType())
+        .setProtocolData(isStable ? membership.protocolName() : "");
+  }
+
+  private void handleListGroups(Request request, ListGroupsRequestData body) {
+    ListGroupsResponseData response = new ListGroupsResponseData();
+    Predicate<String> stateFilter = createFilter(body.statesFilter());
+    if (createFilter(body.typesFilter()).test(CLASSIC_GROUP_TYPE)) {
+      for (String groupId : coordinator.listGroupIds()) {
+        Group group = coordinator.loadGroup(groupId);
+        if (stateFilter.test(group.getState().getWireName())) {
+          response
+              .groups()
+              .add(
+                  new ListedGroup()
+                      .setGroupId(groupId)
+                      .setProtocolType(group.getMembership().protocolType())
+                      .setGroupState(group.getState().getWireName())
+                      .setGroupType(CLASSIC_GROUP_TYPE));
+        }
+      }
+    }
+    request.respond(response);
+  }
+
+  /** Returns a case-insensitive filter. An empty list accepts everything. */
+  private static Predicate<String> createFilter(List<String> acceptedValues) {
+    Set<String> accepted = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    accepted.addAll(acceptedValues);
+    return value -> accepted.isEmpty() || accepted.contains(value);
+  }
+
+  private void handleDeleteGroups(Request request, DeleteGroupsRequestData body) {
+    DeleteGroupsResponseData response = new DeleteGroupsResponseData();
+    CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
+    for (String groupId : new LinkedHashSet<>(body.groupsNames())) {
+      DeletableGroupResult result = new DeletableGroupResult().setGroupId(groupId);
+      response.results().add(result);
+      Errors error = checkExistingGroup(groupId);
+      if (error == Errors.NONE && coordinator.loadGroup(groupId).getState() != GroupState.EMPTY) {
+        error = Errors.NON_EMPTY_GROUP;
+      }
+      result.setErrorCode(errors.recordError(error));
+      if (error == Errors.NONE) {
+        submitCommand(new Command.DeleteGroup(groupId), completion, result::setErrorCode);
+      }
+    }
+    completion.seal();
+  }
+
+  private void handleDeleteOffsets(Request request, OffsetDeleteRequestData body) {
+    OffsetDeleteResponseData response = new OffsetDeleteResponseData();
+    Errors groupError = checkExistingGroup(body.groupId());
+    Set<String> subscribedTopics =
+        groupError == Errors.NONE ? listSubscribedTopics(body.groupId()) : Set.of();
+    if (groupError != Errors.NONE || subscribedTopics == null) {
+      Errors error = groupError == Errors.NONE ? Errors.NON_EMPTY_GROUP : groupError;
+      request.respond(response.setErrorCode(errors.recordError(error)));
+      return;
+    }
+    List<ShardId> shardIds = new ArrayList<>();
+    for (OffsetDeleteRequestTopic topic : body.topics()) {
+      OffsetDeleteResponseTopic topicResult = new OffsetDeleteResponseTopic().setName(topic.name());
+      response.topics().add(topicResult);
+      for (OffsetDeleteRequestPartition partition : topic.partitions()) {
+        ShardId shardId = cluster.findShardId(topic.name(), partition.partitionIndex());
+        Errors error = Errors.NONE;
+        if (shardId == null) {
+          error = Errors.UNKNOWN_TOPIC_OR_PARTITION;
+        } else if (subscribedTopics.contains(topic.name())) {
+          error = Errors.GROUP_SUBSCRIBED_TO_TOPIC;
+        } else {
+          shardIds.add(shardId);
+        }
+        topicResult
+            .partitions()
+            .add(
+                new OffsetDeleteResponsePartition()
+                    .setPartitionIndex(partition.partitionIndex())
+                    .setErrorCode(errors.recordError(error)));
+      }
+    }
+    CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
+    submitCommand(
+        new Command.DeleteOffsets(body.groupId(), shardIds), completion, response::setErrorCode);
+    completion.seal();
+  }
+
+  /** Returns the topics that the members consume, or null if their subscriptions are opaque. */
+  private @Nullable Set<String> listSubscribedTopics(String groupId) {
+    GroupMembership membership = coordinator.loadGroup(groupId).getMembership();
+    Set<String> topics = new HashSet<>();
+    for (GroupMember member : membership.members()) {
+      if (!membership.protocolType().equals(CONSUMER_PROTOCOL_TYPE)) {
+        return null;
+      }
+      try {
+        ByteBufferAccessor reader = new ByteBufferAccessor(ByteBuffer.wrap(member.subscription()));
+        reader.readShort(); // Every version starts with the fields of version 0.
+        topics.addAll(new ConsumerProtocolSubscription(reader, (short) 0).topics());
+      } catch (RuntimeException e) { // The codec reports invalid input as plain RuntimeException.
+        return null;
+      }
+    }
+    return topics;
+  }
+
+  private Errors checkExistingGroup(String groupId) {
+    Errors error = coordinator.checkWritable(groupId);
+    return error == Errors.NONE && !coordinator.hasGroup(groupId)
+        ? Errors.GROUP_ID_NOT_FOUND
+        : error;
+  }
+
+  private void submitCommand(
+      Command command, CompletionCounter completion, Consumer<Short> errorCodeConsumer) {
+    completion.startOperation();
+    cluster
+        .getClient()
+        .submit(
+            command,
+            result -> {
+              errorCodeConsumer.accept(errors.recordError(toError(result)));
+              completion.completeOperation();
+            });
+  }
+
+  private static Errors toError(CommandResult result) {
+    return switch (result.status()) {
+      case OK -> Errors.NONE;
+      case NOT_FOUND -> Errors.GROUP_ID_NOT_FOUND;
+      case GROUP_NOT_EMPTY -> Errors.NON_EMPTY_GROUP;
+      default -> Errors.COORDINATOR_NOT_AVAILABLE;
+    };
+  }
+}

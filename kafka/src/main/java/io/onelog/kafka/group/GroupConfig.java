@@ -1,0 +1,31 @@
+package io.onelog.kafka.group;
+
+import java.time.Duration;
+
+/**
+ * The limits and timeouts of consumer groups.
+ *
+ * @param initialRebalanceDelay how long the first rebalance waits after each new member
+ * @param maxGroups the number of groups with members on one coordinator
+ * @param maxMembers the number of members of a group
+ * @param maxSubscriptionBytes the total size of a member's protocol metadata
+ * @param maxOffsetMetadataLength the length of the string committed with an offset
+ */
+public record GroupConfig(
+    Duration initialRebalanceDelay,
+    Duration minSessionTimeout,
+    Duration maxSessionTimeout,
+    int maxGroups,
+    int maxMembers,
+    int maxSubscriptionBytes,
+    int maxOffsetMetadataLength) {
+  public static final GroupConfig DEFAULT =
+      new GroupConfig(
+          Duration.ofMillis(500),
+          Duration.ofSeconds(1),
+          Duration.ofMinutes(30),
+          10_000,
+          1_000,
+          256 << 10,
+          4_096);
+}

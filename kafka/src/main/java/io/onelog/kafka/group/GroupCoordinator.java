@@ -1,0 +1,181 @@
+package io.onelog.kafka.group;
+
+import io.onelog.core.Environment;
+import io.onelog.kafka.cluster.Broker;
+import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.metadata.GroupInfo;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import org.agrona.collections.Hashing;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the groups that this node coordinates.
+ *
+ * <p>A group belongs to the live broker with the greatest hash of (group id, node id), so a node
+ * that fails or returns moves only its own groups. Two nodes may briefly both act for a group; the
+ * controller's compare-and-set lets only one of them save a generation. An isolated node acts for
+ * every group, but only confirms the last saved generation.
+ */
+public final class GroupCoordinator {
+  /** A longer gap between timeout checks means that this process was paused. */
+  private static final Duration MAX_CHECK_GAP = Duration.ofSeconds(1);
+
+  private final Environment environment;
+  private final GroupConfig config;
+  private final ClusterView cluster;
+  private final Map<String, Group> groupsById = new LinkedHashMap<>();
+  private List<Broker> candidates = List.of();
+  private boolean isolated;
+  private long lastCheckNanos;
+
+  /** Creates a coordinator whose owner calls {@link #checkTimeouts} several times a second. */
+  public GroupCoordinator(Environment environment, GroupConfig config, ClusterView cluster) {
+    this.environment = environment;
+    this.config = config;
+    this.cluster = cluster;
+    environment.metrics().gauge("onelog.kafka.groups", groupsById, Map::size);
+    cluster.getClient().addListener(_ -> updateOwnership());
+    updateOwnership();
+  }
+
+  /** Registers the handlers of all group APIs. */
+  public void registerApis(ApiRegistry registry, ErrorCounter errors) {
+    new MembershipHandler(this, config, errors).registerApis(registry);
+    new OffsetCommitHandler(this, config, cluster, errors).registerApis(registry);
+    new OffsetFetchHandler(cluster, errors).registerApis(registry);
+    new GroupAdminHandler(this, cluster, errors).registerApis(registry);
+  }
+
+  /** Runs the groups' timeouts, unless this node may have missed heartbeats or lost the groups. */
+  public void checkTimeouts() {
+    long nowNanos = environment.loop().getMonotonicNanos();
+    boolean wasPaused = nowNanos - lastCheckNanos > MAX_CHECK_GAP.toNanos();
+    lastCheckNanos = nowNanos;
+    updateOwnership();
+    for (GroupInfo saved : cluster.getClient().getGroups().getGroups()) {
+      if (saved.hasMembers() && isCoordinator(saved.groupId())) {
+        loadGroup(saved.groupId());
+      }
+    }
+    unloadGroups((_, group) -> group.isStale() || group.isUnused());
+    if (wasPaused || !cluster.getClient().isControllerReachable()) {
+      groupsById.values().forEach(Group::extendSessions);
+    } else {
+      groupsById.values().forEach(Group::checkTimeouts);
+    }
+  }
+
+  @Nullable Broker findCoordinator(String groupId) {
+    Broker best = null;
+    int bestScore = 0;
+    for (Broker broker : candidates) {
+      int score = Hashing.hash(((long) groupId.hashCode() << Integer.SIZE) | broker.id());
+      if (best == null || score > bestScore) {
+        best = broker;
+        bestScore = score;
+      }
+    }
+    return best;
+  }
+
+  boolean isCoordinator(String groupId) {
+    Broker coordinator = findCoordinator(groupId);
+    return coordinator != null && coordinator.id() == cluster.getNodeId();
+  }
+
+  /** Checks that this node may answer a request that changes nothing. */
+  Errors checkReadable(String groupId) {
+    return isCoordinator(groupId) ? Errors.NONE : Errors.NOT_COORDINATOR;
+  }
+
+  /** Checks that this node may change the group. */
+  Errors checkWritable(String groupId) {
+    return isolated ? Errors.COORDINATOR_NOT_AVAILABLE : checkReadable(groupId);
+  }
+
+  /**
+   * Replaces an error that would expel a member with a retriable one while the local copy of the
+   * group may be stale.
+   */
+  Errors maskUnprovenError(Errors error) {
+    boolean expelsMember =
+        error == Errors.UNKNOWN_MEMBER_ID
+            || error == Errors.ILLEGAL_GENERATION
+            || error == Errors.FENCED_INSTANCE_ID;
+    return expelsMember && !cluster.getClient().isControllerReachable()
+        ? Errors.COORDINATOR_NOT_AVAILABLE
+        : error;
+  }
+
+  boolean hasCapacityFor(String groupId) {
+    return groupsById.size() < config.maxGroups() || groupsById.containsKey(groupId);
+  }
+
+  /** Returns the group, which is empty if it does not exist. This node must be its coordinator. */
+  Group loadGroup(String groupId) {
+    Group group = groupsById.get(groupId);
+    if (group != null && !group.isStale()) {
+      return group;
+    }
+    if (group != null) {
+      group.failRequests(Errors.NOT_COORDINATOR);
+    }
+    GroupInfo saved = cluster.getClient().getGroups().getGroup(groupId);
+    group =
+        new Group(
+            environment,
+            config,
+            cluster.getClient(),
+            saved == null ? GroupInfo.createEmpty(groupId) : saved);
+    groupsById.put(groupId, group);
+    return group;
+  }
+
+  /** Returns whether the group is saved or is forming its first generation here. */
+  boolean hasGroup(String groupId) {
+    Group group = groupsById.get(groupId);
+    return cluster.getClient().getGroups().getGroup(groupId) != null
+        || (group != null && group.getState() != GroupState.EMPTY);
+  }
+
+  /** Returns the ids of the existing groups that this node coordinates, in ascending order. */
+  List<String> listGroupIds() {
+    Set<String> groupIds = new TreeSet<>(groupsById.keySet());
+    cluster.getClient().getGroups().getGroups().forEach(saved -> groupIds.add(saved.groupId()));
+    return groupIds.stream().filter(id -> isCoordinator(id) && hasGroup(id)).toList();
+  }
+
+  private void updateOwnership() {
+    boolean wasIsolated = isolated;
+    isolated = cluster.isIsolated();
+    List<Broker> previous = candidates;
+    candidates =
+        cluster.getBrokers().stream()
+            .filter(broker -> !isolated || broker.id() == cluster.getNodeId())
+            .toList();
+    if (isolated != wasIsolated || !candidates.equals(previous)) {
+      unloadGroups((groupId, _) -> isolated != wasIsolated || !isCoordinator(groupId));
+    }
+  }
+
+  private void unloadGroups(BiPredicate<String, Group> condition) {
+    Iterator<Map.Entry<String, Group>> entries = groupsById.entrySet().iterator();
+    while (entries.hasNext()) {
+      Map.Entry<String, Group> entry = entries.next();
+      if (condition.test(entry.getKey(), entry.getValue())) {
+        entry.getValue().failRequests(Errors.NOT_COORDINATOR);
+        entries.remove();
+      }
+    }
+  }
+}

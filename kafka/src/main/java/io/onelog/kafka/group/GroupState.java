@@ -1,0 +1,19 @@
+package io.onelog.kafka.group;
+
+/** The phases of a group. {@link Group} shows the transitions. */
+enum GroupState {
+  EMPTY("Empty"),
+  PREPARING_REBALANCE("PreparingRebalance"),
+  COMPLETING_REBALANCE("CompletingRebalance"),
+  STABLE("Stable");
+
+  private final String wireName;
+
+  GroupState(String wireName) {
+    this.wireName = wireName;
+  }
+
+  String getWireName() {
+    return wireName;
+  }
+}

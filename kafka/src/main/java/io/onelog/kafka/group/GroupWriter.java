@@ -1,0 +1,74 @@
+package io.onelog.kafka.group;
+
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.GroupMembership;
+import io.onelog.metadata.MetadataClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves one group's generations in the controller by compare-and-set, one at a time. After a failed
+ * save, or a save by another coordinator, the group in memory must be discarded and loaded again.
+ */
+final class GroupWriter {
+  private final MetadataClient client;
+  private final String groupId;
+  private final Consumer<CommandResult> failureListener;
+  private long savedVersion;
+  private boolean saving;
+  private boolean failed;
+  private @Nullable GroupMembership queuedMembership;
+  private List<Runnable> queuedCallbacks = new ArrayList<>();
+
+  GroupWriter(MetadataClient client, GroupInfo saved, Consumer<CommandResult> failureListener) {
+    this.client = client;
+    this.groupId = saved.groupId();
+    this.savedVersion = saved.version();
+    this.failureListener = failureListener;
+  }
+
+  /** Runs {@code onSaved} once {@code membership}, or a later one, is committed. */
+  void saveMembership(GroupMembership membership, Runnable onSaved) {
+    queuedMembership = membership;
+    queuedCallbacks.add(onSaved);
+    submitQueuedMembership();
+  }
+
+  boolean isSaving() {
+    return saving;
+  }
+
+  /** Returns whether the controller may hold a membership that this writer does not know. */
+  boolean isStale() {
+    GroupInfo saved = client.getGroups().getGroup(groupId);
+    return failed || (!saving && savedVersion != (saved == null ? 0 : saved.version()));
+  }
+
+  private void submitQueuedMembership() {
+    if (saving || failed || queuedMembership == null) {
+      return;
+    }
+    Command save = new Command.SaveGroup(groupId, savedVersion, queuedMembership);
+    List<Runnable> callbacks = queuedCallbacks;
+    queuedMembership = null;
+    queuedCallbacks = new ArrayList<>();
+    saving = true;
+    client.submit(save, result -> completeSave(result, callbacks));
+  }
+
+  private void completeSave(CommandResult result, List<Runnable> callbacks) {
+    saving = false;
+    if (result.isOk()) {
+      savedVersion = result.value();
+      callbacks.forEach(Runnable::run);
+      submitQueuedMembership();
+    } else {
+      failed = true;
+      failureListener.accept(result);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.onelog.kafka.group;
+
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * A JoinGroup request with what a group needs to know about its sender.
+ *
+ * @param callback receives the response exactly once
+ */
+record JoinAttempt(
+    JoinGroupRequestData body,
+    short version,
+    String clientId,
+    String clientHost,
+    Consumer<JoinGroupResponseData> callback) {
+  private static final int FIRST_VERSION_WITH_ISSUED_ID = 4;
+  private static final int FIRST_VERSION_WITH_SKIP_ASSIGNMENT = 9;
+
+  /** Returns whether a new member must first get its id, so that a retry adds no second member. */
+  boolean requiresIssuedId() {
+    return version >= FIRST_VERSION_WITH_ISSUED_ID && body.groupInstanceId() == null;
+  }
+
+  boolean canSkipAssignment() {
+    return version >= FIRST_VERSION_WITH_SKIP_ASSIGNMENT;
+  }
+
+  Member createMember(String memberId) {
+    Member member = new Member(memberId, body.groupInstanceId(), clientId, clientHost);
+    member.applyJoin(body);
+    return member;
+  }
+
+  void refuse(Errors error) {
+    refuse(error, body.memberId());
+  }
+
+  void refuse(Errors error, String memberId) {
+    callback.accept(new JoinGroupResponseData().setErrorCode(error.code()).setMemberId(memberId));
+  }
+}

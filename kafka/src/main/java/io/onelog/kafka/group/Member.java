@@ -1,0 +1,167 @@
+package io.onelog.kafka.group;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.onelog.metadata.GroupMember;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** A member of a group, with its JoinGroup or SyncGroup request if one awaits a response. */
+final class Member {
+  private static final byte[] NO_BYTES = {};
+
+  private final String id;
+  private final @Nullable String instanceId;
+  private final String clientId;
+  private final String clientHost;
+
+  /** The metadata of each supported protocol, in the member's order of preference. */
+  private final Map<String, byte[]> subscriptions = new LinkedHashMap<>();
+
+  private int sessionTimeoutMs;
+  private int rebalanceTimeoutMs;
+  private byte[] assignment = NO_BYTES;
+  private long sessionDeadlineNanos;
+  private @Nullable Consumer<JoinGroupResponseData> pendingJoin;
+  private @Nullable Consumer<SyncGroupResponseData> pendingSync;
+
+  Member(String id, @Nullable String instanceId, String clientId, String clientHost) {
+    this.id = id;
+    this.instanceId = instanceId;
+    this.clientId = clientId;
+    this.clientHost = clientHost;
+  }
+
+  static Member fromSaved(GroupMember saved, String protocolName) {
+    Member member =
+        new Member(saved.memberId(), saved.instanceId(), saved.clientId(), saved.clientHost());
+    member.subscriptions.put(protocolName, saved.subscription());
+    member.sessionTimeoutMs = saved.sessionTimeoutMs();
+    member.rebalanceTimeoutMs = saved.rebalanceTimeoutMs();
+    member.assignment = saved.assignment();
+    return member;
+  }
+
+  GroupMember toSaved(@Nullable String protocolName) {
+    return new GroupMember(
+        id,
+        instanceId,
+        clientId,
+        clientHost,
+        sessionTimeoutMs,
+        rebalanceTimeoutMs,
+        getSubscription(protocolName),
+        assignment);
+  }
+
+  String getId() {
+    return id;
+  }
+
+  @Nullable String getInstanceId() {
+    return instanceId;
+  }
+
+  int getRebalanceTimeoutMs() {
+    return rebalanceTimeoutMs;
+  }
+
+  Set<String> getProtocolNames() {
+    return subscriptions.keySet();
+  }
+
+  byte[] getSubscription(@Nullable String protocolName) {
+    return subscriptions.getOrDefault(protocolName, NO_BYTES);
+  }
+
+  byte[] getAssignment() {
+    return assignment;
+  }
+
+  void setAssignment(byte @Nullable [] newAssignment) {
+    assignment = requireNonNullElse(newAssignment, NO_BYTES);
+  }
+
+  /** Adopts the timeouts and protocols of {@code join}. Returns whether the protocols changed. */
+  boolean applyJoin(JoinGroupRequestData join) {
+    sessionTimeoutMs = join.sessionTimeoutMs();
+    rebalanceTimeoutMs =
+        join.rebalanceTimeoutMs() < 0 ? sessionTimeoutMs : join.rebalanceTimeoutMs();
+    boolean changed = join.protocols().size() != subscriptions.size();
+    for (JoinGroupRequestProtocol protocol : join.protocols()) {
+      changed |= !Arrays.equals(protocol.metadata(), subscriptions.get(protocol.name()));
+    }
+    subscriptions.clear();
+    join.protocols().forEach(protocol -> subscriptions.put(protocol.name(), protocol.metadata()));
+    return changed;
+  }
+
+  /** Keeps the session for {@code timeoutCount} session timeouts from {@code nowNanos}. */
+  void renewSession(long nowNanos, int timeoutCount) {
+    sessionDeadlineNanos = nowNanos + timeoutCount * Duration.ofMillis(sessionTimeoutMs).toNanos();
+  }
+
+  /** A member that waits for a response cannot send heartbeats, so its session does not expire. */
+  boolean isExpired(long nowNanos) {
+    return pendingJoin == null && pendingSync == null && nowNanos > sessionDeadlineNanos;
+  }
+
+  boolean isAwaitingJoin() {
+    return pendingJoin != null;
+  }
+
+  boolean isAwaitingSync() {
+    return pendingSync != null;
+  }
+
+  /** Holds a JoinGroup request. An earlier one, which the client has abandoned, is failed. */
+  void awaitJoin(Consumer<JoinGroupResponseData> callback) {
+    failJoin(Errors.REBALANCE_IN_PROGRESS);
+    pendingJoin = callback;
+  }
+
+  /** Holds a SyncGroup request. An earlier one, which the client has abandoned, is failed. */
+  void awaitSync(Consumer<SyncGroupResponseData> callback) {
+    failSync(Errors.REBALANCE_IN_PROGRESS);
+    pendingSync = callback;
+  }
+
+  void completeJoin(JoinGroupResponseData response) {
+    Consumer<JoinGroupResponseData> callback = pendingJoin;
+    pendingJoin = null;
+    if (callback != null) {
+      callback.accept(response.setMemberId(id));
+    }
+  }
+
+  void completeSync(SyncGroupResponseData response) {
+    Consumer<SyncGroupResponseData> callback = pendingSync;
+    pendingSync = null;
+    if (callback != null) {
+      callback.accept(response);
+    }
+  }
+
+  void failSync(Errors error) {
+    completeSync(new SyncGroupResponseData().setErrorCode(error.code()));
+  }
+
+  void failRequests(Errors error) {
+    failJoin(error);
+    failSync(error);
+  }
+
+  private void failJoin(Errors error) {
+    completeJoin(new JoinGroupResponseData().setErrorCode(error.code()));
+  }
+}

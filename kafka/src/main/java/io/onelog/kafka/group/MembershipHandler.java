@@ -1,0 +1,164 @@
+package io.onelog.kafka.group;
+
+import io.onelog.kafka.cluster.Broker;
+import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.Request;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Serves FindCoordinator, JoinGroup, SyncGroup, Heartbeat and LeaveGroup. */
+final class MembershipHandler {
+  private static final byte GROUP_KEY_TYPE = 0;
+  private static final int FIRST_VERSION_WITH_KEY_LIST = 4;
+  private static final int FIRST_VERSION_WITH_MEMBER_LIST = 3;
+  private static final int MAX_GROUP_ID_LENGTH = 1_024;
+
+  private final GroupCoordinator coordinator;
+  private final GroupConfig config;
+  private final ErrorCounter errors;
+
+  MembershipHandler(GroupCoordinator coordinator, GroupConfig config, ErrorCounter errors) {
+    this.coordinator = coordinator;
+    this.config = config;
+    this.errors = errors;
+  }
+
+  void registerApis(ApiRegistry registry) {
+    registry.register(
+        FindCoordinatorRequestData.class, 4, ApiKeys.FIND_COORDINATOR, this::handleFindCoordinator);
+    registry.register(JoinGroupRequestData.class, 9, ApiKeys.JOIN_GROUP, this::handleJoin);
+    registry.register(SyncGroupRequestData.class, 5, ApiKeys.SYNC_GROUP, this::handleSync);
+    registry.register(HeartbeatRequestData.class, 4, ApiKeys.HEARTBEAT, this::handleHeartbeat);
+    registry.register(LeaveGroupRequestData.class, 5, ApiKeys.LEAVE_GROUP, this::handleLeave);
+  }
+
+  private void handleFindCoordinator(Request request, FindCoordinatorRequestData body) {
+    FindCoordinatorResponseData response = new FindCoordinatorResponseData();
+    if (request.getVersion() >= FIRST_VERSION_WITH_KEY_LIST) {
+      body.coordinatorKeys()
+          .forEach(key -> response.coordinators().add(describeCoordinator(body.keyType(), key)));
+    } else {
+      Coordinator result = describeCoordinator(body.keyType(), body.key());
+      response
+          .setErrorCode(result.errorCode())
+          .setErrorMessage(result.errorMessage())
+          .setNodeId(result.nodeId())
+          .setHost(result.host())
+          .setPort(result.port());
+    }
+    request.respond(response);
+  }
+
+  private Coordinator describeCoordinator(byte keyType, String key) {
+    Coordinator result =
+        new Coordinator().setKey(key).setNodeId(-1).setPort(-1).setErrorMessage(null);
+    if (keyType != GROUP_KEY_TYPE) {
+      // Java and librdkafka both treat this code as fatal and show the message with it.
+      return result
+          .setErrorCode(errors.recordError(Errors.CLUSTER_AUTHORIZATION_FAILED))
+          .setErrorMessage("Onelog does not support transactions; remove transactional.id");
+    }
+    Broker broker = coordinator.findCoordinator(key);
+    return broker == null
+        ? result.setErrorCode(errors.recordError(Errors.COORDINATOR_NOT_AVAILABLE))
+        : result.setNodeId(broker.id()).setHost(broker.host()).setPort(broker.port());
+  }
+
+  private void handleJoin(Request request, JoinGroupRequestData body) {
+    JoinAttempt attempt =
+        new JoinAttempt(
+            body,
+            request.getVersion(),
+            request.getClientId(),
+            request.getClientHost(),
+            response -> {
+              errors.recordError(Errors.forCode(response.errorCode()));
+              request.respond(response);
+            });
+    Errors error = checkJoin(body);
+    if (error == Errors.NONE) {
+      coordinator.loadGroup(body.groupId()).join(attempt);
+    } else {
+      attempt.refuse(error);
+    }
+  }
+
+  private Errors checkJoin(JoinGroupRequestData body) {
+    if (body.groupId().isEmpty() || body.groupId().length() > MAX_GROUP_ID_LENGTH) {
+      return Errors.INVALID_GROUP_ID;
+    }
+    if (body.sessionTimeoutMs() < config.minSessionTimeout().toMillis()
+        || body.sessionTimeoutMs() > config.maxSessionTimeout().toMillis()) {
+      return Errors.INVALID_SESSION_TIMEOUT;
+    }
+    long subscriptionBytes =
+        body.protocols().stream()
+            .mapToLong(protocol -> (long) protocol.name().length() + protocol.metadata().length)
+            .sum();
+    if (subscriptionBytes > config.maxSubscriptionBytes()) {
+      return Errors.MESSAGE_TOO_LARGE;
+    }
+    Errors error = coordinator.checkWritable(body.groupId());
+    return error == Errors.NONE && !coordinator.hasCapacityFor(body.groupId())
+        ? Errors.GROUP_MAX_SIZE_REACHED
+        : error;
+  }
+
+  private void handleSync(Request request, SyncGroupRequestData body) {
+    Consumer<SyncGroupResponseData> callback =
+        response -> {
+          errors.recordError(Errors.forCode(response.errorCode()));
+          request.respond(response);
+        };
+    Errors error = coordinator.checkWritable(body.groupId());
+    if (error == Errors.NONE) {
+      coordinator.loadGroup(body.groupId()).sync(body, callback);
+    } else {
+      callback.accept(new SyncGroupResponseData().setErrorCode(error.code()));
+    }
+  }
+
+  private void handleHeartbeat(Request request, HeartbeatRequestData body) {
+    Errors error = coordinator.checkReadable(body.groupId());
+    if (error == Errors.NONE) {
+      error = coordinator.maskUnprovenError(coordinator.loadGroup(body.groupId()).heartbeat(body));
+    }
+    request.respond(new HeartbeatResponseData().setErrorCode(errors.recordError(error)));
+  }
+
+  private void handleLeave(Request request, LeaveGroupRequestData body) {
+    LeaveGroupResponseData response = new LeaveGroupResponseData();
+    Errors error = coordinator.checkWritable(body.groupId());
+    if (error == Errors.NONE) {
+      Group group = coordinator.loadGroup(body.groupId());
+      if (request.getVersion() < FIRST_VERSION_WITH_MEMBER_LIST) {
+        error = group.leave(body.memberId(), null);
+      }
+      for (MemberIdentity member : body.members()) {
+        Errors memberError = group.leave(member.memberId(), member.groupInstanceId());
+        response
+            .members()
+            .add(
+                new MemberResponse()
+                    .setMemberId(member.memberId())
+                    .setGroupInstanceId(member.groupInstanceId())
+                    .setErrorCode(errors.recordError(memberError)));
+      }
+    }
+    request.respond(response.setErrorCode(errors.recordError(error)));
+  }
+}

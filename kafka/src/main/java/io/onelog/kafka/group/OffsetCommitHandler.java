@@ -1,0 +1,109 @@
+package io.onelog.kafka.group;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.onelog.core.ShardId;
+import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.Request;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.CommittedOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Serves OffsetCommit. The response follows the controller's commit. */
+final class OffsetCommitHandler {
+  private final GroupCoordinator coordinator;
+  private final GroupConfig config;
+  private final ClusterView cluster;
+  private final ErrorCounter errors;
+
+  OffsetCommitHandler(
+      GroupCoordinator coordinator, GroupConfig config, ClusterView cluster, ErrorCounter errors) {
+    this.coordinator = coordinator;
+    this.config = config;
+    this.cluster = cluster;
+    this.errors = errors;
+  }
+
+  void registerApis(ApiRegistry registry) {
+    registry.register(OffsetCommitRequestData.class, 8, ApiKeys.OFFSET_COMMIT, this::handleCommit);
+  }
+
+  private void handleCommit(Request request, OffsetCommitRequestData body) {
+    OffsetCommitResponseData response = new OffsetCommitResponseData();
+    Map<ShardId, CommittedOffset> offsets = new TreeMap<>();
+    List<OffsetCommitResponsePartition> validPartitions = new ArrayList<>();
+    for (OffsetCommitRequestTopic topic : body.topics()) {
+      OffsetCommitResponseTopic topicResult = new OffsetCommitResponseTopic().setName(topic.name());
+      response.topics().add(topicResult);
+      for (OffsetCommitRequestPartition partition : topic.partitions()) {
+        OffsetCommitResponsePartition result =
+            new OffsetCommitResponsePartition().setPartitionIndex(partition.partitionIndex());
+        topicResult.partitions().add(result);
+        ShardId shardId = cluster.findShardId(topic.name(), partition.partitionIndex());
+        String metadata = requireNonNullElse(partition.committedMetadata(), "");
+        if (shardId == null) {
+          result.setErrorCode(errors.recordError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
+        } else if (metadata.length() > config.maxOffsetMetadataLength()) {
+          result.setErrorCode(errors.recordError(Errors.OFFSET_METADATA_TOO_LARGE));
+        } else {
+          validPartitions.add(result);
+          offsets.put(
+              shardId,
+              new CommittedOffset(
+                  partition.committedOffset(), partition.committedLeaderEpoch(), metadata));
+        }
+      }
+    }
+    commitOffsets(
+        body,
+        offsets,
+        error -> {
+          short errorCode = errors.recordError(error);
+          validPartitions.forEach(result -> result.setErrorCode(errorCode));
+          request.respond(response);
+        });
+  }
+
+  private void commitOffsets(
+      OffsetCommitRequestData body,
+      Map<ShardId, CommittedOffset> offsets,
+      Consumer<Errors> callback) {
+    Errors error = coordinator.checkWritable(body.groupId());
+    if (error == Errors.NONE) {
+      error =
+          coordinator.maskUnprovenError(coordinator.loadGroup(body.groupId()).checkCommit(body));
+    }
+    if (error != Errors.NONE || offsets.isEmpty()) {
+      callback.accept(error);
+      return;
+    }
+    Command commit =
+        new Command.CommitOffsets(body.groupId(), body.generationIdOrMemberEpoch(), offsets);
+    cluster.getClient().submit(commit, result -> callback.accept(toError(result)));
+  }
+
+  private static Errors toError(CommandResult result) {
+    return switch (result.status()) {
+      case OK -> Errors.NONE;
+      case CONFLICT -> Errors.ILLEGAL_GENERATION;
+      case INVALID_NAME -> Errors.INVALID_GROUP_ID;
+      case LIMIT_EXCEEDED -> Errors.INVALID_COMMIT_OFFSET_SIZE;
+      default -> Errors.COORDINATOR_NOT_AVAILABLE;
+    };
+  }
+}

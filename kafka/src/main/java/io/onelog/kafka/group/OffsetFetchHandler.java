@@ -1,0 +1,172 @@
+package io.onelog.kafka.group;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.onelog.core.ShardId;
+import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.Request;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.StreamInfo;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Serves OffsetFetch on any node. A barrier first brings the local copy up to date. An isolated
+ * node answers with the offsets that it has, but never claims that an offset is absent, because the
+ * consumer would then reset its position and could skip records.
+ */
+final class OffsetFetchHandler {
+  private static final int FIRST_VERSION_WITH_GROUP_LIST = 8;
+  private static final CommittedOffset NO_OFFSET = new CommittedOffset(-1, -1, "");
+
+  private final ClusterView cluster;
+  private final ErrorCounter errors;
+
+  OffsetFetchHandler(ClusterView cluster, ErrorCounter errors) {
+    this.cluster = cluster;
+    this.errors = errors;
+  }
+
+  void registerApis(ApiRegistry registry) {
+    registry.register(OffsetFetchRequestData.class, 8, ApiKeys.OFFSET_FETCH, this::handleFetch);
+  }
+
+  private void handleFetch(Request request, OffsetFetchRequestData body) {
+    if (cluster.isIsolated()) {
+      respond(request, body, false);
+    } else {
+      cluster
+          .getClient()
+          .submit(new Command.Barrier(), result -> respond(request, body, result.isOk()));
+    }
+  }
+
+  private void respond(Request request, OffsetFetchRequestData body, boolean isCurrent) {
+    if (request.getVersion() < FIRST_VERSION_WITH_GROUP_LIST) {
+      OffsetFetchResponseGroup result = describeGroup(toGroupRequest(body), isCurrent);
+      request.respond(toSingleGroupResponse(result));
+      return;
+    }
+    // Each group is described once, so that a small request cannot multiply a large answer.
+    Map<String, OffsetFetchResponseGroup> results = new LinkedHashMap<>();
+    for (OffsetFetchRequestGroup group : body.groups()) {
+      results.computeIfAbsent(group.groupId(), _ -> describeGroup(group, isCurrent));
+    }
+    request.respond(new OffsetFetchResponseData().setGroups(List.copyOf(results.values())));
+  }
+
+  private OffsetFetchResponseGroup describeGroup(OffsetFetchRequestGroup query, boolean isCurrent) {
+    GroupInfo group = cluster.getClient().getGroups().getGroup(query.groupId());
+    Map<ShardId, CommittedOffset> offsets = group == null ? Map.of() : group.offsets();
+    OffsetFetchResponseGroup result = new OffsetFetchResponseGroup().setGroupId(query.groupId());
+    boolean areAllPresent = group != null;
+    for (Map.Entry<String, Set<Integer>> topic : listPartitions(query, offsets).entrySet()) {
+      OffsetFetchResponseTopics topicResult =
+          new OffsetFetchResponseTopics().setName(topic.getKey());
+      result.topics().add(topicResult);
+      for (int index : topic.getValue()) {
+        ShardId shardId = cluster.findShardId(topic.getKey(), index);
+        CommittedOffset offset = shardId == null ? null : offsets.get(shardId);
+        areAllPresent &= offset != null;
+        topicResult.partitions().add(describeOffset(index, requireNonNullElse(offset, NO_OFFSET)));
+      }
+    }
+    if (!isCurrent && !(areAllPresent && cluster.isIsolated())) {
+      short errorCode = errors.recordError(Errors.COORDINATOR_NOT_AVAILABLE);
+      result.setErrorCode(errorCode);
+      for (OffsetFetchResponseTopics topic : result.topics()) {
+        topic
+            .partitions()
+            .replaceAll(
+                partition ->
+                    describeOffset(partition.partitionIndex(), NO_OFFSET).setErrorCode(errorCode));
+      }
+    }
+    return result;
+  }
+
+  /** Returns the distinct partitions of {@code query}; if it names none, all that have offsets. */
+  private Map<String, Set<Integer>> listPartitions(
+      OffsetFetchRequestGroup query, Map<ShardId, CommittedOffset> offsets) {
+    Map<String, Set<Integer>> partitions = new LinkedHashMap<>();
+    if (query.topics() != null) {
+      for (OffsetFetchRequestTopics topic : query.topics()) {
+        partitions
+            .computeIfAbsent(topic.name(), _ -> new LinkedHashSet<>())
+            .addAll(topic.partitionIndexes());
+      }
+      return partitions;
+    }
+    for (ShardId shardId : offsets.keySet()) {
+      StreamInfo stream = cluster.getMetadata().getStream(shardId.streamId());
+      if (stream != null) {
+        partitions.computeIfAbsent(stream.name(), _ -> new LinkedHashSet<>()).add(shardId.index());
+      }
+    }
+    return partitions;
+  }
+
+  private static OffsetFetchResponsePartitions describeOffset(int index, CommittedOffset offset) {
+    return new OffsetFetchResponsePartitions()
+        .setPartitionIndex(index)
+        .setCommittedOffset(offset.offset())
+        .setCommittedLeaderEpoch(offset.leaderEpoch())
+        .setMetadata(offset.metadata());
+  }
+
+  private static OffsetFetchRequestGroup toGroupRequest(OffsetFetchRequestData body) {
+    OffsetFetchRequestGroup group = new OffsetFetchRequestGroup().setGroupId(body.groupId());
+    if (body.topics() == null) {
+      return group.setTopics(null);
+    }
+    for (OffsetFetchRequestTopic topic : body.topics()) {
+      group
+          .topics()
+          .add(
+              new OffsetFetchRequestTopics()
+                  .setName(topic.name())
+                  .setPartitionIndexes(topic.partitionIndexes()));
+    }
+    return group;
+  }
+
+  private static OffsetFetchResponseData toSingleGroupResponse(OffsetFetchResponseGroup group) {
+    OffsetFetchResponseData response =
+        new OffsetFetchResponseData().setErrorCode(group.errorCode());
+    for (OffsetFetchResponseTopics topic : group.topics()) {
+      OffsetFetchResponseTopic topicResult = new OffsetFetchResponseTopic().setName(topic.name());
+      response.topics().add(topicResult);
+      for (OffsetFetchResponsePartitions partition : topic.partitions()) {
+        topicResult
+            .partitions()
+            .add(
+                new OffsetFetchResponsePartition()
+                    .setPartitionIndex(partition.partitionIndex())
+                    .setCommittedOffset(partition.committedOffset())
+                    .setCommittedLeaderEpoch(partition.committedLeaderEpoch())
+                    .setMetadata(partition.metadata())
+                    .setErrorCode(partition.errorCode()));
+      }
+    }
+    return response;
+  }
+}

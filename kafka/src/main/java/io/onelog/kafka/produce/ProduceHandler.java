@@ -1,0 +1,168 @@
+package io.onelog.kafka.produce;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.kafka.cluster.Broker;
+import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.cluster.ShardAccess;
+import io.onelog.kafka.cluster.ShardResolver;
+import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.CompletionCounter;
+import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.Request;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.stream.BatchProducer;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.shard.ProduceCallback;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.NodeEndpoint;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/** Serves Produce. A response follows the commit of every batch, with {@code acks=1} too. */
+public final class ProduceHandler {
+  private static final int FIRST_VERSION_WITH_LEADER_HINT = 10;
+
+  private final EventLoop loop;
+  private final ClusterView cluster;
+  private final ShardResolver shards;
+  private final BatchDispatcher dispatcher;
+  private final ErrorCounter errors;
+  private final Counter receivedBytes;
+
+  public ProduceHandler(
+      Environment environment,
+      ProduceConfig config,
+      ClusterView cluster,
+      ShardResolver shards,
+      BatchProducer producer,
+      ErrorCounter errors) {
+    this.loop = environment.loop();
+    this.cluster = cluster;
+    this.shards = shards;
+    this.dispatcher = new BatchDispatcher(environment, config, cluster, shards, producer);
+    this.errors = errors;
+    this.receivedBytes = environment.metrics().counter("onelog.kafka.produce.bytes");
+  }
+
+  public void registerApis(ApiRegistry registry) {
+    registry.register(
+        ProduceRequestData.class,
+        11,
+        ApiKeys.PRODUCE,
+        (request, body) -> new Operation(request, body.acks()).start(body));
+  }
+
+  /** One request. Each partition's result reads {@code REQUEST_TIMED_OUT} until it is known. */
+  private final class Operation {
+    private final Request request;
+    private final short acks;
+    private final ProduceResponseData response = new ProduceResponseData();
+    private final CompletionCounter completion = new CompletionCounter(this::finish);
+
+    Operation(Request request, short acks) {
+      this.request = request;
+      this.acks = acks;
+    }
+
+    void start(ProduceRequestData body) {
+      for (TopicProduceData topic : body.topicData()) {
+        TopicProduceResponse topicResult = new TopicProduceResponse().setName(topic.name());
+        response.responses().add(topicResult);
+        for (PartitionProduceData partition : topic.partitionData()) {
+          PartitionProduceResponse result =
+              new PartitionProduceResponse()
+                  .setIndex(partition.index())
+                  .setErrorCode(Errors.REQUEST_TIMED_OUT.code())
+                  .setBaseOffset(ProduceCallback.NO_OFFSET);
+          topicResult.partitionResponses().add(result);
+          ShardId shardId = cluster.findShardId(topic.name(), partition.index());
+          if (acks < -1 || acks > 1) {
+            result.setErrorCode(Errors.INVALID_REQUIRED_ACKS.code());
+          } else if (body.transactionalId() != null) {
+            result
+                .setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code())
+                .setErrorMessage("Onelog does not support transactions");
+          } else if (shardId == null) {
+            result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+          } else if (partition.records() instanceof MemoryRecords records) {
+            dispatchBatch(shardId, records.buffer(), result);
+          } else {
+            result.setErrorCode(Errors.INVALID_RECORD.code()).setErrorMessage("records is null");
+          }
+        }
+      }
+      completion.seal(loop, Duration.ofMillis(body.timeoutMs()));
+    }
+
+    private void dispatchBatch(ShardId shardId, ByteBuffer batch, PartitionProduceResponse result) {
+      receivedBytes.increment(batch.remaining());
+      completion.startOperation();
+      dispatcher.dispatchBatch(
+          shardId,
+          batch,
+          (error, baseOffset, errorMessage) -> {
+            result
+                .setErrorCode(error.getCode())
+                .setBaseOffset(baseOffset)
+                .setErrorMessage(errorMessage);
+            if (error == ProduceError.NOT_LEADER_OR_FOLLOWER) {
+              redirectClient(shardId, result);
+            }
+            completion.completeOperation();
+          });
+    }
+
+    private void redirectClient(ShardId shardId, PartitionProduceResponse result) {
+      if (cluster.isIsolated()) {
+        request.getClientState().requestRedirect();
+      }
+      ShardInfo shard = cluster.getMetadata().getShard(shardId);
+      ShardAccess.LeaderHint hint = shard == null ? null : shards.findLeaderHint(shard);
+      if (hint == null || request.getVersion() < FIRST_VERSION_WITH_LEADER_HINT) {
+        return;
+      }
+      Broker leader = hint.leader();
+      result.currentLeader().setLeaderId(leader.id()).setLeaderEpoch(hint.leaderEpoch());
+      if (response.nodeEndpoints().find(leader.id()) == null) {
+        response
+            .nodeEndpoints()
+            .add(
+                new NodeEndpoint()
+                    .setNodeId(leader.id())
+                    .setHost(leader.host())
+                    .setPort(leader.port())
+                    .setRack(leader.rack()));
+      }
+    }
+
+    private void finish() {
+      Errors lastError = Errors.NONE;
+      for (TopicProduceResponse topic : response.responses()) {
+        for (PartitionProduceResponse result : topic.partitionResponses()) {
+          if (result.errorCode() != Errors.NONE.code()) {
+            lastError = Errors.forCode(result.errorCode());
+            errors.recordError(lastError);
+          }
+        }
+      }
+      if (acks != 0) {
+        request.respond(response);
+      } else if (lastError == Errors.NONE) {
+        request.complete();
+      } else {
+        request.closeConnection("acks=0, error=" + lastError);
+      }
+    }
+  }
+}

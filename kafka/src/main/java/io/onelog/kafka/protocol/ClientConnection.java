@@ -1,0 +1,176 @@
+package io.onelog.kafka.protocol;
+
+import io.onelog.core.net.Connection;
+import io.onelog.core.net.ConnectionHandler;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Cuts a connection's bytes into requests and writes the responses in request order.
+ *
+ * <p>Consecutive Produce requests run concurrently. Any other request runs alone, so it observes
+ * the effects of all earlier ones. A frame that may not start yet stays in the receive buffer with
+ * reading disabled, which pushes back on the client.
+ *
+ * <pre>
+ * int32 size | int16 apiKey | int16 apiVersion | int32 correlationId | rest of header | body
+ * </pre>
+ */
+final class ClientConnection implements ConnectionHandler {
+  private static final int API_VERSION_OFFSET = 2;
+  private static final int CORRELATION_ID_OFFSET = 4;
+  private static final int MIN_REQUEST_BYTES = 8;
+
+  private final ConnectionAcceptor acceptor;
+  private final Connection socket;
+  private final ConnectionLimits limits;
+  private final ClientState clientState = new ClientState();
+  private final Deque<Request> startedRequests = new ArrayDeque<>();
+  private long lastActivityNanos;
+  private boolean paused;
+  private boolean nextIsProduce;
+  private boolean closed;
+
+  ClientConnection(ConnectionAcceptor acceptor, Connection socket, ConnectionLimits limits) {
+    this.acceptor = acceptor;
+    this.socket = socket;
+    this.limits = limits;
+    this.lastActivityNanos = acceptor.getMonotonicNanos();
+  }
+
+  @Override
+  public void onData(ByteBuffer data) {
+    while (!closed && data.remaining() >= Integer.BYTES) {
+      int size = data.getInt(data.position());
+      if (size < MIN_REQUEST_BYTES || size > limits.maxRequestBytes()) {
+        close(
+            size < MIN_REQUEST_BYTES
+                ? CloseReason.MALFORMED_REQUEST
+                : CloseReason.OVERSIZED_REQUEST,
+            "size=" + size + ", maxRequestBytes=" + limits.maxRequestBytes());
+        return;
+      }
+      int frameStart = data.position() + Integer.BYTES;
+      if (data.limit() - frameStart < size) {
+        return;
+      }
+      nextIsProduce = data.getShort(frameStart) == ApiKeys.PRODUCE.id;
+      if (!canStartNextRequest()) {
+        paused = true;
+        socket.setReadEnabled(false);
+        return;
+      }
+      data.position(frameStart + size);
+      startRequest(data.slice(frameStart, size));
+    }
+  }
+
+  @Override
+  public void onDrained() {
+    resumeIfPossible();
+  }
+
+  @Override
+  public void onClosed() {
+    abandonRequests();
+    acceptor.removeConnection(this);
+  }
+
+  String getRemoteHost() {
+    return socket.getRemoteAddress().host();
+  }
+
+  ClientState getClientState() {
+    return clientState;
+  }
+
+  void writeCompletedResponses() {
+    while (!startedRequests.isEmpty() && startedRequests.getFirst().isCompleted()) {
+      startedRequests.removeFirst().writeResponse(socket);
+      lastActivityNanos = acceptor.getMonotonicNanos();
+    }
+    resumeIfPossible();
+  }
+
+  void closeIfIdle(long nowNanos) {
+    if (startedRequests.isEmpty()
+        && nowNanos - lastActivityNanos > limits.idleTimeout().toNanos()) {
+      close(CloseReason.IDLE_TIMEOUT, "idleTimeout=" + limits.idleTimeout());
+    }
+  }
+
+  void close(CloseReason reason, String detail) {
+    if (!closed) {
+      acceptor.recordClose(socket, reason, detail);
+      close();
+    }
+  }
+
+  void close() {
+    abandonRequests();
+    socket.close();
+  }
+
+  private void abandonRequests() {
+    closed = true;
+    while (!startedRequests.isEmpty()) {
+      startedRequests.removeFirst().notifyClosed();
+    }
+  }
+
+  private boolean canStartNextRequest() {
+    if (socket.getQueuedBytes() > limits.maxQueuedResponseBytes()) {
+      return false;
+    }
+    return startedRequests.isEmpty()
+        || (nextIsProduce
+            && startedRequests.getLast().isProduce()
+            && startedRequests.size() < limits.maxPipelinedProduces());
+  }
+
+  private void resumeIfPossible() {
+    if (paused && !closed && canStartNextRequest()) {
+      paused = false;
+      socket.setReadEnabled(true);
+    }
+  }
+
+  private void startRequest(ByteBuffer frame) {
+    short apiId = frame.getShort(0);
+    short version = frame.getShort(API_VERSION_OFFSET);
+    ApiRegistry.Api<?> api = acceptor.getRegistry().findApi(apiId);
+    if (api == null || !api.supportsVersion(version)) {
+      refuseUnsupported(apiId, version, frame.getInt(CORRELATION_ID_OFFSET));
+      return;
+    }
+    RequestHeaderData header;
+    ApiMessage body = api.key().messageType.newRequest();
+    try {
+      RequestReader reader = new RequestReader(frame, limits.maxRequestFields());
+      header = new RequestHeaderData(reader, api.key().requestHeaderVersion(version));
+      body.read(reader, version);
+    } catch (RuntimeException e) { // The codec reports invalid input as plain RuntimeException.
+      close(CloseReason.MALFORMED_REQUEST, api.key() + " v" + version + ": " + e);
+      return;
+    }
+    Request request = new Request(this, header);
+    startedRequests.addLast(request);
+    acceptor.recordRequest(api.key());
+    api.handleRequest(request, body);
+  }
+
+  private void refuseUnsupported(short apiId, short version, int correlationId) {
+    if (apiId == ApiKeys.API_VERSIONS.id) {
+      // Every client can parse version 0, and then retries with a version from this response.
+      ApiMessage versions = acceptor.getRegistry().describeVersions(Errors.UNSUPPORTED_VERSION);
+      ResponseWriter.writeResponse(socket, correlationId, versions, (short) 0);
+    } else {
+      close(CloseReason.UNSUPPORTED_REQUEST, "apiKey=" + apiId + ", apiVersion=" + version);
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package io.onelog.kafka.protocol;
+
+/** Why the server closed a connection; the {@code reason} tag of its counter. */
+enum CloseReason {
+  MALFORMED_REQUEST,
+  OVERSIZED_REQUEST,
+  UNSUPPORTED_REQUEST,
+  FAILED_UNACKNOWLEDGED_PRODUCE,
+  CONNECTION_LIMIT,
+  IDLE_TIMEOUT
+}

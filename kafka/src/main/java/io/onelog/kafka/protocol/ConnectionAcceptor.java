@@ -1,0 +1,96 @@
+package io.onelog.kafka.protocol;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.loop.Cancellable;
+import io.onelog.core.net.Connection;
+import io.onelog.core.net.ConnectionHandler;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts client connections up to a limit, closes idle ones and counts their events. */
+public final class ConnectionAcceptor {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectionAcceptor.class);
+  private static final Duration MIN_LOG_INTERVAL = Duration.ofSeconds(5);
+  private static final int IDLE_CHECKS_PER_TIMEOUT = 10;
+
+  private final Environment environment;
+  private final ConnectionLimits limits;
+  private final ApiRegistry registry;
+  private final Set<ClientConnection> connections = new LinkedHashSet<>();
+  private final Map<ApiKeys, Counter> requestCounters = new EnumMap<>(ApiKeys.class);
+  private final Cancellable idleTimer;
+  private long earliestLogNanos;
+
+  public ConnectionAcceptor(
+      Environment environment, ConnectionLimits limits, ApiRegistry registry) {
+    this.environment = environment;
+    this.limits = limits;
+    this.registry = registry;
+    environment.metrics().gauge("onelog.kafka.connections", connections, Set::size);
+    this.idleTimer =
+        environment
+            .loop()
+            .schedulePeriodic(
+                limits.idleTimeout().dividedBy(IDLE_CHECKS_PER_TIMEOUT),
+                this::closeIdleConnections);
+  }
+
+  /** Returns the handler of a newly accepted {@code socket}. */
+  public ConnectionHandler acceptConnection(Connection socket) {
+    ClientConnection connection = new ClientConnection(this, socket, limits);
+    if (connections.size() < limits.maxConnections()) {
+      connections.add(connection);
+    } else {
+      connection.close(CloseReason.CONNECTION_LIMIT, "maxConnections=" + limits.maxConnections());
+    }
+    return connection;
+  }
+
+  /** Closes every connection. */
+  public void close() {
+    idleTimer.cancel();
+    connections.forEach(ClientConnection::close);
+  }
+
+  ApiRegistry getRegistry() {
+    return registry;
+  }
+
+  long getMonotonicNanos() {
+    return environment.loop().getMonotonicNanos();
+  }
+
+  void removeConnection(ClientConnection connection) {
+    connections.remove(connection);
+  }
+
+  void recordRequest(ApiKeys key) {
+    requestCounters.computeIfAbsent(key, this::createRequestCounter).increment();
+  }
+
+  void recordClose(Connection socket, CloseReason reason, String detail) {
+    String tag = reason.name().toLowerCase(Locale.ROOT);
+    environment.metrics().counter("onelog.kafka.connections.closed", "reason", tag).increment();
+    if (reason != CloseReason.IDLE_TIMEOUT && getMonotonicNanos() >= earliestLogNanos) {
+      earliestLogNanos = getMonotonicNanos() + MIN_LOG_INTERVAL.toNanos();
+      LOG.warn("Closed Kafka connection from {}: {}: {}", socket.getRemoteAddress(), tag, detail);
+    }
+  }
+
+  private Counter createRequestCounter(ApiKeys key) {
+    return environment.metrics().counter("onelog.kafka.requests", "api", key.name);
+  }
+
+  private void closeIdleConnections() {
+    long nowNanos = getMonotonicNanos();
+    connections.forEach(connection -> connection.closeIfIdle(nowNanos));
+  }
+}

@@ -1,0 +1,24 @@
+package io.onelog.kafka.protocol;
+
+import java.time.Duration;
+
+/**
+ * The bounds on client connections.
+ *
+ * @param maxConnections the number of connections to one node
+ * @param maxRequestBytes the size of a request frame
+ * @param maxRequestFields the number of integers, strings, byte arrays and UUIDs in a request
+ * @param maxPipelinedProduces the number of Produce requests in progress on a connection
+ * @param maxQueuedResponseBytes the unsent bytes above which a connection starts no request
+ * @param idleTimeout how long a connection may go without starting or completing a request
+ */
+public record ConnectionLimits(
+    int maxConnections,
+    int maxRequestBytes,
+    int maxRequestFields,
+    int maxPipelinedProduces,
+    int maxQueuedResponseBytes,
+    Duration idleTimeout) {
+  public static final ConnectionLimits DEFAULT =
+      new ConnectionLimits(4_096, 16 << 20, 200_000, 256, 256 << 10, Duration.ofMinutes(10));
+}

@@ -1,0 +1,86 @@
+package io.onelog.kafka.protocol;
+
+import static io.onelog.core.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNullElse;
+
+import io.onelog.core.net.Connection;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
+
+/** A request that has been started and the means to complete it. */
+public final class Request {
+  private final ClientConnection connection;
+  private final RequestHeaderData header;
+  private @Nullable ApiMessage response;
+  private @Nullable Runnable closeListener;
+  private boolean completed;
+
+  Request(ClientConnection connection, RequestHeaderData header) {
+    this.connection = connection;
+    this.header = header;
+  }
+
+  public short getVersion() {
+    return header.requestApiVersion();
+  }
+
+  public String getClientId() {
+    return requireNonNullElse(header.clientId(), "");
+  }
+
+  public String getClientHost() {
+    return connection.getRemoteHost();
+  }
+
+  public ClientState getClientState() {
+    return connection.getClientState();
+  }
+
+  /** Runs {@code listener} if the connection closes before this request is completed. */
+  public void setCloseListener(Runnable listener) {
+    closeListener = listener;
+  }
+
+  /**
+   * Sends {@code body} after the responses to all earlier requests. Only Produce requests overlap,
+   * so any other response is written during this call and may refer to borrowed records.
+   */
+  public void respond(ApiMessage body) {
+    response = body;
+    complete();
+  }
+
+  /** Completes the request. It gets no response unless {@link #respond} supplied one. */
+  public void complete() {
+    checkInvariant(!completed, "request completed twice: %s", header);
+    completed = true;
+    connection.writeCompletedResponses();
+  }
+
+  /** Closes the connection, which is the only way to report an error when there is no response. */
+  public void closeConnection(String detail) {
+    connection.close(CloseReason.FAILED_UNACKNOWLEDGED_PRODUCE, detail);
+  }
+
+  boolean isCompleted() {
+    return completed;
+  }
+
+  boolean isProduce() {
+    return header.requestApiKey() == ApiKeys.PRODUCE.id;
+  }
+
+  void writeResponse(Connection socket) {
+    if (response != null) {
+      ResponseWriter.writeResponse(socket, header.correlationId(), response, getVersion());
+    }
+  }
+
+  void notifyClosed() {
+    if (!completed && closeListener != null) {
+      closeListener.run();
+    }
+  }
+}

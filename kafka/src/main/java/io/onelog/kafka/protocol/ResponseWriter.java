@@ -1,0 +1,54 @@
+package io.onelog.kafka.protocol;
+
+import io.onelog.core.net.Connection;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.MessageSizeAccumulator;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.record.internal.BaseRecords;
+
+/** Encodes one response frame onto a connection, without an intermediate copy of its records. */
+final class ResponseWriter extends ByteBufferAccessor {
+  private final Connection connection;
+  private final ByteBuffer envelope;
+
+  private ResponseWriter(Connection connection, ByteBuffer envelope) {
+    super(envelope);
+    this.connection = connection;
+    this.envelope = envelope;
+  }
+
+  /** Writes the frame's size, the response header and {@code body}. */
+  static void writeResponse(
+      Connection connection, int correlationId, ApiMessage body, short version) {
+    short headerVersion = ApiKeys.forId(body.apiKey()).responseHeaderVersion(version);
+    ResponseHeaderData header = new ResponseHeaderData().setCorrelationId(correlationId);
+    ObjectSerializationCache cache = new ObjectSerializationCache();
+    MessageSizeAccumulator size = new MessageSizeAccumulator();
+    header.addSize(size, cache, headerVersion);
+    body.addSize(size, cache, version);
+
+    ByteBuffer envelope = ByteBuffer.allocate(Integer.BYTES + size.sizeExcludingZeroCopy());
+    ResponseWriter writer = new ResponseWriter(connection, envelope);
+    writer.writeInt(size.totalSize());
+    header.write(writer, cache, headerVersion);
+    body.write(writer, cache, version);
+    writer.flushEnvelope();
+  }
+
+  @Override
+  public void writeRecords(BaseRecords records) {
+    if (records.sizeInBytes() > 0) {
+      flushEnvelope();
+      ((StreamedRecords) records).writeTo(connection);
+    }
+  }
+
+  private void flushEnvelope() {
+    connection.write(envelope.flip());
+    envelope.clear();
+  }
+}
