@@ -1,0 +1,124 @@
+package io.onelog.bench;
+
+import io.onelog.bench.control.Deployment;
+import io.onelog.bench.workload.Addresses;
+import io.onelog.bench.workload.RunPlan;
+import io.onelog.bench.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Where the broker and the workers are. Each setter corresponds to a command-line option. */
+public final class DeploymentOptions {
+  private static final int MAX_REMOTE_WORKERS = 1_000;
+  static final int MAX_TIMEOUT_SECONDS = 86_400;
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "FILE",
+      description = "The cluster.json of onelog local: addresses and pid files.")
+  private @Nullable Path clusterFile;
+
+  @Option(
+      names = "--mqtt",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "MQTT listeners; replaces those of --cluster.")
+  private List<String> mqttAddresses = new ArrayList<>();
+
+  @Option(
+      names = "--kafka",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Kafka bootstrap servers; replaces those of --cluster.")
+  private List<String> kafkaAddresses = new ArrayList<>();
+
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description =
+          "Wait for N workers started with onelog bench worker. Default: ${DEFAULT-VALUE}.")
+  private int remoteWorkerCount;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Where those workers connect. Default: ${DEFAULT-VALUE}.")
+  private String listenAddress = "127.0.0.1:7600";
+
+  @Option(
+      names = "--devices-per-worker",
+      paramLabel = "N",
+      description = "Most connections in one worker process. Default: ${DEFAULT-VALUE}.")
+  private int devicesPerWorker = 18_000;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description =
+          "Longest time without progress during set-up and drain. Default: ${DEFAULT-VALUE}.")
+  private int timeoutSeconds = 60;
+
+  @Mixin private final MonitorOptions monitorOptions = new MonitorOptions();
+
+  public DeploymentOptions setClusterFile(Path clusterFile) {
+    this.clusterFile = clusterFile;
+    return this;
+  }
+
+  public DeploymentOptions setMqttAddresses(List<String> mqttAddresses) {
+    this.mqttAddresses = new ArrayList<>(mqttAddresses);
+    return this;
+  }
+
+  public DeploymentOptions setKafkaAddresses(List<String> kafkaAddresses) {
+    this.kafkaAddresses = new ArrayList<>(kafkaAddresses);
+    return this;
+  }
+
+  public DeploymentOptions setTimeoutSeconds(int timeoutSeconds) {
+    this.timeoutSeconds = timeoutSeconds;
+    return this;
+  }
+
+  RunPlan createPlan(int runId, Workload workload) throws IOException {
+    ClusterFile cluster = readClusterFile();
+    List<String> mqtt = mqttAddresses.isEmpty() ? cluster.mqttAddresses() : mqttAddresses;
+    List<String> kafka = kafkaAddresses.isEmpty() ? cluster.kafkaAddresses() : kafkaAddresses;
+    if (workload.hasDevices()) {
+      checkAddresses("--mqtt", mqtt);
+    }
+    if (!workload.hasDevices() || workload.groupCount() > 0 || workload.commandRate() > 0) {
+      checkAddresses("--kafka", kafka);
+    }
+    return new RunPlan(runId, workload, List.copyOf(mqtt), List.copyOf(kafka));
+  }
+
+  Deployment createDeployment() throws IOException {
+    Workload.checkRange("--workers", remoteWorkerCount, 0, MAX_REMOTE_WORKERS);
+    Workload.checkRange("--devices-per-worker", devicesPerWorker, 1, Integer.MAX_VALUE);
+    Workload.checkRange("--timeout", timeoutSeconds, 1, MAX_TIMEOUT_SECONDS);
+    return new Deployment(
+        remoteWorkerCount,
+        Addresses.resolve(listenAddress),
+        devicesPerWorker,
+        monitorOptions.createMonitor(readClusterFile().pidFiles()),
+        Duration.ofSeconds(timeoutSeconds));
+  }
+
+  private ClusterFile readClusterFile() throws IOException {
+    return clusterFile == null ? ClusterFile.EMPTY : ClusterFile.read(clusterFile);
+  }
+
+  private static void checkAddresses(String option, List<String> addresses) {
+    if (addresses.isEmpty()) {
+      throw new IllegalArgumentException("this workload needs --cluster or " + option);
+    }
+    addresses.forEach(Addresses::resolve);
+  }
+}

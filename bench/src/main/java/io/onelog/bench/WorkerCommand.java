@@ -1,0 +1,74 @@
+package io.onelog.bench;
+
+import io.onelog.bench.control.Worker;
+import io.onelog.bench.control.WorkerRole;
+import io.onelog.bench.workload.Addresses;
+import io.onelog.bench.workload.Workload;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The command {@code onelog bench worker}, and the main class of local worker processes. */
+@Command(
+    name = "worker",
+    description = "Takes part in one run of a coordinator that was started with --workers.",
+    mixinStandardHelpOptions = true,
+    sortOptions = false)
+public final class WorkerCommand implements Callable<Integer> {
+  @Spec
+  @SuppressWarnings("NullAway.Init") // Injected by picocli.
+  private CommandSpec spec;
+
+  @Option(
+      names = "--coordinator",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "The coordinator's --listen address.")
+  private String coordinatorAddress = "";
+
+  @Option(
+      names = "--role",
+      paramLabel = "ROLE",
+      description = "One of: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+  private WorkerRole role = WorkerRole.DEVICES;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait for the coordinator. Default: ${DEFAULT-VALUE}.")
+  private int timeoutSeconds = 600;
+
+  @Mixin private final MonitorOptions monitorOptions = new MonitorOptions();
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new WorkerCommand()).execute(args));
+  }
+
+  @Override
+  public Integer call() throws InterruptedException {
+    try {
+      Workload.checkRange("--timeout", timeoutSeconds, 1, DeploymentOptions.MAX_TIMEOUT_SECONDS);
+      Worker.run(
+          Addresses.resolve(coordinatorAddress),
+          role,
+          monitorOptions.createMonitor(List.of()),
+          Duration.ofSeconds(timeoutSeconds));
+      return BenchCommand.EXIT_OK;
+    } catch (IllegalArgumentException e) {
+      spec.commandLine().getErr().println("onelog bench worker: " + e.getMessage());
+      return BenchCommand.EXIT_INVALID_OPTION;
+    } catch (IOException e) {
+      spec.commandLine()
+          .getErr()
+          .println("onelog bench worker: lost coordinator " + coordinatorAddress + ": " + e);
+      return BenchCommand.EXIT_ABORTED;
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package io.onelog.bench;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.onelog.bench.workload.Workload;
+import io.onelog.bench.workload.WorkloadKind;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Overrides of a standard workload. Each setter corresponds to a command-line option. */
+public final class WorkloadOptions {
+  @Option(
+      names = "--devices",
+      paramLabel = "N",
+      description = "Devices, or keys for stream. Default: 36,000; fleet: 2,000,000.")
+  private @Nullable Integer deviceCount;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description =
+          "Readings per second in total. Default: 200,000; dense: 100,000; a fleet keeps one reading per device per 10 s.")
+  private @Nullable Integer rate;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description = "Length of the measurement. Default: ${DEFAULT-VALUE}.")
+  private int durationSeconds = 60;
+
+  @Option(
+      names = "--warmup",
+      paramLabel = "SECONDS",
+      description =
+          "Load before the measurement; audited but not timed. Default: ${DEFAULT-VALUE}.")
+  private int warmupSeconds = 10;
+
+  @Option(
+      names = "--payload-bytes",
+      paramLabel = "N",
+      description = "Size of a reading. Default: ${DEFAULT-VALUE}.")
+  private int payloadBytes = 400;
+
+  @Option(
+      names = "--qos0-percent",
+      paramLabel = "N",
+      description = "Share of devices at QoS 0. Default: ${DEFAULT-VALUE}.")
+  private int qos0Percent;
+
+  @Option(
+      names = "--qos2-percent",
+      paramLabel = "N",
+      description =
+          "Share of devices at QoS 2; the rest use QoS 1. Default: 20; fleet-exactly-once: 100.")
+  private @Nullable Integer qos2Percent;
+
+  @Option(
+      names = "--max-in-flight",
+      paramLabel = "N",
+      description = "Open publishes per device. Default: 16; fleet: 1.")
+  private @Nullable Integer maxInFlight;
+
+  @Option(
+      names = "--zipf-exponent",
+      paramLabel = "S",
+      description = "Skew of the rates of devices or keys. Default: 0.5; fleet: 0; stream: 1.")
+  private @Nullable Double zipfExponent;
+
+  @Option(
+      names = "--burst-window-ms",
+      paramLabel = "MS",
+      description =
+          "If positive, every device publishes in the first MS of its period, as clock-aligned devices do. Default: ${DEFAULT-VALUE}.")
+  private int burstWindowMs;
+
+  @Option(
+      names = "--keep-alive",
+      paramLabel = "SECONDS",
+      description = "MQTT keep-alive interval. Default: ${DEFAULT-VALUE}.")
+  private int keepAliveSeconds = 60;
+
+  @Option(
+      names = "--reconnect-window-ms",
+      paramLabel = "MS",
+      description =
+          "A disconnected device first retries at a random time in this window. Default: ${DEFAULT-VALUE}.")
+  private int reconnectWindowMs = 1_000;
+
+  @Option(
+      names = "--command-rate",
+      paramLabel = "N",
+      description = "Commands per second in total. Default: 2,000; stream: 0.")
+  private @Nullable Integer commandRate;
+
+  @Option(
+      names = "--command-bytes",
+      paramLabel = "N",
+      description = "Size of a command. Default: ${DEFAULT-VALUE}.")
+  private int commandBytes = 128;
+
+  @Option(
+      names = "--groups",
+      paramLabel = "N",
+      description = "Consumer groups that read every reading. Default: ${DEFAULT-VALUE}.")
+  private int groupCount = 5;
+
+  @Option(
+      names = "--consumers-per-group",
+      paramLabel = "N",
+      description = "Members of each group. Default: ${DEFAULT-VALUE}.")
+  private int consumersPerGroup = 1;
+
+  @Option(
+      names = "--fetch-min-bytes",
+      paramLabel = "N",
+      description = "The fetch.min.bytes of consumers. Default: ${DEFAULT-VALUE}.")
+  private int fetchMinBytes = 1;
+
+  @Option(
+      names = "--producers",
+      paramLabel = "N",
+      description = "Producers of the stream workload. Default: ${DEFAULT-VALUE}.")
+  private int producerCount = 4;
+
+  @Option(
+      names = "--linger-ms",
+      paramLabel = "MS",
+      description = "The linger.ms of producers and dispatch. Default: ${DEFAULT-VALUE}.")
+  private int lingerMs = 5;
+
+  @Option(
+      names = "--batch-bytes",
+      paramLabel = "N",
+      description = "The batch.size of producers and dispatch. Default: ${DEFAULT-VALUE}.")
+  private int batchBytes = 16_384;
+
+  public WorkloadOptions setDeviceCount(int deviceCount) {
+    this.deviceCount = deviceCount;
+    return this;
+  }
+
+  public WorkloadOptions setRate(int rate) {
+    this.rate = rate;
+    return this;
+  }
+
+  public WorkloadOptions setDurationSeconds(int durationSeconds) {
+    this.durationSeconds = durationSeconds;
+    return this;
+  }
+
+  public WorkloadOptions setWarmupSeconds(int warmupSeconds) {
+    this.warmupSeconds = warmupSeconds;
+    return this;
+  }
+
+  public WorkloadOptions setPayloadBytes(int payloadBytes) {
+    this.payloadBytes = payloadBytes;
+    return this;
+  }
+
+  public WorkloadOptions setQos2Percent(int qos2Percent) {
+    this.qos2Percent = qos2Percent;
+    return this;
+  }
+
+  public WorkloadOptions setCommandRate(int commandRate) {
+    this.commandRate = commandRate;
+    return this;
+  }
+
+  public WorkloadOptions setGroupCount(int groupCount) {
+    this.groupCount = groupCount;
+    return this;
+  }
+
+  public WorkloadOptions setConsumersPerGroup(int consumersPerGroup) {
+    this.consumersPerGroup = consumersPerGroup;
+    return this;
+  }
+
+  /**
+   * Returns the workload {@code kind} with these overrides.
+   *
+   * @throws IllegalArgumentException if a value is out of range
+   */
+  public Workload createWorkload(WorkloadKind kind) {
+    WorkloadKind.Defaults defaults = kind.getDefaults();
+    int devices = requireNonNullElse(deviceCount, defaults.deviceCount());
+    return new Workload(
+        kind,
+        devices,
+        requireNonNullElse(rate, kind.getDefaultRate(devices)),
+        requireNonNullElse(zipfExponent, defaults.zipfExponent()),
+        burstWindowMs,
+        warmupSeconds,
+        durationSeconds,
+        payloadBytes,
+        qos0Percent,
+        requireNonNullElse(qos2Percent, Math.min(defaults.qos2Percent(), 100 - qos0Percent)),
+        requireNonNullElse(maxInFlight, defaults.maxInFlight()),
+        keepAliveSeconds,
+        reconnectWindowMs,
+        requireNonNullElse(commandRate, defaults.commandRate()),
+        commandBytes,
+        groupCount,
+        consumersPerGroup,
+        fetchMinBytes,
+        producerCount,
+        lingerMs,
+        batchBytes);
+  }
+}

@@ -1,0 +1,189 @@
+package io.onelog.bench.audit;
+
+import io.onelog.bench.audit.AuditResult.Reader;
+import io.onelog.bench.audit.AuditResult.Totals;
+import io.onelog.bench.audit.Ledgers.Gap;
+import io.onelog.bench.audit.Ledgers.GroupLedger;
+import io.onelog.bench.audit.Ledgers.ReceiveLedger;
+import io.onelog.bench.audit.Ledgers.SendLedger;
+import io.onelog.bench.workload.DeviceRange;
+import io.onelog.bench.workload.RunPlan;
+import io.onelog.bench.workload.Schedule;
+import io.onelog.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+
+/** Compares what was sent with what each reader received. */
+public final class Auditor {
+  private final Workload workload;
+  private final Findings findings;
+  private final SendLedger readingsSent;
+  private final SendLedger commandsSent;
+
+  /** A flow's sender ledger, with the deviations that its delivery guarantee allows per device. */
+  private record Flow(SendLedger sent, IntUnaryOperator duplicateLimit, IntPredicate allowsLoss) {}
+
+  private Auditor(Workload workload, Ledgers ledgers, Findings findings) {
+    this.workload = workload;
+    this.findings = findings;
+    this.readingsSent = mergeLedgers(ledgers.readingsSent());
+    this.commandsSent = mergeLedgers(ledgers.commandsSent());
+  }
+
+  /**
+   * Completes the audit of a run.
+   *
+   * @param endOffsets per partition, the end of the readings topic after the last acknowledgment
+   * @param findings the faults found during the run; receives the remaining ones
+   */
+  public static AuditResult audit(
+      RunPlan plan, Ledgers ledgers, long[] endOffsets, Findings findings) {
+    return new Auditor(plan.workload(), ledgers, findings).checkRun(plan, ledgers, endOffsets);
+  }
+
+  private AuditResult checkRun(RunPlan plan, Ledgers ledgers, long[] endOffsets) {
+    Flow readings = new Flow(readingsSent, this::getReadingDuplicateLimit, this::allowsReadingLoss);
+    List<GroupLedger> groups =
+        ledgers.groups().stream().sorted(Comparator.comparingInt(GroupLedger::group)).toList();
+    List<Reader> readers = new ArrayList<>();
+    for (GroupLedger group : groups) {
+      String scope = Findings.getGroupScope(group.group());
+      readers.add(checkReader(scope, readings, List.of(group.readings())));
+      checkPartitions(scope, group, groups.getFirst(), endOffsets);
+    }
+    if (workload.commandRate() > 0) {
+      Flow commands = new Flow(commandsSent, this::getCommandDuplicateLimit, _ -> false);
+      readers.add(checkReader(Findings.COMMANDS, commands, ledgers.commandsReceived()));
+    }
+    Totals readingTotals =
+        checkSender(Findings.READINGS, plan.createReadingSchedule(), readingsSent);
+    Totals commandTotals =
+        checkSender(Findings.COMMANDS, plan.createCommandSchedule(), commandsSent);
+    return new AuditResult(readingTotals, commandTotals, readers, findings.toList());
+  }
+
+  /** Each QoS 1 retransmission may add one copy; nothing else may. */
+  private int getReadingDuplicateLimit(int device) {
+    return workload.getQos(device) == 1 ? readingsSent.retransmissionCounts()[device] : 0;
+  }
+
+  private boolean allowsReadingLoss(int device) {
+    return workload.getQos(device) == 0 && readingsSent.disconnectCounts()[device] > 0;
+  }
+
+  /** A device cannot know which of its PUBACK packets were lost together with a connection. */
+  private int getCommandDuplicateLimit(int device) {
+    boolean allowed = workload.getQos(device) < 2 && readingsSent.disconnectCounts()[device] > 0;
+    return allowed ? Integer.MAX_VALUE : 0;
+  }
+
+  private Totals checkSender(String scope, Schedule schedule, SendLedger sent) {
+    long scheduledTotal = 0;
+    long acknowledgedTotal = 0;
+    for (int device = 0; device < workload.deviceCount(); device++) {
+      int scheduled = schedule.getMessageCount(device);
+      int acknowledged = sent.acknowledgedCounts()[device];
+      reportRange(scope, Fault.UNACKNOWLEDGED, device, acknowledged, scheduled);
+      scheduledTotal += scheduled;
+      acknowledgedTotal += acknowledged;
+    }
+    return new Totals(scheduledTotal, acknowledgedTotal);
+  }
+
+  private Reader checkReader(String scope, Flow flow, List<ReceiveLedger> ledgers) {
+    long readCount = 0;
+    long allowedDuplicateCount = 0;
+    for (ReceiveLedger ledger : ledgers) {
+      for (int index = 0; index < ledger.devices().getSize(); index++) {
+        int device = ledger.devices().start() + index;
+        int next = ledger.nextSequences()[index];
+        readCount += next;
+        reportRange(scope, Fault.CORRUPTED, device, flow.sent().sentCounts()[device], next);
+        if (!flow.allowsLoss().test(device)) {
+          reportRange(scope, Fault.LOST, device, next, flow.sent().acknowledgedCounts()[device]);
+        }
+        allowedDuplicateCount +=
+            checkDuplicates(scope, flow, device, ledger.duplicateCounts()[index]);
+      }
+      for (Gap gap : ledger.gaps()) {
+        readCount -= gap.end() - gap.start();
+        checkGap(scope, flow, gap);
+      }
+    }
+    return new Reader(scope, readCount, allowedDuplicateCount);
+  }
+
+  /** Reports the excess among {@code count} duplicates and returns the number allowed. */
+  private int checkDuplicates(String scope, Flow flow, int device, int count) {
+    int allowed = Math.min(count, flow.duplicateLimit().applyAsInt(device));
+    if (count > allowed) {
+      String example = describeDevice(device) + " duplicates=" + count + " allowed=" + allowed;
+      findings.add(scope, Fault.DUPLICATED, count - allowed, example);
+    }
+    return allowed;
+  }
+
+  private void checkGap(String scope, Flow flow, Gap gap) {
+    int device = gap.device();
+    if (!flow.allowsLoss().test(device)) {
+      int boundary = Math.clamp(flow.sent().acknowledgedCounts()[device], gap.start(), gap.end());
+      reportRange(scope, Fault.LOST, device, gap.start(), boundary);
+      reportRange(scope, Fault.SKIPPED, device, boundary, gap.end());
+    }
+  }
+
+  private void checkPartitions(
+      String scope, GroupLedger group, GroupLedger reference, long[] endOffsets) {
+    for (int partition = 0; partition < endOffsets.length; partition++) {
+      long nextOffset = group.nextOffsets()[partition];
+      long endOffset = endOffsets[partition];
+      if (nextOffset < endOffset) {
+        String example =
+            "partition=%d stopped at offset=%d before endOffset=%d"
+                .formatted(partition, nextOffset, endOffset);
+        findings.add(scope, Fault.OFFSET_GAP, endOffset - nextOffset, example);
+      } else if (reference.nextOffsets()[partition] >= endOffset
+          && group.digests()[partition] != reference.digests()[partition]) {
+        String example = "partition=" + partition + " differs from group " + reference.group();
+        findings.add(scope, Fault.GROUP_DISAGREEMENT, 1, example);
+      }
+    }
+  }
+
+  /** Reports the sequences from {@code start} to {@code end}, exclusive, if there are any. */
+  private void reportRange(String scope, Fault fault, int device, int start, int end) {
+    if (start < end) {
+      String example = describeDevice(device) + " sequences=" + start + ".." + (end - 1);
+      findings.add(scope, fault, end - start, example);
+    }
+  }
+
+  private String describeDevice(int device) {
+    if (!workload.hasDevices()) {
+      return "key=" + device;
+    }
+    int disconnectCount = readingsSent.disconnectCounts()[device];
+    return "device="
+        + device
+        + " qos="
+        + workload.getQos(device)
+        + " disconnects="
+        + disconnectCount;
+  }
+
+  private SendLedger mergeLedgers(List<SendLedger> parts) {
+    SendLedger merged = SendLedger.createEmpty(new DeviceRange(0, workload.deviceCount()));
+    for (SendLedger part : parts) {
+      int start = part.devices().start();
+      int size = part.devices().getSize();
+      System.arraycopy(part.sentCounts(), 0, merged.sentCounts(), start, size);
+      System.arraycopy(part.acknowledgedCounts(), 0, merged.acknowledgedCounts(), start, size);
+      System.arraycopy(part.retransmissionCounts(), 0, merged.retransmissionCounts(), start, size);
+      System.arraycopy(part.disconnectCounts(), 0, merged.disconnectCounts(), start, size);
+    }
+    return merged;
+  }
+}

@@ -1,0 +1,31 @@
+package io.onelog.bench.audit;
+
+/** The kinds of finding, each of which fails the audit. */
+public enum Fault {
+  /** A message was acknowledged and never read. */
+  LOST,
+  /** An unacknowledged message was never read, although a later one of the same device was. */
+  SKIPPED,
+  /** A message was first read after a later one of the same device. */
+  REORDERED,
+  /** A message was read more often than its QoS and the device's disconnects allow. */
+  DUPLICATED,
+  /** A message has a wrong checksum, size, key or topic, or was never sent. */
+  CORRUPTED,
+  /** A scheduled message was still unacknowledged when the run timed out. */
+  UNACKNOWLEDGED,
+  /** A publish, subscription or produce request received a permanent error. */
+  REFUSED,
+  /** A consumer group was not given these offsets, or never reached them. */
+  OFFSET_GAP,
+  /** A consumer's position moved backwards without a rebalance, or below a committed offset. */
+  OFFSET_RESET,
+  /** Two groups read different records from the same partition. */
+  GROUP_DISAGREEMENT,
+  /** A reconnecting device received Session Present = 0. */
+  SESSION_LOST,
+  /** The broker sent a malformed or unsolicited packet, or made a Kafka client throw. */
+  PROTOCOL_ERROR,
+  /** After the schedule ended, the broker stopped making progress before all work was done. */
+  TIMED_OUT
+}

@@ -1,0 +1,96 @@
+package io.onelog.bench.control;
+
+import io.onelog.bench.audit.Finding;
+import io.onelog.bench.audit.Ledgers;
+import io.onelog.bench.metrics.Counter;
+import io.onelog.bench.metrics.Latency;
+import io.onelog.bench.metrics.Sample;
+import io.onelog.bench.workload.DeviceRange;
+import io.onelog.bench.workload.RunPlan;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The control protocol. The order of messages is fixed, so they carry no type. They hold only
+ * numbers, enumerations and broker addresses: nothing names a program, file or class.
+ *
+ * <pre>
+ * worker            coordinator
+ * Hello       --&gt;
+ *             &lt;--   Assignment
+ * Status      --&gt;                   repeated until the phase is FINISH
+ *             &lt;--   Directive
+ * Result      --&gt;
+ * (closes after deleting its sessions and groups)
+ * </pre>
+ */
+final class Messages {
+  static final int PROTOCOL_VERSION = 1;
+
+  private Messages() {}
+
+  /** The phases of a run, in order. */
+  enum Phase {
+    /** Clients connect and subscribe. */
+    PREPARE,
+    /** Senders follow the schedule, and then complete their open exchanges. */
+    RUN,
+    /** Consumers read up to the end offsets. */
+    CATCH_UP,
+    /** Workers report their ledgers. */
+    FINISH
+  }
+
+  record Hello(int protocolVersion, WorkerRole role) {}
+
+  /**
+   * A worker's share of the run.
+   *
+   * @param producerCount the producers that share {@code devices} in the stream workload
+   * @param startOffsets per partition, the end of the readings topic before the run
+   */
+  record Assignment(
+      RunPlan plan,
+      DeviceRange devices,
+      int producerCount,
+      List<Integer> groups,
+      long[] startOffsets,
+      boolean dispatchesCommands) {}
+
+  /**
+   * A worker's state. The flags are the conjunction over its tasks.
+   *
+   * @param counts totals since the assignment
+   * @param samples the seconds that ended since the previous status
+   * @param failure an error in the worker itself, which aborts the run
+   */
+  record Status(
+      boolean ready,
+      boolean drained,
+      boolean caughtUp,
+      Map<Counter, Long> counts,
+      List<Sample> samples,
+      @Nullable String failure) {
+    static final Status INITIAL = new Status(false, false, false, Map.of(), List.of(), null);
+  }
+
+  /**
+   * The coordinator's state.
+   *
+   * @param startNanos the start of the run on the coordinator's clock, from phase RUN
+   * @param endOffsets per partition, the end of the readings topic, from phase CATCH_UP
+   */
+  record Directive(Phase phase, long startNanos, long[] endOffsets) {
+    static Directive createInitial() {
+      return new Directive(Phase.PREPARE, 0, new long[0]);
+    }
+  }
+
+  record Result(
+      Ledgers ledgers,
+      List<Finding> findings,
+      Map<Counter, Long> counts,
+      Map<Latency, String> histograms,
+      Map<String, Long> longestStallNanos) {}
+}

@@ -1,0 +1,81 @@
+package io.onelog.bench.device;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.onelog.bench.audit.Fault;
+import io.onelog.bench.audit.Findings;
+import io.onelog.bench.metrics.Counter;
+import io.onelog.bench.task.TaskContext;
+import io.onelog.bench.workload.PayloadCodec;
+import java.util.HashSet;
+import java.util.Set;
+
+/** The receiver's half of one device's session. It outlives connections. */
+final class CommandReceiver {
+  private final LoopContext context;
+  private final int device;
+  private final String topic;
+
+  /** The ids of QoS 2 commands that were executed and not yet released by PUBREL. */
+  private final Set<Integer> heldPacketIds = new HashSet<>();
+
+  CommandReceiver(LoopContext context, int device) {
+    this.context = context;
+    this.device = device;
+    this.topic = "devices/" + context.task().plan().getDeviceId(device) + "/commands";
+  }
+
+  /** Subscribes at the device's own QoS, but at least at QoS 1: no command may be lost. */
+  void subscribe(Connection connection) {
+    int qos = Math.max(1, context.task().plan().workload().getQos(device));
+    connection.write(MqttPackets.createSubscribe(topic, qos));
+  }
+
+  void handlePublish(Connection connection, MqttPublishMessage packet) {
+    MqttQoS qos = packet.fixedHeader().qosLevel();
+    int packetId = packet.variableHeader().packetId();
+    if (qos != MqttQoS.EXACTLY_ONCE || heldPacketIds.add(packetId)) {
+      executeCommand(packet);
+    }
+    if (qos == MqttQoS.EXACTLY_ONCE) {
+      connection.write(MqttPackets.createReply(MqttMessageType.PUBREC, packetId));
+    } else if (qos == MqttQoS.AT_LEAST_ONCE) {
+      connection.write(MqttPackets.createReply(MqttMessageType.PUBACK, packetId));
+    }
+  }
+
+  void handleRelease(Connection connection, int packetId) {
+    heldPacketIds.remove(packetId);
+    connection.write(MqttPackets.createReply(MqttMessageType.PUBCOMP, packetId));
+  }
+
+  boolean isDrained() {
+    return heldPacketIds.isEmpty();
+  }
+
+  /** Forgets the open exchanges, as a client must after Session Present = 0. */
+  void discardSession() {
+    heldPacketIds.clear();
+  }
+
+  private void executeCommand(MqttPublishMessage packet) {
+    TaskContext task = context.task();
+    byte[] payload = ByteBufUtil.getBytes(packet.payload());
+    String receivedTopic = packet.variableHeader().topicName();
+    if (!context.commandCodec().isValid(payload)
+        || PayloadCodec.getDevice(payload) != device
+        || !receivedTopic.equals(topic)) {
+      String example = "device=" + device + " topic=" + receivedTopic + " bytes=" + payload.length;
+      task.findings().add(Findings.COMMANDS, Fault.CORRUPTED, 1, example);
+      return;
+    }
+    int sequence = PayloadCodec.getSequence(payload);
+    if (context.commands().recordMessage(device, sequence)) {
+      long dueNanos = task.commandSchedule().getDueNanos(device, sequence);
+      context.commandLatency().recordLatency(dueNanos, task.clock().getElapsedNanos());
+      task.metrics().increment(Counter.COMMANDS_RECEIVED);
+    }
+  }
+}

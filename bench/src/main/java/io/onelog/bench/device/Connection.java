@@ -1,0 +1,204 @@
+package io.onelog.bench.device;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.mqtt.MqttConnAckMessage;
+import io.netty.handler.codec.mqtt.MqttConnAckVariableHeader;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.onelog.bench.audit.Fault;
+import io.onelog.bench.audit.Findings;
+import io.onelog.bench.task.TaskContext;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to connect, and then one MQTT connection: handshake, keep-alive and closure. */
+final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
+  private static final int RESPONSE_TIMEOUT_SECONDS = 30;
+
+  /** Receives the events of a connection, on its event loop. */
+  interface Listener {
+    /** The broker accepted the connection. */
+    void onConnected(Connection connection, MqttConnAckVariableHeader connAck);
+
+    /** A packet arrived after CONNACK; it is valid during the call. Replies are flushed later. */
+    default void onPacket(Connection connection, MqttMessage packet) {}
+
+    /** The write buffer has space again. */
+    default void onWritable() {}
+
+    /** Called exactly once, also if the attempt failed. */
+    void onClosed(boolean wasEstablished);
+  }
+
+  private final TaskContext context;
+  private final String address;
+  private final MqttMessage connectPacket;
+  private final Listener listener;
+  private @Nullable Channel channel;
+  private boolean established;
+  private boolean closed;
+  private boolean awaitingResponse = true;
+  private int keepAliveSeconds;
+  private int secondsSinceSend;
+  private int secondsSinceReceive;
+
+  Connection(TaskContext context, String address, MqttMessage connectPacket, Listener listener) {
+    super(MqttMessage.class);
+    this.context = context;
+    this.address = address;
+    this.connectPacket = connectPacket;
+    this.listener = listener;
+    this.keepAliveSeconds = context.plan().workload().keepAliveSeconds();
+  }
+
+  String getAddress() {
+    return address;
+  }
+
+  boolean isEstablished() {
+    return established && !closed;
+  }
+
+  boolean isWritable() {
+    return isEstablished() && getChannel().isWritable();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The void promise reports to exceptionCaught.
+  void write(MqttMessage packet) {
+    secondsSinceSend = 0;
+    getChannel().write(packet, getChannel().voidPromise());
+  }
+
+  void flush() {
+    getChannel().flush();
+  }
+
+  /** Sends DISCONNECT if the connection is established, and closes it. */
+  void disconnect() {
+    if (isEstablished()) {
+      getChannel().writeAndFlush(MqttMessage.DISCONNECT).addListener(ChannelFutureListener.CLOSE);
+    } else {
+      abort();
+    }
+  }
+
+  /** Closes the socket without a DISCONNECT. The listener receives no further packet. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed close leaves nothing to do.
+  void abort() {
+    if (!closed) {
+      closed = true;
+      if (channel != null) {
+        channel.close();
+      }
+      listener.onClosed(established);
+    }
+  }
+
+  /** Sends PINGREQ after a keep-alive interval without traffic, and times out responses. */
+  void advanceSecond() {
+    secondsSinceSend++;
+    secondsSinceReceive++;
+    if (awaitingResponse) {
+      if (secondsSinceReceive > RESPONSE_TIMEOUT_SECONDS) {
+        abort();
+      }
+    } else if (isEstablished()
+        && keepAliveSeconds > 0
+        && Math.max(secondsSinceSend, secondsSinceReceive) >= keepAliveSeconds) {
+      awaitingResponse = true;
+      secondsSinceReceive = 0;
+      write(MqttMessage.PINGREQ);
+      flush();
+    }
+  }
+
+  /** Reports a violation of the protocol by the broker, and closes the connection. */
+  void failProtocol(String description) {
+    context.findings().add(Findings.DEVICES, Fault.PROTOCOL_ERROR, 1, address + ": " + description);
+    abort();
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext handlerContext) {
+    channel = handlerContext.channel();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext handlerContext) {
+    write(connectPacket);
+    flush();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext handlerContext, MqttMessage packet) {
+    if (closed) {
+      return;
+    }
+    awaitingResponse = false;
+    secondsSinceReceive = 0;
+    if (packet.decoderResult().isFailure()) {
+      failProtocol("malformed packet: " + packet.decoderResult().cause());
+      return;
+    }
+    MqttMessageType type = packet.fixedHeader().messageType();
+    if (type == MqttMessageType.DISCONNECT) {
+      abort();
+    } else if (!established) {
+      completeHandshake(packet);
+    } else if (type != MqttMessageType.PINGRESP) {
+      listener.onPacket(this, packet);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext handlerContext) {
+    flush();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext handlerContext) {
+    if (isWritable()) {
+      listener.onWritable();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext handlerContext) {
+    abort();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      context.failureHandler().accept(cause);
+    }
+    abort();
+  }
+
+  private void completeHandshake(MqttMessage packet) {
+    if (!(packet instanceof MqttConnAckMessage connAck)) {
+      failProtocol(packet.fixedHeader().messageType() + " before CONNACK");
+      return;
+    }
+    MqttConnAckVariableHeader header = connAck.variableHeader();
+    if (header.connectReturnCode() != MqttConnectReturnCode.CONNECTION_ACCEPTED) {
+      abort();
+      return;
+    }
+    established = true;
+    keepAliveSeconds =
+        MqttPackets.getIntegerProperty(
+            header.properties(), MqttProperties.SERVER_KEEP_ALIVE, keepAliveSeconds);
+    listener.onConnected(this, header);
+  }
+
+  private Channel getChannel() {
+    return Objects.requireNonNull(channel);
+  }
+}

@@ -1,0 +1,95 @@
+package io.onelog.bench.kafka;
+
+import io.onelog.bench.workload.RunPlan;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** Creates stock Kafka clients. Every setting that differs from the client's default is here. */
+public final class KafkaClients {
+  private static final int MAX_POLL_RECORDS = 5_000;
+  private static final int MAX_REQUEST_BYTES = 32 << 20;
+
+  private KafkaClients() {}
+
+  /**
+   * Returns the end offset of each partition of the readings topic.
+   *
+   * @throws KafkaException if the topic does not exist or the broker exceeds {@code timeout}
+   */
+  public static long[] fetchEndOffsets(RunPlan plan, Duration timeout) {
+    try (Consumer<byte[], byte[]> consumer = createConsumer(createConfig(plan, "offsets"))) {
+      int partitionCount = consumer.partitionsFor(RunPlan.READINGS_TOPIC, timeout).size();
+      if (partitionCount == 0) {
+        throw new KafkaException("topic '" + RunPlan.READINGS_TOPIC + "' does not exist");
+      }
+      List<TopicPartition> partitions =
+          IntStream.range(0, partitionCount)
+              .mapToObj(partition -> new TopicPartition(RunPlan.READINGS_TOPIC, partition))
+              .toList();
+      long[] endOffsets = new long[partitionCount];
+      consumer
+          .endOffsets(partitions, timeout)
+          .forEach((partition, offset) -> endOffsets[partition.partition()] = offset);
+      return endOffsets;
+    }
+  }
+
+  static Consumer<byte[], byte[]> createGroupMember(RunPlan plan, int group, int member) {
+    Map<String, Object> config = createConfig(plan, "group-" + group + "-" + member);
+    config.put(ConsumerConfig.GROUP_ID_CONFIG, plan.getGroupId(group));
+    // The member commits by itself, because the audit must know which commits succeeded.
+    config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+    // A reset must reach the audit as an exception.
+    config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MAX_POLL_RECORDS);
+    config.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, plan.workload().fetchMinBytes());
+    return createConsumer(config);
+  }
+
+  static Producer<byte[], byte[]> createProducer(RunPlan plan, String name) {
+    Map<String, Object> config = createConfig(plan, name);
+    config.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
+    config.put(ProducerConfig.LINGER_MS_CONFIG, plan.workload().lingerMs());
+    config.put(ProducerConfig.BATCH_SIZE_CONFIG, plan.workload().batchBytes());
+    config.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, MAX_REQUEST_BYTES);
+    // An outage appears as latency; only the end of the run abandons a message.
+    config.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, Integer.MAX_VALUE);
+    config.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, (long) Integer.MAX_VALUE);
+    return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+  }
+
+  static Admin createAdmin(RunPlan plan, String name) {
+    return Admin.create(createConfig(plan, name));
+  }
+
+  private static Consumer<byte[], byte[]> createConsumer(Map<String, Object> config) {
+    config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+    return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+
+  private static Map<String, Object> createConfig(RunPlan plan, String name) {
+    Map<String, Object> config = new HashMap<>();
+    config.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, plan.kafkaAddresses());
+    config.put(CommonClientConfigs.CLIENT_ID_CONFIG, "bench-" + name);
+    config.put(CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG, List.of());
+    // The operating system's auto-tuning replaces the fixed 32 to 128 KiB socket buffers.
+    config.put(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, -1);
+    config.put(CommonClientConfigs.SEND_BUFFER_CONFIG, -1);
+    return config;
+  }
+}

@@ -1,0 +1,172 @@
+package io.onelog.bench.kafka;
+
+import io.onelog.bench.audit.Fault;
+import io.onelog.bench.audit.Findings;
+import io.onelog.bench.audit.Ledgers;
+import io.onelog.bench.audit.Ledgers.SendLedger;
+import io.onelog.bench.metrics.Counter;
+import io.onelog.bench.metrics.Latency;
+import io.onelog.bench.metrics.LatencyRecorder;
+import io.onelog.bench.task.LoadTask;
+import io.onelog.bench.task.TaskContext;
+import io.onelog.bench.workload.ArrivalQueue;
+import io.onelog.bench.workload.DeviceRange;
+import io.onelog.bench.workload.PayloadCodec;
+import io.onelog.bench.workload.RunPlan;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One idempotent producer that sends a schedule, keyed by device id: either the commands of
+ * dispatch or readings of the stream workload. The task's thread sends; the producer's I/O thread
+ * records the acknowledgments.
+ */
+public final class ProducerTask implements LoadTask {
+  private static final long MIN_PARK_NANOS = 200_000;
+  private static final String STALL_PATH = "producers";
+
+  private final TaskContext context;
+  private final boolean sendsCommands;
+  private final String topic;
+  private final PayloadCodec codec;
+  private final ArrivalQueue arrivals;
+  private final SendLedger ledger;
+  private final LatencyRecorder latency;
+  private final AtomicLong remainingCount;
+  private final Producer<byte[], byte[]> producer;
+  private final CountDownLatch startSignal = new CountDownLatch(1);
+  private final Thread thread;
+  private volatile long[] lastAcknowledgmentNanos = new long[0];
+  private volatile boolean stopped;
+
+  private ProducerTask(TaskContext context, DeviceRange devices, boolean sendsCommands) {
+    RunPlan plan = context.plan();
+    this.context = context;
+    this.sendsCommands = sendsCommands;
+    this.topic = sendsCommands ? RunPlan.COMMANDS_TOPIC : RunPlan.READINGS_TOPIC;
+    this.codec = sendsCommands ? plan.createCommandCodec() : plan.createReadingCodec();
+    this.arrivals =
+        new ArrivalQueue(
+            sendsCommands ? context.commandSchedule() : context.readingSchedule(), devices);
+    this.ledger = SendLedger.createEmpty(devices);
+    this.latency = context.metrics().createRecorder(Latency.ACKNOWLEDGMENT);
+    this.remainingCount = new AtomicLong(arrivals.getMessageCount());
+    String name = topic + "-" + devices.start();
+    this.producer = KafkaClients.createProducer(plan, name);
+    this.thread = context.startThread("bench-" + name, this::produceUntilStopped);
+  }
+
+  /** Starts the producer of all commands. */
+  public static ProducerTask createDispatcher(TaskContext context) {
+    return new ProducerTask(
+        context, new DeviceRange(0, context.plan().workload().deviceCount()), true);
+  }
+
+  /** Starts a producer of the readings of {@code keys}. */
+  public static ProducerTask createReadingProducer(TaskContext context, DeviceRange keys) {
+    return new ProducerTask(context, keys, false);
+  }
+
+  @Override
+  public boolean isReady() {
+    return lastAcknowledgmentNanos.length > 0;
+  }
+
+  @Override
+  public void start() {
+    startSignal.countDown();
+  }
+
+  @Override
+  public boolean isDrained() {
+    return remainingCount.get() == 0;
+  }
+
+  @Override
+  public void stop(Ledgers ledgers) throws InterruptedException {
+    close();
+    thread.join();
+    (sendsCommands ? ledgers.commandsSent() : ledgers.readingsSent()).add(ledger);
+  }
+
+  @Override
+  public void close() {
+    stopped = true;
+    thread.interrupt();
+    // Joins the I/O thread, which makes its updates of the ledger visible.
+    producer.close(Duration.ZERO);
+  }
+
+  private void produceUntilStopped() {
+    try {
+      lastAcknowledgmentNanos = new long[producer.partitionsFor(topic).size()];
+      startSignal.await();
+      while (!stopped && !arrivals.isEmpty()) {
+        long dueNanos = arrivals.getNextDueNanos();
+        long delayNanos = dueNanos - context.clock().getElapsedNanos();
+        if (delayNanos > 0) {
+          LockSupport.parkNanos(Math.max(delayNanos, MIN_PARK_NANOS));
+        } else {
+          sendMessage(arrivals.removeNext(), dueNanos);
+        }
+      }
+    } catch (InterruptedException | KafkaException | IllegalStateException e) {
+      if (!stopped) {
+        context.findings().add(getScope(), Fault.PROTOCOL_ERROR, 1, e.toString());
+      }
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback receives the outcome.
+  private void sendMessage(int device, long dueNanos) {
+    int index = device - ledger.devices().start();
+    int sequence = ledger.sentCounts()[index]++;
+    byte[] key = context.plan().getDeviceId(device).getBytes(StandardCharsets.US_ASCII);
+    producer.send(
+        new ProducerRecord<>(topic, key, codec.encode(device, sequence)),
+        (metadata, failure) -> completeMessage(index, sequence, dueNanos, metadata, failure));
+  }
+
+  private void completeMessage(
+      int index,
+      int sequence,
+      long dueNanos,
+      RecordMetadata metadata,
+      @Nullable Exception failure) {
+    if (failure == null) {
+      // A key's callbacks run in order, so the prefix ends only at a failure.
+      if (ledger.acknowledgedCounts()[index] == sequence) {
+        ledger.acknowledgedCounts()[index]++;
+      }
+      recordAcknowledgment(metadata.partition(), dueNanos);
+    } else if (!stopped) {
+      context.findings().add(getScope(), Fault.REFUSED, 1, failure.toString());
+    }
+    remainingCount.decrementAndGet();
+  }
+
+  private void recordAcknowledgment(int partition, long dueNanos) {
+    if (sendsCommands) {
+      context.metrics().increment(Counter.COMMANDS_ACKNOWLEDGED);
+      return;
+    }
+    long nowNanos = context.clock().getElapsedNanos();
+    long[] previousNanos = lastAcknowledgmentNanos;
+    latency.recordLatency(dueNanos, nowNanos);
+    context.metrics().recordStall(STALL_PATH, dueNanos, previousNanos[partition], nowNanos);
+    context.metrics().increment(Counter.READINGS_ACKNOWLEDGED);
+    previousNanos[partition] = nowNanos;
+  }
+
+  private String getScope() {
+    return sendsCommands ? Findings.COMMANDS : Findings.READINGS;
+  }
+}

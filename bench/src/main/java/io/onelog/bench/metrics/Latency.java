@@ -1,0 +1,28 @@
+package io.onelog.bench.metrics;
+
+/** The measured latencies. Each begins at the scheduled send time of the message. */
+public enum Latency {
+  /** Ends at a reading's PUBACK, PUBREC or Produce response. */
+  ACKNOWLEDGMENT("acknowledgment", 50),
+  /** Ends when a device receives a command. */
+  COMMAND("command", 200),
+  /** Ends when a consumer's poll returns a reading. */
+  CONSUMER("publish-to-consumer", 1_000);
+
+  private final String label;
+  private final int gateMs;
+
+  Latency(String label, int gateMs) {
+    this.label = label;
+    this.gateMs = gateMs;
+  }
+
+  public String getLabel() {
+    return label;
+  }
+
+  /** Returns the highest 99th percentile with which a run's figures count. */
+  public int getGateMs() {
+    return gateMs;
+  }
+}

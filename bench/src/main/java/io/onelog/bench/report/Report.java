@@ -1,0 +1,75 @@
+package io.onelog.bench.report;
+
+import io.onelog.bench.audit.AuditResult;
+import io.onelog.bench.metrics.Counter;
+import io.onelog.bench.metrics.Histograms;
+import io.onelog.bench.metrics.Latency;
+import io.onelog.bench.workload.RunPlan;
+import io.onelog.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The result of a run; {@code --json} writes it unchanged.
+ *
+ * @param failedGates the labels of the latencies above their gate, and "audit" if it is not clean
+ * @param throughput averaged over the seconds after the warm-up and before the drain
+ * @param latencies of all messages scheduled after the warm-up, however late they ended
+ * @param histograms the same latencies in microseconds, in HdrHistogram's Base64 encoding
+ * @param longestStallsMs by MQTT address, "reconnecting" or "producers"
+ * @param counts totals over set-up, warm-up, measurement and drain
+ */
+public record Report(
+    RunPlan plan,
+    AuditResult audit,
+    List<String> failedGates,
+    Throughput throughput,
+    Map<Latency, LatencySummary> latencies,
+    Map<Latency, String> histograms,
+    Map<String, Double> longestStallsMs,
+    Map<Counter, Long> counts,
+    List<Timeline.Entry> timeline) {
+
+  /** Derives the averages, percentiles and gates from the merged measurements. */
+  public static Report create(
+      RunPlan plan,
+      AuditResult audit,
+      Histograms histograms,
+      Map<String, Double> longestStallsMs,
+      Map<Counter, Long> counts,
+      List<Timeline.Entry> timeline) {
+    Workload workload = plan.workload();
+    Map<Latency, LatencySummary> latencies = LatencySummary.summarizeAll(histograms);
+    List<String> failedGates = new ArrayList<>();
+    if (!audit.isClean()) {
+      failedGates.add("audit");
+    }
+    latencies.forEach(
+        (latency, summary) -> {
+          if (summary.p99Ms() > latency.getGateMs()) {
+            failedGates.add(latency.getLabel());
+          }
+        });
+    Throughput throughput =
+        Throughput.average(
+            timeline.stream()
+                .skip(workload.warmupSeconds())
+                .limit(workload.durationSeconds())
+                .toList());
+    return new Report(
+        plan,
+        audit,
+        failedGates,
+        throughput,
+        latencies,
+        histograms.encode(),
+        longestStallsMs,
+        counts,
+        timeline);
+  }
+
+  public long getCount(Counter counter) {
+    return counts.getOrDefault(counter, 0L);
+  }
+}

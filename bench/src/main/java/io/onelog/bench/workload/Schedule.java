@@ -1,0 +1,69 @@
+package io.onelog.bench.workload;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The open-loop send times of one flow, as elapsed nanoseconds of the run. Immutable.
+ *
+ * <p>Message {@code sequence} of a device is due at {@code phase + sequence * period}. The period
+ * follows from the device's Zipf rank and the phase is pseudo-random. A backlog is therefore just a
+ * count, and a receiver computes latency without a timestamp in the payload.
+ */
+public final class Schedule {
+  /** A prime above any device count, so that multiplication by it permutes the indexes. */
+  private static final long RANK_MULTIPLIER = 2_654_435_761L;
+
+  private static final double MAX_PERIOD_NANOS = 1e18;
+
+  private final int deviceCount;
+  private final long endNanos;
+  private final double zipfExponent;
+  private final double shortestPeriodNanos;
+  private final long phaseLimitNanos;
+  private final long seed;
+
+  Schedule(Workload workload, int rate, double zipfExponent, int burstWindowMs, int seed) {
+    this.deviceCount = workload.deviceCount();
+    this.endNanos = rate == 0 ? 0 : workload.getEndNanos();
+    this.zipfExponent = zipfExponent;
+    this.phaseLimitNanos =
+        burstWindowMs == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(burstWindowMs);
+    this.seed = Hashing.mixBits(seed);
+    double totalWeight = 0;
+    for (int rank = 0; rank < deviceCount; rank++) {
+      totalWeight += 1 / getRelativePeriod(rank);
+    }
+    this.shortestPeriodNanos = 1e9 * totalWeight / Math.max(rate, 1);
+  }
+
+  /** Returns 0 for the busiest device. Adjacent ranks are far apart, and so on other workers. */
+  static int getRank(int device, int deviceCount) {
+    return (int) (device * RANK_MULTIPLIER % deviceCount);
+  }
+
+  public long getDueNanos(int device, int sequence) {
+    long periodNanos = getPeriodNanos(device);
+    return getPhaseNanos(device, periodNanos) + sequence * periodNanos;
+  }
+
+  /** Returns the number of messages of {@code device} in the whole run. */
+  public int getMessageCount(int device) {
+    long periodNanos = getPeriodNanos(device);
+    long activeNanos = Math.max(0, endNanos - getPhaseNanos(device, periodNanos));
+    return Math.toIntExact(Math.ceilDiv(activeNanos, periodNanos));
+  }
+
+  private long getPeriodNanos(int device) {
+    double periodNanos = shortestPeriodNanos * getRelativePeriod(getRank(device, deviceCount));
+    return (long) Math.clamp(periodNanos, 1, MAX_PERIOD_NANOS);
+  }
+
+  private long getPhaseNanos(int device, long periodNanos) {
+    return Math.floorMod(Hashing.mixBits(seed + device), Math.min(periodNanos, phaseLimitNanos));
+  }
+
+  private double getRelativePeriod(int rank) {
+    // StrictMath gives every process the same bits.
+    return StrictMath.pow(rank + 1, zipfExponent);
+  }
+}

@@ -1,0 +1,97 @@
+package io.onelog.bench.workload;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The validated parameters of a run. Each component is described by the command-line option that
+ * its validation message names. Rates are messages per second over all devices.
+ */
+public record Workload(
+    WorkloadKind kind,
+    int deviceCount,
+    int rate,
+    double zipfExponent,
+    int burstWindowMs,
+    int warmupSeconds,
+    int durationSeconds,
+    int payloadBytes,
+    int qos0Percent,
+    int qos2Percent,
+    int maxInFlight,
+    int keepAliveSeconds,
+    int reconnectWindowMs,
+    int commandRate,
+    int commandBytes,
+    int groupCount,
+    int consumersPerGroup,
+    int fetchMinBytes,
+    int producerCount,
+    int lingerMs,
+    int batchBytes) {
+  private static final int MAX_PAYLOAD_BYTES = 16 << 20;
+  private static final int MAX_SECONDS = 7 * 24 * 3600;
+
+  /** Throws {@link IllegalArgumentException}, naming the option, if a value is out of range. */
+  public Workload {
+    checkRange("--devices", deviceCount, 1, 100_000_000);
+    checkRange("--rate", rate, 0, 100_000_000);
+    if (!(zipfExponent >= 0 && zipfExponent <= 2)) {
+      throw new IllegalArgumentException("--zipf-exponent=" + zipfExponent + " is outside 0..2");
+    }
+    checkRange("--burst-window-ms", burstWindowMs, 0, Integer.MAX_VALUE);
+    checkRange("--warmup", warmupSeconds, 0, MAX_SECONDS);
+    checkRange("--duration", durationSeconds, 1, MAX_SECONDS);
+    checkRange("--payload-bytes", payloadBytes, PayloadCodec.HEADER_BYTES, MAX_PAYLOAD_BYTES);
+    checkRange("--qos0-percent", qos0Percent, 0, 100);
+    checkRange("--qos2-percent", qos2Percent, 0, 100 - qos0Percent);
+    checkRange("--max-in-flight", maxInFlight, 1, 65_534);
+    checkRange("--keep-alive", keepAliveSeconds, 1, 65_535);
+    checkRange("--reconnect-window-ms", reconnectWindowMs, 0, 3_600_000);
+    checkRange("--command-rate", commandRate, 0, kind == WorkloadKind.STREAM ? 0 : 10_000_000);
+    checkRange("--command-bytes", commandBytes, PayloadCodec.HEADER_BYTES, MAX_PAYLOAD_BYTES);
+    checkRange("--groups", groupCount, 0, 1_000);
+    checkRange("--consumers-per-group", consumersPerGroup, 1, 1_000);
+    checkRange("--fetch-min-bytes", fetchMinBytes, 1, Integer.MAX_VALUE);
+    checkRange("--producers", producerCount, 1, 1_000);
+    checkRange("--linger-ms", lingerMs, 0, 60_000);
+    checkRange("--batch-bytes", batchBytes, 0, MAX_PAYLOAD_BYTES);
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@code min <= value <= max}. */
+  public static void checkRange(String option, int value, int min, int max) {
+    if (value < min || value > max) {
+      throw new IllegalArgumentException(option + "=" + value + " is outside " + min + ".." + max);
+    }
+  }
+
+  public boolean hasDevices() {
+    return kind != WorkloadKind.STREAM;
+  }
+
+  /** Returns the elapsed time at which the warm-up ends. */
+  public long getWarmupNanos() {
+    return TimeUnit.SECONDS.toNanos(warmupSeconds);
+  }
+
+  /** Returns the elapsed time from which no message is scheduled. */
+  public long getEndNanos() {
+    return getWarmupNanos() + TimeUnit.SECONDS.toNanos(durationSeconds);
+  }
+
+  /**
+   * Returns the QoS of {@code device}. Levels are interleaved by rank, so that their shares of the
+   * readings match their shares of the devices.
+   */
+  public int getQos(int device) {
+    int percentile = Schedule.getRank(device, deviceCount) % 100 * 61 % 100;
+    if (percentile < qos0Percent) {
+      return 0;
+    }
+    return percentile < 100 - qos2Percent ? 1 : 2;
+  }
+
+  /** Returns true for half of the devices, independently of their QoS and rate. */
+  public boolean usesMqtt5(int device) {
+    return Integer.bitCount(Schedule.getRank(device, deviceCount)) % 2 == 0;
+  }
+}
