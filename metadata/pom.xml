@@ -12,7 +12,21 @@
   <artifactId>onelog-metadata</artifactId>
   <description>The controller and its client.</description>
 
+  <properties>
+    <ratis.version>3.2.2</ratis.version>
+  </properties>
   <dependencies>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-server</artifactId>
+      <version>${ratis.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-metrics-default</artifactId>
+      <version>${ratis.version}</version>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>io.onelog</groupId>
       <artifactId>onelog-transport</artifactId>

@@ -1,0 +1,156 @@
+package io.onelog.metadata.ratis;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.consensus.ChecksumFrame;
+import io.onelog.metadata.consensus.ConsensusLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+
+/**
+ * Forwards what Ratis applies to a listener on the main loop, in order, and stores the listener's
+ * snapshots. It runs on Ratis's threads.
+ */
+final class ListenerStateMachine extends BaseStateMachine {
+  private static final Duration CAPTURE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final EventLoop loop;
+  private final ConsensusLog.Listener listener;
+  private final Events events;
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private volatile long configurationTerm;
+
+  /** Changes of the voter's role. Each runs on the main loop, in order with the entries. */
+  interface Events {
+    void onLeaderReady(long term);
+
+    void onLeaderStopped();
+
+    /** A configuration in which this voter has a vote is committed. */
+    void onAdmitted();
+  }
+
+  ListenerStateMachine(EventLoop loop, ConsensusLog.Listener listener, Events events) {
+    this.loop = loop;
+    this.listener = listener;
+    this.events = events;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(server, groupId, raftStorage);
+    storage.init(raftStorage);
+    reinitialize();
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  /**
+   * Ratis calls this for each chunk of an incoming snapshot, and then requires the state PAUSED.
+   */
+  @Override
+  public synchronized void pause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  @Override
+  public synchronized void reinitialize() throws IOException {
+    getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    byte[] data = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    loop.execute(() -> listener.onCommitted(entry.getIndex(), data));
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  /**
+   * Ratis applies nothing meanwhile, so the capture follows exactly the entries up to the index.
+   */
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex applied = getLastAppliedTermIndex();
+    CompletableFuture<Supplier<byte[]>> capture = new CompletableFuture<>();
+    loop.execute(() -> capture.complete(listener.captureSnapshot()));
+    byte[] snapshot = Futures.awaitResult(capture, CAPTURE_TIMEOUT, "capturing the state").get();
+
+    Path path = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
+    Path temporaryPath = path.resolveSibling("pending-snapshot");
+    Files.write(temporaryPath, ChecksumFrame.wrap(snapshot).array());
+    VoterDirectories.syncPath(temporaryPath);
+    Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+    MD5FileUtil.computeAndSaveMd5ForFile(path.toFile());
+    VoterDirectories.syncPath(requireNonNull(path.getParent()));
+    storage.loadLatestSnapshot();
+    return applied.getIndex();
+  }
+
+  @Override
+  public void notifyConfigurationChanged(
+      long term, long index, RaftConfigurationProto configuration) {
+    configurationTerm = term;
+    if (configuration.getPeersList().stream()
+        .anyMatch(peer -> peer.getId().equals(getId().toByteString()))) {
+      loop.execute(events::onAdmitted);
+    }
+  }
+
+  /** A leader is ready once it has applied the configuration entry that starts its term. */
+  @Override
+  public void notifyLeaderReady() {
+    long term = configurationTerm;
+    loop.execute(() -> events.onLeaderReady(term));
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+    loop.execute(events::onLeaderStopped);
+  }
+
+  private void loadSnapshot() throws IOException {
+    SingleFileSnapshotInfo info = storage.loadLatestSnapshot();
+    if (info == null) {
+      return;
+    }
+    Path path = info.getFile().getPath();
+    byte[] snapshot = ChecksumFrame.unwrap(Files.readAllBytes(path));
+    if (snapshot == null) {
+      throw new IOException("checksum mismatch in " + path);
+    }
+    // Ratis does not sync a snapshot that it has received.
+    VoterDirectories.syncPath(path);
+    VoterDirectories.syncPath(requireNonNull(path.getParent()));
+    setLastAppliedTermIndex(info.getTermIndex());
+    loop.execute(() -> listener.onSnapshot(info.getIndex(), snapshot));
+  }
+}

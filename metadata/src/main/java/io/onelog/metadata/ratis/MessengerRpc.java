@@ -1,0 +1,123 @@
+package io.onelog.metadata.ratis;
+
+import io.onelog.metadata.ratis.RpcChannel.Method;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/** One Ratis server's outgoing RPCs. It sends nothing until the server's storage is verified. */
+final class MessengerRpc implements RaftServerRpc {
+  private final RpcChannel channel;
+  private volatile boolean isEnabled;
+
+  MessengerRpc(RpcChannel channel) {
+    this.channel = channel;
+  }
+
+  /** Passes an incoming request to {@code server} and returns the encoded reply. */
+  static byte[] dispatchRequest(RaftServer server, RpcChannel.Request request) throws IOException {
+    // Ratis does not check the addressee, and a new identity must not answer for the old one.
+    if (!request.targetPeerId().equals(server.getId().toString())) {
+      throw new IOException(
+          "expected targetPeerId=" + server.getId() + ", got " + request.targetPeerId());
+    }
+    byte[] body = request.body();
+    MessageLite reply =
+        switch (request.method()) {
+          case REQUEST_VOTE -> server.requestVote(RequestVoteRequestProto.parseFrom(body));
+          case APPEND_ENTRIES -> server.appendEntries(AppendEntriesRequestProto.parseFrom(body));
+          case INSTALL_SNAPSHOT ->
+              server.installSnapshot(InstallSnapshotRequestProto.parseFrom(body));
+          case START_LEADER_ELECTION ->
+              server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(body));
+        };
+    return reply.toByteArray();
+  }
+
+  void enable() {
+    isEnabled = true;
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    return RequestVoteReplyProto.parseFrom(
+        call(request.getServerRequest(), Method.REQUEST_VOTE, request));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return AppendEntriesReplyProto.parseFrom(
+        call(request.getServerRequest(), Method.APPEND_ENTRIES, request));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        call(request.getServerRequest(), Method.INSTALL_SNAPSHOT, request));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        call(request.getServerRequest(), Method.START_LEADER_ELECTION, request));
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new MessengerRpcType();
+  }
+
+  /** Returns a placeholder, which Ratis only prints. */
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return InetSocketAddress.createUnresolved("messenger", 0);
+  }
+
+  @Override
+  public void start() {
+    // The messenger is already listening.
+  }
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {
+    // The messenger knows the voters' addresses.
+  }
+
+  @Override
+  public void handleException(RaftPeerId peerId, Exception failure, boolean reconnect) {
+    // The messenger reconnects by itself.
+  }
+
+  @Override
+  public void close() {
+    isEnabled = false;
+  }
+
+  private byte[] call(RaftRpcRequestProto header, Method method, MessageLite request)
+      throws IOException {
+    if (!isEnabled) {
+      throw new IOException("the local voter is not running");
+    }
+    RaftPeerId target = RaftPeerId.valueOf(header.getReplyId());
+    return channel.call(
+        PeerIds.getNodeId(target), target.toString(), method, request.toByteArray());
+  }
+}

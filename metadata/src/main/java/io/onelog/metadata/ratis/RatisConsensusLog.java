@@ -1,0 +1,352 @@
+package io.onelog.metadata.ratis;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.core.net.Listener;
+import io.onelog.metadata.consensus.ConsensusLog;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import io.onelog.transport.PeerListener;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a Ratis server and restarts it if it stops. Whatever may block runs on one control thread;
+ * the fields belong to the main loop.
+ */
+public final class RatisConsensusLog implements ConsensusLog {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisConsensusLog.class);
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_PENDING_APPENDS = 256;
+
+  private final EventLoop loop;
+  private final Messenger messenger;
+  private final RatisConfig config;
+  private final VoterDirectories directories;
+  private final RpcChannel channel;
+  private final CrashElection crashElection;
+  private final Counter failedAppends;
+  private final Counter restarts;
+  private final ExecutorService controlThread =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("ratis-control").daemon().factory());
+
+  /** Written by the control thread. Null while no verified server runs. */
+  private volatile @Nullable RatisVoter voter;
+
+  private @Nullable Run run;
+  private int pendingAppendCount;
+  private boolean isReplacingVoter;
+  private boolean isClosed;
+
+  @FunctionalInterface
+  private interface VoterTask {
+    void runOn(RatisVoter voter) throws IOException;
+  }
+
+  @FunctionalInterface
+  private interface VoterRequest {
+    CompletableFuture<RaftClientReply> submitTo(RatisVoter voter) throws IOException;
+  }
+
+  private RatisConsensusLog(
+      Environment environment, Messenger messenger, Path directory, RatisConfig config) {
+    this.loop = environment.loop();
+    this.messenger = messenger;
+    this.config = config;
+    this.directories = new VoterDirectories(directory);
+    this.channel =
+        new RpcChannel(
+            loop,
+            messenger,
+            config.requestTimeout(),
+            request -> getRunningVoter().handleRequest(request));
+    this.crashElection = new CrashElection(loop, messenger);
+    this.failedAppends = environment.metrics().counter("onelog.metadata.consensus.append.failures");
+    this.restarts = environment.metrics().counter("onelog.metadata.consensus.restarts");
+  }
+
+  /** Returns a log that is stored under {@code directory}. Must run on the main loop. */
+  public static ConsensusLog create(
+      Environment environment, Messenger messenger, Path directory, RatisConfig config) {
+    RatisConsensusLog log = new RatisConsensusLog(environment, messenger, directory, config);
+    log.registerHandlers();
+    return log;
+  }
+
+  @Override
+  public void open(Membership membership, Listener listener) {
+    if (!isClosed) {
+      Run newRun = new Run(membership, listener);
+      run = newRun;
+      controlThread.execute(newRun::startVoter);
+    }
+  }
+
+  @Override
+  public void append(byte[] entry) {
+    if (pendingAppendCount >= MAX_PENDING_APPENDS) {
+      failedAppends.increment();
+      return;
+    }
+    pendingAppendCount++;
+    submitRequest(
+        running -> running.append(entry),
+        isSuccess -> {
+          pendingAppendCount--;
+          if (!isSuccess) {
+            failedAppends.increment();
+          }
+        });
+  }
+
+  @Override
+  public void ensureVoter(int nodeId, long voterId) {
+    RatisVoter current = voter;
+    RaftPeer peer = PeerIds.createPeer(nodeId, voterId);
+    if (current == null || isReplacingVoter || current.getPeers().contains(peer)) {
+      return;
+    }
+    isReplacingVoter = true;
+    submitRequest(
+        running -> running.replacePeer(peer),
+        isSuccess -> {
+          isReplacingVoter = false;
+          if (isSuccess) {
+            LOG.info(
+                "Voter {} has caught up and replaced the previous voter of nodeId={}",
+                peer.getId(),
+                nodeId);
+          }
+        });
+  }
+
+  /** Blocks until the server has released its directory, for at most a few seconds. */
+  @Override
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    run = null;
+    channel.close();
+    CompletableFuture<Void> stopped = CompletableFuture.runAsync(this::stopVoter, controlThread);
+    controlThread.shutdown();
+    try {
+      Futures.awaitResult(stopped, CLOSE_TIMEOUT, "stopping the voter");
+    } catch (IOException failure) {
+      LOG.warn("The voter did not stop cleanly", failure);
+    }
+  }
+
+  private void registerHandlers() {
+    channel.start();
+    messenger.register(CrashElection.Candidacy.class, this::onCandidacy);
+    messenger.addListener(
+        new PeerListener() {
+          @Override
+          public void onConnectionRefused(Endpoint peer) {
+            RatisVoter current = voter;
+            if (current != null && CrashElection.isLedBy(current, peer.nodeId())) {
+              runOnVoter(running -> crashElection.announceCandidacy(running, peer.nodeId()));
+            }
+          }
+        });
+    loop.schedulePeriodic(
+        config.electionTimeout(),
+        () -> {
+          if (run != null) {
+            run.superviseVoter();
+          }
+        });
+  }
+
+  private void onCandidacy(Endpoint sender, CrashElection.Candidacy candidacy) {
+    RatisVoter current = voter;
+    RaftPeerId leaderId = current == null ? null : current.getInfo().getLeaderId();
+    if (current != null
+        && leaderId != null
+        && crashElection.addCandidacy(current, sender.nodeId(), candidacy)) {
+      runOnVoter(running -> running.startElection(leaderId));
+    }
+  }
+
+  /** Runs {@code task} on the control thread. Every such task may fail without harm. */
+  private void runOnVoter(VoterTask task) {
+    if (!isClosed) {
+      controlThread.execute(
+          () -> {
+            try {
+              task.runOn(getRunningVoter());
+            } catch (IOException | RuntimeException failure) {
+              LOG.debug("A task on the voter failed", failure);
+            }
+          });
+    }
+  }
+
+  /** Submits {@code request} on the control thread, and reports its success on the main loop. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every outcome.
+  private void submitRequest(VoterRequest request, Consumer<Boolean> callback) {
+    if (!isClosed) {
+      controlThread.execute(
+          () -> {
+            try {
+              request
+                  .submitTo(getRunningVoter())
+                  .whenComplete(
+                      (reply, failure) ->
+                          loop.execute(
+                              () -> callback.accept(failure == null && reply.isSuccess())));
+            } catch (IOException | RuntimeException failure) {
+              LOG.debug("The voter refused a request", failure);
+              loop.execute(() -> callback.accept(false));
+            }
+          });
+    }
+  }
+
+  private RatisVoter getRunningVoter() throws IOException {
+    RatisVoter current = voter;
+    if (current == null) {
+      throw new IOException("the voter is not running");
+    }
+    return current;
+  }
+
+  /** Runs on the control thread. */
+  private void stopVoter() {
+    RatisVoter current = voter;
+    voter = null;
+    if (current != null) {
+      try {
+        current.close();
+      } catch (IOException failure) {
+        LOG.warn("Closing the voter failed", failure);
+      }
+    }
+  }
+
+  /** The life of one voter id in this process, across restarts of its server. */
+  private final class Run implements ListenerStateMachine.Events {
+    private final Membership membership;
+    private final Listener listener;
+    private long readyTerm;
+    private long leadingTerm;
+    private boolean isRestarting;
+
+    Run(Membership membership, Listener listener) {
+      this.membership = membership;
+      this.listener = listener;
+    }
+
+    @Override
+    public void onLeaderReady(long term) {
+      readyTerm = term;
+      superviseVoter();
+    }
+
+    @Override
+    public void onLeaderStopped() {
+      superviseVoter();
+    }
+
+    @Override
+    public void onAdmitted() {
+      runOnVoter(_ -> directories.deleteOthers(membership.voterId()));
+    }
+
+    /**
+     * Reports changes of leadership, and restarts a server that Ratis has closed after an error.
+     */
+    void superviseVoter() {
+      if (leadingTerm != 0 && !isLeading(leadingTerm)) {
+        leadingTerm = 0;
+        listener.onLeadershipLost();
+      }
+      if (leadingTerm == 0 && isLeading(readyTerm)) {
+        leadingTerm = readyTerm;
+        listener.onLeadershipAcquired(leadingTerm);
+      }
+      RatisVoter current = voter;
+      if (current != null && !isRestarting && !current.getInfo().isAlive()) {
+        LOG.warn("The voter has stopped and will restart");
+        scheduleRestart();
+      }
+    }
+
+    /**
+     * Runs on the control thread. Giving up a voter id costs the cluster a vote, and a full disk
+     * may strike all voters at once. So a failure counts as damage only if it repeats on a disk
+     * that was writable both before and after.
+     */
+    void startVoter() {
+      if (tryStartVoter()) {
+        return;
+      }
+      if (!directories.isWritable()) {
+        loop.execute(this::scheduleRestart);
+      } else if (!tryStartVoter()) {
+        loop.execute(directories.isWritable() ? listener::onStorageDamaged : this::scheduleRestart);
+      }
+    }
+
+    private boolean tryStartVoter() {
+      Path directory = directories.getDirectory(membership.voterId());
+      try {
+        voter =
+            RatisVoter.start(
+                config,
+                directory,
+                messenger.getLocalEndpoint().nodeId(),
+                membership,
+                channel,
+                new ListenerStateMachine(loop, listener, this));
+        return true;
+      } catch (IOException | RuntimeException failure) {
+        LOG.warn("Cannot start the voter in {}: {}", directory, failure.toString());
+        return false;
+      }
+    }
+
+    private void scheduleRestart() {
+      if (isRestarting) {
+        return;
+      }
+      isRestarting = true;
+      restarts.increment();
+      loop.schedule(
+          RESTART_DELAY,
+          () -> {
+            if (!isClosed) {
+              controlThread.execute(
+                  () -> {
+                    stopVoter();
+                    loop.execute(() -> isRestarting = false);
+                    startVoter();
+                  });
+            }
+          });
+    }
+
+    private boolean isLeading(long term) {
+      RatisVoter current = voter;
+      DivisionInfo info = current == null ? null : current.getInfo();
+      return info != null && info.isAlive() && info.isLeader() && info.getCurrentTerm() == term;
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.onelog.metadata.ratis;
+
+import io.onelog.metadata.consensus.ConsensusLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage.StartupOption;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.StateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.FileUtils;
+
+/** One run of a Ratis server. Only the getters may be called on the main loop; the rest blocks. */
+final class RatisVoter {
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong nextCallId = new AtomicLong();
+
+  private RatisVoter(RaftServer server, RaftServer.Division division) {
+    this.server = server;
+    this.division = division;
+  }
+
+  /**
+   * Recovers or formats {@code directory} and starts the server. A voter that is no founder starts
+   * with an empty configuration, in which it cannot vote or run for election.
+   *
+   * @throws IOException if the directory is damaged or cannot be used
+   */
+  static RatisVoter start(
+      RatisConfig config,
+      Path directory,
+      int nodeId,
+      ConsensusLog.Membership membership,
+      RpcChannel channel,
+      StateMachine stateMachine)
+      throws IOException {
+    RaftPeer self = PeerIds.createPeer(nodeId, membership.voterId());
+    List<RaftPeer> founders =
+        membership.founders().entrySet().stream()
+            .map(entry -> PeerIds.createPeer(entry.getKey(), entry.getValue()))
+            .toList();
+    RaftGroupId groupId = RaftGroupId.valueOf(new UUID(membership.clusterId(), 0));
+    boolean isFormatted = Files.exists(directory.resolve(groupId.getUuid() + "/current/raft-meta"));
+    if (isFormatted) {
+      // Ratis treats what it recovers as durable, but after a crash it may be in the page cache
+      // only.
+      VoterDirectories.syncTree(directory);
+    } else {
+      FileUtils.deleteFully(directory);
+      Files.createDirectories(directory);
+    }
+    MessengerRpc rpc = new MessengerRpc(channel);
+    RaftServer server =
+        RaftServer.newBuilder()
+            .setServerId(self.getId())
+            .setGroup(RaftGroup.valueOf(groupId, founders.contains(self) ? founders : List.of()))
+            .setOption(isFormatted ? StartupOption.RECOVER : StartupOption.FORMAT)
+            .setProperties(config.toProperties(directory))
+            .setParameters(MessengerRpcType.createParameters(rpc))
+            .setStateMachine(stateMachine)
+            .build();
+    try {
+      server.start();
+      RatisVoter voter = new RatisVoter(server, server.getDivision(groupId));
+      voter.verifyLog(membership.minimumIndex());
+      rpc.enable();
+      return voter;
+    } catch (IOException | RuntimeException failure) {
+      server.close();
+      throw failure;
+    }
+  }
+
+  DivisionInfo getInfo() {
+    return division.getInfo();
+  }
+
+  Collection<RaftPeer> getPeers() {
+    return division.getRaftConf().getCurrentPeers();
+  }
+
+  /** Returns the end of the log, which may lie in the snapshot. */
+  TermIndex readLastEntry() {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    if (last != null) {
+      return last;
+    }
+    return snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
+  }
+
+  byte[] handleRequest(RpcChannel.Request request) throws IOException {
+    return MessengerRpc.dispatchRequest(server, request);
+  }
+
+  CompletableFuture<RaftClientReply> append(byte[] entry) throws IOException {
+    return server.submitClientRequestAsync(
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(server.getId())
+            .setGroupId(getGroupId())
+            .setCallId(nextCallId.incrementAndGet())
+            .setMessage(Message.valueOf(ByteString.copyFrom(entry)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build());
+  }
+
+  /** Lets {@code peer} catch up, then puts it in the place of its node's previous voter. */
+  CompletableFuture<RaftClientReply> replacePeer(RaftPeer peer) throws IOException {
+    int nodeId = PeerIds.getNodeId(peer.getId());
+    List<RaftPeer> peers =
+        Stream.concat(
+                getPeers().stream().filter(other -> PeerIds.getNodeId(other.getId()) != nodeId),
+                Stream.of(peer))
+            .toList();
+    return server.setConfigurationAsync(
+        new SetConfigurationRequest(
+            clientId, server.getId(), getGroupId(), nextCallId.incrementAndGet(), peers));
+  }
+
+  /**
+   * Starts an election now, as if {@code leaderId} had transferred leadership. Ratis refuses if the
+   * term has moved on.
+   */
+  void startElection(RaftPeerId leaderId) throws IOException {
+    server.startLeaderElection(
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(leaderId.toByteString())
+                    .setReplyId(server.getId().toByteString())
+                    .setRaftGroupId(
+                        RaftGroupIdProto.newBuilder().setId(getGroupId().toByteString())))
+            .setLeaderLastEntry(readLastEntry().toProto())
+            .build());
+  }
+
+  void close() throws IOException {
+    server.close();
+  }
+
+  private RaftGroupId getGroupId() {
+    return division.getMemberId().getGroupId();
+  }
+
+  /** Checks for the losses that Ratis's own recovery accepts. */
+  private void verifyLog(long minimumIndex) throws IOException {
+    RaftLog log = division.getRaftLog();
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    long snapshotIndex = snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
+    TermIndex last = readLastEntry();
+    if ((minimumIndex > 0 && Math.max(last.getIndex(), snapshotIndex) < minimumIndex)
+        || log.getStartIndex() > snapshotIndex + 1
+        || getInfo().getCurrentTerm() < last.getTerm()) {
+      throw new IOException(
+          "the log is incomplete: snapshotIndex=%d, startIndex=%d, lastEntry=%s, minimumIndex=%d, term=%d"
+              .formatted(
+                  snapshotIndex,
+                  log.getStartIndex(),
+                  last,
+                  minimumIndex,
+                  getInfo().getCurrentTerm()));
+    }
+  }
+}

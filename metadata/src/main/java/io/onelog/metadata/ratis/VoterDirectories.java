@@ -1,0 +1,69 @@
+package io.onelog.metadata.ratis;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+
+/** The storage of a node's voters: one directory per voter id. All methods block. */
+final class VoterDirectories {
+  private static final int PROBE_BYTES = 8 << 20;
+
+  private final Path root;
+
+  VoterDirectories(Path root) {
+    this.root = root;
+  }
+
+  /** Makes a file's contents or a directory's entries durable. */
+  static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  /** Makes {@code directory} and everything in it durable. */
+  static void syncTree(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList()) {
+        syncPath(path);
+      }
+    }
+  }
+
+  Path getDirectory(long voterId) {
+    return root.resolve("voter-" + Long.toHexString(voterId));
+  }
+
+  /** Returns whether the disk takes more data than a voter writes when it starts. */
+  boolean isWritable() {
+    try {
+      Path probe = Files.createDirectories(root).resolve("probe");
+      try {
+        Files.write(
+            probe,
+            new byte[PROBE_BYTES],
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.SYNC);
+      } finally {
+        Files.deleteIfExists(probe);
+      }
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Deletes the directories of all voters but {@code voterId}. */
+  void deleteOthers(long voterId) throws IOException {
+    try (Stream<Path> paths = Files.list(root)) {
+      for (Path path : paths.filter(path -> !path.equals(getDirectory(voterId))).toList()) {
+        FileUtils.deleteFully(path);
+      }
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package io.onelog.metadata.ratis;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.HostPort;
+import io.onelog.metadata.consensus.ConsensusLog;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs three real Ratis voters, with threads, sockets and files. */
+class RatisConsensusLogTest {
+  private static final Map<Integer, Long> FOUNDERS = Map.of(0, 10L, 1, 11L, 2, 12L);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+
+  private final List<HostPort> addresses = new ArrayList<>();
+  private final Map<Integer, TestVoter> voters = new TreeMap<>();
+  private final List<String> expectedEntries = new ArrayList<>();
+  private Path directory;
+
+  @BeforeEach
+  void startVoters(@TempDir Path temporaryDirectory) throws IOException {
+    directory = temporaryDirectory;
+    while (addresses.size() < FOUNDERS.size()) {
+      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        HostPort address =
+            new HostPort(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
+        if (!addresses.contains(address)) {
+          addresses.add(address);
+        }
+      }
+    }
+    FOUNDERS.forEach((nodeId, voterId) -> startVoter(nodeId, voterId, 0));
+  }
+
+  @AfterEach
+  void stopVoters() {
+    List.copyOf(voters.keySet()).forEach(this::stopVoter);
+  }
+
+  @Test
+  void shouldKeepEntriesAcrossFailoverAndRestartOfAllVoters() throws IOException {
+    commitEntries(50);
+    stopVoter(waitForLeader());
+    commitEntries(30);
+    stopVoters();
+    assertThat(listFiles(0, "log_0-")).as("purged segments").isEmpty();
+
+    FOUNDERS.forEach((nodeId, voterId) -> startVoter(nodeId, voterId, 40));
+    commitEntries(1);
+    waitForConvergence();
+    assertThat(voters.values()).allMatch(voter -> voter.hasLoadedSnapshot && !voter.isDamaged);
+  }
+
+  @Test
+  void shouldAdmitNewVoterIdOnlyAfterItHasCaughtUpFromSnapshot() {
+    commitEntries(70);
+    stopVoter(2);
+    TestVoter replacement = startVoter(2, 22, 0);
+    commitEntries(5);
+    assertThat(replacement.state.entries()).isEmpty();
+
+    waitUntil(
+        () -> {
+          voters.values().forEach(voter -> voter.ensureVoter(2, 22));
+          return !Files.exists(directory.resolve("2/voter-c"));
+        });
+    assertThat(replacement.hasLoadedSnapshot).isTrue();
+    commitEntries(1);
+    stopVoter(0);
+    stopVoter(2);
+    startVoter(2, 22, 70);
+    commitEntries(5);
+    waitForConvergence();
+  }
+
+  @Test
+  void shouldLoseLeadershipWithoutMajority() {
+    int leaderId = waitForLeader();
+    stopVoter((leaderId + 1) % 3);
+    stopVoter((leaderId + 2) % 3);
+    TestVoter leader = requireNonNull(voters.get(leaderId));
+    leader.append("uncommitted");
+    waitUntil(() -> !leader.isLeader);
+    assertThat(leader.state.entries()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"log_inprogress, 5", "snapshot., 30"})
+  void shouldReportDamagedFile(String namePrefix, int entryCount) throws IOException {
+    commitEntries(entryCount);
+    waitForConvergence();
+    TestVoter stopped = stopVoter(1);
+    for (Path file : listFiles(1, namePrefix)) {
+      byte[] contents = Files.readAllBytes(file);
+      contents[20] ^= 1;
+      Files.write(file, contents);
+    }
+    TestVoter restarted = startVoter(1, stopped.voterId, stopped.state.index());
+    waitUntil(() -> restarted.isDamaged);
+    assertThat(restarted.state.entries()).isEmpty();
+  }
+
+  @Test
+  void shouldCutTornTailOnEveryVoter() throws IOException {
+    commitEntries(5);
+    waitForConvergence();
+    for (int nodeId : List.copyOf(voters.keySet())) {
+      stopVoter(nodeId);
+      for (Path file : listFiles(nodeId, "log_inprogress")) {
+        Files.write(file, new byte[] {40, 8, 1, 16, 99, 0, 0, 0}, StandardOpenOption.APPEND);
+      }
+    }
+    FOUNDERS.forEach((nodeId, voterId) -> startVoter(nodeId, voterId, 5));
+    commitEntries(1);
+    waitForConvergence();
+    assertThat(voters.values()).noneMatch(voter -> voter.isDamaged);
+  }
+
+  private TestVoter startVoter(int nodeId, long voterId, long minimumIndex) {
+    TestVoter voter =
+        new TestVoter(
+            nodeId,
+            addresses,
+            directory.resolve(Integer.toString(nodeId)),
+            new ConsensusLog.Membership(7, voterId, FOUNDERS, minimumIndex));
+    voters.put(nodeId, voter);
+    return voter;
+  }
+
+  private TestVoter stopVoter(int nodeId) {
+    TestVoter voter = requireNonNull(voters.remove(nodeId));
+    voter.stop();
+    assertThat(voter.failures).isEmpty();
+    return voter;
+  }
+
+  private int waitForLeader() {
+    List<Integer> leaderIds = new ArrayList<>();
+    waitUntil(
+        () -> {
+          voters.keySet().stream()
+              .filter(nodeId -> requireNonNull(voters.get(nodeId)).isLeader)
+              .forEach(leaderIds::add);
+          return !leaderIds.isEmpty();
+        });
+    return leaderIds.getFirst();
+  }
+
+  private void commitEntries(int count) {
+    for (int index = 0; index < count; index++) {
+      String entry = "entry-" + expectedEntries.size();
+      expectedEntries.add(entry);
+      waitUntil(
+          () -> {
+            TestVoter leader = requireNonNull(voters.get(waitForLeader()));
+            leader.append(entry);
+            return tryWaitUntil(() -> leader.state.entries().contains(entry), RETRY_INTERVAL);
+          });
+    }
+  }
+
+  private void waitForConvergence() {
+    waitUntil(
+        () ->
+            voters.values().stream()
+                .allMatch(voter -> voter.state.entries().equals(expectedEntries)));
+  }
+
+  private List<Path> listFiles(int nodeId, String namePrefix) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory.resolve(Integer.toString(nodeId)))) {
+      return paths
+          .filter(
+              path ->
+                  path.getFileName().toString().startsWith(namePrefix)
+                      && !path.toString().endsWith(".md5"))
+          .toList();
+    }
+  }
+
+  private static void waitUntil(BooleanSupplier condition) {
+    assertThat(tryWaitUntil(condition, TIMEOUT)).as("condition within %s", TIMEOUT).isTrue();
+  }
+
+  private static boolean tryWaitUntil(BooleanSupplier condition, Duration timeout) {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        return false;
+      }
+      LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
+    }
+    return true;
+  }
+}

@@ -1,0 +1,117 @@
+package io.onelog.metadata.ratis;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.onelog.core.Environment;
+import io.onelog.core.HostPort;
+import io.onelog.core.codec.RecordCodec;
+import io.onelog.metadata.consensus.ConsensusLog;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.NetworkMessenger;
+import io.onelog.transport.TransportConfig;
+import io.onelog.transport.netty.NettyEventLoop;
+import io.onelog.transport.netty.NettyNetwork;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** A Ratis voter on its own loop and loopback socket, whose state is the list of its entries. */
+final class TestVoter implements ConsensusLog.Listener {
+  private static final RatisConfig CONFIG =
+      new RatisConfig(Duration.ofMillis(300), Duration.ofSeconds(1), 20, 1024);
+  private static final RecordCodec<State> STATE_CODEC = RecordCodec.of(State.class);
+
+  record State(long index, List<String> entries) {}
+
+  final long voterId;
+  final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  volatile State state = new State(0, List.of());
+  volatile boolean isLeader;
+  volatile boolean isDamaged;
+  volatile boolean hasLoadedSnapshot;
+
+  private final NettyEventLoop loop;
+  private final ConsensusLog log;
+
+  TestVoter(
+      int nodeId, List<HostPort> addresses, Path directory, ConsensusLog.Membership membership) {
+    voterId = membership.voterId();
+    loop = new NettyEventLoop("voter-" + nodeId, failures::add);
+    log =
+        loop.call(
+            () -> {
+              Environment environment = new Environment(loop, new SimpleMeterRegistry());
+              NetworkMessenger messenger =
+                  new NetworkMessenger(
+                      environment,
+                      new NettyNetwork(loop, false),
+                      Endpoint.ofNode(nodeId),
+                      TransportConfig.DEFAULT);
+              messenger.listen(addresses.get(nodeId), addresses.get(nodeId));
+              for (int peerId = 0; peerId < addresses.size(); peerId++) {
+                messenger.setAddress(peerId, addresses.get(peerId));
+              }
+              return RatisConsensusLog.create(environment, messenger, directory, CONFIG);
+            });
+    loop.execute(() -> log.open(membership, this));
+  }
+
+  void append(String entry) {
+    loop.execute(() -> log.append(entry.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  void ensureVoter(int nodeId, long newVoterId) {
+    loop.execute(() -> log.ensureVoter(nodeId, newVoterId));
+  }
+
+  void stop() {
+    loop.call(
+        () -> {
+          log.close();
+          return true;
+        });
+    loop.close();
+  }
+
+  /** Ignores an entry that a retry has repeated, as the controller does. */
+  @Override
+  public void onCommitted(long index, byte[] entry) {
+    state =
+        new State(
+            index,
+            Stream.concat(
+                    state.entries().stream(), Stream.of(new String(entry, StandardCharsets.UTF_8)))
+                .distinct()
+                .toList());
+  }
+
+  @Override
+  public void onSnapshot(long index, byte[] snapshot) {
+    state = STATE_CODEC.decode(snapshot);
+    hasLoadedSnapshot = true;
+  }
+
+  @Override
+  public Supplier<byte[]> captureSnapshot() {
+    State captured = state;
+    return () -> STATE_CODEC.encode(captured);
+  }
+
+  @Override
+  public void onLeadershipAcquired(long term) {
+    isLeader = true;
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    isLeader = false;
+  }
+
+  @Override
+  public void onStorageDamaged() {
+    isDamaged = true;
+  }
+}
