@@ -1,7 +1,10 @@
 package io.onelog.stream.client;
 
+import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.metadata.MetadataView;
 import io.onelog.stream.mapping.Publication;
+import io.onelog.transport.Messenger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,12 @@ public interface PublishClient {
 
   /** The {@code packetId} of a publish that the shard does not deduplicate. */
   int NO_PACKET_ID = 0;
+
+  /** Creates the client of a gateway. An endpoint may have only one client per boot. */
+  static PublishClient create(
+      Environment environment, PublishConfig config, Messenger messenger, MetadataView view) {
+    return new WriteDispatcher(environment, config, messenger, view).getPublishClient();
+  }
 
   /**
    * Returns the shard of the topic of {@code publication}, and stores the record key in it. It
@@ -41,7 +50,8 @@ public interface PublishClient {
    * @param shard the result of {@link #resolve} for the current topic of {@code publication}
    * @param packetId the QoS 2 packet id to hold, or {@link #NO_PACKET_ID}. An id that is already
    *     held appends nothing. An id for a session that is not open in the shard is fenced.
-   * @return false, with no later completion, if the record exceeds {@code maxBatchBytes}
+   * @return false, with no later completion, if the record exceeds {@link
+   *     PublishConfig#maxRecordBytes}
    */
   boolean publish(
       ShardId shard,

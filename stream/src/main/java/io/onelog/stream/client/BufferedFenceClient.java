@@ -1,0 +1,39 @@
+package io.onelog.stream.client;
+
+import io.onelog.core.ShardId;
+import io.onelog.stream.protocol.Operation;
+import io.onelog.stream.protocol.OperationType;
+
+/** Encodes a session shard's requests into the channels of its writer. */
+final class BufferedFenceClient implements FenceClient {
+  private final Writer writer;
+
+  BufferedFenceClient(Writer writer) {
+    this.writer = writer;
+  }
+
+  @Override
+  public void openSession(ShardId shard, long sessionId, long connectionEpoch, Runnable onDone) {
+    submit(shard, OperationType.OPEN_SESSION, sessionId, connectionEpoch, onDone);
+  }
+
+  @Override
+  public void closeSession(ShardId shard, long sessionId, Runnable onDone) {
+    submit(shard, OperationType.CLOSE_SESSION, sessionId, 0, onDone);
+  }
+
+  @Override
+  public void cancel() {
+    writer.cancel();
+  }
+
+  private void submit(
+      ShardId shard, OperationType type, long sessionId, long connectionEpoch, Runnable onDone) {
+    if (writer.isCancelled()) {
+      return;
+    }
+    Channel channel = writer.getOrCreateChannel(shard);
+    Operation.writeHeader(channel.startOperation(), type, sessionId, connectionEpoch, 0);
+    channel.finishOperation((_, _) -> onDone.run(), 0);
+  }
+}

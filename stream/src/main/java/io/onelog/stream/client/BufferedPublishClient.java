@@ -1,0 +1,94 @@
+package io.onelog.stream.client;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.MetadataView;
+import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.mapping.RecordEncoder;
+import io.onelog.stream.mapping.TopicResolver;
+import io.onelog.stream.protocol.Operation;
+import io.onelog.stream.protocol.OperationType;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes publishes and releases straight into the channels of an endpoint's writer. */
+final class BufferedPublishClient implements PublishClient {
+  private final EventLoop loop;
+  private final int maxRecordBytes;
+  private final TopicResolver resolver;
+  private final Writer writer;
+  private final RecordEncoder encoder = new RecordEncoder();
+  private final Counter oversizedRecords;
+  private final Counter capacityWaits;
+
+  BufferedPublishClient(
+      Environment environment, PublishConfig config, MetadataView view, Writer writer) {
+    this.loop = environment.loop();
+    this.maxRecordBytes = config.maxRecordBytes();
+    this.resolver = new TopicResolver(view);
+    this.writer = writer;
+    oversizedRecords = environment.metrics().counter("onelog.stream.client.refused.too.large");
+    capacityWaits = environment.metrics().counter("onelog.stream.client.capacity.waits");
+  }
+
+  @Override
+  public @Nullable ShardId resolve(Publication publication) {
+    return resolver.resolve(publication);
+  }
+
+  @Override
+  public boolean hasCapacity(ShardId shard) {
+    Channel channel = writer.findChannel(shard);
+    return channel == null || channel.hasCapacity();
+  }
+
+  @Override
+  public void awaitCapacity(ShardId shard, Runnable callback) {
+    if (hasCapacity(shard)) {
+      loop.execute(callback);
+    } else {
+      capacityWaits.increment();
+      writer.getOrCreateChannel(shard).addCapacityWaiter(callback);
+    }
+  }
+
+  @Override
+  public boolean publish(
+      ShardId shard,
+      Publication publication,
+      long sessionId,
+      long connectionEpoch,
+      int packetId,
+      PublishListener listener,
+      int token) {
+    Channel channel = writer.getOrCreateChannel(shard);
+    WireWriter output = channel.startOperation();
+    int operationStart = output.getSize();
+    Operation.writeHeader(output, OperationType.PUBLISH, sessionId, connectionEpoch, packetId);
+    int bodyStart = Operation.startBody(output, loop.getWallClockMillis());
+    encoder.writeBody(publication, output);
+    if (Operation.finishBody(output, bodyStart) > maxRecordBytes) {
+      output.truncate(operationStart);
+      oversizedRecords.increment();
+      return false;
+    }
+    channel.finishOperation(listener, token);
+    return true;
+  }
+
+  @Override
+  public void release(
+      ShardId shard,
+      long sessionId,
+      long connectionEpoch,
+      int packetId,
+      PublishListener listener,
+      int token) {
+    Channel channel = writer.getOrCreateChannel(shard);
+    Operation.writeHeader(
+        channel.startOperation(), OperationType.RELEASE, sessionId, connectionEpoch, packetId);
+    channel.finishOperation(listener, token);
+  }
+}

@@ -1,0 +1,237 @@
+package io.onelog.stream.client;
+
+import static io.onelog.core.Invariants.checkInvariant;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.core.loop.Cancellable;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.stream.protocol.ChannelId;
+import io.onelog.stream.protocol.Section;
+import io.onelog.stream.protocol.SectionResult;
+import io.onelog.transport.Endpoint;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers one writer's operations to one shard with go-back-N. The leader accepts sequences only
+ * in order, so after any fault the channel resends from its oldest operation. After a refusal or a
+ * timeout the window shrinks to that one operation, and doubles with each commit, so that retries
+ * do not add to an overload.
+ */
+final class Channel {
+  private final WriteDispatcher dispatcher;
+  private final Writer writer;
+  private final ShardId shard;
+  private final OperationBuffer buffer = new OperationBuffer();
+  private final ArrayDeque<Runnable> capacityWaiters = new ArrayDeque<>(0);
+
+  private @Nullable Endpoint leader;
+  private int leaderEpoch;
+  private long attempt;
+  private long sendSequence;
+  private long lastProgressNanos;
+  private int windowBytes;
+  private Duration backoff = Duration.ZERO;
+  private @Nullable Cancellable backoffTimer;
+  private boolean isQueuedForSend;
+  private boolean isClosed;
+
+  Channel(WriteDispatcher dispatcher, Writer writer, ShardId shard) {
+    this.dispatcher = dispatcher;
+    this.writer = writer;
+    this.shard = shard;
+  }
+
+  WireWriter startOperation() {
+    return buffer.startOperation();
+  }
+
+  /** Adds the operation that was written since {@link #startOperation}. */
+  void finishOperation(PublishListener listener, int token) {
+    int previousBytes = buffer.getSizeBytes();
+    buffer.finishOperation(listener, token);
+    writer.addBufferedBytes(buffer.getSizeBytes() - previousBytes);
+    requestSend();
+  }
+
+  /** An empty channel has capacity, so a waiter is always followed by a completion. */
+  boolean hasCapacity() {
+    return buffer.isEmpty() || writer.allowsGrowth(buffer.getSizeBytes());
+  }
+
+  void addCapacityWaiter(Runnable waiter) {
+    capacityWaiters.add(waiter);
+  }
+
+  private void requestSend() {
+    if (!isQueuedForSend) {
+      isQueuedForSend = true;
+      dispatcher.enqueueForSend(this);
+    }
+  }
+
+  /** Appends what may be sent now to the dispatcher's frames. */
+  void send(ClusterMetadata metadata, long nowNanos) {
+    isQueuedForSend = false;
+    if (metadata.isStreamDeleted(shard.streamId()) && !isClosed) {
+      writer.removeChannel(shard);
+      close();
+      failAll();
+      return;
+    }
+    followLeader(metadata.getShard(shard));
+    if (isClosed || leader == null || backoffTimer != null || buffer.isEmpty()) {
+      return;
+    }
+    long firstSequence = buffer.getFirstSequence();
+    if (sendSequence == firstSequence) {
+      lastProgressNanos = nowNanos;
+    }
+    ChannelId id = new ChannelId(shard, writer.getId(), writer.getEpoch());
+    int runBytes = Math.min(windowBytes, getConfig().frameBytes());
+    while (sendSequence < buffer.getEndSequence()
+        && buffer.getBytesBefore(sendSequence) <= windowBytes) {
+      long end = buffer.findRunEnd(sendSequence, runBytes);
+      new Section(id, attempt, firstSequence, sendSequence, buffer.sliceRun(sendSequence, end))
+          .write(dispatcher.startSection(leader));
+      sendSequence = end;
+    }
+  }
+
+  private void followLeader(@Nullable ShardInfo info) {
+    if (info == null || !info.hasLeader()) {
+      leader = null;
+    } else if (leader == null || info.leaderEpoch() != leaderEpoch) {
+      leader = Endpoint.ofNode(info.leaderId());
+      leaderEpoch = info.leaderEpoch();
+      rewind(ResendReason.LEADER_CHANGE);
+      windowBytes = getConfig().maxShardBufferBytes();
+      resetBackoff();
+    }
+  }
+
+  void onMetadataChanged(ClusterMetadata metadata) {
+    if (!buffer.isEmpty() || metadata.isStreamDeleted(shard.streamId())) {
+      requestSend();
+    }
+  }
+
+  void onCommitted(SectionResult.Committed result) {
+    checkInvariant(
+        result.endSequence() <= buffer.getEndSequence(),
+        "committed endSequence=%d exceeds submitted endSequence=%d, channel=%s",
+        result.endSequence(),
+        buffer.getEndSequence(),
+        result.channel());
+    if (result.endSequence() <= buffer.getFirstSequence()) {
+      return;
+    }
+    lastProgressNanos = dispatcher.getLoop().getMonotonicNanos();
+    sendSequence = Math.max(sendSequence, result.endSequence());
+    windowBytes =
+        Math.min(
+            getConfig().maxShardBufferBytes(), Math.max(2 * windowBytes, getConfig().frameBytes()));
+    resetBackoff();
+    while (!isClosed && buffer.getFirstSequence() < result.endSequence()) {
+      boolean isFenced = result.fenced().contains(buffer.getFirstSequence());
+      completeFirst(isFenced ? PublishOutcome.FENCED : PublishOutcome.COMMITTED);
+    }
+    while (!capacityWaiters.isEmpty() && hasCapacity()) {
+      capacityWaiters.remove().run();
+    }
+    if (sendSequence < buffer.getEndSequence()) {
+      requestSend();
+    }
+  }
+
+  void onRefused(long refusedAttempt) {
+    if (refusedAttempt == attempt) {
+      retryAfterBackoff(ResendReason.REFUSAL);
+    }
+  }
+
+  void onDisconnected(Endpoint peer) {
+    if (peer.equals(leader)) {
+      retryAfterBackoff(ResendReason.DISCONNECT);
+    }
+  }
+
+  /** Resends after a timeout, frees an idle buffer, and returns whether to check again. */
+  boolean checkProgress(long nowNanos) {
+    if (nowNanos - lastProgressNanos < getConfig().resendTimeout().toNanos()) {
+      return true;
+    }
+    if (buffer.isEmpty()) {
+      buffer.shrink();
+      return false;
+    }
+    retryAfterBackoff(ResendReason.TIMEOUT);
+    return true;
+  }
+
+  /** Stops all sending and all completions. */
+  void close() {
+    isClosed = true;
+    cancelBackoffTimer();
+  }
+
+  private void failAll() {
+    while (!buffer.isEmpty() && !writer.isCancelled()) {
+      dispatcher.countDeletedStreamOperation();
+      completeFirst(PublishOutcome.STREAM_DELETED);
+    }
+    while (!capacityWaiters.isEmpty()) {
+      capacityWaiters.remove().run();
+    }
+  }
+
+  private void completeFirst(PublishOutcome outcome) {
+    writer.addBufferedBytes(-buffer.getBytesBefore(buffer.getFirstSequence() + 1));
+    buffer.completeFirst(outcome);
+  }
+
+  private void retryAfterBackoff(ResendReason reason) {
+    if (sendSequence == buffer.getFirstSequence()) {
+      return;
+    }
+    rewind(reason);
+    windowBytes = 0;
+    backoff = backoff.isZero() ? getConfig().minRetryBackoff() : backoff.multipliedBy(2);
+    if (backoff.compareTo(getConfig().maxRetryBackoff()) > 0) {
+      backoff = getConfig().maxRetryBackoff();
+    }
+    backoffTimer = dispatcher.getLoop().schedule(backoff, this::endBackoff);
+  }
+
+  private void endBackoff() {
+    backoffTimer = null;
+    requestSend();
+  }
+
+  private void rewind(ResendReason reason) {
+    if (sendSequence > buffer.getFirstSequence()) {
+      dispatcher.countResend(reason);
+      sendSequence = buffer.getFirstSequence();
+      attempt++;
+    }
+  }
+
+  private void resetBackoff() {
+    backoff = Duration.ZERO;
+    cancelBackoffTimer();
+  }
+
+  private void cancelBackoffTimer() {
+    if (backoffTimer != null) {
+      backoffTimer.cancel();
+      backoffTimer = null;
+    }
+  }
+
+  private PublishConfig getConfig() {
+    return dispatcher.getConfig();
+  }
+}

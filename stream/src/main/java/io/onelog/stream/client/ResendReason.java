@@ -1,0 +1,9 @@
+package io.onelog.stream.client;
+
+/** Why a channel went back to its oldest operation. */
+enum ResendReason {
+  LEADER_CHANGE,
+  REFUSAL,
+  DISCONNECT,
+  TIMEOUT
+}

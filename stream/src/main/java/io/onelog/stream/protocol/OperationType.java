@@ -1,0 +1,30 @@
+package io.onelog.stream.protocol;
+
+import io.onelog.core.codec.DecodeException;
+
+/** What an {@link Operation} does. */
+public enum OperationType {
+  PUBLISH(0),
+  RELEASE(1),
+  OPEN_SESSION(2),
+  CLOSE_SESSION(3);
+
+  private static final OperationType[] BY_CODE = values();
+
+  private final int code;
+
+  OperationType(int code) {
+    this.code = code;
+  }
+
+  int getCode() {
+    return code;
+  }
+
+  static OperationType fromCode(int code) {
+    if (code < 0 || code >= BY_CODE.length) {
+      throw new DecodeException("operation type code=" + code + " is unknown");
+    }
+    return BY_CODE[code];
+  }
+}

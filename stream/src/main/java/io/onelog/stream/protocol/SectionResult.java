@@ -1,0 +1,48 @@
+package io.onelog.stream.protocol;
+
+import io.onelog.core.codec.WireReader;
+import io.onelog.core.codec.WireWriter;
+
+/**
+ * A shard leader's answer on one channel.
+ *
+ * <pre>
+ * ChannelId, int8 isCommitted
+ * committed: unsigned varint endSequence, sequence list
+ * refused:   unsigned varint attempt
+ * </pre>
+ */
+public sealed interface SectionResult {
+  ChannelId channel();
+
+  void write(WireWriter output);
+
+  static SectionResult read(WireReader input) {
+    ChannelId channel = ChannelId.read(input);
+    return input.readBoolean()
+        ? new Committed(channel, input.readUnsignedVarint(), SequenceList.read(input))
+        : new Refused(channel, input.readUnsignedVarint());
+  }
+
+  /**
+   * Every operation below {@code endSequence} is decided for good. It is cumulative, so a lost
+   * result is repaired by the next.
+   *
+   * @param fenced includes every fenced operation whose outcome the writer may not know yet
+   */
+  record Committed(ChannelId channel, long endSequence, SequenceList fenced)
+      implements SectionResult {
+    @Override
+    public void write(WireWriter output) {
+      fenced.write(channel.write(output).writeBoolean(true).writeUnsignedVarint(endSequence));
+    }
+  }
+
+  /** A section of {@code attempt} was not accepted, or its outcome is unknown. */
+  record Refused(ChannelId channel, long attempt) implements SectionResult {
+    @Override
+    public void write(WireWriter output) {
+      channel.write(output).writeBoolean(false).writeUnsignedVarint(attempt);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.onelog.stream.shard;
+
+import io.onelog.replication.Replica;
+import io.onelog.stream.record.BatchWriter;
+import io.onelog.stream.shard.EntryBufferPool.EntryBuffer;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Merges a leader's accepted requests into one entry per group commit, and holds their replies. */
+final class EntryAppender {
+  private final ShardContext context;
+  private final Replica replica;
+  private final ArrayDeque<CommitWaiter> waiters = new ArrayDeque<>();
+  private final LongArrayQueue waiterIndexes = new LongArrayQueue(-1);
+  private @Nullable EntryBuffer openEntry;
+
+  EntryAppender(ShardContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+  }
+
+  /** Returns the entry that the next flush appends. It is valid until then. */
+  EntryBuffer getOpenEntry() {
+    if (openEntry == null) {
+      openEntry = context.bufferPool().acquire(replica.getEndOffset(), replica.getLeaderEpoch());
+      replica.requestFlush();
+    }
+    return openEntry;
+  }
+
+  boolean isFull() {
+    return openEntry != null
+        && openEntry.changes().getSize() + openEntry.batches().getSizeBytes()
+            >= context.config().entryBytes();
+  }
+
+  /**
+   * Holds {@code waiter} until everything accepted so far is committed. Something must be
+   * uncommitted.
+   */
+  void awaitCommit(CommitWaiter waiter) {
+    waiters.add(waiter);
+    waiterIndexes.addLong(replica.getLastIndex() + (openEntry == null ? 0 : 1));
+  }
+
+  void flush() {
+    EntryBuffer entry = openEntry;
+    if (entry == null) {
+      return;
+    }
+    openEntry = null;
+    BatchWriter batches = entry.batches();
+    ByteBuffer records = batches.finish();
+    long maxTimestamp = batches.getMaxTimestamp();
+    if (maxTimestamp < 0 && batches.getRecordCount() > 0) {
+      // Retention would take records without timestamps for very old ones.
+      maxTimestamp = context.loop().getWallClockMillis();
+    }
+    replica.append(entry.changes().getView(), records, batches.getRecordCount(), maxTimestamp);
+    context.metrics().appendedEntries.increment();
+    context.metrics().appendedRecords.increment(batches.getRecordCount());
+    context.bufferPool().release(entry);
+  }
+
+  void onCommit(long commitIndex) {
+    while (!waiters.isEmpty() && waiterIndexes.peekLong() <= commitIndex) {
+      removeWaiter().onCommitted();
+    }
+  }
+
+  void abortWaiters() {
+    while (!waiters.isEmpty()) {
+      removeWaiter().onAborted();
+    }
+  }
+
+  private CommitWaiter removeWaiter() {
+    waiterIndexes.pollLong();
+    return waiters.remove();
+  }
+}

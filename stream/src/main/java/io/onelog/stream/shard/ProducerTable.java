@@ -1,0 +1,123 @@
+package io.onelog.stream.shard;
+
+import io.onelog.stream.record.InvalidBatchException;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.record.RecordBatch;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The latest batches of each idempotent Kafka producer in one shard. */
+final class ProducerTable {
+  /** Kafka clients keep at most this many batches of a partition in flight. */
+  private static final int REMEMBERED_BATCH_COUNT = 5;
+
+  /** Ordered from the least to the most recently active producer. */
+  private final LinkedHashMap<Long, ArrayDeque<Batch>> batchesByProducer = new LinkedHashMap<>();
+
+  private long maxExpiredProducerId = RecordBatch.NO_PRODUCER_ID;
+  private long loggedTimeMs;
+
+  /**
+   * An appended batch.
+   *
+   * @param loggedTimeMs the time for which the shard had been led, which no clock jump affects
+   */
+  record Batch(
+      long producerId,
+      int epoch,
+      int baseSequence,
+      int recordCount,
+      long baseOffset,
+      long loggedTimeMs) {
+
+    /** Sequences wrap to 0 after {@link Integer#MAX_VALUE}. */
+    int getNextSequence() {
+      return (baseSequence + recordCount) & Integer.MAX_VALUE;
+    }
+  }
+
+  /** Returns the appended batch that {@code batch} repeats, if it is still remembered. */
+  @Nullable Batch findDuplicate(RecordBatch batch) {
+    ArrayDeque<Batch> batches = batchesByProducer.get(batch.getProducerId());
+    if (batches != null) {
+      for (Batch appended : batches) {
+        if (appended.epoch() == batch.getProducerEpoch()
+            && appended.baseSequence() == batch.getBaseSequence()
+            && appended.recordCount() == batch.getRecordCount()) {
+          return appended;
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Checks that {@code batch} is its producer's next one. An unknown producer must start at 0
+   * unless its state may have expired; otherwise a later batch could overtake a refused first one.
+   *
+   * @throws InvalidBatchException if it is not
+   */
+  void checkSequence(RecordBatch batch) {
+    ArrayDeque<Batch> batches = batchesByProducer.get(batch.getProducerId());
+    if (batches == null && batch.getProducerId() <= maxExpiredProducerId) {
+      return;
+    }
+    Batch last = batches == null ? null : batches.getLast();
+    if (last != null && batch.getProducerEpoch() < last.epoch()) {
+      throw new InvalidBatchException(
+          ProduceError.INVALID_PRODUCER_EPOCH,
+          "producerEpoch=" + batch.getProducerEpoch() + " is below currentEpoch=" + last.epoch());
+    }
+    int expectedSequence =
+        last != null && batch.getProducerEpoch() == last.epoch() ? last.getNextSequence() : 0;
+    if (batch.getBaseSequence() != expectedSequence) {
+      throw new InvalidBatchException(
+          ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER,
+          "baseSequence=" + batch.getBaseSequence() + ", expectedSequence=" + expectedSequence);
+    }
+  }
+
+  void addBatch(Batch batch) {
+    ArrayDeque<Batch> batches = batchesByProducer.get(batch.producerId());
+    if (batches == null || batches.getLast().epoch() != batch.epoch()) {
+      batches = new ArrayDeque<>(REMEMBERED_BATCH_COUNT);
+    } else if (batches.size() == REMEMBERED_BATCH_COUNT) {
+      batches.removeFirst();
+    }
+    batches.addLast(batch);
+    batchesByProducer.putLast(batch.producerId(), batches);
+    loggedTimeMs = Math.max(loggedTimeMs, batch.loggedTimeMs());
+  }
+
+  /** Returns the least recently active producer if it is due to expire, or else a negative id. */
+  long findExpiredProducer(ShardConfig config) {
+    if (batchesByProducer.isEmpty()) {
+      return RecordBatch.NO_PRODUCER_ID;
+    }
+    Batch oldest = batchesByProducer.firstEntry().getValue().getLast();
+    boolean isDue =
+        batchesByProducer.size() > config.maxProducerCount()
+            || loggedTimeMs - oldest.loggedTimeMs() > config.producerExpiry().toMillis();
+    return isDue ? oldest.producerId() : RecordBatch.NO_PRODUCER_ID;
+  }
+
+  void expireProducer(long producerId) {
+    batchesByProducer.remove(producerId);
+    maxExpiredProducerId = Math.max(maxExpiredProducerId, producerId);
+  }
+
+  long getMaxExpiredProducerId() {
+    return maxExpiredProducerId;
+  }
+
+  long getLoggedTimeMs() {
+    return loggedTimeMs;
+  }
+
+  /** Visits the batches in an order in which adding them rebuilds this table. */
+  void forEachBatch(Consumer<Batch> visitor) {
+    batchesByProducer.values().forEach(batches -> batches.forEach(visitor));
+  }
+}

@@ -1,0 +1,148 @@
+package io.onelog.stream.shard;
+
+import io.onelog.core.codec.WireReader;
+import io.onelog.replication.Replica;
+import io.onelog.stream.protocol.ChannelId;
+import io.onelog.stream.protocol.FrameBatcher;
+import io.onelog.stream.protocol.Operation;
+import io.onelog.stream.protocol.OperationType;
+import io.onelog.stream.protocol.Section;
+import io.onelog.stream.protocol.SectionResult;
+import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.shard.EntryBufferPool.EntryBuffer;
+import io.onelog.stream.shard.ShardMetrics.SectionRefusal;
+import io.onelog.transport.Endpoint;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Executes the operations of gateways and session shards on a leader, each once and in the order of
+ * its channel. An operation, its record and the channel's sequence are always in the same entry.
+ */
+final class SectionHandler {
+  private final ShardContext context;
+  private final Replica replica;
+  private final ShardState state;
+  private final EntryAppender appender;
+  private final Operation operation = new Operation();
+  private final LongArrayList newlyFenced = new LongArrayList();
+
+  private record Reply(FrameBatcher responses, Endpoint sender, SectionResult.Committed result)
+      implements CommitWaiter {
+    @Override
+    public void onCommitted() {
+      result.write(responses.startItem(sender));
+    }
+
+    /** The writer resends when it learns of the next leader. */
+    @Override
+    public void onAborted() {}
+  }
+
+  SectionHandler(ShardContext context, Replica replica, ShardState state, EntryAppender appender) {
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    this.appender = appender;
+  }
+
+  void handleSection(Endpoint sender, Section section) {
+    ChannelId channel = section.channel();
+    WriterState writer = state.findWriter(channel.writerId());
+    if (writer == null || writer.epoch() < channel.writerEpoch()) {
+      writer = new WriterState(channel.writerEpoch(), 0, SequenceList.EMPTY);
+    }
+    if (writer.epoch() > channel.writerEpoch()) {
+      context.refuseSection(sender, section, SectionRefusal.STALE_WRITER);
+    } else if (section.firstSequence() > writer.endSequence()) {
+      context.refuseSection(sender, section, SectionRefusal.SEQUENCE_GAP);
+    } else if (!replica.isWritable()) {
+      context.refuseSection(sender, section, SectionRefusal.NOT_WRITABLE);
+    } else {
+      executeSection(sender, section, writer);
+    }
+  }
+
+  private void executeSection(Endpoint sender, Section section, WriterState initialWriter) {
+    ChannelId channel = section.channel();
+    WireReader input = new WireReader(section.operations());
+    long sequence = section.firstSequence();
+    long endSequence = initialWriter.endSequence();
+    SequenceList fenced = initialWriter.fenced().withoutBefore(section.completedSequence());
+    for (; input.hasRemaining() && sequence < endSequence; sequence++) {
+      operation.read(input);
+      context.metrics().duplicateOperations.increment();
+    }
+    // A section of duplicates also writes an entry, whose commit implies that of the originals.
+    do {
+      EntryBuffer entry = appender.getOpenEntry();
+      for (; input.hasRemaining() && !appender.isFull(); endSequence++) {
+        operation.read(input);
+        if (!executeOperation(entry)) {
+          newlyFenced.addLong(endSequence);
+        }
+      }
+      fenced = drainNewlyFenced(fenced);
+      state.putWriter(
+          channel.writerId(),
+          new WriterState(channel.writerEpoch(), endSequence, fenced),
+          entry.changes());
+      appender.awaitCommit(
+          new Reply(
+              context.responses(),
+              sender,
+              new SectionResult.Committed(channel, endSequence, fenced)));
+      if (appender.isFull()) {
+        appender.flush();
+      }
+    } while (input.hasRemaining());
+  }
+
+  private SequenceList drainNewlyFenced(SequenceList fenced) {
+    if (newlyFenced.isEmpty()) {
+      return fenced;
+    }
+    context.metrics().fencedOperations.increment(newlyFenced.size());
+    SequenceList joined = fenced.withAppended(newlyFenced.toLongArray());
+    newlyFenced.clear();
+    return joined;
+  }
+
+  /** Returns false if the operation is fenced. */
+  private boolean executeOperation(EntryBuffer entry) {
+    long sessionId = operation.getSessionId();
+    OperationType type = operation.getType();
+    if ((type == OperationType.PUBLISH || type == OperationType.RELEASE) && !passFence(entry)) {
+      return false;
+    }
+    switch (type) {
+      case PUBLISH -> appendUnlessHeld(entry);
+      case RELEASE -> state.releasePacketId(sessionId, operation.getPacketId(), entry.changes());
+      case OPEN_SESSION ->
+          state.raiseSessionEpoch(sessionId, operation.getConnectionEpoch(), entry.changes());
+      case CLOSE_SESSION -> state.closeSession(sessionId, entry.changes());
+    }
+    return true;
+  }
+
+  /** Returns whether the operation's connection may write, and raises the fence to its epoch. */
+  private boolean passFence(EntryBuffer entry) {
+    SessionFence session = state.findSession(operation.getSessionId());
+    if (session == null) {
+      return operation.getType() == OperationType.PUBLISH && operation.getPacketId() == 0;
+    }
+    long epoch = operation.getConnectionEpoch();
+    if (epoch > session.getConnectionEpoch()) {
+      state.raiseSessionEpoch(operation.getSessionId(), epoch, entry.changes());
+    }
+    return epoch == session.getConnectionEpoch();
+  }
+
+  private void appendUnlessHeld(EntryBuffer entry) {
+    int packetId = operation.getPacketId();
+    if (packetId == 0 || state.holdPacketId(operation.getSessionId(), packetId, entry.changes())) {
+      entry.batches().appendRecord(operation.getTimestamp(), operation.getBody());
+    } else {
+      context.metrics().duplicatePacketIds.increment();
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.onelog.stream.shard;
+
+import java.time.Duration;
+
+/**
+ * Limits of the stream shards of a node.
+ *
+ * @param entryBytes the size at which an entry is appended before the next group commit
+ * @param maxBatchBytes the largest batch from a Kafka producer, as sent
+ * @param maxDecompressedBytes the largest decompressed size of the records of such a batch
+ * @param maxTimestampLead how far a produced timestamp may lie in the future, where it would hold
+ *     back retention
+ * @param producerExpiry how long a shard remembers a Kafka producer that has stopped writing
+ * @param maxProducerCount the producers per shard above which the least recent one expires early
+ */
+public record ShardConfig(
+    int entryBytes,
+    int maxBatchBytes,
+    int maxDecompressedBytes,
+    Duration maxTimestampLead,
+    Duration producerExpiry,
+    int maxProducerCount) {
+  public static final ShardConfig DEFAULT =
+      new ShardConfig(
+          512 << 10, 2 << 20, 16 << 20, Duration.ofHours(1), Duration.ofDays(1), 100_000);
+
+  public ShardConfig withEntryBytes(int newEntryBytes) {
+    return new ShardConfig(
+        newEntryBytes,
+        maxBatchBytes,
+        maxDecompressedBytes,
+        maxTimestampLead,
+        producerExpiry,
+        maxProducerCount);
+  }
+}

@@ -1,0 +1,34 @@
+package io.onelog.stream.shard;
+
+import io.onelog.core.loop.EventLoop;
+import io.onelog.stream.mapping.TopicResolver;
+import io.onelog.stream.protocol.FrameBatcher;
+import io.onelog.stream.protocol.Section;
+import io.onelog.stream.protocol.SectionResult;
+import io.onelog.stream.record.BatchValidator;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.shard.ShardMetrics.SectionRefusal;
+import io.onelog.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/** What all stream shards of a node share. */
+record ShardContext(
+    EventLoop loop,
+    ShardConfig config,
+    ShardMetrics metrics,
+    EntryBufferPool bufferPool,
+    BatchValidator validator,
+    TopicResolver resolver,
+    FrameBatcher responses) {
+
+  void refuseSection(Endpoint sender, Section section, SectionRefusal reason) {
+    metrics.countRefusal(reason);
+    new SectionResult.Refused(section.channel(), section.attempt())
+        .write(responses.startItem(sender));
+  }
+
+  void refuseBatch(ProduceCallback callback, ProduceError error, @Nullable String message) {
+    metrics.countRefusal(error);
+    callback.onComplete(error, ProduceCallback.NO_OFFSET, message);
+  }
+}

@@ -1,0 +1,93 @@
+package io.onelog.stream.shard;
+
+import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.WireReader;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicaManager;
+import io.onelog.replication.ShardStateMachine;
+import io.onelog.stream.mapping.TopicResolver;
+import io.onelog.stream.protocol.FrameBatcher;
+import io.onelog.stream.protocol.Section;
+import io.onelog.stream.protocol.WriteRequest;
+import io.onelog.stream.protocol.WriteResponse;
+import io.onelog.stream.record.BatchValidator;
+import io.onelog.stream.record.Decompressor;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.shard.ShardMetrics.SectionRefusal;
+import io.onelog.stream.shard.StreamShard.Leadership;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes writes to the stream shards that this node leads, and answers each peer with one frame per
+ * batch of commits.
+ */
+public final class ShardServer {
+  private static final int RESPONSE_FRAME_BYTES = 64 << 10;
+
+  private final ShardContext context;
+  private final ReplicaManager replicas;
+
+  public ShardServer(
+      Environment environment,
+      ShardConfig config,
+      Messenger messenger,
+      MetadataView view,
+      ReplicaManager replicas,
+      Decompressor decompressor) {
+    FrameBatcher responses = new FrameBatcher(messenger, WriteResponse::new, RESPONSE_FRAME_BYTES);
+    this.context =
+        new ShardContext(
+            environment.loop(),
+            config,
+            new ShardMetrics(environment.metrics()),
+            new EntryBufferPool(),
+            new BatchValidator(decompressor, config.maxBatchBytes(), config.maxDecompressedBytes()),
+            new TopicResolver(view),
+            responses);
+    this.replicas = replicas;
+    messenger.register(WriteRequest.class, this::onRequest);
+    replicas.addCommitListener(_ -> responses.sendAll());
+  }
+
+  public ShardStateMachine createStateMachine(Replica replica, StreamInfo stream) {
+    return new StreamShard(context, replica, stream);
+  }
+
+  /** Appends one batch from a Kafka producer. {@code batch} is borrowed. */
+  public void produce(ShardId shard, ByteBuffer batch, ProduceCallback callback) {
+    Leadership leadership = findLeadership(shard);
+    if (leadership == null) {
+      context.refuseBatch(
+          callback, ProduceError.NOT_LEADER_OR_FOLLOWER, "this node does not lead shard " + shard);
+    } else {
+      leadership.batches().produce(batch, callback);
+    }
+  }
+
+  private void onRequest(Endpoint sender, WriteRequest request) {
+    WireReader input = new WireReader(request.sections());
+    while (input.hasRemaining()) {
+      Section section = Section.read(input);
+      Leadership leadership = findLeadership(section.channel().shard());
+      if (leadership == null) {
+        context.refuseSection(sender, section, SectionRefusal.NOT_LEADER);
+      } else {
+        leadership.sections().handleSection(sender, section);
+      }
+    }
+    context.responses().sendAll();
+  }
+
+  private @Nullable Leadership findLeadership(ShardId shard) {
+    Replica replica = replicas.getReplica(shard);
+    return replica != null && replica.getStateMachine() instanceof StreamShard streamShard
+        ? streamShard.getLeadership()
+        : null;
+  }
+}

@@ -1,0 +1,198 @@
+package io.onelog.stream.shard;
+
+import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.WireReader;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.protocol.SequenceList;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deduplication state of one shard, and the encoding of its changes. Each mutator changes the
+ * state and appends the change to {@code log}; {@link #apply} repeats logged changes. A snapshot is
+ * the canonical list of changes that builds the state from nothing.
+ *
+ * <pre>
+ * changes: int8 format version, then (int8 type, unsigned varint fields), repeated
+ *
+ * 1 WRITER            writerId, epoch, endSequence, SequenceList fenced
+ * 2 SESSION_EPOCH     sessionId, connectionEpoch (opens the session if necessary)
+ * 3 SESSION_CLOSED    sessionId
+ * 4 ID_HELD           sessionId, packetId
+ * 5 ID_RELEASED       sessionId, packetId
+ * 6 PRODUCER_BATCH    producerId, epoch, baseSequence, recordCount, baseOffset, loggedTimeMs
+ * 7 PRODUCER_EXPIRED  producerId
+ * </pre>
+ */
+final class ShardState {
+  private static final byte FORMAT_VERSION = 1;
+  private static final byte WRITER = 1;
+  private static final byte SESSION_EPOCH = 2;
+  private static final byte SESSION_CLOSED = 3;
+  private static final byte ID_HELD = 4;
+  private static final byte ID_RELEASED = 5;
+  private static final byte PRODUCER_BATCH = 6;
+  private static final byte PRODUCER_EXPIRED = 7;
+
+  private final Long2ObjectHashMap<WriterState> writers = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<SessionFence> sessions = new Long2ObjectHashMap<>();
+  private final ProducerTable producers = new ProducerTable();
+
+  @Nullable WriterState findWriter(long writerId) {
+    return writers.get(writerId);
+  }
+
+  @Nullable SessionFence findSession(long sessionId) {
+    return sessions.get(sessionId);
+  }
+
+  /** Returns the producers, for queries only. */
+  ProducerTable getProducers() {
+    return producers;
+  }
+
+  void putWriter(long writerId, WriterState writer, WireWriter log) {
+    writers.put(writerId, writer);
+    logWriter(writerId, writer, log);
+  }
+
+  /** Opens the session if necessary, and raises its fence to at least {@code connectionEpoch}. */
+  void raiseSessionEpoch(long sessionId, long connectionEpoch, WireWriter log) {
+    getOrCreateSession(sessionId).raiseEpoch(connectionEpoch);
+    startChange(SESSION_EPOCH, sessionId, log).writeUnsignedVarint(connectionEpoch);
+  }
+
+  void closeSession(long sessionId, WireWriter log) {
+    if (sessions.remove(sessionId) != null) {
+      startChange(SESSION_CLOSED, sessionId, log);
+    }
+  }
+
+  /** Holds {@code packetId} for an open session, and returns whether it was free. */
+  boolean holdPacketId(long sessionId, int packetId, WireWriter log) {
+    boolean wasFree = getSession(sessionId).holdPacketId(packetId);
+    if (wasFree) {
+      startChange(ID_HELD, sessionId, log).writeUnsignedVarint(packetId);
+    }
+    return wasFree;
+  }
+
+  void releasePacketId(long sessionId, int packetId, WireWriter log) {
+    if (getSession(sessionId).releasePacketId(packetId)) {
+      startChange(ID_RELEASED, sessionId, log).writeUnsignedVarint(packetId);
+    }
+  }
+
+  void addProducerBatch(ProducerTable.Batch batch, WireWriter log) {
+    producers.addBatch(batch);
+    logProducerBatch(batch, log);
+  }
+
+  void expireProducer(long producerId, WireWriter log) {
+    producers.expireProducer(producerId);
+    startChange(PRODUCER_EXPIRED, producerId, log);
+  }
+
+  /** Applies the changes of one entry or snapshot, which may be empty. */
+  void apply(ByteBuffer changes) {
+    WireReader input = new WireReader(changes);
+    byte version = input.hasRemaining() ? input.readByte() : FORMAT_VERSION;
+    if (version != FORMAT_VERSION) {
+      throw new DecodeException("shard state version=" + version + " is not " + FORMAT_VERSION);
+    }
+    while (input.hasRemaining()) {
+      applyChange(input.readByte(), input.readUnsignedVarint(), input);
+    }
+  }
+
+  private void applyChange(byte type, long id, WireReader input) {
+    switch (type) {
+      case WRITER ->
+          writers.put(
+              id,
+              new WriterState(
+                  input.readUnsignedVarint(),
+                  input.readUnsignedVarint(),
+                  SequenceList.read(input)));
+      case SESSION_EPOCH -> getOrCreateSession(id).raiseEpoch(input.readUnsignedVarint());
+      case SESSION_CLOSED -> sessions.remove(id);
+      case ID_HELD -> getSession(id).holdPacketId((int) input.readUnsignedVarint());
+      case ID_RELEASED -> getSession(id).releasePacketId((int) input.readUnsignedVarint());
+      case PRODUCER_BATCH ->
+          producers.addBatch(
+              new ProducerTable.Batch(
+                  id,
+                  (int) input.readUnsignedVarint(),
+                  (int) input.readUnsignedVarint(),
+                  (int) input.readUnsignedVarint(),
+                  input.readUnsignedVarint(),
+                  input.readUnsignedVarint()));
+      case PRODUCER_EXPIRED -> producers.expireProducer(id);
+      default -> throw new DecodeException("shard state change type=" + type + " is unknown");
+    }
+  }
+
+  /**
+   * Ids are sorted, so equal states give equal bytes. Hash order would also make the restoring
+   * table cluster as it grows.
+   */
+  byte[] takeSnapshot() {
+    WireWriter log = new WireWriter().writeByte(FORMAT_VERSION);
+    for (long writerId : getSortedKeys(writers)) {
+      logWriter(writerId, Objects.requireNonNull(writers.get(writerId)), log);
+    }
+    for (long sessionId : getSortedKeys(sessions)) {
+      SessionFence session = getSession(sessionId);
+      startChange(SESSION_EPOCH, sessionId, log).writeUnsignedVarint(session.getConnectionEpoch());
+      for (int packetId : session.getSortedPacketIds()) {
+        startChange(ID_HELD, sessionId, log).writeUnsignedVarint(packetId);
+      }
+    }
+    if (producers.getMaxExpiredProducerId() >= 0) {
+      startChange(PRODUCER_EXPIRED, producers.getMaxExpiredProducerId(), log);
+    }
+    producers.forEachBatch(batch -> logProducerBatch(batch, log));
+    return log.toByteArray();
+  }
+
+  private SessionFence getOrCreateSession(long sessionId) {
+    return sessions.computeIfAbsent(sessionId, (long _) -> new SessionFence());
+  }
+
+  private SessionFence getSession(long sessionId) {
+    SessionFence session = sessions.get(sessionId);
+    if (session == null) {
+      throw new IllegalStateException("sessionId=" + sessionId + " is not open in the shard");
+    }
+    return session;
+  }
+
+  private static long[] getSortedKeys(Long2ObjectHashMap<?> map) {
+    return map.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+  }
+
+  private static void logWriter(long writerId, WriterState writer, WireWriter log) {
+    startChange(WRITER, writerId, log)
+        .writeUnsignedVarint(writer.epoch())
+        .writeUnsignedVarint(writer.endSequence());
+    writer.fenced().write(log);
+  }
+
+  private static void logProducerBatch(ProducerTable.Batch batch, WireWriter log) {
+    startChange(PRODUCER_BATCH, batch.producerId(), log)
+        .writeUnsignedVarint(batch.epoch())
+        .writeUnsignedVarint(batch.baseSequence())
+        .writeUnsignedVarint(batch.recordCount())
+        .writeUnsignedVarint(batch.baseOffset())
+        .writeUnsignedVarint(batch.loggedTimeMs());
+  }
+
+  private static WireWriter startChange(byte type, long id, WireWriter log) {
+    if (log.getSize() == 0) {
+      log.writeByte(FORMAT_VERSION);
+    }
+    return log.writeByte(type).writeUnsignedVarint(id);
+  }
+}
