@@ -1,0 +1,16 @@
+package io.onelog.session;
+
+/** Why a connection lost its session, or did not get it. */
+public enum CloseReason {
+  /** A newer connection has the same client id. */
+  TAKEN_OVER,
+
+  /** Too many connects are waiting. The device should retry. */
+  SERVER_BUSY,
+
+  /**
+   * The gateway was out of contact with the session shard for so long that the shard ended the
+   * connection. The device should reconnect.
+   */
+  CONNECTION_LOST
+}

@@ -1,0 +1,16 @@
+package io.onelog.session;
+
+/**
+ * Attaches device connections to their sessions. Failover of a session shard shows only as a delay:
+ * no connection is closed and no delivery is repeated.
+ */
+public interface SessionClient {
+  /**
+   * Creates or resumes the session of {@code options.clientId()} and takes it over from any other
+   * connection. The request waits for as long as the session shard has no leader, so the caller
+   * applies its own timeout and then calls {@link SessionHandle#disconnect}.
+   *
+   * <p>The {@code listener} is never called from inside this method or a method of the handle.
+   */
+  SessionHandle connect(ConnectOptions options, SessionListener listener);
+}

@@ -1,0 +1,93 @@
+package io.onelog.session;
+
+import java.time.Duration;
+
+/** The limits and timeouts of sessions. Gateways and storage nodes must use the same values. */
+public record SessionConfig(Limits limits, Timeouts timeouts, Routing routing) {
+  public static final SessionConfig DEFAULT =
+      new SessionConfig(Limits.DEFAULT, Timeouts.DEFAULT, Routing.DEFAULT);
+
+  /**
+   * Bounds on memory.
+   *
+   * @param inboxCapacity references per session; later messages are read from the log when there is
+   *     room. It is at most 65,535, which keeps the packet ids of one inbox distinct.
+   * @param maxShardReferences references per session shard, above which an inbox takes only 16
+   * @param maxSubscriptions subscriptions per session
+   * @param maxConnectsInFlight unanswered connects per gateway and session shard
+   * @param maxWaitingConnects further connects that wait in the gateway, per session shard
+   * @param channelWindowBytes delivery bytes on their way from one session shard to one gateway
+   * @param messageCacheBytes bytes of routed messages that one session shard holds until they are
+   *     sent; a message that does not fit is read from the log again
+   */
+  public record Limits(
+      int inboxCapacity,
+      int maxShardReferences,
+      int maxSubscriptions,
+      int maxConnectsInFlight,
+      int maxWaitingConnects,
+      int channelWindowBytes,
+      int messageCacheBytes) {
+    public static final Limits DEFAULT =
+        new Limits(4096, 200_000, 1024, 128, 65_536, 1 << 20, 4 << 20);
+
+    /** Rejects an {@code inboxCapacity} that would repeat a packet id. */
+    public Limits {
+      if (inboxCapacity < 1 || inboxCapacity > 65_535) {
+        throw new IllegalArgumentException(
+            "inboxCapacity=" + inboxCapacity + " is not between 1 and 65535");
+      }
+    }
+  }
+
+  /**
+   * Intervals and timeouts.
+   *
+   * @param batchInterval the least time between two frames from a gateway to a storage node
+   * @param tickInterval the resolution of a storage node's timers, and the longest time for which a
+   *     PUBACK or PUBCOMP stays out of the log
+   * @param retryDelay the wait before a refused request is repeated
+   * @param heartbeatInterval how often a gateway confirms its channels
+   * @param requestTimeout the silence after which a channel, poll or read is given up
+   * @param gatewayGracePeriod how long connections outlive the loss of contact with their gateway,
+   *     before wills and session expiry start
+   * @param maxSessionExpiry the longest time for which a disconnected session is kept
+   */
+  public record Timeouts(
+      Duration batchInterval,
+      Duration tickInterval,
+      Duration retryDelay,
+      Duration heartbeatInterval,
+      Duration requestTimeout,
+      Duration gatewayGracePeriod,
+      Duration maxSessionExpiry) {
+    public static final Timeouts DEFAULT =
+        new Timeouts(
+            Duration.ofMillis(1),
+            Duration.ofMillis(100),
+            Duration.ofMillis(25),
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(4),
+            Duration.ofSeconds(15),
+            Duration.ofDays(30));
+  }
+
+  /**
+   * Settings for reading stream shards on behalf of sessions.
+   *
+   * @param keyBucketCount the size in bits of the key filter that a source applies
+   * @param maxReplyBytes the bytes of messages, or of log scanned per shard, that end a reply
+   * @param maxReadsInFlight payload and refill reads that one node has outstanding
+   * @param maxPollWait how long a source holds a poll that matches nothing
+   * @param cursorCheckpointInterval how often cursors that passed no match are logged
+   */
+  public record Routing(
+      int keyBucketCount,
+      int maxReplyBytes,
+      int maxReadsInFlight,
+      Duration maxPollWait,
+      Duration cursorCheckpointInterval) {
+    public static final Routing DEFAULT =
+        new Routing(65_536, 512 << 10, 64, Duration.ofSeconds(1), Duration.ofSeconds(1));
+  }
+}

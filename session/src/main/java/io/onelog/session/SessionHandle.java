@@ -1,0 +1,72 @@
+package io.onelog.session;
+
+import io.onelog.core.ShardId;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One connection's access to its session. Only {@link #disconnect} may be called before {@link
+ * SessionListener#onConnected}. After {@link #disconnect} or {@link SessionListener#onClosed},
+ * every method does nothing and no callback runs.
+ *
+ * <p>Calls that take a callback are executed one at a time, in order; the caller bounds how many it
+ * queues. Acknowledgments of packet ids that are not in flight are ignored.
+ */
+public interface SessionHandle {
+  /** The {@code expirySeconds} of {@link #disconnect} that keeps the interval given at connect. */
+  long KEEP_EXPIRY = -1;
+
+  /**
+   * Adds or replaces subscriptions, whose filters the caller has validated. A subscription gets no
+   * message acknowledged before this call, and every message published after the callback.
+   *
+   * @param callback receives one result per subscription once the change is committed
+   */
+  void subscribe(List<Subscription> subscriptions, Consumer<List<SubscribeResult>> callback);
+
+  /**
+   * Removes subscriptions. Messages that are already in the inbox are still delivered.
+   *
+   * @param callback receives, per filter, whether a subscription existed
+   */
+  void unsubscribe(List<String> filters, Consumer<List<Boolean>> callback);
+
+  /**
+   * Records that the session holds QoS 2 state in {@code shard}, and opens that state there. It
+   * must complete before the session's first QoS 2 append to the shard.
+   */
+  void useShard(ShardId shard, Runnable callback);
+
+  /** Reports a PUBACK. */
+  void acknowledge(int packetId);
+
+  /**
+   * Reports a PUBREC. If {@code accepted}, {@link SessionListener#onRelease} follows; otherwise the
+   * exchange ends. An unknown {@code packetId} gets no PUBREL: it may belong to a delivery that is
+   * about to be repeated, which the device would then take for a new message.
+   */
+  void markReceived(int packetId, boolean accepted);
+
+  /** Reports a PUBCOMP. */
+  void complete(int packetId);
+
+  /** Ends a QoS 1 or 2 delivery that was not sent, because it exceeds the device's packet size. */
+  void discard(int packetId);
+
+  /** Pauses or resumes deliveries. Those already on their way to the gateway still arrive. */
+  void setWritable(boolean writable);
+
+  /**
+   * Returns whether the session has a no-local subscription. If so, the connection's publishes must
+   * carry its session id as their {@code publisherId}, or they are delivered back to it.
+   */
+  boolean hasNoLocalSubscription();
+
+  /**
+   * Ends the connection, or cancels it if it has not been established.
+   *
+   * @param publishWill false after a normal DISCONNECT, which discards the will
+   * @param expirySeconds the new session expiry interval, or {@link #KEEP_EXPIRY}
+   */
+  void disconnect(boolean publishWill, long expirySeconds);
+}

@@ -1,0 +1,220 @@
+package io.onelog.session.client;
+
+import io.onelog.core.loop.EventLoop;
+import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.Event;
+import io.onelog.session.protocol.FrameBatcher;
+import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.session.protocol.MessageSizes;
+import io.onelog.session.protocol.Request;
+import io.onelog.session.protocol.ShardFrame;
+import io.onelog.transport.Endpoint;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's connections on one session shard, and its current channel to that shard's leader.
+ * While no channel is open, requests are dropped: the connections replay their state on the next.
+ */
+final class ClientChannel {
+  private final int shardIndex;
+  private final EventLoop loop;
+  private final SessionConfig.Limits limits;
+  private final FrameBatcher<GatewayFrame.Section> batcher;
+  private final Runnable flushRequester;
+
+  /** The connections that the shard may know of, until it reports them closed. */
+  private final Long2ObjectHashMap<ClientConnection> connections = new Long2ObjectHashMap<>();
+
+  private final SequencedSet<ClientConnection> connectsInFlight = new LinkedHashSet<>();
+  private final SequencedSet<ClientConnection> waitingConnects = new LinkedHashSet<>();
+
+  /** Null while there is no channel. */
+  private @Nullable Endpoint leader;
+
+  private int leaderEpoch;
+  private long channelId;
+  private long nextSendSequence;
+  private long nextReceiveSequence;
+  private long receivedBytes;
+  private int unansweredHeartbeatCount;
+  private boolean heartbeatDue;
+  private boolean windowUpdateDue;
+  private List<Request> requests = new ArrayList<>();
+  private long requestBytes;
+
+  ClientChannel(
+      int shardIndex,
+      EventLoop loop,
+      SessionConfig.Limits limits,
+      FrameBatcher<GatewayFrame.Section> batcher,
+      Runnable flushRequester) {
+    this.shardIndex = shardIndex;
+    this.loop = loop;
+    this.limits = limits;
+    this.batcher = batcher;
+    this.flushRequester = flushRequester;
+  }
+
+  @Nullable Endpoint getLeader() {
+    return leader;
+  }
+
+  int getLeaderEpoch() {
+    return leaderEpoch;
+  }
+
+  /** Returns whether the leader has confirmed the current channel. */
+  boolean isOpen() {
+    return leader != null && nextReceiveSequence > 0;
+  }
+
+  /** Replaces the channel by a new one to {@code newLeader}. */
+  void open(Endpoint newLeader, int newLeaderEpoch) {
+    close();
+    leader = newLeader;
+    leaderEpoch = newLeaderEpoch;
+    channelId = loop.getRandom().nextLong();
+    heartbeatDue = true;
+    flushRequester.run();
+  }
+
+  void close() {
+    leader = null;
+    nextSendSequence = 0;
+    nextReceiveSequence = 0;
+    receivedBytes = 0;
+    unansweredHeartbeatCount = 0;
+    windowUpdateDue = false;
+    requests.clear();
+    requestBytes = 0;
+  }
+
+  /** Queues a heartbeat and returns how many earlier ones are unanswered. */
+  int sendHeartbeat() {
+    heartbeatDue = true;
+    flushRequester.run();
+    return unansweredHeartbeatCount++;
+  }
+
+  /** Sends or queues the connect of {@code connection}, unless too many are waiting. */
+  boolean addConnection(ClientConnection connection) {
+    if (isOpen() && waitingConnects.isEmpty() && hasRoomForConnect()) {
+      admitConnect(connection);
+      connection.sendConnect();
+      return true;
+    }
+    return waitingConnects.size() < limits.maxWaitingConnects() && waitingConnects.add(connection);
+  }
+
+  /** Forgets {@code connection} and returns true if the shard has never been told of it. */
+  boolean cancelUnsentConnect(ClientConnection connection) {
+    waitingConnects.remove(connection);
+    return !connections.containsKey(connection.getConnectionId());
+  }
+
+  void sendRequest(Request request) {
+    if (!isOpen()) {
+      return;
+    }
+    requests.add(request);
+    requestBytes += MessageSizes.estimateBytes(request);
+    if (requestBytes >= FrameBatcher.TARGET_FRAME_BYTES) {
+      flushSection();
+    }
+    if (requests.size() <= 1) {
+      flushRequester.run();
+    }
+  }
+
+  /** Hands the pending requests to the batcher, if there is anything to send. */
+  void flushSection() {
+    if (leader == null || (requests.isEmpty() && !heartbeatDue && !windowUpdateDue)) {
+      return;
+    }
+    batcher.addItem(
+        leader,
+        new GatewayFrame.Section(
+            shardIndex,
+            leaderEpoch,
+            channelId,
+            nextSendSequence++,
+            receivedBytes,
+            heartbeatDue,
+            requests),
+        requestBytes);
+    requests = new ArrayList<>();
+    requestBytes = 0;
+    heartbeatDue = false;
+    windowUpdateDue = false;
+  }
+
+  /** Processes {@code section}, and returns false if it ends the current channel. */
+  boolean handleSection(ShardFrame.Section section) {
+    if (leader == null || section.channelId() != channelId) {
+      return true;
+    }
+    if (section.sequence() != nextReceiveSequence++) {
+      return false;
+    }
+    unansweredHeartbeatCount = 0;
+    if (section.sequence() == 0) {
+      replayConnections();
+    }
+    section.events().forEach(this::handleEvent);
+    if (section.sentBytes() != receivedBytes) {
+      // Every section reports the new value. Acknowledgments usually cause one soon enough.
+      long step = Math.max(1, limits.channelWindowBytes() / 4);
+      windowUpdateDue |= section.sentBytes() / step != receivedBytes / step;
+      receivedBytes = section.sentBytes();
+      if (windowUpdateDue) {
+        flushRequester.run();
+      }
+    }
+    while (!waitingConnects.isEmpty() && hasRoomForConnect()) {
+      ClientConnection connection = waitingConnects.removeFirst();
+      admitConnect(connection);
+      connection.replayRequests(loop.getMonotonicNanos());
+    }
+    return true;
+  }
+
+  private void handleEvent(Event event) {
+    ClientConnection connection = connections.get(event.connectionId());
+    if (connection == null) {
+      return;
+    }
+    if (event instanceof Event.Closed) {
+      connections.remove(event.connectionId());
+    }
+    connection.handleEvent(event);
+    if (event instanceof Event.Closed
+        || (event instanceof Event.Connected && connection.isEstablished())) {
+      connectsInFlight.remove(connection);
+    }
+  }
+
+  /** Established connections go first, so that a connect finds the connection that it replaces. */
+  private void replayConnections() {
+    long nowNanos = loop.getMonotonicNanos();
+    for (ClientConnection connection : connections.values()) {
+      if (connection.isEstablished()) {
+        connection.replayRequests(nowNanos);
+      }
+    }
+    connectsInFlight.forEach(connection -> connection.replayRequests(nowNanos));
+  }
+
+  private boolean hasRoomForConnect() {
+    return connectsInFlight.size() < limits.maxConnectsInFlight();
+  }
+
+  private void admitConnect(ClientConnection connection) {
+    connections.put(connection.getConnectionId(), connection);
+    connectsInFlight.add(connection);
+  }
+}

@@ -1,0 +1,268 @@
+package io.onelog.session.client;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.CloseReason;
+import io.onelog.session.ConnectOptions;
+import io.onelog.session.SessionHandle;
+import io.onelog.session.SessionListener;
+import io.onelog.session.SubscribeResult;
+import io.onelog.session.Subscription;
+import io.onelog.session.client.InFlightDeliveries.Step;
+import io.onelog.session.protocol.Event;
+import io.onelog.session.protocol.PacketIds;
+import io.onelog.session.protocol.Request;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateway's state of one connection. It holds everything that the session shard may not have
+ * committed, so that {@link #replayRequests} can continue the connection on a new channel.
+ */
+final class ClientConnection implements SessionHandle {
+  private record Call(Request request, Consumer<Event> replyHandler) {}
+
+  private final ClientChannel channel;
+  private final long connectionId;
+  private final ConnectOptions options;
+  private final long requestedAtNanos;
+  private final InFlightDeliveries inFlight = new InFlightDeliveries();
+
+  /** Null once the connection has ended. */
+  private @Nullable SessionListener listener;
+
+  /** The first call has been sent and the others wait for its reply. Null if there is none. */
+  private @Nullable Queue<Call> calls;
+
+  /** Set from {@link #disconnect} on. */
+  private Request.@Nullable Disconnect disconnectRequest;
+
+  private boolean established;
+  private boolean writable = true;
+  private boolean hasNoLocalSubscription;
+
+  ClientConnection(
+      ClientChannel channel,
+      long connectionId,
+      ConnectOptions options,
+      SessionListener listener,
+      long requestedAtNanos) {
+    this.channel = channel;
+    this.connectionId = connectionId;
+    this.options = options;
+    this.listener = listener;
+    this.requestedAtNanos = requestedAtNanos;
+  }
+
+  long getConnectionId() {
+    return connectionId;
+  }
+
+  boolean isEstablished() {
+    return established;
+  }
+
+  @Override
+  public void subscribe(
+      List<Subscription> subscriptions, Consumer<List<SubscribeResult>> callback) {
+    addCall(
+        new Request.Subscribe(connectionId, List.copyOf(subscriptions)),
+        reply -> {
+          Event.Subscribed subscribed = (Event.Subscribed) reply;
+          hasNoLocalSubscription = subscribed.hasNoLocalSubscription();
+          callback.accept(subscribed.results());
+        });
+    // The subscription can become active before its reply arrives.
+    hasNoLocalSubscription |= subscriptions.stream().anyMatch(Subscription::noLocal);
+  }
+
+  @Override
+  public void unsubscribe(List<String> filters, Consumer<List<Boolean>> callback) {
+    addCall(
+        new Request.Unsubscribe(connectionId, List.copyOf(filters)),
+        reply -> {
+          Event.Unsubscribed unsubscribed = (Event.Unsubscribed) reply;
+          hasNoLocalSubscription = unsubscribed.hasNoLocalSubscription();
+          callback.accept(unsubscribed.existed());
+        });
+  }
+
+  @Override
+  public void useShard(ShardId shard, Runnable callback) {
+    addCall(new Request.UseShard(connectionId, shard), _ -> callback.run());
+  }
+
+  @Override
+  public void acknowledge(int packetId) {
+    endExchange(packetId, Step.PUBACK);
+  }
+
+  @Override
+  public void markReceived(int packetId, boolean accepted) {
+    if (!accepted) {
+      endExchange(packetId, Step.PUBREC);
+    } else if (listener != null && inFlight.getStep(packetId) == Step.PUBREC) {
+      inFlight.setStep(packetId, Step.RELEASE);
+      channel.sendRequest(new Request.MarkReceived(connectionId, inFlight.getSequence(packetId)));
+    }
+  }
+
+  @Override
+  public void complete(int packetId) {
+    endExchange(packetId, Step.PUBCOMP);
+  }
+
+  @Override
+  public void discard(int packetId) {
+    endExchange(packetId, Step.PUBACK);
+    endExchange(packetId, Step.PUBREC);
+  }
+
+  @Override
+  public void setWritable(boolean writable) {
+    if (listener != null && this.writable != writable) {
+      this.writable = writable;
+      channel.sendRequest(new Request.SetWritable(connectionId, writable));
+    }
+  }
+
+  @Override
+  public boolean hasNoLocalSubscription() {
+    return hasNoLocalSubscription;
+  }
+
+  @Override
+  public void disconnect(boolean publishWill, long expirySeconds) {
+    if (listener == null) {
+      return;
+    }
+    listener = null;
+    calls = null;
+    if (!channel.cancelUnsentConnect(this)) {
+      disconnectRequest =
+          new Request.Disconnect(connectionId, options.clientId(), publishWill, expirySeconds);
+      channel.sendRequest(disconnectRequest);
+    }
+  }
+
+  /** Sends the first request of a connection that did not have to wait. */
+  void sendConnect() {
+    channel.sendRequest(new Request.Connect(connectionId, options, 0));
+  }
+
+  /** Sends what a leader that has committed any prefix of the earlier requests needs. */
+  void replayRequests(long nowNanos) {
+    if (established) {
+      replayPosition();
+    } else if (disconnectRequest == null) {
+      long delayMs = Math.max(1, (nowNanos - requestedAtNanos) / 1_000_000);
+      channel.sendRequest(new Request.Connect(connectionId, options, delayMs));
+    }
+    if (disconnectRequest != null) {
+      channel.sendRequest(disconnectRequest);
+    } else if (calls != null) {
+      channel.sendRequest(calls.element().request());
+    }
+  }
+
+  void handleEvent(Event event) {
+    SessionListener receiver = listener;
+    if (receiver == null) {
+      return;
+    }
+    switch (event) {
+      case Event.Deliver deliver -> handleDeliver(deliver, receiver);
+      case Event.Release release -> handleRelease(release.sequence(), receiver);
+      case Event.Connected connected -> {
+        established = true;
+        hasNoLocalSubscription = connected.hasNoLocalSubscription();
+        receiver.onConnected(connected.session());
+      }
+      case Event.Closed closed -> close(closed.reason());
+      case Event.Subscribed _, Event.Unsubscribed _, Event.ShardOpened _ -> completeCall(event);
+    }
+  }
+
+  void close(CloseReason reason) {
+    SessionListener receiver = listener;
+    listener = null;
+    calls = null;
+    if (receiver != null) {
+      receiver.onClosed(reason);
+    }
+  }
+
+  private void replayPosition() {
+    long[] sequences = inFlight.listSequences();
+    channel.sendRequest(
+        new Request.Attach(
+            connectionId,
+            options.clientId(),
+            options.receiveMaximum(),
+            inFlight.getNextSequence(),
+            sequences));
+    for (long sequence : sequences) {
+      if (inFlight.getStep(PacketIds.toPacketId(sequence)) == Step.RELEASE) {
+        channel.sendRequest(new Request.MarkReceived(connectionId, sequence));
+      }
+    }
+    if (!writable) {
+      channel.sendRequest(new Request.SetWritable(connectionId, false));
+    }
+  }
+
+  private void handleDeliver(Event.Deliver deliver, SessionListener receiver) {
+    inFlight.advancePast(deliver.sequence());
+    int qos = deliver.delivery().qos();
+    if (qos == 0) {
+      channel.sendRequest(new Request.Complete(connectionId, deliver.sequence()));
+    } else {
+      inFlight.setStep(deliver.delivery().packetId(), qos == 1 ? Step.PUBACK : Step.PUBREC);
+    }
+    receiver.onDeliver(deliver.delivery());
+  }
+
+  private void handleRelease(long sequence, SessionListener receiver) {
+    int packetId = PacketIds.toPacketId(sequence);
+    if (sequence >= inFlight.getNextSequence()) {
+      // An earlier connection received the message, so this one starts at PUBREL.
+      inFlight.advancePast(sequence);
+    } else if (inFlight.getStep(packetId) != Step.RELEASE) {
+      return;
+    }
+    inFlight.setStep(packetId, Step.PUBCOMP);
+    receiver.onRelease(packetId);
+  }
+
+  private void endExchange(int packetId, Step expectedStep) {
+    if (listener != null && inFlight.getStep(packetId) == expectedStep) {
+      inFlight.removeExchange(packetId);
+      channel.sendRequest(new Request.Complete(connectionId, inFlight.getSequence(packetId)));
+    }
+  }
+
+  private void addCall(Request request, Consumer<Event> replyHandler) {
+    if (listener == null) {
+      return;
+    }
+    if (calls == null) {
+      calls = new ArrayDeque<>(2);
+      channel.sendRequest(request);
+    }
+    calls.add(new Call(request, replyHandler));
+  }
+
+  private void completeCall(Event reply) {
+    Queue<Call> pending = Objects.requireNonNull(calls);
+    Call completed = pending.remove();
+    if (pending.isEmpty()) {
+      calls = null;
+    } else {
+      channel.sendRequest(pending.element().request());
+    }
+    completed.replyHandler().accept(reply);
+  }
+}

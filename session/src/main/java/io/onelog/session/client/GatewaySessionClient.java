@@ -1,0 +1,158 @@
+package io.onelog.session.client;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.session.CloseReason;
+import io.onelog.session.ConnectOptions;
+import io.onelog.session.SessionClient;
+import io.onelog.session.SessionConfig;
+import io.onelog.session.SessionHandle;
+import io.onelog.session.SessionListener;
+import io.onelog.session.protocol.ClientIdPartitioner;
+import io.onelog.session.protocol.FrameBatcher;
+import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.session.protocol.ShardFrame;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import io.onelog.transport.PeerListener;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The {@link SessionClient} of one gateway. It keeps a channel to the leader of each session shard
+ * that it has used, and replaces the channel when the leader changes, resets it or falls silent.
+ */
+public final class GatewaySessionClient implements SessionClient {
+  private final EventLoop loop;
+  private final SessionConfig config;
+  private final MetadataView metadataView;
+  private final FrameBatcher<GatewayFrame.Section> batcher;
+  private final CoalescingTimer flushTimer;
+  private final SortedMap<Integer, ClientChannel> channels = new TreeMap<>();
+  private final Counter refusedConnects;
+  private final Counter channelResets;
+  private long lastConnectionId;
+  private boolean reopenScheduled;
+
+  /** Creates the client and registers it with {@code messenger} and {@code metadataView}. */
+  public GatewaySessionClient(
+      Environment environment,
+      SessionConfig config,
+      Messenger messenger,
+      MetadataView metadataView) {
+    this.loop = environment.loop();
+    this.config = config;
+    this.metadataView = metadataView;
+    long gatewayId = loop.getRandom().nextLong();
+    batcher = new FrameBatcher<>(messenger, sections -> new GatewayFrame(gatewayId, sections));
+    flushTimer = new CoalescingTimer(loop, config.timeouts().batchInterval(), this::sendFrames);
+    refusedConnects = environment.metrics().counter("onelog.session.connects.busy");
+    channelResets = environment.metrics().counter("onelog.session.channel.resets");
+    messenger.register(ShardFrame.class, (_, frame) -> handleFrame(frame));
+    messenger.addListener(
+        new PeerListener() {
+          @Override
+          public void onDisconnected(Endpoint peer) {
+            channels.values().stream()
+                .filter(channel -> peer.equals(channel.getLeader()))
+                .forEach(GatewaySessionClient.this::resetChannel);
+          }
+        });
+    metadataView.addListener(_ -> channels.forEach(this::followLeader));
+    loop.schedulePeriodic(config.timeouts().heartbeatInterval(), this::sendHeartbeats);
+  }
+
+  /**
+   * {@inheritDoc}
+   *
+   * <p>A connect is refused as {@link CloseReason#SERVER_BUSY} if too many are waiting, or if the
+   * cluster has not created its session shards yet.
+   */
+  @Override
+  public SessionHandle connect(ConnectOptions options, SessionListener listener) {
+    StreamInfo sessionStream = metadataView.getMetadata().getSessionStream();
+    int shardIndex =
+        sessionStream == null
+            ? 0
+            : ClientIdPartitioner.getShardIndex(options.clientId(), sessionStream.getShardCount());
+    ClientChannel channel = getChannel(shardIndex);
+    ClientConnection connection =
+        new ClientConnection(
+            channel, ++lastConnectionId, options, listener, loop.getMonotonicNanos());
+    if (sessionStream == null || !channel.addConnection(connection)) {
+      refusedConnects.increment();
+      loop.execute(() -> connection.close(CloseReason.SERVER_BUSY));
+    }
+    return connection;
+  }
+
+  private ClientChannel getChannel(int shardIndex) {
+    ClientChannel channel = channels.get(shardIndex);
+    if (channel == null) {
+      channel = new ClientChannel(shardIndex, loop, config.limits(), batcher, flushTimer::request);
+      channels.put(shardIndex, channel);
+      followLeader(shardIndex, channel);
+    }
+    return channel;
+  }
+
+  /** Opens a channel to the current leader, unless the shard has one or has no leader. */
+  private void followLeader(int shardIndex, ClientChannel channel) {
+    StreamInfo sessionStream = metadataView.getMetadata().getSessionStream();
+    if (sessionStream == null) {
+      return;
+    }
+    ShardInfo shard = sessionStream.shards().get(shardIndex);
+    if (!shard.hasLeader()) {
+      channel.close();
+    } else if (channel.getLeader() == null || channel.getLeaderEpoch() != shard.leaderEpoch()) {
+      channel.open(Endpoint.ofNode(shard.leaderId()), shard.leaderEpoch());
+    }
+  }
+
+  private void handleFrame(ShardFrame frame) {
+    for (ShardFrame.Section section : frame.sections()) {
+      ClientChannel channel = channels.get(section.shardIndex());
+      if (channel != null && !channel.handleSection(section)) {
+        resetChannel(channel);
+      }
+    }
+  }
+
+  private void resetChannel(ClientChannel channel) {
+    if (channel.isOpen()) {
+      channelResets.increment();
+    }
+    channel.close();
+    if (!reopenScheduled) {
+      reopenScheduled = true;
+      loop.schedule(
+          config.timeouts().retryDelay(),
+          () -> {
+            reopenScheduled = false;
+            channels.forEach(this::followLeader);
+          });
+    }
+  }
+
+  /** Counts heartbeats and not time, so that a pause of this process resets no channel. */
+  private void sendHeartbeats() {
+    SessionConfig.Timeouts timeouts = config.timeouts();
+    long maxUnanswered = timeouts.requestTimeout().dividedBy(timeouts.heartbeatInterval());
+    for (ClientChannel channel : channels.values()) {
+      if (channel.getLeader() != null && channel.sendHeartbeat() >= maxUnanswered) {
+        resetChannel(channel);
+      }
+    }
+  }
+
+  private void sendFrames() {
+    channels.values().forEach(ClientChannel::flushSection);
+    batcher.sendFrames();
+  }
+}

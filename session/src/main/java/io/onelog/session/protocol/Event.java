@@ -1,0 +1,46 @@
+package io.onelog.session.protocol;
+
+import io.onelog.core.codec.TypeId;
+import io.onelog.session.CloseReason;
+import io.onelog.session.Delivery;
+import io.onelog.session.SessionInfo;
+import io.onelog.session.SubscribeResult;
+import java.util.List;
+
+/** What a session shard tells a gateway about one connection. It reflects committed state only. */
+public sealed interface Event {
+  /** Returns the {@link Request#connectionId} of the connection. */
+  long connectionId();
+
+  /** The connection owns its session. */
+  @TypeId(1)
+  record Connected(long connectionId, SessionInfo session, boolean hasNoLocalSubscription)
+      implements Event {}
+
+  /** The connection does not own a session, and never will. */
+  @TypeId(2)
+  record Closed(long connectionId, CloseReason reason) implements Event {}
+
+  /** The inbox entry at {@code sequence}. A connection gets its entries in ascending order. */
+  @TypeId(3)
+  record Deliver(long connectionId, long sequence, Delivery delivery) implements Event {}
+
+  /** The PUBREC of the entry at {@code sequence} is committed. */
+  @TypeId(4)
+  record Release(long connectionId, long sequence) implements Event {}
+
+  /** The outcome of {@link Request.Subscribe}. */
+  @TypeId(5)
+  record Subscribed(
+      long connectionId, List<SubscribeResult> results, boolean hasNoLocalSubscription)
+      implements Event {}
+
+  /** The outcome of {@link Request.Unsubscribe}. */
+  @TypeId(6)
+  record Unsubscribed(long connectionId, List<Boolean> existed, boolean hasNoLocalSubscription)
+      implements Event {}
+
+  /** The outcome of {@link Request.UseShard}. */
+  @TypeId(7)
+  record ShardOpened(long connectionId) implements Event {}
+}

@@ -1,0 +1,34 @@
+package io.onelog.session.protocol;
+
+import io.onelog.core.codec.TypeId;
+import io.onelog.transport.Message;
+import java.util.List;
+
+/**
+ * A gateway's requests to the session shards that one storage node leads.
+ *
+ * <p>A <em>channel</em> joins one gateway to one leader of one session shard. It numbers its
+ * sections in each direction, so it either delivers everything in order or ends; the gateway then
+ * opens another and replays the state of its connections.
+ *
+ * @param gatewayId random, and different after each restart of the gateway
+ */
+@TypeId(400)
+public record GatewayFrame(long gatewayId, List<Section> sections) implements Message {
+  /**
+   * The next requests of one channel.
+   *
+   * @param leaderEpoch the epoch of the leader that the gateway expects
+   * @param sequence counts the channel's sections. Section 0 opens it and is empty.
+   * @param receivedBytes the last {@link ShardFrame.Section#sentBytes} that the gateway processed
+   * @param heartbeat whether the shard must answer even if it has no event
+   */
+  public record Section(
+      int shardIndex,
+      int leaderEpoch,
+      long channelId,
+      long sequence,
+      long receivedBytes,
+      boolean heartbeat,
+      List<Request> requests) {}
+}

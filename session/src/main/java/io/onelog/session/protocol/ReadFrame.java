@@ -1,0 +1,21 @@
+package io.onelog.session.protocol;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.TypeId;
+import io.onelog.transport.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads of committed records for inboxes: payloads to redeliver, and backlogs to refill from. */
+@TypeId(412)
+public record ReadFrame(List<Read> reads) implements Message {
+  /** One read, which any intact replica of {@code source} may answer. */
+  public record Read(long readId, ShardId source, Selection selection) {}
+
+  /** The outcome of a read: a {@code chunk} that covers at least one offset, or null to retry. */
+  public record Result(long readId, @Nullable Chunk chunk) {}
+
+  /** The results that became ready together. They need not belong to one frame. */
+  @TypeId(413)
+  public record Reply(List<Result> results) implements Message {}
+}

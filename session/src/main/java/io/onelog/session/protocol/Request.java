@@ -1,0 +1,64 @@
+package io.onelog.session.protocol;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.TypeId;
+import io.onelog.session.ConnectOptions;
+import io.onelog.session.Subscription;
+import java.util.List;
+
+/** What a gateway tells a session shard about one connection. Every request may be repeated. */
+public sealed interface Request {
+  /** Returns the gateway's number for the connection, which the gateway never reuses. */
+  long connectionId();
+
+  /**
+   * Asks for a session. Answered by {@link Event.Connected} or {@link Event.Closed}.
+   *
+   * @param delayMs how long the CONNECT has waited in the gateway; 0 only if it did not wait
+   */
+  @TypeId(1)
+  record Connect(long connectionId, ConnectOptions options, long delayMs) implements Request {}
+
+  /**
+   * Continues an established connection on a new channel. It replaces the acknowledgments that the
+   * previous channel may have lost: every entry below {@code nextSequence} is complete unless it is
+   * among the ascending {@code inFlightSequences}.
+   */
+  @TypeId(2)
+  record Attach(
+      long connectionId,
+      String clientId,
+      int receiveMaximum,
+      long nextSequence,
+      long[] inFlightSequences)
+      implements Request {}
+
+  /** Ends a connection, established or not. Answered by {@link Event.Closed}. */
+  @TypeId(3)
+  record Disconnect(long connectionId, String clientId, boolean publishWill, long expirySeconds)
+      implements Request {}
+
+  /** Answered by {@link Event.Subscribed}. */
+  @TypeId(4)
+  record Subscribe(long connectionId, List<Subscription> subscriptions) implements Request {}
+
+  /** Answered by {@link Event.Unsubscribed}. */
+  @TypeId(5)
+  record Unsubscribe(long connectionId, List<String> filters) implements Request {}
+
+  /** Answered by {@link Event.ShardOpened}. */
+  @TypeId(6)
+  record UseShard(long connectionId, ShardId shard) implements Request {}
+
+  /** Reports a PUBREC. Answered by {@link Event.Release}. */
+  @TypeId(7)
+  record MarkReceived(long connectionId, long sequence) implements Request {}
+
+  /** Reports the end of a delivery. */
+  @TypeId(8)
+  record Complete(long connectionId, long sequence) implements Request {}
+
+  /** Pauses or resumes deliveries. */
+  @TypeId(9)
+  record SetWritable(long connectionId, boolean writable) implements Request {}
+}

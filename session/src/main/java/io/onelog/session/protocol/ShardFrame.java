@@ -1,0 +1,23 @@
+package io.onelog.session.protocol;
+
+import io.onelog.core.codec.TypeId;
+import io.onelog.transport.Message;
+import java.util.List;
+
+/** The events for one gateway from the session shards that one storage node leads. */
+@TypeId(401)
+public record ShardFrame(List<Section> sections) implements Message {
+  /**
+   * The next events of one channel.
+   *
+   * @param sequence counts the channel's sections from 0, which confirms that it is open
+   * @param sentBytes the size of all deliveries on the channel so far, for flow control
+   */
+  public record Section(
+      int shardIndex, long channelId, long sequence, long sentBytes, List<Event> events) {
+    /** Returns a section that is out of sequence on any channel, and therefore ends it. */
+    public static Section reset(int shardIndex, long channelId) {
+      return new Section(shardIndex, channelId, -1, 0, List.of());
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package io.onelog.session.routing;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.Chunk;
+import io.onelog.session.protocol.FrameBatcher;
+import io.onelog.session.protocol.ReadFrame;
+import io.onelog.session.protocol.Selection;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import io.onelog.transport.PeerListener;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Reads committed records from stream shards on any node, in order of request and with a limit on
+ * reads in flight. A read is retried until it succeeds; retries also try the followers, so that
+ * inboxes are delivered while a shard has no leader.
+ */
+public final class LogReader {
+  private record Task(
+      ShardId source,
+      Selection selection,
+      BooleanSupplier isNeeded,
+      Consumer<Chunk> callback,
+      int attemptCount) {}
+
+  private record Attempt(Task task, Endpoint replica, long deadlineNanos) {}
+
+  private static final int READ_OVERHEAD_BYTES = 48;
+
+  private final EventLoop loop;
+  private final SessionConfig config;
+  private final MetadataView metadataView;
+  private final FrameBatcher<ReadFrame.Read> batcher;
+  private final CoalescingTimer sendTimer;
+  private final Counter reads;
+  private final Counter retries;
+  private final Queue<Task> waiting = new ArrayDeque<>();
+  private final List<Task> failed = new ArrayList<>();
+  private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private long lastReadId;
+
+  /** Creates the reader and registers it with {@code messenger} and {@code metadataView}. */
+  public LogReader(
+      Environment environment,
+      SessionConfig config,
+      Messenger messenger,
+      MetadataView metadataView) {
+    this.loop = environment.loop();
+    this.config = config;
+    this.metadataView = metadataView;
+    // A reply to an earlier boot of this node must not match a read of this one.
+    lastReadId = loop.getRandom().nextLong();
+    batcher = new FrameBatcher<>(messenger, ReadFrame::new);
+    sendTimer = new CoalescingTimer(loop, Duration.ZERO, this::sendReads);
+    reads = environment.metrics().counter("onelog.session.reads");
+    retries = environment.metrics().counter("onelog.session.reads.retried");
+    messenger.register(
+        ReadFrame.Reply.class, (_, reply) -> reply.results().forEach(this::handleResult));
+    messenger.addListener(
+        new PeerListener() {
+          @Override
+          public void onDisconnected(Endpoint peer) {
+            failAttempts(attempt -> attempt.replica().equals(peer));
+          }
+        });
+    metadataView.addListener(
+        metadata -> failAttempts(attempt -> !metadata.isAlive(attempt.replica().nodeId())));
+  }
+
+  /**
+   * Gives {@code callback} a chunk that covers at least the first offset of {@code selection}. A
+   * deleted stream reads as empty. The callback never runs during this call, nor once {@code
+   * isNeeded} is false. The queue is bounded by the callers: one read of each kind per connection.
+   */
+  public void readRecords(
+      ShardId source, Selection selection, BooleanSupplier isNeeded, Consumer<Chunk> callback) {
+    reads.increment();
+    waiting.add(new Task(source, selection, isNeeded, callback, 0));
+    sendTimer.request();
+  }
+
+  /** Repeats the reads that have failed or timed out. */
+  public void onTick() {
+    long nowNanos = loop.getMonotonicNanos();
+    failAttempts(attempt -> nowNanos >= attempt.deadlineNanos());
+    if (!failed.isEmpty()) {
+      waiting.addAll(failed);
+      failed.clear();
+      sendTimer.request();
+    }
+  }
+
+  private void sendReads() {
+    ClusterMetadata metadata = metadataView.getMetadata();
+    while (!waiting.isEmpty() && attempts.size() < config.routing().maxReadsInFlight()) {
+      Task task = waiting.remove();
+      if (task.isNeeded().getAsBoolean()) {
+        sendRead(task, metadata);
+      }
+    }
+    batcher.sendFrames();
+  }
+
+  private void sendRead(Task task, ClusterMetadata metadata) {
+    Selection selection = task.selection();
+    if (metadata.isStreamDeleted(task.source().streamId())) {
+      task.callback()
+          .accept(
+              new Chunk(
+                  task.source().index(), selection.fromOffset(), selection.endOffset(), List.of()));
+      return;
+    }
+    ShardInfo shard = metadata.getShard(task.source());
+    int nodeId = shard == null ? ShardInfo.NO_NODE : chooseReplica(shard, task.attemptCount());
+    if (!metadata.isAlive(nodeId)) {
+      retryLater(task);
+      return;
+    }
+    Endpoint replica = Endpoint.ofNode(nodeId);
+    long deadlineNanos = loop.getMonotonicNanos() + config.timeouts().requestTimeout().toNanos();
+    attempts.put(++lastReadId, new Attempt(task, replica, deadlineNanos));
+    int wordCount = selection.offsets().length + selection.filter().words().length;
+    batcher.addItem(
+        replica,
+        new ReadFrame.Read(lastReadId, task.source(), selection),
+        READ_OVERHEAD_BYTES + (long) wordCount * Long.BYTES);
+  }
+
+  private static int chooseReplica(ShardInfo shard, int attemptCount) {
+    return attemptCount == 0 && shard.hasLeader()
+        ? shard.leaderId()
+        : shard.replicas().get(attemptCount % shard.replicas().size());
+  }
+
+  private void handleResult(ReadFrame.Result result) {
+    Attempt attempt = attempts.remove(result.readId());
+    if (attempt == null) {
+      return;
+    }
+    sendTimer.request();
+    Chunk chunk = result.chunk();
+    if (chunk == null) {
+      retryLater(attempt.task());
+    } else if (attempt.task().isNeeded().getAsBoolean()) {
+      attempt.task().callback().accept(chunk);
+    }
+  }
+
+  private void failAttempts(Predicate<Attempt> hasFailed) {
+    for (Iterator<Attempt> iterator = attempts.values().iterator(); iterator.hasNext(); ) {
+      Attempt attempt = iterator.next();
+      if (hasFailed.test(attempt)) {
+        iterator.remove();
+        retryLater(attempt.task());
+      }
+    }
+  }
+
+  private void retryLater(Task task) {
+    retries.increment();
+    failed.add(
+        new Task(
+            task.source(),
+            task.selection(),
+            task.isNeeded(),
+            task.callback(),
+            task.attemptCount() + 1));
+  }
+}

@@ -1,0 +1,133 @@
+package io.onelog.session.routing;
+
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.Poll;
+import io.onelog.session.state.SubscriptionIndex;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import io.onelog.transport.PeerListener;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Routes the streams that have subscribers to the session shards that this node leads. */
+public final class Router {
+  private final Map<Integer, RouteTarget> targets = new TreeMap<>();
+  private final Map<Integer, StreamPoller> pollers = new TreeMap<>();
+  private final StreamInterests interests;
+  private final StreamPoller.Context context;
+
+  /** The image that {@link #interests} reflects, which other listeners may see replaced first. */
+  private ClusterMetadata metadata = ClusterMetadata.EMPTY;
+
+  /** Creates the router and registers it with {@code messenger} and {@code metadataView}. */
+  public Router(
+      EventLoop loop,
+      SessionConfig config,
+      Messenger messenger,
+      MetadataView metadataView,
+      SubscriptionIndex index) {
+    interests = new StreamInterests(index, config.routing().keyBucketCount(), loop.getRandom());
+    context =
+        new StreamPoller.Context(
+            loop,
+            config.timeouts(),
+            messenger,
+            interests,
+            targets.values(),
+            new ChunkRouter(index, targets));
+    messenger.register(Poll.Reply.class, this::handleReply);
+    messenger.addListener(
+        new PeerListener() {
+          @Override
+          public void onDisconnected(Endpoint peer) {
+            pollers.values().forEach(poller -> poller.onDisconnected(peer));
+          }
+        });
+    metadataView.addListener(this::updateMetadata);
+    updateMetadata(metadataView.getMetadata());
+  }
+
+  public StreamInterests getInterests() {
+    return interests;
+  }
+
+  /** Starts routing to session shard {@code shardIndex}. */
+  public void addTarget(int shardIndex, RouteTarget target) {
+    targets.put(shardIndex, target);
+    restartPolls(target);
+  }
+
+  /** Stops routing to session shard {@code shardIndex}. */
+  public void removeTarget(int shardIndex) {
+    targets.remove(shardIndex);
+  }
+
+  /** Polls again from the positions of {@code target}, which may be behind the current polls. */
+  public void restartPolls(RouteTarget target) {
+    for (StreamInterest interest : interests.getInterests()) {
+      if (target.getPositions(interest.getStreamId()) != null) {
+        restartPolls(interest.getStreamId());
+      }
+    }
+  }
+
+  /** Replaces the polls of one known stream, because a target's positions or needs changed. */
+  public void restartPolls(int streamId) {
+    getPoller(streamId).restartPolls();
+  }
+
+  /**
+   * Gives {@code callback} an offset for each shard of a known stream that is above every record
+   * acknowledged before this call. Every poll routed from then on has the key filter of this moment
+   * or a later one. Requests of one batch get the same array, which they must not modify.
+   */
+  public void requestBarrier(int streamId, Consumer<long[]> callback) {
+    getPoller(streamId).requestBarrier(callback);
+  }
+
+  /** Repeats the polls that have timed out. */
+  public void onTick() {
+    pollers.values().forEach(StreamPoller::onTick);
+  }
+
+  private StreamPoller getPoller(int streamId) {
+    return pollers.computeIfAbsent(
+        streamId, id -> new StreamPoller(context, Objects.requireNonNull(metadata.getStream(id))));
+  }
+
+  private void handleReply(Endpoint sender, Poll.Reply reply) {
+    StreamPoller poller = pollers.get(reply.streamId());
+    if (poller != null) {
+      poller.handleReply(sender, reply);
+    }
+  }
+
+  private void updateMetadata(ClusterMetadata updated) {
+    metadata = updated;
+    boolean streamsChanged = interests.updateStreams(updated);
+    List<StreamPoller> closed = new ArrayList<>();
+    for (int streamId : List.copyOf(pollers.keySet())) {
+      StreamInfo stream = updated.getStream(streamId);
+      if (stream == null) {
+        closed.add(pollers.remove(streamId));
+      } else {
+        getPoller(streamId).updateLeaders(stream);
+      }
+    }
+    closed.forEach(StreamPoller::close);
+    if (streamsChanged) {
+      for (RouteTarget target : targets.values()) {
+        target.onStreamsChanged();
+        restartPolls(target);
+      }
+    }
+  }
+}

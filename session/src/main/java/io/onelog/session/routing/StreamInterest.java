@@ -1,0 +1,102 @@
+package io.onelog.session.routing;
+
+import io.onelog.session.protocol.KeyFilter;
+import io.onelog.session.protocol.KeyHashes;
+import io.onelog.session.state.ActiveSubscription;
+import java.util.BitSet;
+import java.util.List;
+import org.agrona.collections.Int2IntCounterMap;
+
+/**
+ * The keys of one stream that a node's subscriptions name, and the session shards that hold them.
+ */
+public final class StreamInterest {
+  /** Stands for the session shard of a filter that is not a subscription yet. */
+  static final int RESERVED = -1;
+
+  private static final int SESSION_FILTER_BUCKETS = 4096;
+
+  private final int streamId;
+  private final int shardCount;
+  private final StreamMatcher matcher;
+  private final int bucketCount;
+  private final Int2IntCounterMap filterCountsBySessionShard = new Int2IntCounterMap(0);
+  private final Int2IntCounterMap filterCountsByBucket = new Int2IntCounterMap(0);
+  private final BitSet buckets = new BitSet();
+  private int anyKeyFilterCount;
+  private long filterVersion;
+
+  StreamInterest(
+      int streamId, int shardCount, StreamMatcher matcher, int bucketCount, long filterVersion) {
+    this.streamId = streamId;
+    this.shardCount = shardCount;
+    this.matcher = matcher;
+    this.bucketCount = bucketCount;
+    this.filterVersion = filterVersion;
+  }
+
+  public int getStreamId() {
+    return streamId;
+  }
+
+  public int getShardCount() {
+    return shardCount;
+  }
+
+  public boolean isCatchAll() {
+    return matcher.getTemplate().isCatchAll();
+  }
+
+  /** Returns whether a subscription in session shard {@code shardIndex} overlaps the stream. */
+  public boolean hasSubscribers(int shardIndex) {
+    return filterCountsBySessionShard.get(shardIndex) > 0;
+  }
+
+  /** Returns a filter for the keys of one session's {@code subscriptions}. */
+  public KeyFilter createKeyFilter(List<ActiveSubscription> subscriptions) {
+    StreamInterest session =
+        new StreamInterest(streamId, shardCount, matcher, SESSION_FILTER_BUCKETS, 0);
+    for (ActiveSubscription subscription : subscriptions) {
+      String filter = subscription.getFilter();
+      session.countFilter(filter, StreamMatcher.splitLevels(filter), RESERVED, 1);
+    }
+    return session.getKeyFilter();
+  }
+
+  StreamMatcher getMatcher() {
+    return matcher;
+  }
+
+  /** Returns a number that changes whenever {@link #getKeyFilter} does. */
+  long getFilterVersion() {
+    return filterVersion;
+  }
+
+  KeyFilter getKeyFilter() {
+    return anyKeyFilterCount > 0
+        ? KeyFilter.ALL_KEYS
+        : new KeyFilter(bucketCount, buckets.toLongArray());
+  }
+
+  /** Adds {@code delta}, 1 or -1, to the counts of {@code filter} if it overlaps the stream. */
+  void countFilter(String filter, String[] filterLevels, int sessionShardIndex, int delta) {
+    if (!matcher.overlapsFilter(filterLevels)) {
+      return;
+    }
+    filterCountsBySessionShard.addAndGet(sessionShardIndex, delta);
+    String keyText = matcher.findKeyText(filter, filterLevels);
+    int count;
+    if (keyText == null) {
+      anyKeyFilterCount += delta;
+      count = anyKeyFilterCount;
+    } else {
+      int bucket =
+          KeyFilter.getBucket(KeyHashes.hashKeyText(matcher.getTemplate(), keyText), bucketCount);
+      count = filterCountsByBucket.addAndGet(bucket, delta);
+      buckets.set(bucket, count > 0);
+    }
+    if (count == 0 || count == delta) {
+      filterVersion++;
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.onelog.session.routing;
+
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.session.state.ActiveSubscription;
+import io.onelog.session.state.SessionIds;
+import io.onelog.session.state.SubscriptionIndex;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a {@link StreamInterest} per stream in step with the node's subscriptions and metadata. */
+public final class StreamInterests {
+  private final SubscriptionIndex index;
+  private final int keyBucketCount;
+  private final RandomGenerator random;
+  private final SortedMap<Integer, StreamInterest> interests = new TreeMap<>();
+  private final Map<String, Integer> reservationCounts = new HashMap<>();
+  private int nextStreamId;
+
+  /** Subscriptions that start with {@code $}: only they can overlap a default template. */
+  private long dollarFilterCount;
+
+  StreamInterests(SubscriptionIndex index, int keyBucketCount, RandomGenerator random) {
+    this.index = index;
+    this.keyBucketCount = keyBucketCount;
+    this.random = random;
+    index.setListener(
+        (subscription, delta) -> {
+          dollarFilterCount += subscription.getFilter().startsWith("$") ? delta : 0;
+          countSubscription(interests.values(), subscription, delta);
+        });
+  }
+
+  /** Returns the known streams, in id order. */
+  public Collection<StreamInterest> getInterests() {
+    return interests.values();
+  }
+
+  /** Returns the interest in {@code streamId}, unless that stream is deleted or not known yet. */
+  public @Nullable StreamInterest findInterest(int streamId) {
+    return interests.get(streamId);
+  }
+
+  /** Returns the id below which every stream is either known or deleted. */
+  public int getNextStreamId() {
+    return nextStreamId;
+  }
+
+  /**
+   * Adds the keys of {@code filter} to every later poll, until {@link #releaseFilter}, and returns
+   * the streams that it overlaps.
+   */
+  public List<StreamInterest> reserveFilter(String filter) {
+    reservationCounts.merge(filter, 1, Integer::sum);
+    countFilter(interests.values(), filter, StreamInterest.RESERVED, 1);
+    String[] levels = StreamMatcher.splitLevels(filter);
+    return interests.values().stream()
+        .filter(interest -> interest.getMatcher().overlapsFilter(levels))
+        .toList();
+  }
+
+  /** Ends one reservation of {@code filter}. */
+  public void releaseFilter(String filter) {
+    reservationCounts.computeIfPresent(filter, (_, count) -> count == 1 ? null : count - 1);
+    countFilter(interests.values(), filter, StreamInterest.RESERVED, -1);
+  }
+
+  /** Adds and removes streams to match {@code metadata}, and returns whether any changed. */
+  boolean updateStreams(ClusterMetadata metadata) {
+    boolean removed = interests.keySet().removeIf(metadata::isStreamDeleted);
+    if (!removed && nextStreamId == metadata.getNextStreamId()) {
+      return false;
+    }
+    nextStreamId = metadata.getNextStreamId();
+    List<StreamInterest> added = new ArrayList<>();
+    for (StreamInfo stream : metadata.getStreams()) {
+      StreamMatcher matcher = new StreamMatcher(stream, metadata);
+      StreamInterest known = interests.get(stream.id());
+      if (!stream.isInternal() && (known == null || !known.getMatcher().isEquivalentTo(matcher))) {
+        // A random first version cannot be mistaken for one that a source remembers.
+        added.add(
+            new StreamInterest(
+                stream.id(), stream.getShardCount(), matcher, keyBucketCount, random.nextLong()));
+      }
+    }
+    added.forEach(interest -> interests.put(interest.getStreamId(), interest));
+    if (added.stream().anyMatch(this::canOverlapSubscriptions)) {
+      index.forEachSubscription(subscription -> countSubscription(added, subscription, 1));
+    }
+    reservationCounts.forEach(
+        (filter, count) -> countFilter(added, filter, StreamInterest.RESERVED, count));
+    return true;
+  }
+
+  private boolean canOverlapSubscriptions(StreamInterest interest) {
+    return dollarFilterCount > 0
+        || !interest.getMatcher().getTemplate().beforeKey().startsWith("$");
+  }
+
+  private static void countSubscription(
+      Collection<StreamInterest> streams, ActiveSubscription subscription, int delta) {
+    int shardIndex = SessionIds.getShardIndex(subscription.getSession().getSessionId());
+    countFilter(streams, subscription.getFilter(), shardIndex, delta);
+  }
+
+  private static void countFilter(
+      Collection<StreamInterest> streams, String filter, int sessionShardIndex, int delta) {
+    String[] levels = StreamMatcher.splitLevels(filter);
+    for (StreamInterest interest : streams) {
+      interest.countFilter(filter, levels, sessionShardIndex, delta);
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.onelog.session.service;
+
+import io.micrometer.core.instrument.Gauge;
+import io.onelog.core.Environment;
+import io.onelog.metadata.MetadataView;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicaManager;
+import io.onelog.replication.RetentionGuard;
+import io.onelog.replication.ShardStateMachine;
+import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.session.protocol.UnreadOffsetsQuery;
+import io.onelog.session.routing.LogReader;
+import io.onelog.session.routing.Router;
+import io.onelog.session.shard.EventSender;
+import io.onelog.session.shard.SessionMetrics;
+import io.onelog.session.shard.SessionShard;
+import io.onelog.session.shard.ShardContext;
+import io.onelog.session.shard.ShardLeader;
+import io.onelog.session.source.SourceService;
+import io.onelog.session.source.UnreadRecordGuard;
+import io.onelog.session.state.SubscriptionIndex;
+import io.onelog.stream.client.PublishClient;
+import io.onelog.stream.record.Decompressor;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import io.onelog.transport.PeerListener;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The session module on one storage node: it creates the state machines of session shards, serves
+ * gateways, routes records, and guards retention. One timer drives all of it.
+ */
+public final class SessionService {
+  private final Messenger messenger;
+  private final ShardContext context;
+  private final SourceService source;
+  private final UnreadRecordGuard retentionGuard;
+  private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
+
+  // Gauges are read from other threads.
+  private final AtomicLong sessionCount = new AtomicLong();
+  private final AtomicLong referenceCount = new AtomicLong();
+
+  /**
+   * Creates and starts the service.
+   *
+   * @param willClient a client on the main loop, which publishes wills
+   */
+  public SessionService(
+      Environment environment,
+      SessionConfig config,
+      Messenger messenger,
+      MetadataView metadataView,
+      ReplicaManager replicas,
+      PublishClient willClient,
+      ShardContext.FenceClientFactory fenceClients,
+      Decompressor decompressor) {
+    this.messenger = messenger;
+    SubscriptionIndex index = new SubscriptionIndex();
+    context =
+        new ShardContext(
+            environment.loop(),
+            config,
+            new SessionMetrics(environment.metrics()),
+            index,
+            new Router(environment.loop(), config, messenger, metadataView, index),
+            new LogReader(environment, config, messenger, metadataView),
+            new EventSender(environment.loop(), messenger),
+            willClient,
+            fenceClients);
+    source =
+        new SourceService(
+            environment, config.routing(), messenger, metadataView, replicas, decompressor);
+    retentionGuard = new UnreadRecordGuard(environment, config.timeouts(), messenger, metadataView);
+    Gauge.builder("onelog.session.count", sessionCount::get).register(environment.metrics());
+    Gauge.builder("onelog.session.inbox.references", referenceCount::get)
+        .register(environment.metrics());
+    messenger.register(GatewayFrame.class, this::handleFrame);
+    messenger.register(UnreadOffsetsQuery.class, this::handleQuery);
+    messenger.addListener(
+        new PeerListener() {
+          @Override
+          public void onDisconnected(Endpoint peer) {
+            leaders.values().forEach(leader -> leader.closeChannel(peer));
+          }
+        });
+    environment.loop().schedulePeriodic(config.timeouts().tickInterval(), this::onTick);
+  }
+
+  /** Creates the state machine of {@code replica}, which belongs to the session stream. */
+  public ShardStateMachine createStateMachine(Replica replica) {
+    return new SessionShard(context, replica, leaders);
+  }
+
+  /** Returns the guard that keeps records until every session has read them. */
+  public RetentionGuard getRetentionGuard() {
+    return retentionGuard;
+  }
+
+  private void handleFrame(Endpoint gateway, GatewayFrame frame) {
+    for (GatewayFrame.Section section : frame.sections()) {
+      ShardLeader leader = leaders.get(section.shardIndex());
+      if (leader == null) {
+        context.eventSender().sendReset(gateway, section.shardIndex(), section.channelId());
+      } else {
+        leader.handleSection(gateway, frame.gatewayId(), section);
+      }
+    }
+  }
+
+  private void handleQuery(Endpoint peer, UnreadOffsetsQuery query) {
+    for (ShardLeader leader : leaders.values()) {
+      leader.reportUnreadOffsets(query, reply -> messenger.send(peer, reply));
+    }
+  }
+
+  private void onTick() {
+    long sessions = 0;
+    long references = 0;
+    for (ShardLeader leader : leaders.values()) {
+      leader.onTick();
+      sessions += leader.getSessionCount();
+      references += leader.getReferenceCount();
+    }
+    sessionCount.set(sessions);
+    referenceCount.set(references);
+    context.router().onTick();
+    context.logReader().onTick();
+    source.onTick();
+    retentionGuard.onTick();
+  }
+}

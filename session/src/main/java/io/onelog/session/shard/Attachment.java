@@ -1,0 +1,55 @@
+package io.onelog.session.shard;
+
+import io.onelog.session.protocol.SourceMessage;
+import io.onelog.session.state.Session;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the leader knows, in memory only, about a session's connection on one channel. After a
+ * failover it is rebuilt from the gateway's replay.
+ */
+final class Attachment {
+  final Session session;
+  final GatewayChannel channel;
+  final long connectionId;
+  final int receiveMaximum;
+
+  /** Inbox entries below this sequence have been sent on this connection, or skipped. */
+  long sendSequence;
+
+  /** Inbox entries below this sequence are committed, so their packet ids are final. */
+  long committedSequence;
+
+  /** The QoS 1 and 2 entries below {@link #sendSequence} that are not complete. */
+  int inFlightCount;
+
+  /** Whether the gateway considers the connection established. Nothing is delivered before. */
+  boolean established;
+
+  boolean writable = true;
+  boolean readingPayloads;
+  boolean readingBacklog;
+  boolean ended;
+
+  /** Messages for unsent entries, by sequence. Owned by {@link MessageCache}; null if empty. */
+  @Nullable Long2ObjectHashMap<SourceMessage> messages;
+
+  Attachment(Session session, GatewayChannel channel, long connectionId, int receiveMaximum) {
+    this.session = session;
+    this.channel = channel;
+    this.connectionId = connectionId;
+    this.receiveMaximum = receiveMaximum;
+    sendSequence = session.getInbox().getHeadSequence();
+  }
+
+  /** Returns whether the connection still owns the session, and its channel is open. */
+  boolean isActive() {
+    return !ended && channel.isOpen();
+  }
+
+  /** Returns whether the connection would take a QoS 1 or 2 message now. */
+  boolean canSend() {
+    return writable && inFlightCount < receiveMaximum && channel.hasWindow();
+  }
+}

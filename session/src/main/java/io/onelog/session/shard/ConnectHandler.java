@@ -1,0 +1,157 @@
+package io.onelog.session.shard;
+
+import io.onelog.session.CloseReason;
+import io.onelog.session.ConnectOptions;
+import io.onelog.session.SessionHandle;
+import io.onelog.session.SessionInfo;
+import io.onelog.session.protocol.Event;
+import io.onelog.session.protocol.Request;
+import io.onelog.session.state.Operation;
+import io.onelog.session.state.Session;
+import io.onelog.session.state.ShardState;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which connection owns each session. */
+final class ConnectHandler {
+  private final ShardContext context;
+  private final ShardState state;
+  private final OperationLog log;
+  private final AttachmentTable attachments;
+  private final SessionLifecycle lifecycle;
+  private final WillPublisher wills;
+  private final Dispatcher dispatcher;
+
+  ConnectHandler(
+      ShardContext context,
+      ShardState state,
+      OperationLog log,
+      AttachmentTable attachments,
+      SessionLifecycle lifecycle,
+      WillPublisher wills,
+      Dispatcher dispatcher) {
+    this.context = context;
+    this.state = state;
+    this.log = log;
+    this.attachments = attachments;
+    this.lifecycle = lifecycle;
+    this.wills = wills;
+    this.dispatcher = dispatcher;
+  }
+
+  void handleConnect(GatewayChannel channel, Request.Connect request) {
+    ConnectOptions options = request.options();
+    long connectionId = request.connectionId();
+    long requestedAtMs = context.loop().getWallClockMillis() - request.delayMs();
+    Session session = state.findSession(options.clientId());
+    if (session == null || !session.isOwnedBy(channel.getGatewayId(), connectionId)) {
+      // Only a delayed CONNECT is compared by clock, so a wrong clock cannot lock a device out.
+      if (session != null
+          && request.delayMs() > 0
+          && session.isNewerThan(channel.getGatewayId(), connectionId, requestedAtMs)) {
+        context.metrics().staleConnects.increment();
+        sendClosed(channel, connectionId, CloseReason.SERVER_BUSY);
+        return;
+      }
+      Session resumed = session == null ? null : takeOver(session, options.cleanStart());
+      session = connectSession(resumed, channel, request, requestedAtMs);
+    }
+    Attachment attachment =
+        attachments.attachSession(session, channel, connectionId, options.receiveMaximum());
+    dispatcher.dispatchAfterCommit(attachment);
+    log.runAfterCommit(
+        () -> wills.runAfterWills(options.clientId(), () -> sendConnected(attachment)));
+  }
+
+  void handleAttach(GatewayChannel channel, Request.Attach request) {
+    Session session = state.findSession(request.clientId());
+    if (session == null || !session.isOwnedBy(channel.getGatewayId(), request.connectionId())) {
+      boolean takenOver = session != null && session.isConnected();
+      sendClosed(
+          channel,
+          request.connectionId(),
+          takenOver ? CloseReason.TAKEN_OVER : CloseReason.CONNECTION_LOST);
+      return;
+    }
+    Attachment attachment =
+        attachments.attachSession(
+            session, channel, request.connectionId(), request.receiveMaximum());
+    attachment.established = true;
+    dispatcher.restorePosition(attachment, request.nextSequence(), request.inFlightSequences());
+  }
+
+  void handleDisconnect(GatewayChannel channel, Request.Disconnect request) {
+    Session session = state.findSession(request.clientId());
+    if (session != null && session.isOwnedBy(channel.getGatewayId(), request.connectionId())) {
+      long expirySeconds =
+          request.expirySeconds() == SessionHandle.KEEP_EXPIRY
+              ? session.getExpirySeconds()
+              : limitExpiry(request.expirySeconds());
+      lifecycle.disconnectSession(session, request.publishWill(), expirySeconds);
+    }
+    sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
+  }
+
+  /** Frees {@code session} for a new connection, and returns it unless that ended it. */
+  private @Nullable Session takeOver(Session session, boolean cleanStart) {
+    if (session.isConnected()) {
+      // A device that returns within the grace period of its lost gateway was never offline.
+      Attachment previous = attachments.findActiveAttachment(session);
+      lifecycle.disconnectSession(session, previous != null, session.getExpirySeconds());
+      if (previous != null) {
+        context.metrics().takeovers.increment();
+        sendClosed(previous.channel, previous.connectionId, CloseReason.TAKEN_OVER);
+      }
+    }
+    return lifecycle.prepareResume(session, cleanStart) ? session : null;
+  }
+
+  private Session connectSession(
+      @Nullable Session resumed,
+      GatewayChannel channel,
+      Request.Connect request,
+      long requestedAtMs) {
+    ConnectOptions options = request.options();
+    long epoch = state.getNextConnectionEpoch();
+    long sessionId = resumed == null ? epoch : resumed.getSessionId();
+    log.appendOperation(
+        new Operation.Connect(
+            options.clientId(),
+            sessionId,
+            epoch,
+            channel.getGatewayId(),
+            request.connectionId(),
+            requestedAtMs,
+            limitExpiry(options.expirySeconds()),
+            options.will()));
+    SessionMetrics metrics = context.metrics();
+    (resumed == null ? metrics.createdSessions : metrics.resumedSessions).increment();
+    return Objects.requireNonNull(state.findSession(sessionId));
+  }
+
+  private void sendConnected(Attachment attachment) {
+    if (!attachment.isActive()) {
+      return;
+    }
+    Session session = attachment.session;
+    SessionInfo info =
+        new SessionInfo(
+            session.getSessionId() != session.getConnectionEpoch(),
+            session.getSessionId(),
+            session.getConnectionEpoch(),
+            session.getExpirySeconds(),
+            session.getOpenShards());
+    attachment.channel.sendEvent(
+        new Event.Connected(attachment.connectionId, info, session.hasNoLocalSubscription()));
+    attachment.established = true;
+    dispatcher.dispatchInbox(attachment);
+  }
+
+  private void sendClosed(GatewayChannel channel, long connectionId, CloseReason reason) {
+    log.runAfterCommit(() -> channel.sendEvent(new Event.Closed(connectionId, reason)));
+  }
+
+  private long limitExpiry(long expirySeconds) {
+    return Math.min(expirySeconds, context.config().timeouts().maxSessionExpiry().toSeconds());
+  }
+}

@@ -1,0 +1,198 @@
+package io.onelog.session.shard;
+
+import static io.onelog.core.Invariants.checkInvariant;
+
+import io.onelog.replication.Replica;
+import io.onelog.session.Delivery;
+import io.onelog.session.protocol.Event;
+import io.onelog.session.protocol.PacketIds;
+import io.onelog.session.protocol.SourceMessage;
+import io.onelog.session.state.DeliveryOptions;
+import io.onelog.session.state.Inbox;
+import io.onelog.session.state.InboxEntry;
+import io.onelog.session.state.Operation;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
+import java.util.Arrays;
+
+/** Sends committed inbox entries to their connections in order, and records acknowledgments. */
+final class Dispatcher {
+  private final ShardContext context;
+  private final OperationLog log;
+  private final MessageCache cache;
+  private final PayloadReader payloads;
+  private final BacklogReader backlogs;
+
+  Dispatcher(
+      ShardContext context,
+      Replica replica,
+      OperationLog log,
+      MessageCache cache,
+      StreamCursors cursors,
+      InboxPolicy policy) {
+    this.context = context;
+    this.log = log;
+    this.cache = cache;
+    payloads = new PayloadReader(context, log, cache, this::dispatchInbox);
+    backlogs =
+        new BacklogReader(context, replica, log, cache, cursors, policy, this::dispatchAfterCommit);
+  }
+
+  /** Takes the {@code message} of the entry that was just added to the inbox. */
+  void addRoutedMessage(Attachment attachment, SourceMessage message) {
+    cache.offerMessage(attachment, attachment.session.getInbox().getEndSequence() - 1, message);
+    dispatchAfterCommit(attachment);
+  }
+
+  /** Sends the entries that the inbox holds now, once they are committed. */
+  void dispatchAfterCommit(Attachment attachment) {
+    long endSequence = attachment.session.getInbox().getEndSequence();
+    log.runAfterCommit(
+        () -> {
+          attachment.committedSequence = endSequence;
+          dispatchInbox(attachment);
+        });
+  }
+
+  /** Has the next tick look at the backlog, in case no acknowledgment does so first. */
+  void scheduleRefill(Attachment attachment) {
+    backlogs.scheduleRefill(attachment);
+  }
+
+  /** Starts the refills that were scheduled. The shard must be writable. */
+  void resumeRefills() {
+    backlogs.resumeRefills();
+  }
+
+  /** Continues from the position that the gateway replayed, and logs what it has completed. */
+  void restorePosition(Attachment attachment, long nextSequence, long[] inFlightSequences) {
+    Inbox inbox = attachment.session.getInbox();
+    checkInvariant(
+        nextSequence <= inbox.getEndSequence(),
+        "connection was sent nextSequence=%d beyond endSequence=%d",
+        nextSequence,
+        inbox.getEndSequence());
+    for (long sequence = inbox.getHeadSequence(); sequence < nextSequence; sequence++) {
+      if (inbox.getEntry(sequence) == null) {
+        continue;
+      }
+      if (Arrays.binarySearch(inFlightSequences, sequence) >= 0) {
+        attachment.inFlightCount++;
+      } else {
+        completeEntry(attachment, sequence);
+      }
+    }
+    attachment.sendSequence = Math.max(nextSequence, inbox.getHeadSequence());
+    if (inbox.getSpan() > 0 || !attachment.session.getBacklog().isEmpty()) {
+      dispatchAfterCommit(attachment);
+    }
+  }
+
+  void handleComplete(Attachment attachment, long sequence) {
+    InboxEntry entry = attachment.session.getInbox().getEntry(sequence);
+    if (entry != null) {
+      attachment.inFlightCount -= entry.options().qos() > 0 ? 1 : 0;
+      completeEntry(attachment, sequence);
+      dispatchInbox(attachment);
+    }
+  }
+
+  /** Commits the PUBREC before the PUBREL goes out, so that no leader sends the PUBLISH again. */
+  void handleReceived(Attachment attachment, long sequence) {
+    InboxEntry entry = attachment.session.getInbox().getEntry(sequence);
+    if (entry != null && !entry.received()) {
+      log.appendOperation(new Operation.MarkReceived(attachment.session.getSessionId(), sequence));
+    }
+    log.runAfterCommit(
+        () -> attachment.channel.sendEvent(new Event.Release(attachment.connectionId, sequence)));
+  }
+
+  void setWritable(Attachment attachment, boolean writable) {
+    attachment.writable = writable;
+    dispatchInbox(attachment);
+  }
+
+  /** Continues the connections that wait for room in the window of {@code channel}. */
+  void resumeChannel(GatewayChannel channel) {
+    for (Attachment waiting = channel.pollWaitingAttachment();
+        waiting != null;
+        waiting = channel.pollWaitingAttachment()) {
+      dispatchInbox(waiting);
+    }
+  }
+
+  /** Sends as many entries as the connection takes, and refills the inbox if it has room. */
+  void dispatchInbox(Attachment attachment) {
+    if (!attachment.isActive() || !attachment.established) {
+      return;
+    }
+    while (attachment.writable
+        && attachment.sendSequence < attachment.committedSequence
+        && dispatchEntry(attachment, attachment.sendSequence)) {
+      attachment.sendSequence++;
+    }
+    backlogs.refillInbox(attachment);
+  }
+
+  /** Sends or skips one entry, and returns false if it has to wait. */
+  private boolean dispatchEntry(Attachment attachment, long sequence) {
+    InboxEntry entry = attachment.session.getInbox().getEntry(sequence);
+    if (entry == null) {
+      return true;
+    }
+    if (entry.received()) {
+      attachment.inFlightCount++;
+      attachment.channel.sendEvent(new Event.Release(attachment.connectionId, sequence));
+      return true;
+    }
+    if (entry.options().qos() > 0 && attachment.inFlightCount >= attachment.receiveMaximum) {
+      return false;
+    }
+    if (!attachment.channel.hasWindow()) {
+      attachment.channel.awaitWindow(attachment);
+      return false;
+    }
+    SourceMessage message = cache.takeMessage(attachment, sequence);
+    if (message == null) {
+      payloads.readPayloads(attachment, entry.source());
+      return false;
+    }
+    sendMessage(attachment, sequence, entry.options(), message);
+    return true;
+  }
+
+  private void sendMessage(
+      Attachment attachment, long sequence, DeliveryOptions options, SourceMessage source) {
+    boolean started = sequence < attachment.session.getStartedSequence();
+    MqttMessage message = source.message();
+    long expirySeconds = message.properties().expirySeconds();
+    if (expirySeconds != MessageProperties.NO_EXPIRY) {
+      long ageMs = Math.max(0, context.loop().getWallClockMillis() - source.timestampMs());
+      // The device may hold the packet id of a started QoS 2 exchange, so that one is finished.
+      if (ageMs > expirySeconds * 1000 && !(started && options.qos() == 2)) {
+        context.metrics().expiredMessages.increment();
+        completeEntry(attachment, sequence);
+        return;
+      }
+      long remainingSeconds = Math.max(0, expirySeconds - ageMs / 1000);
+      message = message.withProperties(message.properties().withExpirySeconds(remainingSeconds));
+    }
+    boolean acknowledged = options.qos() > 0;
+    attachment.inFlightCount += acknowledged ? 1 : 0;
+    context.metrics().deliveries.increment();
+    Delivery delivery =
+        new Delivery(
+            acknowledged ? PacketIds.toPacketId(sequence) : 0,
+            options.qos(),
+            started && acknowledged,
+            options.retain(),
+            options.subscriptionIds(),
+            message);
+    attachment.channel.sendDelivery(new Event.Deliver(attachment.connectionId, sequence, delivery));
+  }
+
+  private void completeEntry(Attachment attachment, long sequence) {
+    log.appendOperation(
+        new Operation.CompleteDelivery(attachment.session.getSessionId(), sequence));
+  }
+}

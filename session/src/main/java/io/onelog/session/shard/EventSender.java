@@ -1,0 +1,46 @@
+package io.onelog.session.shard;
+
+import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.session.protocol.FrameBatcher;
+import io.onelog.session.protocol.ShardFrame;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Sends the events of all of a node's session shards as one frame per gateway and loop cycle. */
+public final class EventSender {
+  private final FrameBatcher<ShardFrame.Section> batcher;
+  private final CoalescingTimer timer;
+  private final List<GatewayChannel> channelsToFlush = new ArrayList<>();
+
+  /** Creates a sender that writes to {@code messenger}. */
+  public EventSender(EventLoop loop, Messenger messenger) {
+    batcher = new FrameBatcher<>(messenger, ShardFrame::new);
+    timer = new CoalescingTimer(loop, Duration.ZERO, this::sendFrames);
+  }
+
+  /** Tells {@code gateway} that the channel does not exist here. */
+  public void sendReset(Endpoint gateway, int shardIndex, long channelId) {
+    sendSection(gateway, ShardFrame.Section.reset(shardIndex, channelId), 0);
+    timer.request();
+  }
+
+  /** Calls {@link GatewayChannel#flushSection} at the end of this loop cycle. */
+  void scheduleFlush(GatewayChannel channel) {
+    channelsToFlush.add(channel);
+    timer.request();
+  }
+
+  void sendSection(Endpoint gateway, ShardFrame.Section section, long sizeBytes) {
+    batcher.addItem(gateway, section, sizeBytes);
+  }
+
+  private void sendFrames() {
+    channelsToFlush.forEach(GatewayChannel::flushSection);
+    channelsToFlush.clear();
+    batcher.sendFrames();
+  }
+}

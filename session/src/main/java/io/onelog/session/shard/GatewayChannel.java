@@ -1,0 +1,161 @@
+package io.onelog.session.shard;
+
+import io.onelog.session.protocol.Event;
+import io.onelog.session.protocol.FrameBatcher;
+import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.session.protocol.MessageSizes;
+import io.onelog.session.protocol.ShardFrame;
+import io.onelog.transport.Endpoint;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's end of the channel to one gateway. See {@link GatewayFrame}. */
+final class GatewayChannel {
+  private final Endpoint gateway;
+  private final long gatewayId;
+  private final int shardIndex;
+  private final long channelId;
+  private final int windowBytes;
+  private final EventSender sender;
+  private final Long2ObjectHashMap<Attachment> attachmentsByConnectionId =
+      new Long2ObjectHashMap<>();
+  private final SequencedSet<Attachment> waitingForWindow = new LinkedHashSet<>();
+
+  private long nextReceiveSequence;
+  private long nextSendSequence;
+  private long sentBytes;
+  private long receivedBytes;
+  private int silentTickCount;
+  private boolean closed;
+
+  /** Null while no section is due. */
+  private @Nullable List<Event> events;
+
+  private long eventBytes;
+
+  GatewayChannel(
+      Endpoint gateway,
+      long gatewayId,
+      GatewayFrame.Section first,
+      int windowBytes,
+      EventSender sender) {
+    this.gateway = gateway;
+    this.gatewayId = gatewayId;
+    this.shardIndex = first.shardIndex();
+    this.channelId = first.channelId();
+    this.windowBytes = windowBytes;
+    this.sender = sender;
+  }
+
+  long getGatewayId() {
+    return gatewayId;
+  }
+
+  long getChannelId() {
+    return channelId;
+  }
+
+  boolean isOpen() {
+    return !closed;
+  }
+
+  /** Takes the header of {@code section}, and returns false if it is out of sequence. */
+  boolean acceptSection(GatewayFrame.Section section) {
+    if (section.sequence() != nextReceiveSequence++) {
+      return false;
+    }
+    silentTickCount = 0;
+    receivedBytes = section.receivedBytes();
+    if (section.heartbeat()) {
+      startSection();
+    }
+    return true;
+  }
+
+  /** Counts a tick, and returns how many have passed since the last section. */
+  int countSilentTick() {
+    return ++silentTickCount;
+  }
+
+  /** Ends the channel and tells the gateway. Its attachments become inactive. */
+  void close() {
+    closed = true;
+    events = null;
+    waitingForWindow.clear();
+    sender.sendReset(gateway, shardIndex, channelId);
+  }
+
+  @Nullable Attachment findAttachment(long connectionId) {
+    return attachmentsByConnectionId.get(connectionId);
+  }
+
+  Collection<Attachment> getAttachments() {
+    return attachmentsByConnectionId.values();
+  }
+
+  void addAttachment(Attachment attachment) {
+    attachmentsByConnectionId.put(attachment.connectionId, attachment);
+  }
+
+  void removeAttachment(Attachment attachment) {
+    attachmentsByConnectionId.remove(attachment.connectionId);
+    waitingForWindow.remove(attachment);
+  }
+
+  /** Returns whether another delivery, of any size, may be sent. */
+  boolean hasWindow() {
+    return sentBytes - receivedBytes < windowBytes;
+  }
+
+  void awaitWindow(Attachment attachment) {
+    waitingForWindow.add(attachment);
+  }
+
+  /** Returns the attachment that has waited longest, if there is one and the window has room. */
+  @Nullable Attachment pollWaitingAttachment() {
+    return waitingForWindow.isEmpty() || !hasWindow() ? null : waitingForWindow.removeFirst();
+  }
+
+  void sendDelivery(Event.Deliver deliver) {
+    int sizeBytes = MessageSizes.estimateBytes(deliver.delivery().message());
+    sentBytes += sizeBytes;
+    eventBytes += sizeBytes;
+    sendEvent(deliver);
+  }
+
+  /** Queues {@code event}, unless the channel is closed. */
+  void sendEvent(Event event) {
+    if (closed) {
+      return;
+    }
+    startSection().add(event);
+    eventBytes += MessageSizes.OVERHEAD_BYTES;
+    if (eventBytes >= FrameBatcher.TARGET_FRAME_BYTES) {
+      flushSection();
+    }
+  }
+
+  void flushSection() {
+    if (events != null) {
+      sender.sendSection(
+          gateway,
+          new ShardFrame.Section(shardIndex, channelId, nextSendSequence++, sentBytes, events),
+          eventBytes);
+      events = null;
+      eventBytes = 0;
+    }
+  }
+
+  private List<Event> startSection() {
+    if (events == null) {
+      events = new ArrayList<>();
+      sender.scheduleFlush(this);
+    }
+    return events;
+  }
+}

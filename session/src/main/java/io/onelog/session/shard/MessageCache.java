@@ -1,0 +1,66 @@
+package io.onelog.session.shard;
+
+import io.onelog.session.protocol.MessageSizes;
+import io.onelog.session.protocol.SourceMessage;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds messages from the time they are routed or read until they are sent, so that live delivery
+ * reads nothing twice. Connections that cannot send may fill only half of it, which keeps stalled
+ * devices from slowing the others.
+ */
+final class MessageCache {
+  private final long capacityBytes;
+  private long sizeBytes;
+
+  MessageCache(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** Returns whether there is room for messages that are not about to be sent. */
+  boolean hasSpareRoom() {
+    return sizeBytes < capacityBytes / 2;
+  }
+
+  /** Keeps {@code message} for the entry at {@code sequence}, if there is room. */
+  void offerMessage(Attachment attachment, long sequence, SourceMessage message) {
+    if (hasSpareRoom()
+        || (sizeBytes < capacityBytes && attachment.messages == null && attachment.canSend())) {
+      putMessage(attachment, sequence, message);
+    }
+  }
+
+  /** Keeps {@code message} whatever the size of the cache, because it is sent at once. */
+  void putMessage(Attachment attachment, long sequence, SourceMessage message) {
+    if (attachment.messages == null) {
+      attachment.messages = new Long2ObjectHashMap<>();
+    }
+    if (attachment.messages.put(sequence, message) == null) {
+      sizeBytes += MessageSizes.estimateBytes(message.message());
+    }
+  }
+
+  boolean hasMessage(Attachment attachment, long sequence) {
+    return attachment.messages != null && attachment.messages.containsKey(sequence);
+  }
+
+  @Nullable SourceMessage takeMessage(Attachment attachment, long sequence) {
+    Long2ObjectHashMap<SourceMessage> messages = attachment.messages;
+    SourceMessage message = messages == null ? null : messages.remove(sequence);
+    if (messages != null && message != null) {
+      sizeBytes -= MessageSizes.estimateBytes(message.message());
+      attachment.messages = messages.isEmpty() ? null : messages;
+    }
+    return message;
+  }
+
+  void removeMessages(Attachment attachment) {
+    if (attachment.messages != null) {
+      for (SourceMessage message : attachment.messages.values()) {
+        sizeBytes -= MessageSizes.estimateBytes(message.message());
+      }
+      attachment.messages = null;
+    }
+  }
+}

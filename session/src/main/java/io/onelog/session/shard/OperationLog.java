@@ -1,0 +1,104 @@
+package io.onelog.session.shard;
+
+import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.WireReader;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.replication.Replica;
+import io.onelog.session.state.Operation;
+import io.onelog.session.state.ShardState;
+import io.onelog.storage.Entry;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * The leader's way to change the state: each operation is applied at once and buffered for the log.
+ * An entry holds no records, and its state part is:
+ *
+ * <pre>
+ * int8       version, 1
+ * Operation  in RecordCodec encoding, repeated to the end
+ * </pre>
+ */
+final class OperationLog {
+  private static final byte VERSION = 1;
+  private static final int TARGET_ENTRY_BYTES = 256 << 10;
+  private static final RecordCodec<Operation> CODEC = RecordCodec.of(Operation.class);
+
+  private record Waiter(long index, Runnable action) {}
+
+  private final Replica replica;
+  private final ShardState state;
+  private final WireWriter buffer = new WireWriter();
+  private final ByteBuffer noRecords = ByteBuffer.allocate(0);
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private boolean runningWaiters;
+
+  OperationLog(Replica replica, ShardState state) {
+    this.replica = replica;
+    this.state = state;
+  }
+
+  /** Applies the operations of {@code entry}, as a follower or in recovery. */
+  static void applyEntry(Entry entry, ShardState state) {
+    WireReader reader = new WireReader(entry.sliceState());
+    int version = reader.readByte();
+    if (version != VERSION) {
+      throw new IllegalStateException(
+          "unsupported session entry version=" + version + " at index=" + entry.getIndex());
+    }
+    while (reader.hasRemaining()) {
+      state.apply(CODEC.read(reader));
+    }
+  }
+
+  /**
+   * Applies and buffers {@code operation}. It causes no write by itself: it reaches the log with
+   * the next operation that something waits for, or at the next tick.
+   */
+  void appendOperation(Operation operation) {
+    state.apply(operation);
+    if (buffer.getSize() == 0) {
+      buffer.writeByte(VERSION);
+    }
+    CODEC.write(buffer, operation);
+    if (buffer.getSize() >= TARGET_ENTRY_BYTES) {
+      flush();
+    }
+  }
+
+  /**
+   * Runs {@code action} once every operation so far is committed, which may be during this call.
+   * Actions run in order, and never after the loss of leadership.
+   */
+  void runAfterCommit(Runnable action) {
+    requestFlush();
+    waiters.add(new Waiter(replica.getLastIndex() + (buffer.getSize() > 0 ? 1 : 0), action));
+    runCommittedWaiters();
+  }
+
+  /** Has the next group commit write the buffered operations, if there are any. */
+  void requestFlush() {
+    if (buffer.getSize() > 0) {
+      replica.requestFlush();
+    }
+  }
+
+  void flush() {
+    if (buffer.getSize() > 0) {
+      replica.append(buffer.getView(), noRecords, 0, Entry.NO_TIMESTAMP);
+      buffer.clear();
+    }
+  }
+
+  void runCommittedWaiters() {
+    if (runningWaiters) {
+      return;
+    }
+    runningWaiters = true;
+    while (!waiters.isEmpty() && waiters.element().index() <= replica.getCommitIndex()) {
+      waiters.remove().action().run();
+    }
+    runningWaiters = false;
+  }
+}

@@ -1,0 +1,94 @@
+package io.onelog.session.shard;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.protocol.Chunk;
+import io.onelog.session.protocol.Selection;
+import io.onelog.session.protocol.SourceMessage;
+import io.onelog.session.state.InboxEntry;
+import io.onelog.session.state.Operation;
+import io.onelog.session.state.Session;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.agrona.collections.LongArrayList;
+
+/** Reads the messages of inbox entries that are not in the {@link MessageCache}. */
+final class PayloadReader {
+  private final ShardContext context;
+  private final OperationLog log;
+  private final MessageCache cache;
+  private final Consumer<Attachment> onRead;
+
+  PayloadReader(
+      ShardContext context, OperationLog log, MessageCache cache, Consumer<Attachment> onRead) {
+    this.context = context;
+    this.log = log;
+    this.cache = cache;
+    this.onRead = onRead;
+  }
+
+  /**
+   * Reads the message of the next entry to send, which is in {@code source}, together with those of
+   * the later entries from there.
+   */
+  void readPayloads(Attachment attachment, ShardId source) {
+    if (attachment.readingPayloads) {
+      return;
+    }
+    attachment.readingPayloads = true;
+    long endSequence =
+        cache.hasSpareRoom() ? attachment.committedSequence : attachment.sendSequence + 1;
+    LongArrayList sequences = new LongArrayList();
+    LongArrayList offsets = new LongArrayList();
+    for (long sequence = attachment.sendSequence; sequence < endSequence; sequence++) {
+      InboxEntry entry = attachment.session.getInbox().getEntry(sequence);
+      if (entry != null
+          && !entry.received()
+          && entry.source().equals(source)
+          && !cache.hasMessage(attachment, sequence)) {
+        sequences.addLong(sequence);
+        offsets.addLong(entry.offset());
+      }
+    }
+    context
+        .logReader()
+        .readRecords(
+            source,
+            Selection.ofOffsets(offsets.toLongArray()),
+            attachment::isActive,
+            chunk -> storePayloads(attachment, sequences.toLongArray(), chunk));
+  }
+
+  private void storePayloads(Attachment attachment, long[] sequences, Chunk chunk) {
+    attachment.readingPayloads = false;
+    List<SourceMessage> messages = chunk.messages();
+    int messageIndex = 0;
+    for (long sequence : sequences) {
+      // Dispatch has been waiting at the first of these entries, so all of them still exist.
+      InboxEntry entry = Objects.requireNonNull(attachment.session.getInbox().getEntry(sequence));
+      if (entry.offset() >= chunk.nextOffset()) {
+        break;
+      }
+      if (messageIndex == messages.size()
+          || messages.get(messageIndex).offset() != entry.offset()) {
+        dropDeletedEntry(attachment.session, sequence, entry);
+      } else if (sequence == attachment.sendSequence
+          && attachment.writable
+          && attachment.channel.hasWindow()) {
+        cache.putMessage(attachment, sequence, messages.get(messageIndex++));
+      } else {
+        cache.offerMessage(attachment, sequence, messages.get(messageIndex++));
+      }
+    }
+    onRead.accept(attachment);
+  }
+
+  /** A started QoS 2 exchange continues with PUBREL, which frees the packet id in the device. */
+  private void dropDeletedEntry(Session session, long sequence, InboxEntry entry) {
+    context.metrics().deletedMessages.increment();
+    log.appendOperation(
+        entry.options().qos() == 2 && sequence < session.getStartedSequence()
+            ? new Operation.MarkReceived(session.getSessionId(), sequence)
+            : new Operation.CompleteDelivery(session.getSessionId(), sequence));
+  }
+}

@@ -1,0 +1,204 @@
+package io.onelog.session.shard;
+
+import io.onelog.session.Will;
+import io.onelog.session.state.Operation;
+import io.onelog.session.state.Session;
+import io.onelog.session.state.ShardState;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/**
+ * What happens to a session without a connection: the grace period of a lost gateway, the will
+ * delay, and expiry. A new leader treats every gateway as lost, so all of this waits for one grace
+ * period after a failover, and taking over costs no scan.
+ */
+final class SessionLifecycle {
+  /** Spreads the work that follows the loss of many connections over several ticks. */
+  private static final int MAX_SESSIONS_PER_TICK = 1024;
+
+  private record Deadline(long atMs, Session session) {}
+
+  /** Checks that are listed and run from {@code endTick} on. */
+  private record GracePeriod(long endTick, Supplier<Iterator<Runnable>> checks) {}
+
+  private final ShardContext context;
+  private final ShardState state;
+  private final OperationLog log;
+  private final AttachmentTable attachments;
+  private final WillPublisher wills;
+  private final UsedShardManager usedShards;
+  private final long graceTickCount;
+  private final NavigableSet<Deadline> deadlines =
+      new TreeSet<>(
+          Comparator.comparingLong(Deadline::atMs)
+              .thenComparingLong(deadline -> deadline.session().getSessionId()));
+  private final Queue<GracePeriod> gracePeriods = new ArrayDeque<>();
+  private Iterator<Runnable> dueChecks = List.<Runnable>of().iterator();
+
+  /** Counts the ticks at which the shard was writable: only then can a device come back. */
+  private long tickCount;
+
+  SessionLifecycle(
+      ShardContext context,
+      ShardState state,
+      OperationLog log,
+      AttachmentTable attachments,
+      WillPublisher wills,
+      UsedShardManager usedShards) {
+    this.context = context;
+    this.state = state;
+    this.log = log;
+    this.attachments = attachments;
+    this.wills = wills;
+    this.usedShards = usedShards;
+    graceTickCount =
+        context
+            .config()
+            .timeouts()
+            .gatewayGracePeriod()
+            .dividedBy(context.config().timeouts().tickInterval());
+    gracePeriods.add(
+        new GracePeriod(
+            graceTickCount,
+            () ->
+                List.copyOf(state.getSessions()).stream()
+                    .<Runnable>map(session -> () -> checkInheritedSession(session))
+                    .iterator()));
+  }
+
+  /** Ends the connections of the closed {@code channel} that do not attach again in time. */
+  void startGracePeriod(GatewayChannel channel) {
+    if (!channel.getAttachments().isEmpty()) {
+      gracePeriods.add(
+          new GracePeriod(
+              tickCount + graceTickCount,
+              () ->
+                  List.copyOf(channel.getAttachments()).stream()
+                      .<Runnable>map(attachment -> () -> checkLostAttachment(attachment))
+                      .iterator()));
+    }
+  }
+
+  /** Ends the connection of {@code session}, and its will and the session itself if due at once. */
+  void disconnectSession(Session session, boolean keepWill, long expirySeconds) {
+    Attachment attachment = attachments.detachSession(session);
+    long startedSequence =
+        attachment == null ? session.getInbox().getEndSequence() : attachment.sendSequence;
+    long nowMs = context.loop().getWallClockMillis();
+    log.appendOperation(
+        new Operation.Disconnect(
+            session.getSessionId(), nowMs, expirySeconds, keepWill, startedSequence));
+    checkDeadline(session, nowMs);
+  }
+
+  /**
+   * Stops the timers of a disconnected {@code session} for a new connection, and returns whether
+   * the session still exists. The connection's own will replaces one that is still delayed.
+   */
+  boolean prepareResume(Session session, boolean cleanStart) {
+    if (hasEnded(session)) {
+      return false;
+    }
+    deadlines.remove(getDeadline(session));
+    Will will = session.getWill();
+    // After a failover, a will or an expiry that was due at once may not have been logged.
+    boolean ends = cleanStart || session.getExpirySeconds() == 0;
+    if (will != null && (ends || will.delaySeconds() == 0)) {
+      wills.triggerWill(session);
+    }
+    if (ends) {
+      endSession(session);
+    }
+    return !ends;
+  }
+
+  /** Must be called only while the shard is writable. */
+  void onTick() {
+    tickCount++;
+    int budget = MAX_SESSIONS_PER_TICK;
+    while (budget > 0 && hasDueCheck()) {
+      dueChecks.next().run();
+      budget--;
+    }
+    long nowMs = context.loop().getWallClockMillis();
+    for (int count = 0; count < MAX_SESSIONS_PER_TICK; count++) {
+      if (deadlines.isEmpty() || deadlines.first().atMs() > nowMs) {
+        break;
+      }
+      checkDeadline(deadlines.first().session(), nowMs);
+    }
+  }
+
+  private boolean hasDueCheck() {
+    while (!dueChecks.hasNext()
+        && !gracePeriods.isEmpty()
+        && gracePeriods.element().endTick() <= tickCount) {
+      dueChecks = gracePeriods.remove().checks().get();
+    }
+    return dueChecks.hasNext();
+  }
+
+  private void checkInheritedSession(Session session) {
+    if (hasEnded(session)) {
+      return;
+    }
+    if (!session.isConnected()) {
+      checkDeadline(session, context.loop().getWallClockMillis());
+    } else if (attachments.findAttachment(session) == null) {
+      disconnectLostSession(session);
+    }
+  }
+
+  private void checkLostAttachment(Attachment attachment) {
+    if (!attachment.ended) {
+      disconnectLostSession(attachment.session);
+    }
+  }
+
+  private void disconnectLostSession(Session session) {
+    context.metrics().lostConnections.increment();
+    disconnectSession(session, true, session.getExpirySeconds());
+  }
+
+  /** Does what is due for a disconnected {@code session}, and schedules what is not. */
+  private void checkDeadline(Session session, long nowMs) {
+    Deadline deadline = getDeadline(session);
+    if (deadline.atMs() > nowMs) {
+      deadlines.add(deadline);
+      return;
+    }
+    deadlines.remove(deadline);
+    if (session.getWill() != null) {
+      wills.triggerWill(session);
+      checkDeadline(session, nowMs);
+    } else {
+      if (session.getExpirySeconds() > 0) {
+        context.metrics().expiredSessions.increment();
+      }
+      endSession(session);
+    }
+  }
+
+  private static Deadline getDeadline(Session session) {
+    Will will = session.getWill();
+    long delaySeconds =
+        Math.min(session.getExpirySeconds(), will == null ? Long.MAX_VALUE : will.delaySeconds());
+    return new Deadline(session.getDisconnectedAtMs() + delaySeconds * 1000, session);
+  }
+
+  private void endSession(Session session) {
+    context.metrics().endedSessionMessages.increment(session.getInbox().getSpan());
+    log.appendOperation(new Operation.EndSession(session.getSessionId()));
+    usedShards.closeEndedSession(session.getSessionId());
+  }
+
+  private boolean hasEnded(Session session) {
+    return state.findSession(session.getSessionId()) == null;
+  }
+}

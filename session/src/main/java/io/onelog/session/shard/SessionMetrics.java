@@ -1,0 +1,46 @@
+package io.onelog.session.shard;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** The counters of all session shards that a node leads. */
+public final class SessionMetrics {
+  final Counter createdSessions;
+  final Counter resumedSessions;
+  final Counter expiredSessions;
+  final Counter takeovers;
+  final Counter staleConnects;
+  final Counter lostConnections;
+  final Counter refusedSubscriptions;
+  final Counter deliveries;
+  final Counter inboxOverflows;
+  final Counter expiredMessages;
+  final Counter deletedMessages;
+  final Counter offlineQos0Messages;
+  final Counter endedSessionMessages;
+  final Counter publishedWills;
+  final Counter droppedWills;
+
+  /** Registers the counters in {@code registry}. */
+  public SessionMetrics(MeterRegistry registry) {
+    createdSessions = registry.counter("onelog.session.created");
+    resumedSessions = registry.counter("onelog.session.resumed");
+    expiredSessions = registry.counter("onelog.session.expired");
+    takeovers = registry.counter("onelog.session.takeovers");
+    staleConnects = registry.counter("onelog.session.connects.stale");
+    lostConnections = registry.counter("onelog.session.connections.lost");
+    refusedSubscriptions = registry.counter("onelog.session.subscriptions.refused");
+    deliveries = registry.counter("onelog.session.deliveries");
+    inboxOverflows = registry.counter("onelog.session.inbox.overflows");
+    expiredMessages = createDropCounter(registry, "expired");
+    deletedMessages = createDropCounter(registry, "deleted");
+    offlineQos0Messages = createDropCounter(registry, "offline-qos0");
+    endedSessionMessages = createDropCounter(registry, "session-ended");
+    publishedWills = registry.counter("onelog.session.wills.published");
+    droppedWills = registry.counter("onelog.session.wills.dropped");
+  }
+
+  private static Counter createDropCounter(MeterRegistry registry, String reason) {
+    return registry.counter("onelog.session.messages.dropped", "reason", reason);
+  }
+}

@@ -1,0 +1,92 @@
+package io.onelog.session.shard;
+
+import io.onelog.replication.Replica;
+import io.onelog.replication.ShardStateMachine;
+import io.onelog.session.state.ShardSnapshot;
+import io.onelog.session.state.ShardState;
+import io.onelog.storage.Entry;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of one replica of a session shard. Everything that only a leader has lives in a
+ * {@link ShardLeader}, which is discarded as a whole when leadership ends.
+ */
+public final class SessionShard implements ShardStateMachine {
+  private final ShardContext context;
+  private final Replica replica;
+  private final int shardIndex;
+  private final Map<Integer, ShardLeader> leaders;
+  private ShardState state;
+  private @Nullable ShardLeader leader;
+
+  /** Creates an empty shard, which lists itself in {@code leaders} while it leads. */
+  public SessionShard(ShardContext context, Replica replica, Map<Integer, ShardLeader> leaders) {
+    this.context = context;
+    this.replica = replica;
+    this.shardIndex = replica.getShardId().index();
+    this.leaders = leaders;
+    state = new ShardState(shardIndex, context.subscriptionIndex());
+  }
+
+  @Override
+  public void apply(Entry entry) {
+    OperationLog.applyEntry(entry, state);
+  }
+
+  @Override
+  public byte[] takeSnapshot() {
+    return ShardSnapshot.encodeState(state);
+  }
+
+  @Override
+  public void restoreSnapshot(byte @Nullable [] snapshot) {
+    state.close();
+    state = new ShardState(shardIndex, context.subscriptionIndex());
+    if (snapshot != null) {
+      ShardSnapshot.restoreState(snapshot, state);
+    }
+  }
+
+  @Override
+  public void flush() {
+    if (leader != null) {
+      leader.flush();
+    }
+  }
+
+  @Override
+  public void onLeadershipAcquired() {
+    leader = new ShardLeader(context, replica, state);
+    leaders.put(shardIndex, leader);
+    leader.start();
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    if (leader != null) {
+      leaders.remove(shardIndex);
+      leader.close();
+      leader = null;
+    }
+  }
+
+  @Override
+  public void onCommit(long commitIndex) {
+    if (leader != null) {
+      leader.onCommit();
+    }
+  }
+
+  @Override
+  public void onWritable() {
+    if (leader != null) {
+      leader.onWritable();
+    }
+  }
+
+  @Override
+  public void close() {
+    state.close();
+  }
+}

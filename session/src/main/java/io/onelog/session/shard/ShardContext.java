@@ -1,0 +1,29 @@
+package io.onelog.session.shard;
+
+import io.onelog.core.loop.EventLoop;
+import io.onelog.session.SessionConfig;
+import io.onelog.session.routing.LogReader;
+import io.onelog.session.routing.Router;
+import io.onelog.session.state.SubscriptionIndex;
+import io.onelog.stream.client.FenceClient;
+import io.onelog.stream.client.PublishClient;
+
+/** What all session shards of a node share. */
+public record ShardContext(
+    EventLoop loop,
+    SessionConfig config,
+    SessionMetrics metrics,
+    SubscriptionIndex subscriptionIndex,
+    Router router,
+    LogReader logReader,
+    EventSender eventSender,
+    PublishClient willClient,
+    FenceClientFactory fenceClients) {
+
+  /** Creates the {@link FenceClient} of one leader epoch of one session shard. */
+  @FunctionalInterface
+  public interface FenceClientFactory {
+    /** Returns a client that has sent nothing yet. */
+    FenceClient createFenceClient(int sessionShardIndex, int leaderEpoch);
+  }
+}

@@ -1,0 +1,186 @@
+package io.onelog.session.shard;
+
+import io.onelog.core.ShardId;
+import io.onelog.replication.Replica;
+import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.session.protocol.Request;
+import io.onelog.session.protocol.UnreadOffsetsQuery;
+import io.onelog.session.state.ShardState;
+import io.onelog.transport.Endpoint;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** One term of leadership of a session shard: its channels, and the parts that serve them. */
+public final class ShardLeader {
+  private final ShardContext context;
+  private final Replica replica;
+  private final ShardState state;
+  private final int leaderEpoch;
+  private final OperationLog log;
+  private final MessageCache cache;
+  private final StreamCursors cursors;
+  private final Dispatcher dispatcher;
+  private final InboxRouter inboxRouter;
+  private final WillPublisher wills;
+  private final UsedShardManager usedShards;
+  private final SessionLifecycle lifecycle;
+  private final ConnectHandler connects;
+  private final SubscribeHandler subscribes;
+  private final Map<Endpoint, GatewayChannel> channels = new TreeMap<>();
+
+  ShardLeader(ShardContext context, Replica replica, ShardState state) {
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    leaderEpoch = replica.getLeaderEpoch();
+    log = new OperationLog(replica, state);
+    cache = new MessageCache(context.config().limits().messageCacheBytes());
+    AttachmentTable attachments = new AttachmentTable(cache);
+    cursors = new StreamCursors(context, state, log);
+    InboxPolicy policy = new InboxPolicy(context, state);
+    dispatcher = new Dispatcher(context, replica, log, cache, cursors, policy);
+    inboxRouter = new InboxRouter(context, replica, log, cursors, policy, attachments, dispatcher);
+    wills = new WillPublisher(context, state, log);
+    usedShards = new UsedShardManager(context, state, log, leaderEpoch);
+    lifecycle = new SessionLifecycle(context, state, log, attachments, wills, usedShards);
+    connects = new ConnectHandler(context, state, log, attachments, lifecycle, wills, dispatcher);
+    subscribes = new SubscribeHandler(context, log, cursors);
+  }
+
+  /** Returns the number of sessions in the shard, connected or not. */
+  public int getSessionCount() {
+    return state.getSessions().size();
+  }
+
+  /** Returns the number of references in the shard's inboxes. */
+  public long getReferenceCount() {
+    return state.getReferenceCount();
+  }
+
+  /** Processes the next requests of a channel, or resets it if they are not the next. */
+  public void handleSection(Endpoint gateway, long gatewayId, GatewayFrame.Section section) {
+    if (section.sequence() == 0 && section.leaderEpoch() == leaderEpoch) {
+      closeChannel(gateway);
+      int windowBytes = context.config().limits().channelWindowBytes();
+      channels.put(
+          gateway,
+          new GatewayChannel(gateway, gatewayId, section, windowBytes, context.eventSender()));
+    }
+    GatewayChannel channel = channels.get(gateway);
+    if (channel == null || channel.getChannelId() != section.channelId()) {
+      context.eventSender().sendReset(gateway, section.shardIndex(), section.channelId());
+    } else if (channel.acceptSection(section)) {
+      section.requests().forEach(request -> handleRequest(channel, request));
+      dispatcher.resumeChannel(channel);
+    } else {
+      closeChannel(gateway);
+    }
+  }
+
+  /** Closes the channel to {@code gateway}, if any, and starts its connections' grace period. */
+  public void closeChannel(Endpoint gateway) {
+    GatewayChannel channel = channels.remove(gateway);
+    if (channel != null) {
+      channel.close();
+      channel.getAttachments().forEach(cache::removeMessages);
+      lifecycle.startGracePeriod(channel);
+    }
+  }
+
+  /** Answers {@code query}, unless leadership cannot be confirmed or the log cannot commit. */
+  public void reportUnreadOffsets(
+      UnreadOffsetsQuery query, Consumer<UnreadOffsetsQuery.Reply> replySender) {
+    replica.confirmLeadership(
+        confirmed -> {
+          if (!confirmed) {
+            return;
+          }
+          cursors.checkpointAllStreams();
+          Map<ShardId, Long> offsets = new TreeMap<>();
+          state.forEachUnreadOffset((source, offset) -> offsets.merge(source, offset, Math::min));
+          int nextStreamId = context.router().getInterests().getNextStreamId();
+          UnreadOffsetsQuery.Reply reply =
+              new UnreadOffsetsQuery.Reply(
+                  query.queryId(), state.getShardIndex(), nextStreamId, offsets);
+          log.runAfterCommit(() -> replySender.accept(reply));
+        });
+  }
+
+  /** Runs the timers. Silence is counted in ticks, so that a pause of this node closes nothing. */
+  public void onTick() {
+    SessionConfig.Timeouts timeouts = context.config().timeouts();
+    long maxSilentTicks = timeouts.requestTimeout().toNanos() / timeouts.tickInterval().toNanos();
+    for (Endpoint gateway : List.copyOf(channels.keySet())) {
+      GatewayChannel channel = channels.get(gateway);
+      if (channel != null && channel.countSilentTick() > maxSilentTicks) {
+        closeChannel(gateway);
+      }
+    }
+    if (replica.isWritable()) {
+      lifecycle.onTick();
+      cursors.onTick();
+      dispatcher.resumeRefills();
+    }
+    log.requestFlush();
+  }
+
+  void start() {
+    cursors.reconcileStreams();
+    context.router().addTarget(state.getShardIndex(), inboxRouter);
+    wills.publishDueWills();
+    usedShards.closeEndedSessions();
+  }
+
+  void flush() {
+    log.flush();
+  }
+
+  void onCommit() {
+    log.runCommittedWaiters();
+  }
+
+  void onWritable() {
+    context.router().restartPolls(inboxRouter);
+  }
+
+  void close() {
+    channels.values().forEach(GatewayChannel::close);
+    context.router().removeTarget(state.getShardIndex());
+    cursors.close();
+    wills.close();
+    usedShards.close();
+  }
+
+  private void handleRequest(GatewayChannel channel, Request request) {
+    switch (request) {
+      case Request.Connect connect -> connects.handleConnect(channel, connect);
+      case Request.Attach attach -> connects.handleAttach(channel, attach);
+      case Request.Disconnect disconnect -> connects.handleDisconnect(channel, disconnect);
+      default -> {
+        // Without an attachment the connection has lost its session, and is about to be told.
+        Attachment attachment = channel.findAttachment(request.connectionId());
+        if (attachment != null) {
+          handleSessionRequest(attachment, request);
+        }
+      }
+    }
+  }
+
+  private void handleSessionRequest(Attachment attachment, Request request) {
+    switch (request) {
+      case Request.Complete complete -> dispatcher.handleComplete(attachment, complete.sequence());
+      case Request.MarkReceived received ->
+          dispatcher.handleReceived(attachment, received.sequence());
+      case Request.SetWritable change -> dispatcher.setWritable(attachment, change.writable());
+      case Request.Subscribe subscribe ->
+          subscribes.handleSubscribe(attachment, subscribe.subscriptions());
+      case Request.Unsubscribe unsubscribe ->
+          subscribes.handleUnsubscribe(attachment, unsubscribe.filters());
+      case Request.UseShard use -> usedShards.handleUseShard(attachment, use.shard());
+      default -> throw new IllegalArgumentException("request=" + request + " needs no attachment");
+    }
+  }
+}

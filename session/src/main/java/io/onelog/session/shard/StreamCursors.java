@@ -1,0 +1,168 @@
+package io.onelog.session.shard;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.routing.StreamInterest;
+import io.onelog.session.routing.StreamInterests;
+import io.onelog.session.state.Operation;
+import io.onelog.session.state.ShardState;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a session shard has read each stream. A <em>position</em> is in memory and moves with
+ * every poll. The <em>cursor</em> in the log follows it with each routed record and at checkpoints;
+ * no record between the two produced a reference.
+ */
+final class StreamCursors {
+  private record Barrier(long[] offsets, Runnable callback) {}
+
+  private final ShardContext context;
+  private final StreamInterests interests;
+  private final ShardState state;
+  private final OperationLog log;
+  private final Map<Integer, long[]> positionsByStreamId = new TreeMap<>();
+
+  /** The barriers whose offsets are known, in order of request. */
+  private final Map<Integer, Queue<Barrier>> barriersByStreamId = new TreeMap<>();
+
+  private final Int2IntCounterMap pinCountsByStreamId = new Int2IntCounterMap(0);
+  private long nextCheckpointNanos;
+  private boolean closed;
+
+  StreamCursors(ShardContext context, ShardState state, OperationLog log) {
+    this.context = context;
+    this.interests = context.router().getInterests();
+    this.state = state;
+    this.log = log;
+    state.getCursors().forEach((id, offsets) -> positionsByStreamId.put(id, offsets.clone()));
+  }
+
+  long @Nullable [] getPositions(int streamId) {
+    return positionsByStreamId.get(streamId);
+  }
+
+  /** Returns the position in {@code source}, whose stream must be read by this shard. */
+  long getPosition(ShardId source) {
+    return Objects.requireNonNull(getPositions(source.streamId()))[source.index()];
+  }
+
+  /** Adds {@code delta} to the number of pending subscriptions that need the stream to be read. */
+  void pinStream(int streamId, int delta) {
+    pinCountsByStreamId.addAndGet(streamId, delta);
+  }
+
+  boolean isPinned(int streamId) {
+    return pinCountsByStreamId.get(streamId) > 0;
+  }
+
+  /**
+   * Runs {@code callback} once the positions in the pinned stream are past every record that was
+   * acknowledged before this call, or the stream is deleted, or leadership has ended.
+   */
+  void awaitBarrier(int streamId, Runnable callback) {
+    context.router().requestBarrier(streamId, offsets -> addBarrier(streamId, offsets, callback));
+  }
+
+  /** Runs the callbacks of the barriers that the positions in {@code streamId} have passed. */
+  void completeBarriers(int streamId) {
+    Queue<Barrier> barriers = barriersByStreamId.get(streamId);
+    while (barriers != null && !barriers.isEmpty() && hasPassed(streamId, barriers.element())) {
+      barriers.remove().callback().run();
+    }
+  }
+
+  /** Logs the positions in {@code streamId}, if they differ from the cursors. */
+  void checkpointStream(int streamId) {
+    long[] positions = getPositions(streamId);
+    if (positions != null && !Arrays.equals(positions, state.getCursors().get(streamId))) {
+      log.appendOperation(new Operation.SetCursors(streamId, positions));
+    }
+  }
+
+  void checkpointAllStreams() {
+    positionsByStreamId.keySet().forEach(this::checkpointStream);
+  }
+
+  /** Starts reading the streams that have subscribers, and stops reading the others. */
+  void reconcileStreams() {
+    for (StreamInterest interest : interests.getInterests()) {
+      int streamId = interest.getStreamId();
+      if (getPositions(streamId) != null || !interest.hasSubscribers(state.getShardIndex())) {
+        continue;
+      }
+      if (!interest.isCatchAll()) {
+        // The stream is younger than the subscriptions, so all of it is theirs.
+        startStream(streamId, new long[interest.getShardCount()]);
+      } else if (!isPinned(streamId)) {
+        // The stream that took the subscriptions' topics was deleted.
+        pinStream(streamId, 1);
+        awaitBarrier(streamId, () -> pinStream(streamId, -1));
+      }
+    }
+    for (int streamId : List.copyOf(positionsByStreamId.keySet())) {
+      if (isUnused(streamId)) {
+        positionsByStreamId.remove(streamId);
+        log.appendOperation(new Operation.DropCursors(streamId));
+        completeBarriers(streamId);
+        barriersByStreamId.remove(streamId);
+      }
+    }
+  }
+
+  void onTick() {
+    long nowNanos = context.loop().getMonotonicNanos();
+    if (nowNanos >= nextCheckpointNanos) {
+      nextCheckpointNanos =
+          nowNanos + context.config().routing().cursorCheckpointInterval().toNanos();
+      reconcileStreams();
+      checkpointAllStreams();
+    }
+  }
+
+  void close() {
+    closed = true;
+    barriersByStreamId.keySet().forEach(this::completeBarriers);
+  }
+
+  private void addBarrier(int streamId, long[] offsets, Runnable callback) {
+    if (closed || interests.findInterest(streamId) == null) {
+      callback.run();
+      return;
+    }
+    if (getPositions(streamId) == null) {
+      startStream(streamId, offsets.clone());
+    }
+    barriersByStreamId
+        .computeIfAbsent(streamId, _ -> new ArrayDeque<>())
+        .add(new Barrier(offsets, callback));
+  }
+
+  private void startStream(int streamId, long[] offsets) {
+    positionsByStreamId.put(streamId, offsets);
+    checkpointStream(streamId);
+    context.router().restartPolls(streamId);
+  }
+
+  private boolean hasPassed(int streamId, Barrier barrier) {
+    long[] positions = getPositions(streamId);
+    return closed
+        || positions == null
+        || IntStream.range(0, positions.length)
+            .allMatch(index -> positions[index] >= barrier.offsets()[index]);
+  }
+
+  private boolean isUnused(int streamId) {
+    StreamInterest interest = interests.findInterest(streamId);
+    return interest == null
+        ? streamId < interests.getNextStreamId()
+        : !interest.hasSubscribers(state.getShardIndex()) && !isPinned(streamId);
+  }
+}

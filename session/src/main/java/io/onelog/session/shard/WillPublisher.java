@@ -1,0 +1,110 @@
+package io.onelog.session.shard;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.state.DueWill;
+import io.onelog.session.state.Operation;
+import io.onelog.session.state.Session;
+import io.onelog.session.state.ShardState;
+import io.onelog.stream.client.PublishClient;
+import io.onelog.stream.client.PublishOutcome;
+import io.onelog.stream.mapping.Publication;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Publishes due wills. A will is committed as due before it is published and cleared afterwards, so
+ * a failover in between publishes it twice rather than never.
+ */
+final class WillPublisher {
+  /** The unpublished wills of one client id, and the CONNACKs that wait for them. */
+  private static final class PendingWills {
+    int count;
+    final List<Runnable> waiters = new ArrayList<>();
+  }
+
+  private final ShardContext context;
+  private final ShardState state;
+  private final OperationLog log;
+  private final Map<String, PendingWills> pendingByClientId = new HashMap<>();
+  private final Publication publication = new Publication();
+  private boolean closed;
+
+  WillPublisher(ShardContext context, ShardState state, OperationLog log) {
+    this.context = context;
+    this.state = state;
+    this.log = log;
+  }
+
+  /** Publishes the wills that an earlier leader left due. */
+  void publishDueWills() {
+    List.copyOf(state.getDueWills().values()).forEach(this::startWill);
+  }
+
+  /** Makes the will of {@code session} due, and publishes it once that is committed. */
+  void triggerWill(Session session) {
+    log.appendOperation(new Operation.TriggerWill(session.getSessionId()));
+    startWill(Objects.requireNonNull(state.getDueWills().get(session.getConnectionEpoch())));
+  }
+
+  /**
+   * Runs {@code action} once no will of {@code clientId} is due, and no later leader can publish
+   * one again. This keeps a will ahead of the next connection's messages.
+   */
+  void runAfterWills(String clientId, Runnable action) {
+    PendingWills pending = pendingByClientId.get(clientId);
+    if (pending == null) {
+      action.run();
+    } else {
+      pending.waiters.add(action);
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void startWill(DueWill will) {
+    pendingByClientId.computeIfAbsent(will.clientId(), _ -> new PendingWills()).count++;
+    log.runAfterCommit(() -> publishWill(will));
+  }
+
+  private void publishWill(DueWill will) {
+    if (closed) {
+      return;
+    }
+    PublishClient client = context.willClient();
+    ShardId shard = client.resolve(publication.setMessage(will.message()));
+    if (shard != null && !client.hasCapacity(shard)) {
+      client.awaitCapacity(shard, () -> publishWill(will));
+    } else if (shard == null
+        || !client.publish(
+            shard,
+            publication,
+            will.sessionId(),
+            will.connectionEpoch(),
+            PublishClient.NO_PACKET_ID,
+            (_, outcome) -> completeWill(will, outcome == PublishOutcome.COMMITTED),
+            0)) {
+      completeWill(will, false);
+    }
+  }
+
+  private void completeWill(DueWill will, boolean published) {
+    if (closed) {
+      return;
+    }
+    (published ? context.metrics().publishedWills : context.metrics().droppedWills).increment();
+    log.appendOperation(new Operation.CompleteWill(will.connectionEpoch()));
+    log.runAfterCommit(
+        () -> {
+          PendingWills pending = Objects.requireNonNull(pendingByClientId.get(will.clientId()));
+          if (--pending.count == 0) {
+            pendingByClientId.remove(will.clientId());
+            pending.waiters.forEach(Runnable::run);
+          }
+        });
+  }
+}

@@ -1,0 +1,172 @@
+package io.onelog.session.source;
+
+import io.onelog.core.ShardId;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicaManager;
+import io.onelog.session.protocol.Chunk;
+import io.onelog.session.protocol.KeyFilter;
+import io.onelog.session.protocol.Poll;
+import io.onelog.session.protocol.Selection;
+import io.onelog.session.protocol.SourceMessage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Poll} that has not been answered. Each commit starts a round that scans the new records;
+ * records that fail the filter only advance its positions.
+ */
+final class PendingPoll {
+  private final Poll poll;
+  private final KeyFilter filter;
+  private final ReplicaManager replicas;
+  private final LogScanner scanner;
+  private final Consumer<Poll.Reply> replySender;
+  private final long deadlineNanos;
+  private final long[] positions;
+  private final long[] barrierOffsets;
+  private final List<List<SourceMessage>> messagesByShard = new ArrayList<>();
+  private final LogScanner.Budget budget;
+
+  /** Confirmations or scans that have not finished. No round starts or ends before they do. */
+  private int outstandingCount;
+
+  private boolean hasMessages;
+  private boolean closed;
+
+  PendingPoll(
+      Poll poll,
+      KeyFilter filter,
+      ReplicaManager replicas,
+      LogScanner scanner,
+      long deadlineNanos,
+      Consumer<Poll.Reply> replySender) {
+    this.poll = poll;
+    this.filter = filter;
+    this.replicas = replicas;
+    this.scanner = scanner;
+    this.deadlineNanos = deadlineNanos;
+    this.replySender = replySender;
+    positions = poll.offsets().clone();
+    barrierOffsets = new long[poll.barrier() ? positions.length : 0];
+    Arrays.fill(barrierOffsets, Poll.NO_OFFSET);
+    for (int slot = 0; slot < positions.length; slot++) {
+      messagesByShard.add(List.of());
+    }
+    budget = scanner.createBudget();
+  }
+
+  void start() {
+    for (int slot = 0; slot < barrierOffsets.length; slot++) {
+      confirmCommitOffset(slot);
+    }
+    scanShards();
+  }
+
+  void cancel() {
+    closed = true;
+  }
+
+  /** Answers with the positions reached, if the poll has waited long enough. */
+  void checkDeadline(long nowNanos) {
+    if (!closed && outstandingCount == 0 && nowNanos >= deadlineNanos) {
+      sendReply();
+    }
+  }
+
+  /** Scans each shard's new records, and answers if there is a reason to. */
+  void scanShards() {
+    if (closed || outstandingCount > 0) {
+      return;
+    }
+    outstandingCount++;
+    for (int count = 0; count < positions.length && !budget.isSpent(); count++) {
+      // The first shard varies, so that a busy one cannot always take the whole budget.
+      int slot =
+          Math.floorMod(
+              Long.hashCode(poll.pollId() * 0x9E37_79B9L) + (long) count, positions.length);
+      Replica replica = findReadableReplica(slot);
+      if (replica != null) {
+        outstandingCount++;
+        Selection selection =
+            Selection.ofRange(positions[slot], Long.MAX_VALUE, filter, Integer.MAX_VALUE);
+        scanner.scanLog(replica, selection, budget, chunk -> finishScan(slot, chunk));
+      }
+    }
+    finishStep();
+  }
+
+  private void confirmCommitOffset(int slot) {
+    Replica replica = findReplica(slot);
+    if (replica == null || !replica.isLeader()) {
+      return;
+    }
+    outstandingCount++;
+    replica.confirmLeadership(
+        confirmed -> {
+          if (confirmed) {
+            barrierOffsets[slot] = replica.getCommitOffset();
+          }
+          outstandingCount--;
+          scanShards();
+        });
+  }
+
+  private void finishScan(int slot, @Nullable Chunk chunk) {
+    if (chunk != null) {
+      positions[slot] = chunk.nextOffset();
+      messagesByShard.set(slot, chunk.messages());
+      hasMessages |= !chunk.messages().isEmpty();
+    }
+    finishStep();
+  }
+
+  private void finishStep() {
+    if (--outstandingCount > 0 || closed) {
+      return;
+    }
+    boolean advanced = !Arrays.equals(positions, poll.offsets());
+    // Answering with records left unscanned yields the loop; the next poll continues.
+    if (hasMessages || poll.barrier() || (advanced && (poll.eager() || hasUnscannedRecords()))) {
+      sendReply();
+    }
+  }
+
+  private boolean hasUnscannedRecords() {
+    for (int slot = 0; slot < positions.length; slot++) {
+      if (findReadableReplica(slot) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void sendReply() {
+    closed = true;
+    List<Chunk> chunks = new ArrayList<>();
+    for (int slot = 0; slot < positions.length; slot++) {
+      long fromOffset = poll.offsets()[slot];
+      if (positions[slot] != fromOffset) {
+        chunks.add(
+            new Chunk(
+                poll.shardIndexes()[slot], fromOffset, positions[slot], messagesByShard.get(slot)));
+      }
+    }
+    replySender.accept(
+        new Poll.Reply(poll.pollId(), poll.streamId(), true, barrierOffsets, chunks));
+  }
+
+  /** Returns the replica of {@code slot} if it has committed records beyond the position. */
+  private @Nullable Replica findReadableReplica(int slot) {
+    Replica replica = positions[slot] == Poll.NO_OFFSET ? null : findReplica(slot);
+    return replica != null && replica.getCommitOffset() > positions[slot] && replica.canServeReads()
+        ? replica
+        : null;
+  }
+
+  private @Nullable Replica findReplica(int slot) {
+    return replicas.getReplica(new ShardId(poll.streamId(), poll.shardIndexes()[slot]));
+  }
+}

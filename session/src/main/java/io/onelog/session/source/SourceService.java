@@ -1,0 +1,136 @@
+package io.onelog.session.source;
+
+import io.onelog.core.Environment;
+import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.MetadataView;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicaManager;
+import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.Chunk;
+import io.onelog.session.protocol.FrameBatcher;
+import io.onelog.session.protocol.KeyFilter;
+import io.onelog.session.protocol.MessageSizes;
+import io.onelog.session.protocol.Poll;
+import io.onelog.session.protocol.ReadFrame;
+import io.onelog.stream.record.Decompressor;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers polls and reads from this node's replicas of stream shards. A stream that nobody polls
+ * costs one hash lookup per commit.
+ */
+public final class SourceService {
+  /** A node's latest poll of one stream, and the filter that it used. */
+  private record Reader(long filterVersion, KeyFilter filter, PendingPoll poll) {}
+
+  private final EventLoop loop;
+  private final SessionConfig.Routing config;
+  private final Messenger messenger;
+  private final ReplicaManager replicas;
+  private final LogScanner scanner;
+  private final FrameBatcher<ReadFrame.Result> results;
+  private final CoalescingTimer resultTimer;
+  private final Int2ObjectHashMap<Map<Endpoint, Reader>> readersByStreamId =
+      new Int2ObjectHashMap<>();
+
+  /** Creates the service and registers it with {@code messenger} and {@code replicas}. */
+  public SourceService(
+      Environment environment,
+      SessionConfig.Routing config,
+      Messenger messenger,
+      MetadataView metadataView,
+      ReplicaManager replicas,
+      Decompressor decompressor) {
+    this.loop = environment.loop();
+    this.config = config;
+    this.messenger = messenger;
+    this.replicas = replicas;
+    scanner = new LogScanner(environment.metrics(), config, metadataView, decompressor);
+    results = new FrameBatcher<>(messenger, ReadFrame.Reply::new);
+    resultTimer = new CoalescingTimer(loop, Duration.ZERO, results::sendFrames);
+    messenger.register(Poll.class, this::handlePoll);
+    messenger.register(
+        ReadFrame.class, (peer, frame) -> frame.reads().forEach(read -> handleRead(peer, read)));
+    replicas.addCommitListener(this::scanCommittedRecords);
+    metadataView.addListener(
+        metadata -> readersByStreamId.keySet().removeIfInt(metadata::isStreamDeleted));
+  }
+
+  /** Answers the polls that have waited for {@code maxPollWait}. */
+  public void onTick() {
+    long nowNanos = loop.getMonotonicNanos();
+    for (Map<Endpoint, Reader> readers : readersByStreamId.values()) {
+      readers.values().forEach(reader -> reader.poll().checkDeadline(nowNanos));
+    }
+  }
+
+  private void handlePoll(Endpoint peer, Poll poll) {
+    Map<Endpoint, Reader> readers =
+        readersByStreamId.computeIfAbsent(poll.streamId(), _ -> new TreeMap<>());
+    Reader previous = readers.remove(peer);
+    KeyFilter filter = poll.filter();
+    if (previous != null) {
+      previous.poll().cancel();
+      if (filter == null && previous.filterVersion() == poll.filterVersion()) {
+        filter = previous.filter();
+      }
+    }
+    if (filter == null) {
+      messenger.send(
+          peer, new Poll.Reply(poll.pollId(), poll.streamId(), false, new long[0], List.of()));
+      return;
+    }
+    long deadlineNanos = loop.getMonotonicNanos() + config.maxPollWait().toNanos();
+    PendingPoll pending =
+        new PendingPoll(
+            poll, filter, replicas, scanner, deadlineNanos, reply -> messenger.send(peer, reply));
+    readers.put(peer, new Reader(poll.filterVersion(), filter, pending));
+    pending.start();
+  }
+
+  private void scanCommittedRecords(List<Replica> committed) {
+    int previousStreamId = -1;
+    for (Replica replica : committed) {
+      int streamId = replica.getShardId().streamId();
+      Map<Endpoint, Reader> readers = readersByStreamId.get(streamId);
+      if (readers != null && streamId != previousStreamId && replica.isLeader()) {
+        previousStreamId = streamId;
+        readers.values().forEach(reader -> reader.poll().scanShards());
+      }
+    }
+  }
+
+  private void handleRead(Endpoint peer, ReadFrame.Read read) {
+    Replica replica = replicas.getReplica(read.source());
+    if (replica == null
+        || !replica.canServeReads()
+        || replica.getCommitOffset() <= read.selection().fromOffset()) {
+      sendResult(peer, read, null);
+    } else {
+      scanner.scanLog(
+          replica,
+          read.selection(),
+          scanner.createBudget(),
+          chunk -> sendResult(peer, read, chunk));
+    }
+  }
+
+  private void sendResult(Endpoint peer, ReadFrame.Read read, @Nullable Chunk chunk) {
+    long sizeBytes =
+        chunk == null
+            ? 0
+            : chunk.messages().stream()
+                .mapToLong(message -> MessageSizes.estimateBytes(message.message()))
+                .sum();
+    results.addItem(peer, new ReadFrame.Result(read.readId(), chunk), sizeBytes);
+    resultTimer.request();
+  }
+}

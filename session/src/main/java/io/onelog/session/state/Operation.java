@@ -1,0 +1,100 @@
+package io.onelog.session.state;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.TypeId;
+import io.onelog.session.Subscription;
+import io.onelog.session.Will;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change to the state of a session shard, as stored in its log. An operation is atomic; a
+ * failover may keep any prefix of the uncommitted operations.
+ */
+public sealed interface Operation {
+  /** Connects a session that is disconnected, or creates it if {@code sessionId} is new. */
+  @TypeId(1)
+  record Connect(
+      String clientId,
+      long sessionId,
+      long connectionEpoch,
+      long gatewayId,
+      long connectionId,
+      long requestedAtMs,
+      long expirySeconds,
+      @Nullable Will will)
+      implements Operation {}
+
+  /** Ends a connection that may have been sent the inbox entries below {@code startedSequence}. */
+  @TypeId(2)
+  record Disconnect(
+      long sessionId, long atMs, long expirySeconds, boolean keepWill, long startedSequence)
+      implements Operation {}
+
+  /** Removes a session. Its used shards stay on record until {@link CompleteClose}. */
+  @TypeId(3)
+  record EndSession(long sessionId) implements Operation {}
+
+  /** Makes a session's will due: from here on no reconnect cancels it. */
+  @TypeId(4)
+  record TriggerWill(long sessionId) implements Operation {}
+
+  /** Records that the due will of connection {@code connectionEpoch} has been published. */
+  @TypeId(5)
+  record CompleteWill(long connectionEpoch) implements Operation {}
+
+  /** Adds a subscription that starts at the shard's cursors, or replaces its options. */
+  @TypeId(6)
+  record Subscribe(long sessionId, Subscription subscription) implements Operation {}
+
+  /** Removes a subscription. */
+  @TypeId(7)
+  record Unsubscribe(long sessionId, String filter) implements Operation {}
+
+  /** Records that QoS 2 state may exist in {@code shard} or, if {@code open}, that it does. */
+  @TypeId(8)
+  record UseShard(long sessionId, ShardId shard, boolean open) implements Operation {}
+
+  /** Records that the QoS 2 state of an ended session is gone from all of its used shards. */
+  @TypeId(9)
+  record CompleteClose(long sessionId) implements Operation {}
+
+  /** Sets the next offset to route in each shard of a stream. */
+  @TypeId(10)
+  record SetCursors(int streamId, long[] offsets) implements Operation {}
+
+  /** Stops routing a stream. */
+  @TypeId(11)
+  record DropCursors(int streamId) implements Operation {}
+
+  /**
+   * Routes one record and moves the cursor of {@code source} past it.
+   *
+   * @param recipients the sessions whose inboxes take a reference
+   * @param overflowedSessionIds the sessions whose inboxes are full, which get a {@link
+   *     BacklogCursor} at this record
+   */
+  @TypeId(12)
+  record Route(
+      ShardId source, long offset, List<Recipient> recipients, List<Long> overflowedSessionIds)
+      implements Operation {}
+
+  /** A session that a {@link Route} adds a reference to. */
+  record Recipient(long sessionId, DeliveryOptions options) {}
+
+  /**
+   * Adds {@code entries} from a session's backlog and moves its cursor to {@code nextOffset}. The
+   * cursor is removed when that is the cursor of the session shard.
+   */
+  @TypeId(13)
+  record Refill(long sessionId, ShardId source, List<InboxEntry> entries, long nextOffset)
+      implements Operation {}
+
+  /** Records the PUBREC of a QoS 2 delivery. */
+  @TypeId(14)
+  record MarkReceived(long sessionId, long sequence) implements Operation {}
+
+  /** Removes an inbox entry that was acknowledged or dropped. */
+  @TypeId(15)
+  record CompleteDelivery(long sessionId, long sequence) implements Operation {}
+}

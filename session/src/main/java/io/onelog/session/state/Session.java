@@ -1,0 +1,237 @@
+package io.onelog.session.state;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.Subscription;
+import io.onelog.session.Will;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of one MQTT session. Only {@link ShardState} changes it. A node holds
+ * millions, so every part that most sessions lack is null or a shared empty value.
+ */
+public final class Session {
+  private static final long CONNECTED = -1;
+
+  private final String clientId;
+  private final long sessionId;
+  private final Inbox inbox = new Inbox();
+
+  // The latest connection, which may have ended.
+  private long connectionEpoch;
+  private long gatewayId;
+  private long connectionId;
+  private long requestedAtMs;
+  private long disconnectedAtMs;
+
+  private long expirySeconds;
+  private long startedSequence;
+  private @Nullable Will will;
+  private List<ActiveSubscription> subscriptions = List.of();
+  private long[] usedShards = UsedShards.NONE;
+
+  /** In the order in which the sources are refilled. */
+  private @Nullable Map<ShardId, BacklogCursor> backlog;
+
+  Session(String clientId, long sessionId) {
+    this.clientId = clientId;
+    this.sessionId = sessionId;
+  }
+
+  public String getClientId() {
+    return clientId;
+  }
+
+  public long getSessionId() {
+    return sessionId;
+  }
+
+  public long getConnectionEpoch() {
+    return connectionEpoch;
+  }
+
+  public boolean isConnected() {
+    return disconnectedAtMs == CONNECTED;
+  }
+
+  /** Returns whether the session is connected through exactly this connection. */
+  public boolean isOwnedBy(long ownerGatewayId, long ownerConnectionId) {
+    return isConnected() && gatewayId == ownerGatewayId && connectionId == ownerConnectionId;
+  }
+
+  /**
+   * Returns whether the latest connection's CONNECT reached its gateway after another one did. Two
+   * connections of one gateway are compared by id, and others by the leader's clock.
+   */
+  public boolean isNewerThan(long otherGatewayId, long otherConnectionId, long otherRequestedAtMs) {
+    return gatewayId == otherGatewayId
+        ? connectionId > otherConnectionId
+        : requestedAtMs > otherRequestedAtMs;
+  }
+
+  /** Returns when the latest connection ended. The session must not be connected. */
+  public long getDisconnectedAtMs() {
+    return disconnectedAtMs;
+  }
+
+  public long getExpirySeconds() {
+    return expirySeconds;
+  }
+
+  /** Returns the inbox sequence below which an earlier connection may have been sent entries. */
+  public long getStartedSequence() {
+    return startedSequence;
+  }
+
+  public @Nullable Will getWill() {
+    return will;
+  }
+
+  public Inbox getInbox() {
+    return inbox;
+  }
+
+  public List<ActiveSubscription> getSubscriptions() {
+    return subscriptions;
+  }
+
+  /** Returns the subscription to exactly {@code filter}, if there is one. */
+  public @Nullable ActiveSubscription findSubscription(String filter) {
+    for (ActiveSubscription subscription : subscriptions) {
+      if (subscription.getFilter().equals(filter)) {
+        return subscription;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether any subscription has the no-local option. */
+  public boolean hasNoLocalSubscription() {
+    return subscriptions.stream().anyMatch(subscription -> subscription.getOptions().noLocal());
+  }
+
+  /** Returns the stream shards in which the session's QoS 2 state is known to exist. */
+  public List<ShardId> getOpenShards() {
+    return UsedShards.listShards(usedShards, true);
+  }
+
+  /** Returns the session's own cursors, the one that was refilled longest ago first. */
+  public Collection<BacklogCursor> getBacklog() {
+    return backlog == null ? List.of() : backlog.values();
+  }
+
+  /** Returns the session's own cursor in {@code source}, if it is behind there. */
+  public @Nullable BacklogCursor findBacklogCursor(ShardId source) {
+    return backlog == null ? null : backlog.get(source);
+  }
+
+  boolean hasUnreadMessages() {
+    return inbox.getSpan() > 0 || backlog != null;
+  }
+
+  void connect(Operation.Connect connect) {
+    connectionEpoch = connect.connectionEpoch();
+    gatewayId = connect.gatewayId();
+    connectionId = connect.connectionId();
+    requestedAtMs = connect.requestedAtMs();
+    expirySeconds = connect.expirySeconds();
+    will = connect.will();
+    disconnectedAtMs = CONNECTED;
+  }
+
+  void disconnect(Operation.Disconnect disconnect) {
+    disconnectedAtMs = disconnect.atMs();
+    expirySeconds = disconnect.expirySeconds();
+    startedSequence = Math.max(startedSequence, disconnect.startedSequence());
+    if (!disconnect.keepWill()) {
+      will = null;
+    }
+    inbox.completeQos0Entries();
+  }
+
+  void clearWill() {
+    will = null;
+  }
+
+  ActiveSubscription addSubscription(Subscription options) {
+    ActiveSubscription added = new ActiveSubscription(this, options);
+    List<ActiveSubscription> updated = new ArrayList<>(subscriptions);
+    updated.add(added);
+    subscriptions = List.copyOf(updated);
+    return added;
+  }
+
+  void removeSubscription(ActiveSubscription removed) {
+    List<ActiveSubscription> updated = new ArrayList<>(subscriptions);
+    updated.remove(removed);
+    subscriptions = List.copyOf(updated);
+  }
+
+  void addUsedShard(ShardId shard, boolean open) {
+    usedShards = UsedShards.addShard(usedShards, shard, open);
+  }
+
+  List<ShardId> getUsedShards() {
+    return UsedShards.listShards(usedShards, false);
+  }
+
+  /** Stores {@code cursor} as the last in refill order. */
+  void putBacklogCursor(BacklogCursor cursor) {
+    if (backlog == null) {
+      backlog = new LinkedHashMap<>();
+    }
+    backlog.remove(cursor.source());
+    backlog.put(cursor.source(), cursor);
+  }
+
+  void removeBacklogCursor(ShardId source) {
+    if (backlog != null && backlog.remove(source) != null && backlog.isEmpty()) {
+      backlog = null;
+    }
+  }
+
+  Image takeImage() {
+    return new Image(
+        new Operation.Connect(
+            clientId,
+            sessionId,
+            connectionEpoch,
+            gatewayId,
+            connectionId,
+            requestedAtMs,
+            expirySeconds,
+            will),
+        disconnectedAtMs,
+        startedSequence,
+        subscriptions.stream().map(ActiveSubscription::getOptions).toList(),
+        usedShards,
+        inbox.takeImage(),
+        List.copyOf(getBacklog()));
+  }
+
+  static Session restoreImage(Image image) {
+    Session session = new Session(image.connect().clientId(), image.connect().sessionId());
+    session.connect(image.connect());
+    session.disconnectedAtMs = image.disconnectedAtMs();
+    session.startedSequence = image.startedSequence();
+    image.subscriptions().forEach(session::addSubscription);
+    session.usedShards = image.usedShards().length == 0 ? UsedShards.NONE : image.usedShards();
+    session.inbox.restoreImage(image.inbox());
+    image.backlog().forEach(session::putBacklogCursor);
+    return session;
+  }
+
+  /** A session in a snapshot. */
+  public record Image(
+      Operation.Connect connect,
+      long disconnectedAtMs,
+      long startedSequence,
+      List<Subscription> subscriptions,
+      long[] usedShards,
+      Inbox.Image inbox,
+      List<BacklogCursor> backlog) {}
+}

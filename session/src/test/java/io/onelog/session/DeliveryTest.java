@@ -1,0 +1,177 @@
+package io.onelog.session;
+
+import static io.onelog.session.testing.SessionCluster.createMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.testing.Device;
+import io.onelog.session.testing.SessionCluster;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DeliveryTest {
+  private static final String TOPIC = "devices/d1/commands";
+  private static final ShardId SOURCE = new ShardId(SessionCluster.COMMANDS, 1);
+
+  private final SessionCluster cluster = new SessionCluster();
+  private final Device device = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 2);
+
+  private void produce(MqttMessage... messages) {
+    cluster.produce(SOURCE, List.of(messages));
+    cluster.settle();
+  }
+
+  private static MqttMessage createExpiringMessage(int qos, String payload, long expirySeconds) {
+    return createMessage(TOPIC, qos, payload)
+        .withProperties(MessageProperties.NONE.withExpirySeconds(expirySeconds));
+  }
+
+  @Test
+  void shouldDeliverOfflineMessagesFromDiskExceptQos0() {
+    device.disconnect();
+    produce(createMessage(TOPIC, 0, "a"), createMessage(TOPIC, 1, "b"));
+    produce(createMessage(TOPIC, 2, "c"));
+    cluster.getShard(SOURCE).setCached(false);
+    device.connect(1);
+    cluster.settle();
+
+    assertThat(device.payloads).containsExactly("b", "c");
+    assertThat(device.deliveries).noneMatch(Delivery::duplicate);
+  }
+
+  @Test
+  void shouldRepeatOnlyUnacknowledgedMessagesWithTheirPacketIds() {
+    device.acknowledging = false;
+    produce(
+        createMessage(TOPIC, 1, "a"), createMessage(TOPIC, 1, "b"), createMessage(TOPIC, 0, "c"));
+    device.handle.acknowledge(2);
+    device.disconnect();
+    device.connect(1);
+    cluster.settle();
+
+    assertThat(device.payloads).containsExactly("a", "b", "c", "a");
+    assertThat(device.deliveries).extracting(Delivery::packetId).containsExactly(1, 2, 0, 1);
+    assertThat(device.deliveries.getLast().duplicate()).isTrue();
+  }
+
+  @Test
+  void shouldKeepWithinReceiveMaximumUntilExchangeEnds() {
+    device.receiveMaximum = 1;
+    device.acknowledging = false;
+    device.connect(0);
+    produce(createMessage(TOPIC, 2, "a"), createMessage(TOPIC, 1, "b"));
+    device.handle.markReceived(1, true);
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    cluster.settle();
+    assertThat(device.payloads).containsExactly("a");
+
+    device.handle.complete(1);
+    cluster.settle();
+    assertThat(device.payloads).containsExactly("a", "b");
+  }
+
+  @Test
+  void shouldIgnoreAcknowledgmentsOfWrongTypeOrUnknownId() {
+    device.acknowledging = false;
+    produce(createMessage(TOPIC, 2, "a"));
+    device.handle.acknowledge(1);
+    device.handle.complete(1);
+    device.handle.markReceived(2, true);
+    device.disconnect();
+    device.connect(0);
+    cluster.settle();
+
+    assertThat(device.deliveries).hasSize(2);
+    assertThat(device.releases).isEmpty();
+  }
+
+  @Test
+  void shouldEndExchangeOnNegativePubrecOrDiscard() {
+    device.acknowledging = false;
+    produce(createMessage(TOPIC, 2, "a"), createMessage(TOPIC, 1, "b"));
+    device.handle.markReceived(1, false);
+    device.handle.discard(2);
+    device.disconnect();
+    device.connect(0);
+    cluster.settle();
+
+    assertThat(device.deliveries).hasSize(2);
+    assertThat(device.releases).isEmpty();
+  }
+
+  @Test
+  void shouldStayPausedAcrossFailover() {
+    device.handle.setWritable(false);
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    produce(createMessage(TOPIC, 0, "a"));
+    assertThat(device.payloads).isEmpty();
+
+    device.handle.setWritable(true);
+    cluster.settle();
+    assertThat(device.payloads).containsExactly("a");
+  }
+
+  @Test
+  void shouldDropExpiredMessageAndForwardRemainingTime() {
+    device.disconnect();
+    produce(createExpiringMessage(2, "stale", 5), createExpiringMessage(2, "fresh", 100));
+    cluster.runForSeconds(10);
+    device.connect(0);
+    cluster.settle();
+
+    assertThat(device.payloads).containsExactly("fresh");
+    assertThat(device.deliveries.getFirst().message().properties().expirySeconds()).isEqualTo(90);
+    assertThat(cluster.getCount("onelog.session.messages.dropped", "reason", "expired")).isOne();
+  }
+
+  @Test
+  void shouldFinishStartedQos2ExchangeOfExpiredMessage() {
+    device.acknowledging = false;
+    produce(createExpiringMessage(2, "a", 5));
+    device.disconnect();
+    cluster.runForSeconds(10);
+    device.acknowledging = true;
+    device.connect(0);
+    cluster.settle();
+
+    assertThat(device.releases).containsExactly(1);
+  }
+
+  @Test
+  void shouldReleaseStartedQos2ExchangeOfDeletedRecord() {
+    device.acknowledging = false;
+    produce(createMessage(TOPIC, 2, "a"));
+    device.disconnect();
+    cluster.getShard(SOURCE).deleteRecords();
+    device.connect(0);
+    cluster.settle();
+
+    assertThat(device.deliveries).hasSize(1);
+    assertThat(device.releases).containsExactly(1);
+  }
+
+  @Test
+  void shouldWrapPacketIdsWithoutSkippingAcrossFailovers() {
+    int messageCount = 70_000;
+    List<String> expected = IntStream.range(0, messageCount).mapToObj(Integer::toString).toList();
+    for (int start = 0; start < messageCount; start += 1000) {
+      cluster.produce(
+          SOURCE,
+          expected.subList(start, start + 1000).stream()
+              .map(payload -> createMessage(TOPIC, 2, payload))
+              .toList());
+    }
+    cluster.runUntil(() -> device.payloads.size() > 65_000);
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    cluster.runUntil(() -> device.payloads.size() > 65_600);
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    cluster.runUntil(() -> device.releases.size() == messageCount);
+
+    assertThat(device.payloads).isEqualTo(expected);
+    assertThat(device.deliveries.stream().map(Delivery::packetId).toList())
+        .isEqualTo(IntStream.range(0, messageCount).mapToObj(n -> n % 65_535 + 1).toList());
+  }
+}

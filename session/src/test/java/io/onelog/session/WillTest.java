@@ -1,0 +1,129 @@
+package io.onelog.session;
+
+import static io.onelog.session.testing.SessionCluster.createMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.session.testing.Device;
+import io.onelog.session.testing.SessionCluster;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WillTest {
+  private final SessionCluster cluster = new SessionCluster();
+  private final Device device = new Device(cluster, "d1");
+  private final List<String> wills = cluster.getStreams().getPublishedWills();
+
+  private void connectWithWill(long delaySeconds) {
+    device.will = new Will(createMessage("status/d1", 1, "offline"), delaySeconds);
+    device.connect(0);
+  }
+
+  @Test
+  void shouldDeliverWillAfterAbnormalDisconnect() {
+    Device watcher = new Device(cluster, "watcher").connect(1).subscribe("status/+", 1);
+    connectWithWill(0);
+    device.dropConnection();
+    cluster.settle();
+
+    assertThat(watcher.payloads).containsExactly("offline");
+  }
+
+  @Test
+  void shouldDiscardWillOnNormalDisconnect() {
+    device.expirySeconds = 5;
+    connectWithWill(0);
+    device.disconnect();
+    cluster.runForSeconds(10);
+
+    assertThat(wills).isEmpty();
+  }
+
+  @Test
+  void shouldDelayWillAndKeepSession() {
+    connectWithWill(30);
+    device.dropConnection();
+    cluster.runForSeconds(29);
+    assertThat(wills).isEmpty();
+
+    cluster.runForSeconds(2);
+    assertThat(wills).hasSize(1);
+    assertThat(device.connect(0).session.sessionPresent()).isTrue();
+  }
+
+  @Test
+  void shouldCancelDelayedWillOnResume() {
+    connectWithWill(30);
+    device.dropConnection();
+    cluster.runForSeconds(10);
+    device.connect(1);
+    cluster.runForSeconds(60);
+
+    assertThat(wills).isEmpty();
+  }
+
+  @Test
+  void shouldPublishDelayedWillWhenSessionEnds() {
+    device.expirySeconds = 5;
+    connectWithWill(300);
+    device.dropConnection();
+    cluster.runForSeconds(6);
+
+    assertThat(wills).hasSize(1);
+  }
+
+  @Test
+  void shouldPublishWillBeforeConnackOfTakeover() {
+    connectWithWill(0);
+    new Device(cluster, "d1").connect(1);
+
+    assertThat(wills).hasSize(1);
+  }
+
+  @Test
+  void shouldPublishWillOfDeadGatewayAfterGracePeriod() {
+    connectWithWill(0);
+    cluster.restartGateway(0);
+    cluster.runForSeconds(14);
+    assertThat(wills).isEmpty();
+
+    cluster.runForSeconds(2);
+    assertThat(wills).hasSize(1);
+  }
+
+  @Test
+  void shouldPublishWillWhenGatewayAndLeaderDieTogether() {
+    connectWithWill(0);
+    cluster.restartGateway(0);
+    cluster.restartNode(cluster.getSessionShard("d1").getLeaderId());
+    cluster.runForSeconds(16);
+
+    assertThat(wills).hasSize(1);
+  }
+
+  @Test
+  void shouldCancelWillOfDeadGatewayWhenDeviceReturnsInGracePeriod() {
+    connectWithWill(0);
+    cluster.restartGateway(0);
+    cluster.runForSeconds(5);
+    device.connect(1);
+    cluster.runForSeconds(60);
+
+    assertThat(wills).isEmpty();
+    assertThat(device.closeReason).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 5, 15, 23, 25, 40})
+  void shouldPublishWillWheneverLeaderCrashes(int crashDelayMs) {
+    connectWithWill(0);
+    device.dropConnection();
+    cluster.getSimulator().runFor(Duration.ofMillis(crashDelayMs));
+    cluster.restartNode(cluster.getSessionShard("d1").getLeaderId());
+    cluster.settle();
+
+    assertThat(wills).hasSizeBetween(1, 2);
+  }
+}

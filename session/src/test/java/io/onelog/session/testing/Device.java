@@ -1,0 +1,138 @@
+package io.onelog.session.testing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.onelog.session.CloseReason;
+import io.onelog.session.ConnectOptions;
+import io.onelog.session.Delivery;
+import io.onelog.session.SessionHandle;
+import io.onelog.session.SessionInfo;
+import io.onelog.session.SessionListener;
+import io.onelog.session.SubscribeResult;
+import io.onelog.session.Subscription;
+import io.onelog.session.Will;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * An MQTT receiver that keeps its QoS 2 packet ids across connections. Its fields are the options
+ * of the next connection, and what it has observed.
+ */
+public final class Device {
+  public boolean cleanStart;
+  public long expirySeconds = 3600;
+  public Will will;
+  public int receiveMaximum = 65_535;
+
+  /** Whether PUBLISH and PUBREL are answered at once. */
+  public boolean acknowledging = true;
+
+  /** The payloads that the application was given: QoS 2 duplicates are left out. */
+  public final List<String> payloads = new ArrayList<>();
+
+  public final List<Delivery> deliveries = new ArrayList<>();
+  public final List<Integer> releases = new ArrayList<>();
+  public SessionHandle handle;
+  public SessionInfo session;
+  public CloseReason closeReason;
+
+  private final SessionCluster cluster;
+  private final String clientId;
+  private final Set<Integer> heldPacketIds = new HashSet<>();
+  private Connection connection;
+
+  public Device(SessionCluster cluster, String clientId) {
+    this.cluster = cluster;
+    this.clientId = clientId;
+  }
+
+  /** Connects through gateway {@code gatewayIndex}, and waits for the outcome. */
+  public Device connect(int gatewayIndex) {
+    startConnect(gatewayIndex);
+    cluster.runUntil(() -> session != null || closeReason != null);
+    return this;
+  }
+
+  /** Sends a CONNECT, and ignores the events of any earlier connection from now on. */
+  public void startConnect(int gatewayIndex) {
+    session = null;
+    closeReason = null;
+    connection = new Connection();
+    ConnectOptions options =
+        new ConnectOptions(clientId, cleanStart, expirySeconds, will, receiveMaximum);
+    handle = cluster.getGateway(gatewayIndex).client.connect(options, connection);
+  }
+
+  public Device subscribe(String filter, int qos) {
+    subscribe(Subscription.of(filter, qos));
+    return this;
+  }
+
+  /** Subscribes and waits for the results. */
+  public List<SubscribeResult> subscribe(Subscription... subscriptions) {
+    List<SubscribeResult> results = new ArrayList<>();
+    handle.subscribe(List.of(subscriptions), results::addAll);
+    cluster.runUntil(() -> !results.isEmpty());
+    return results;
+  }
+
+  /** Disconnects normally and lets the cluster settle. */
+  public void disconnect() {
+    handle.disconnect(false, SessionHandle.KEEP_EXPIRY);
+    cluster.settle();
+  }
+
+  /** Loses the connection, which the gateway notices at once. */
+  public void dropConnection() {
+    handle.disconnect(true, SessionHandle.KEEP_EXPIRY);
+  }
+
+  private final class Connection implements SessionListener {
+    @Override
+    public void onConnected(SessionInfo info) {
+      if (connection == this) {
+        session = info;
+        if (!info.sessionPresent()) {
+          heldPacketIds.clear();
+        }
+      }
+    }
+
+    @Override
+    public void onDeliver(Delivery delivery) {
+      if (connection != this) {
+        return;
+      }
+      deliveries.add(delivery);
+      if (delivery.qos() < 2 || heldPacketIds.add(delivery.packetId())) {
+        payloads.add(new String(delivery.message().payload(), UTF_8));
+      }
+      if (acknowledging && delivery.qos() == 1) {
+        handle.acknowledge(delivery.packetId());
+      } else if (acknowledging && delivery.qos() == 2) {
+        handle.markReceived(delivery.packetId(), true);
+      }
+    }
+
+    @Override
+    public void onRelease(int packetId) {
+      if (connection != this) {
+        return;
+      }
+      releases.add(packetId);
+      heldPacketIds.remove(packetId);
+      if (acknowledging) {
+        handle.complete(packetId);
+      }
+    }
+
+    @Override
+    public void onClosed(CloseReason reason) {
+      if (connection == this) {
+        closeReason = reason;
+      }
+    }
+  }
+}

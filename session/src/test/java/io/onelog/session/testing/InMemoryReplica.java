@@ -1,0 +1,198 @@
+package io.onelog.session.testing;
+
+import io.onelog.core.ShardId;
+import io.onelog.replication.EntryVisitor;
+import io.onelog.replication.ReadListener;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ResultCallback;
+import io.onelog.replication.ShardStateMachine;
+import io.onelog.storage.Entry;
+import io.onelog.storage.IoClass;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.function.LongConsumer;
+
+/** One node's view of an {@link InMemoryShard}. Only session shards have a state machine. */
+final class InMemoryReplica implements Replica {
+  private static final Duration IO_DELAY = Duration.ofMillis(1);
+
+  private final InMemoryShard shard;
+  private final StorageNode node;
+  private final ShardStateMachine stateMachine;
+  private int appliedIndex;
+  private boolean leader;
+
+  InMemoryReplica(InMemoryShard shard, StorageNode node) {
+    this.shard = shard;
+    this.node = node;
+    stateMachine = shard.shardId.streamId() == 0 ? node.service.createStateMachine(this) : null;
+    if (stateMachine != null) {
+      stateMachine.restoreSnapshot(null);
+    }
+    applyCommittedEntries();
+  }
+
+  void applyCommittedEntries() {
+    for (; appliedIndex < shard.commitIndex && stateMachine != null; appliedIndex++) {
+      stateMachine.apply(shard.entries.get(appliedIndex));
+    }
+  }
+
+  void restoreSnapshot(byte[] snapshot) {
+    stateMachine.restoreSnapshot(snapshot);
+    appliedIndex = shard.commitIndex;
+  }
+
+  void acquireLeadership() {
+    leader = true;
+    if (stateMachine != null) {
+      stateMachine.onLeadershipAcquired();
+    }
+    notifyCommit();
+  }
+
+  void resignLeadership() {
+    if (stateMachine != null) {
+      stateMachine.flush();
+      stateMachine.onLeadershipLost();
+    }
+    leader = false;
+  }
+
+  void notifyCommit() {
+    node.process.execute(
+        () -> {
+          applyCommittedEntries();
+          if (stateMachine != null) {
+            stateMachine.onCommit(shard.commitIndex);
+          }
+          node.notifyCommitListeners(this);
+        });
+  }
+
+  @Override
+  public ShardId getShardId() {
+    return shard.shardId;
+  }
+
+  @Override
+  public ShardStateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return leader;
+  }
+
+  @Override
+  public boolean isWritable() {
+    return leader && shard.writable;
+  }
+
+  @Override
+  public int getLeaderEpoch() {
+    return shard.leaderEpoch;
+  }
+
+  @Override
+  public long getLastIndex() {
+    return shard.entries.size();
+  }
+
+  @Override
+  public long getCommitIndex() {
+    return shard.commitIndex;
+  }
+
+  @Override
+  public long getEndOffset() {
+    return shard.getEndOffset(shard.entries.size());
+  }
+
+  @Override
+  public long getCommitOffset() {
+    return shard.getEndOffset(shard.commitIndex);
+  }
+
+  @Override
+  public long getLogStartOffset() {
+    return shard.logStartOffset;
+  }
+
+  @Override
+  public void requestFlush() {
+    node.process.execute(stateMachine::flush);
+  }
+
+  @Override
+  public long append(ByteBuffer state, ByteBuffer records, int recordCount, long maxTimestamp) {
+    if (!leader) {
+      throw new IllegalStateException("append to shardId=" + shard.shardId + " by a follower");
+    }
+    appliedIndex++;
+    return shard.appendEntry(state, records, recordCount, maxTimestamp);
+  }
+
+  @Override
+  public void confirmLeadership(ResultCallback callback) {
+    int epoch = shard.leaderEpoch;
+    node.process.schedule(IO_DELAY, () -> callback.onResult(leader && epoch == shard.leaderEpoch));
+  }
+
+  @Override
+  public boolean canServeReads() {
+    return true;
+  }
+
+  @Override
+  public boolean isLeaderReachable() {
+    return true;
+  }
+
+  @Override
+  public long readCachedRecords(long offset, int maxBytes, EntryVisitor visitor) {
+    return shard.cached ? visitEntries(offset, maxBytes, visitor) : CACHE_MISS;
+  }
+
+  @Override
+  public void readRecords(long offset, int maxBytes, IoClass ioClass, ReadListener listener) {
+    node.process.schedule(
+        IO_DELAY, () -> listener.onReadCompleted(visitEntries(offset, maxBytes, listener)));
+  }
+
+  @Override
+  public void advanceLogStart(long offset, ResultCallback callback) {
+    throw new UnsupportedOperationException("sessions never delete records");
+  }
+
+  @Override
+  public void findOffsetByTimestamp(long timestampMillis, LongConsumer callback) {
+    throw new UnsupportedOperationException("sessions never search by time");
+  }
+
+  @Override
+  public EpochEnd getEndOffsetForEpoch(int epoch) {
+    throw new UnsupportedOperationException("sessions never search by epoch");
+  }
+
+  private long visitEntries(long offset, int maxBytes, EntryVisitor visitor) {
+    int index = shard.commitIndex;
+    while (index > 0 && shard.getEndOffset(index) > offset) {
+      index--;
+    }
+    long nextOffset = offset;
+    long sizeBytes = 0;
+    for (Entry entry : shard.entries.subList(index, shard.commitIndex)) {
+      sizeBytes += entry.getRecordsLength();
+      if (nextOffset > offset && sizeBytes > maxBytes) {
+        break;
+      }
+      nextOffset = entry.getEndOffset();
+      if (!visitor.visitEntry(entry)) {
+        break;
+      }
+    }
+    return nextOffset;
+  }
+}

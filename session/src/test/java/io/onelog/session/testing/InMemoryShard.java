@@ -1,0 +1,130 @@
+package io.onelog.session.testing;
+
+import io.onelog.core.ShardId;
+import io.onelog.storage.Entry;
+import io.onelog.storage.EntryType;
+import io.onelog.testkit.Simulator;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * One log that all replicas of a shard share. A test decides when entries commit, and how many
+ * uncommitted ones survive a change of leader.
+ */
+public final class InMemoryShard {
+  private static final Duration COMMIT_DELAY = Duration.ofMillis(2);
+
+  final ShardId shardId;
+  final List<Entry> entries = new ArrayList<>();
+  final Map<Integer, InMemoryReplica> replicas = new TreeMap<>();
+  int leaderId;
+  int leaderEpoch = 1;
+  int commitIndex;
+  long logStartOffset;
+  boolean cached = true;
+  boolean writable = true;
+
+  private final Simulator simulator;
+  private boolean commitsHeld;
+
+  InMemoryShard(Simulator simulator, ShardId shardId, int leaderId) {
+    this.simulator = simulator;
+    this.shardId = shardId;
+    this.leaderId = leaderId;
+  }
+
+  public int getLeaderId() {
+    return leaderId;
+  }
+
+  public int getEntryCount() {
+    return entries.size();
+  }
+
+  public int getUncommittedCount() {
+    return entries.size() - commitIndex;
+  }
+
+  /** Stops or resumes commits. */
+  public void setCommitsHeld(boolean held) {
+    commitsHeld = held;
+    scheduleCommit();
+  }
+
+  /** Sets whether reads are served from memory, or asynchronously. */
+  public void setCached(boolean cached) {
+    this.cached = cached;
+  }
+
+  public void setWritable(boolean writable) {
+    this.writable = writable;
+    if (writable) {
+      replicas.get(leaderId).getStateMachine().onWritable();
+    }
+  }
+
+  /** Deletes every committed record, as retention does if it may delete unread data. */
+  public void deleteRecords() {
+    logStartOffset = getEndOffset(commitIndex);
+  }
+
+  long getEndOffset(int index) {
+    return index == 0 ? 0 : entries.get(index - 1).getEndOffset();
+  }
+
+  long appendEntry(ByteBuffer state, ByteBuffer records, int recordCount, long maxTimestamp) {
+    entries.add(
+        new Entry()
+            .encode(
+                ByteBuffer.allocate(Entry.computeLength(state.remaining(), records.remaining())),
+                EntryType.DATA,
+                leaderEpoch,
+                entries.size() + 1,
+                getEndOffset(entries.size()),
+                recordCount,
+                maxTimestamp,
+                state,
+                records));
+    scheduleCommit();
+    return entries.size();
+  }
+
+  /**
+   * Deposes the leader, keeps {@code keptCount} of the uncommitted entries, and commits them. The
+   * deposed replica is rebuilt from a snapshot, so later failovers also test that format.
+   */
+  void changeLeader(int newLeaderId, int keptCount) {
+    InMemoryReplica deposed = replicas.get(leaderId);
+    if (deposed != null) {
+      deposed.resignLeadership();
+    }
+    entries.subList(Math.min(entries.size(), commitIndex + keptCount), entries.size()).clear();
+    leaderId = newLeaderId;
+    leaderEpoch++;
+    commitsHeld = false;
+    commitIndex = entries.size();
+    InMemoryReplica successor = replicas.get(newLeaderId);
+    successor.applyCommittedEntries();
+    if (deposed != null && deposed.getStateMachine() != null) {
+      deposed.restoreSnapshot(successor.getStateMachine().takeSnapshot());
+    }
+    successor.acquireLeadership();
+  }
+
+  private void scheduleCommit() {
+    int index = entries.size();
+    int epoch = leaderEpoch;
+    simulator.schedule(
+        COMMIT_DELAY,
+        () -> {
+          if (!commitsHeld && epoch == leaderEpoch && index > commitIndex) {
+            commitIndex = index;
+            replicas.values().forEach(InMemoryReplica::notifyCommit);
+          }
+        });
+  }
+}

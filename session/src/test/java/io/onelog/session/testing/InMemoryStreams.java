@@ -1,0 +1,155 @@
+package io.onelog.session.testing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.MetadataView;
+import io.onelog.stream.client.FenceClient;
+import io.onelog.stream.client.PublishClient;
+import io.onelog.stream.client.PublishListener;
+import io.onelog.stream.client.PublishOutcome;
+import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.mapping.RecordEncoder;
+import io.onelog.stream.mapping.TopicResolver;
+import io.onelog.stream.record.BatchWriter;
+import io.onelog.stream.record.Slice;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Stands in for the stream module: it appends records, and records wills and open sessions. */
+public final class InMemoryStreams {
+  /** The time that a will or a fence request takes. */
+  public static final Duration WRITE_DELAY = Duration.ofMillis(20);
+
+  /** A session's QoS 2 state in one shard. */
+  public record OpenSession(ShardId shard, long sessionId) {}
+
+  private final Map<ShardId, InMemoryShard> shards;
+  private final TopicResolver resolver;
+  private final List<String> publishedWills = new ArrayList<>();
+  private final Set<OpenSession> openSessions = new HashSet<>();
+
+  InMemoryStreams(Map<ShardId, InMemoryShard> shards, MetadataView metadataView) {
+    this.shards = shards;
+    resolver = new TopicResolver(metadataView);
+  }
+
+  /** Returns the payloads of the wills that have been published. */
+  public List<String> getPublishedWills() {
+    return publishedWills;
+  }
+
+  public Set<OpenSession> getOpenSessions() {
+    return openSessions;
+  }
+
+  /** Returns the shard that an MQTT publish of {@code message} goes to. */
+  public ShardId resolveShard(MqttMessage message) {
+    return resolver.resolve(new Publication().setMessage(message));
+  }
+
+  /** Appends {@code messages} to {@code shardId} as one batch. */
+  void appendMessages(ShardId shardId, long timestampMs, List<MqttMessage> messages) {
+    InMemoryShard shard = shards.get(shardId);
+    BatchWriter batch = new BatchWriter();
+    batch.reset(shard.getEndOffset(shard.entries.size()), shard.leaderEpoch);
+    for (MqttMessage message : messages) {
+      Publication publication = new Publication().setMessage(message);
+      resolver.resolve(publication);
+      WireWriter body = new WireWriter();
+      new RecordEncoder().writeBody(publication, body);
+      batch.appendRecord(timestampMs, new Slice().wrap(body.toByteArray()));
+    }
+    shard.appendEntry(ByteBuffer.allocate(0), batch.finish(), messages.size(), timestampMs);
+  }
+
+  FenceClient createFenceClient(EventLoop loop) {
+    return new FenceClient() {
+      private boolean cancelled;
+
+      @Override
+      public void openSession(ShardId shard, long sessionId, long epoch, Runnable onDone) {
+        submit(() -> openSessions.add(new OpenSession(shard, sessionId)), onDone);
+      }
+
+      @Override
+      public void closeSession(ShardId shard, long sessionId, Runnable onDone) {
+        submit(() -> openSessions.remove(new OpenSession(shard, sessionId)), onDone);
+      }
+
+      @Override
+      public void cancel() {
+        cancelled = true;
+      }
+
+      private void submit(Runnable change, Runnable onDone) {
+        loop.schedule(
+            WRITE_DELAY,
+            () -> {
+              if (!cancelled) {
+                change.run();
+                onDone.run();
+              }
+            });
+      }
+    };
+  }
+
+  PublishClient createPublishClient(EventLoop loop) {
+    return new PublishClient() {
+      @Override
+      public ShardId resolve(Publication publication) {
+        return resolver.resolve(publication);
+      }
+
+      @Override
+      public boolean hasCapacity(ShardId shard) {
+        return true;
+      }
+
+      @Override
+      public void awaitCapacity(ShardId shard, Runnable callback) {
+        loop.execute(callback);
+      }
+
+      @Override
+      public boolean publish(
+          ShardId shard,
+          Publication publication,
+          long sessionId,
+          long connectionEpoch,
+          int packetId,
+          PublishListener listener,
+          int token) {
+        MqttMessage message = publication.toMessage();
+        loop.schedule(
+            WRITE_DELAY,
+            () -> {
+              appendMessages(shard, loop.getWallClockMillis(), List.of(message));
+              publishedWills.add(new String(message.payload(), UTF_8));
+              listener.onComplete(token, PublishOutcome.COMMITTED);
+            });
+        return true;
+      }
+
+      @Override
+      public void release(
+          ShardId shard,
+          long sessionId,
+          long connectionEpoch,
+          int packetId,
+          PublishListener listener,
+          int token) {
+        throw new UnsupportedOperationException("wills hold no packet id");
+      }
+    };
+  }
+}

@@ -1,0 +1,194 @@
+package io.onelog.session.testing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import io.onelog.replication.RetentionGuard;
+import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.ClientIdPartitioner;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.testkit.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Three storage nodes and two gateways that run the production session classes on the simulator.
+ * Replication is replaced by {@link InMemoryShard}, so that a test can fail over at an exact step.
+ */
+public final class SessionCluster {
+  public static final int STORAGE_NODE_COUNT = 3;
+  public static final int SHARD_COUNT = 4;
+  public static final int READINGS = 1;
+  public static final int COMMANDS = 2;
+
+  /** Limits so small that a few messages reach every one of them. */
+  public static final SessionConfig TINY_CONFIG =
+      new SessionConfig(
+          new SessionConfig.Limits(4, 1000, 4, 2, 100, 256, 512),
+          SessionConfig.Timeouts.DEFAULT,
+          new SessionConfig.Routing(64, 300, 2, Duration.ofSeconds(1), Duration.ofSeconds(1)));
+
+  private final Simulator simulator;
+  private final SessionConfig config;
+  private final ClusterMetadataBuilder metadata =
+      new ClusterMetadataBuilder().addNodes(STORAGE_NODE_COUNT).addInitialStreams(SHARD_COUNT);
+  private final MutableMetadataView latestView = new MutableMetadataView();
+  private final Map<ShardId, InMemoryShard> shards = new TreeMap<>();
+  private final InMemoryStreams streams = new InMemoryStreams(shards, latestView);
+  private final List<StorageNode> nodes = new ArrayList<>();
+  private final List<Gateway> gateways = new ArrayList<>();
+
+  public SessionCluster() {
+    this(1, SessionConfig.DEFAULT);
+  }
+
+  public SessionCluster(long seed, SessionConfig config) {
+    this.simulator = new Simulator(seed);
+    this.config = config;
+    for (int nodeId = 0; nodeId < STORAGE_NODE_COUNT; nodeId++) {
+      nodes.add(new StorageNode(simulator, nodeId, config, streams));
+    }
+    gateways.add(new Gateway(simulator, STORAGE_NODE_COUNT, config));
+    gateways.add(new Gateway(simulator, STORAGE_NODE_COUNT + 1, config));
+    publishMetadata();
+    latestView.getMetadata().getStreams().forEach(this::createShards);
+    settle();
+  }
+
+  public static MqttMessage createMessage(String topic, int qos, String payload) {
+    return new MqttMessage(topic, qos, false, payload.getBytes(UTF_8), MessageProperties.NONE);
+  }
+
+  public Simulator getSimulator() {
+    return simulator;
+  }
+
+  public InMemoryStreams getStreams() {
+    return streams;
+  }
+
+  public Gateway getGateway(int index) {
+    return gateways.get(index);
+  }
+
+  public InMemoryShard getShard(ShardId shardId) {
+    return shards.get(shardId);
+  }
+
+  public InMemoryShard getSessionShard(String clientId) {
+    return getShard(new ShardId(0, ClientIdPartitioner.getShardIndex(clientId, SHARD_COUNT)));
+  }
+
+  public RetentionGuard getRetentionGuard() {
+    return nodes.getFirst().service.getRetentionGuard();
+  }
+
+  /** Returns the sum of a counter over all running processes. */
+  public long getCount(String name, String... tags) {
+    return (long) getMembers().mapToDouble(member -> member.getCount(name, tags)).sum();
+  }
+
+  /** Runs long enough for every request that needs no timeout to finish. */
+  public void settle() {
+    simulator.runFor(Duration.ofMillis(300));
+  }
+
+  public void runForSeconds(long seconds) {
+    simulator.runFor(Duration.ofSeconds(seconds));
+  }
+
+  public void runUntil(BooleanSupplier condition) {
+    simulator.runUntil(condition, Duration.ofMinutes(5));
+  }
+
+  /** Appends a message to the shard of its key, without waiting for the commit. */
+  public void publish(String topic, int qos, String payload) {
+    publish(createMessage(topic, qos, payload));
+  }
+
+  public void publish(MqttMessage message) {
+    produce(streams.resolveShard(message), List.of(message));
+  }
+
+  /** Appends one batch to any shard, as a Kafka producer may. */
+  public void produce(ShardId shardId, List<MqttMessage> messages) {
+    streams.appendMessages(shardId, gateways.getFirst().process.getWallClockMillis(), messages);
+  }
+
+  public void createStream(int streamId, String name, String template) {
+    metadata.addStream(streamId, name, template, SHARD_COUNT);
+    publishMetadata();
+    createShards(latestView.getMetadata().getStream(streamId));
+  }
+
+  public void deleteStream(int streamId) {
+    metadata.removeStream(streamId);
+    publishMetadata();
+  }
+
+  /** Moves the leadership of {@code shard}, keeping {@code keptCount} uncommitted entries. */
+  public void failOver(InMemoryShard shard, int keptCount) {
+    changeLeader(shard, keptCount);
+    publishMetadata();
+  }
+
+  /** Crashes a storage node, moves its leaderships, and starts it again as a follower. */
+  public void restartNode(int nodeId) {
+    nodes.get(nodeId).process.crash();
+    shards.values().forEach(shard -> shard.replicas.remove(nodeId));
+    for (InMemoryShard shard : shards.values()) {
+      if (shard.leaderId == nodeId) {
+        changeLeader(shard, simulator.getRandom().nextInt(shard.getUncommittedCount() + 1));
+      }
+    }
+    nodes.set(nodeId, new StorageNode(simulator, nodeId, config, streams));
+    publishMetadata();
+    shards.values().forEach(nodes.get(nodeId)::addReplica);
+  }
+
+  /** Crashes a gateway and starts a new process with the same endpoint. */
+  public void restartGateway(int index) {
+    gateways.get(index).process.crash();
+    gateways.set(index, new Gateway(simulator, STORAGE_NODE_COUNT + index, config));
+    publishMetadata();
+  }
+
+  private void changeLeader(InMemoryShard shard, int keptCount) {
+    int newLeaderId = (shard.leaderId + 1) % STORAGE_NODE_COUNT;
+    // Published records count as acknowledged, so a stream shard keeps them all.
+    shard.changeLeader(
+        newLeaderId, shard.shardId.streamId() == 0 ? keptCount : shard.getUncommittedCount());
+    metadata.updateShard(shard.shardId, info -> info.withElection(-1, -1).withLeader(newLeaderId));
+  }
+
+  private void createShards(StreamInfo stream) {
+    for (int index = 0; index < stream.getShardCount(); index++) {
+      ShardId shardId = new ShardId(stream.id(), index);
+      InMemoryShard shard =
+          new InMemoryShard(simulator, shardId, stream.shards().get(index).leaderId());
+      shards.put(shardId, shard);
+      nodes.forEach(node -> node.addReplica(shard));
+    }
+  }
+
+  private void publishMetadata() {
+    ClusterMetadata image = metadata.build();
+    latestView.publish(image);
+    getMembers()
+        .forEach(member -> member.process.execute(() -> member.metadataView.publish(image)));
+  }
+
+  private Stream<ClusterMember> getMembers() {
+    return Stream.concat(nodes.stream(), gateways.stream());
+  }
+}
