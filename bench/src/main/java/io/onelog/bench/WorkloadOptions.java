@@ -132,7 +132,7 @@ public final class WorkloadOptions {
       names = "--batch-bytes",
       paramLabel = "N",
       description = "The batch.size of producers and dispatch. Default: ${DEFAULT-VALUE}.")
-  private int batchBytes = 16_384;
+  private int batchBytes = 131_072;
 
   public WorkloadOptions setDeviceCount(int deviceCount) {
     this.deviceCount = deviceCount;

@@ -1,0 +1,92 @@
+package io.onelog.bench.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.onelog.bench.TestPlans;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.zip.Deflater;
+import org.junit.jupiter.api.Test;
+
+class WorkloadTest {
+  private final RunPlan dense =
+      TestPlans.createPlan(WorkloadKind.DENSE, "--warmup=0 --duration=10");
+  private final Schedule schedule = dense.createReadingSchedule();
+
+  @Test
+  void shouldScheduleTheTotalRateUnevenly() {
+    IntSummaryStatistics counts =
+        IntStream.range(0, 36_000).map(schedule::getMessageCount).summaryStatistics();
+
+    assertThat(counts.getSum()).isCloseTo(1_000_000, withinPercentage(0.1));
+    assertThat(counts.getMax()).isGreaterThan(150 * counts.getMin());
+  }
+
+  @Test
+  void shouldSplitReadingsByQosAndProtocolVersion() {
+    Workload workload = dense.workload();
+
+    assertThat(countReadings(device -> workload.getQos(device) == 2))
+        .isCloseTo(200_000, withinPercentage(2));
+    assertThat(countReadings(workload::usesMqtt5)).isCloseTo(500_000, withinPercentage(2));
+    assertThat(countReadings(device -> workload.usesMqtt5(device) && workload.getQos(device) == 2))
+        .isCloseTo(100_000, withinPercentage(5));
+  }
+
+  @Test
+  void shouldSpreadBusyDevicesOverWorkers() {
+    assertThat(countReadings(device -> device < 18_000)).isCloseTo(500_000, withinPercentage(2));
+  }
+
+  @Test
+  void shouldAlignBurstAndReturnArrivalsInOrder() {
+    RunPlan fleet =
+        TestPlans.createPlan(
+            WorkloadKind.FLEET, "--devices=1000 --warmup=0 --duration=30 --burst-window-ms=2000");
+    ArrivalQueue arrivals =
+        new ArrivalQueue(fleet.createReadingSchedule(), new DeviceRange(0, 1000));
+    long[] dueNanos = new long[(int) arrivals.getMessageCount()];
+    for (int index = 0; index < dueNanos.length; index++) {
+      dueNanos[index] = arrivals.getNextDueNanos();
+      arrivals.removeNext();
+    }
+
+    assertThat(arrivals.isEmpty()).isTrue();
+    assertThat(dueNanos).hasSize(3_000).isSorted();
+    assertThat(Arrays.stream(dueNanos)).allMatch(nanos -> nanos % 10_000_000_000L < 2_000_000_000L);
+  }
+
+  @Test
+  void shouldDetectAnyChangedByteOfPayload() {
+    PayloadCodec codec = dense.createReadingCodec();
+    byte[] payload = codec.encode(3, 7);
+
+    assertThat(codec.isValid(payload)).isTrue();
+    for (int index = 0; index < payload.length; index++) {
+      byte[] changed = payload.clone();
+      changed[index]++;
+      assertThat(codec.isValid(changed)).as("index %d", index).isFalse();
+    }
+  }
+
+  @Test
+  void shouldCreateIncompressiblePayloads() {
+    PayloadCodec codec = dense.createReadingCodec();
+    ByteBuffer batch = ByteBuffer.allocate(40_000);
+    IntStream.range(0, 100).forEach(index -> batch.put(codec.encode(index % 10, index / 10)));
+
+    try (Deflater deflater = new Deflater()) {
+      deflater.setInput(batch.array());
+      deflater.finish();
+      assertThat(deflater.deflate(new byte[50_000])).isGreaterThan(39_000);
+    }
+  }
+
+  private int countReadings(IntPredicate filter) {
+    return IntStream.range(0, 36_000).filter(filter).map(schedule::getMessageCount).sum();
+  }
+}
