@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -52,9 +54,14 @@ class RatisConsensusLogTest {
     FOUNDERS.forEach((nodeId, voterId) -> startVoter(nodeId, voterId, 0));
   }
 
+  /** Stops the voters concurrently, because Ratis takes up to a second to close. */
   @AfterEach
   void stopVoters() {
-    List.copyOf(voters.keySet()).forEach(this::stopVoter);
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      voters.values().forEach(voter -> executor.execute(voter::stop));
+    }
+    assertThat(voters.values()).allMatch(voter -> voter.failures.isEmpty());
+    voters.clear();
   }
 
   @Test
@@ -124,8 +131,8 @@ class RatisConsensusLogTest {
   void shouldCutTornTailOnEveryVoter() throws IOException {
     commitEntries(5);
     waitForConvergence();
-    for (int nodeId : List.copyOf(voters.keySet())) {
-      stopVoter(nodeId);
+    stopVoters();
+    for (int nodeId : FOUNDERS.keySet()) {
       for (Path file : listFiles(nodeId, "log_inprogress")) {
         Files.write(file, new byte[] {40, 8, 1, 16, 99, 0, 0, 0}, StandardOpenOption.APPEND);
       }

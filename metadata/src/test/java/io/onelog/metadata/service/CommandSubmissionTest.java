@@ -1,0 +1,80 @@
+package io.onelog.metadata.service;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.CommandResult.Status;
+import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.testing.SimulatedMetadataCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class CommandSubmissionTest extends ClusterTestBase {
+  @Test
+  void shouldCoalesceCommitsAndKeepTheirOrder() {
+    cluster.startVoters();
+    MetadataClient gateway = startAndRegister(3).getClient();
+    int entryCount = cluster.getConsensus().getEntryCount();
+    List<CommandResult> results = new ArrayList<>();
+    for (int offset = 1; offset <= 1000; offset++) {
+      cluster.getNode(1).getClient().submit(createCommit(offset), results::add);
+      simulator.runFor(Duration.ofMillis(1));
+    }
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(results).hasSize(1000).allMatch(CommandResult::isOk);
+    assertThat(cluster.getConsensus().getEntryCount() - entryCount).isLessThanOrEqualTo(52);
+    assertThat(requireNonNull(cluster.getNode(2).getClient().getGroups().getGroup("g")).offsets())
+        .isEqualTo(createCommit(1000).offsets());
+    assertThat(gateway.getGroups().getGroups()).isEmpty();
+  }
+
+  @Test
+  void shouldRefuseCommandsBeyondQueueCapacityAndSizeLimit() {
+    MetadataClient client = cluster.startNode(0).getClient();
+    List<Status> statuses = new ArrayList<>();
+    for (int count = 0; count <= MetadataConfig.DEFAULT.maxQueuedCommands(); count++) {
+      client.submit(new Command.Barrier(), result -> statuses.add(result.status()));
+    }
+    client.submit(
+        new Command.DeleteGroup("g".repeat(3 << 20)), result -> statuses.add(result.status()));
+    assertThat(statuses).isEmpty();
+    simulator.runFor(Duration.ofSeconds(1));
+    assertThat(statuses).containsExactly(Status.OVERLOADED, Status.LIMIT_EXCEEDED);
+    simulator.runFor(TIMEOUT);
+    assertThat(Collections.frequency(statuses, Status.TIMEOUT))
+        .isEqualTo(MetadataConfig.DEFAULT.maxQueuedCommands());
+  }
+
+  @Test
+  void shouldExpireGroupByRunningTimeAndNotByWallClock() {
+    SimulatedMetadataCluster expiring =
+        new SimulatedMetadataCluster(
+            simulator,
+            3,
+            MetadataConfig.DEFAULT
+                .withClusterSettings(SETTINGS)
+                .withGroupRetention(Duration.ofSeconds(20)));
+    expiring.startVoters();
+    expiring.executeCommand(0, createCommit(1));
+    expiring
+        .getRunningNodes()
+        .forEach(node -> node.process().getHost().adjustClock(Duration.ofDays(30)));
+    simulator.runFor(Duration.ofSeconds(15));
+    assertThat(expiring.getNode(1).getClient().getGroups().getGroups()).hasSize(1);
+    simulator.runFor(Duration.ofSeconds(10));
+    assertThat(expiring.getNode(1).getClient().getGroups().getGroups()).isEmpty();
+  }
+
+  private static Command.CommitOffsets createCommit(long offset) {
+    return new Command.CommitOffsets("g", -1, Map.of(SHARD, new CommittedOffset(offset, -1, "")));
+  }
+}

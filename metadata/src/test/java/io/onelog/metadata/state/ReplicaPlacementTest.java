@@ -1,0 +1,91 @@
+package io.onelog.metadata.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.HostPort;
+import io.onelog.metadata.NodeDescriptor;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReplicaPlacementTest {
+  @ParameterizedTest
+  @CsvSource({
+    "3, 0, 48",
+    "4, 0, 48",
+    "5, 0, 48",
+    "6, 3, 48",
+    "6, 2, 48",
+    "7, 0, 48",
+    "12, 3, 48",
+    "12, 4, 3000"
+  })
+  void shouldBalanceLeadersAndReplicasAcrossRacks(int nodeCount, int rackCount, int shardCount) {
+    ClusterMetadataBuilder builder = new ClusterMetadataBuilder();
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      String rack = rackCount == 0 ? "" : "rack" + nodeId % rackCount;
+      builder.putNode(
+          new NodeInfo(
+              new NodeDescriptor(
+                  nodeId,
+                  List.of(NodeRole.STORAGE),
+                  rack,
+                  new HostPort("host", 1),
+                  null,
+                  null,
+                  null),
+              1,
+              true));
+    }
+    List<ShardInfo> shards = ReplicaPlacement.placeShards(builder.build(), 3, shardCount);
+
+    assertThat(shards)
+        .allSatisfy(shard -> assertThat(shard.replicas()).hasSize(3).doesNotHaveDuplicates());
+    if (rackCount > 0) {
+      assertThat(shards)
+          .allSatisfy(
+              shard ->
+                  assertThat(shard.replicas().stream().map(id -> id % rackCount).distinct())
+                      .hasSize(Math.min(3, rackCount)));
+    }
+    assertBalanced(shards.stream().map(ShardInfo::leaderId).toList(), nodeCount);
+    assertBalanced(shards.stream().flatMap(shard -> shard.replicas().stream()).toList(), nodeCount);
+  }
+
+  @Test
+  void shouldSpreadSingleShardStreamsOverNodes() {
+    ClusterMetadataBuilder builder = new ClusterMetadataBuilder().addNodes(6);
+    List<Integer> leaderIds = new ArrayList<>();
+    for (int streamId = 0; streamId < 12; streamId++) {
+      List<ShardInfo> shards = ReplicaPlacement.placeShards(builder.build(), 3, 1);
+      builder.putStream(
+          new StreamInfo(
+              streamId,
+              new UUID(1, streamId),
+              "s" + streamId,
+              StreamConfig.createDefault("s"),
+              shards));
+      leaderIds.add(shards.getFirst().leaderId());
+    }
+    assertBalanced(leaderIds, 6);
+  }
+
+  private static void assertBalanced(List<Integer> nodeIds, int nodeCount) {
+    List<Integer> counts =
+        IntStream.range(0, nodeCount).mapToObj(id -> Collections.frequency(nodeIds, id)).toList();
+    assertThat(Collections.max(counts) - Collections.min(counts))
+        .as("counts=%s", counts)
+        .isLessThanOrEqualTo(1);
+  }
+}

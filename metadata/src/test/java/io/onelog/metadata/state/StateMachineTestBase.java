@@ -1,0 +1,81 @@
+package io.onelog.metadata.state;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterSettings;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.state.ControllerRecord.CommandBatch;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A state machine with three registered storage nodes, fed one record per entry. */
+abstract class StateMachineTestBase {
+  /** Has replicas on all three nodes, and is led by node 0 in epoch 1. */
+  static final ShardId SHARD = new ShardId(1, 0);
+
+  final ControllerStateMachine stateMachine = new ControllerStateMachine();
+  long runningTimeMs;
+  private long sequence;
+
+  StateMachineTestBase() {
+    applyRecord(
+        new ControllerRecord.InitializeCluster(7, ClusterSettings.DEFAULT.withShardCounts(3, 3)));
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      registerNode(nodeId, 1);
+    }
+  }
+
+  final List<CommandResult> applyRecord(ControllerRecord record) {
+    List<CommandResult> results = new ArrayList<>();
+    byte[] entry =
+        ControllerEntry.CODEC.encode(new ControllerEntry(runningTimeMs, List.of(record)));
+    stateMachine.apply(
+        stateMachine.getVersion() + 1,
+        ControllerEntry.CODEC.decode(entry),
+        (_, batchResults) -> results.addAll(batchResults));
+    return results;
+  }
+
+  /** Returns the next batch of the process that is registered as {@code nodeId}. */
+  final CommandBatch createBatch(int nodeId, Command command) {
+    return new CommandBatch(
+        nodeId,
+        stateMachine.getBootId(nodeId),
+        CommandLane.of(command),
+        ++sequence,
+        List.of(command));
+  }
+
+  final CommandResult executeCommand(int nodeId, Command command) {
+    return applyRecord(createBatch(nodeId, command)).getFirst();
+  }
+
+  /** Registers a new process of {@code nodeId} and returns its batch. */
+  final CommandBatch registerNode(int nodeId, long diskId) {
+    Command command =
+        new Command.RegisterNode(
+            ClusterMetadataBuilder.createDescriptor(nodeId, NodeRole.STORAGE),
+            diskId,
+            stateMachine.getMetadata().getIncarnation(nodeId));
+    CommandBatch batch =
+        new CommandBatch(nodeId, ++sequence, CommandLane.CLUSTER, 1, List.of(command));
+    assertThat(applyRecord(batch)).allMatch(CommandResult::isOk);
+    return batch;
+  }
+
+  final void setLiveness(int nodeId, boolean alive) {
+    applyRecord(
+        new ControllerRecord.SetLiveness(
+            nodeId, stateMachine.getMetadata().getIncarnation(nodeId), alive));
+  }
+
+  final ShardInfo getShard() {
+    return requireNonNull(stateMachine.getMetadata().getShard(SHARD));
+  }
+}
