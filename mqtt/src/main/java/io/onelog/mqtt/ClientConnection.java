@@ -1,0 +1,316 @@
+package io.onelog.mqtt;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.net.Connection;
+import io.onelog.core.net.ConnectionHandler;
+import io.onelog.mqtt.codec.ConnectPacket;
+import io.onelog.mqtt.codec.FixedHeader;
+import io.onelog.mqtt.codec.PacketType;
+import io.onelog.mqtt.codec.ProtocolVersion;
+import io.onelog.mqtt.codec.ProtocolViolationException;
+import io.onelog.mqtt.codec.ReasonCode;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life cycle of one client's socket: framing, packet order, flow control and timeouts.
+ *
+ * <p>While the connection is <em>suspended</em>, exactly one callback is outstanding that will call
+ * {@link #resume}, and packets are deferred, except those that {@link ClientSession#isUnordered}
+ * allows. Deferred packets are handled even if the client has closed its socket meanwhile, since a
+ * client may send PUBLISH and DISCONNECT and leave without waiting.
+ */
+final class ClientConnection implements ConnectionHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+
+  /** A client is disconnected after one and a half keep-alive intervals. */
+  private static final long KEEP_ALIVE_NANOS_PER_SECOND = 1_500_000_000L;
+
+  private enum State {
+    AWAITING_CONNECT,
+    AWAITING_ADMISSION,
+    AWAITING_SESSION,
+    ESTABLISHED,
+    CLOSED
+  }
+
+  private final GatewayContext context;
+  private final Connection socket;
+  private final PacketOutput output;
+  private State state = State.AWAITING_CONNECT;
+  private @Nullable ConnectRequest queuedRequest;
+  private @Nullable ClientSession session;
+  private @Nullable DeferredPackets deferred;
+  private int tableIndex;
+  private int keepAliveSeconds;
+  private long lastPacketNanos;
+  private long suspendedSinceNanos;
+  private boolean isSuspended;
+  private boolean isReading = true;
+  private boolean isSocketClosed;
+
+  ClientConnection(GatewayContext context, Connection socket) {
+    this.context = context;
+    this.socket = socket;
+    this.output = new PacketOutput(context, socket);
+    this.lastPacketNanos = context.loop.getMonotonicNanos();
+  }
+
+  int getTableIndex() {
+    return tableIndex;
+  }
+
+  void setTableIndex(int tableIndex) {
+    this.tableIndex = tableIndex;
+  }
+
+  boolean isEstablished() {
+    return state == State.ESTABLISHED;
+  }
+
+  boolean isClosed() {
+    return state == State.CLOSED;
+  }
+
+  @Override
+  public void onData(ByteBuffer data) {
+    int startPosition = data.position();
+    try {
+      receivePackets(data);
+    } catch (ProtocolViolationException violation) {
+      reject(violation);
+    }
+    if (isClosed()) {
+      data.position(data.limit());
+    } else if (data.position() != startPosition) {
+      lastPacketNanos = context.loop.getMonotonicNanos();
+      updateFlowControl();
+    }
+  }
+
+  @Override
+  public void onDrained() {
+    output.clearCongestion();
+    updateFlowControl();
+  }
+
+  @Override
+  public void onClosed() {
+    isSocketClosed = true;
+    if (deferred == null || session == null) {
+      close(CloseCause.SOCKET_CLOSED);
+    } else {
+      updateFlowControl();
+    }
+  }
+
+  /** Called by {@link ConnectAdmission} when the CONNECT may go to its session shard. */
+  void onAdmitted() {
+    state = State.AWAITING_SESSION;
+    session = new ClientSession(context, this, output, requireNonNull(queuedRequest));
+    queuedRequest = null;
+  }
+
+  /** Called after CONNACK has been sent. */
+  void onEstablished() {
+    state = State.ESTABLISHED;
+    lastPacketNanos = context.loop.getMonotonicNanos();
+    context.metrics.establishedConnections.increment();
+    context.admission.releaseSlot();
+    context.connections.requestCheck(this);
+    resume();
+  }
+
+  /** Defers later packets until {@link #resume}, for at most the hold timeout. */
+  void suspend() {
+    if (!isSuspended) {
+      isSuspended = true;
+      suspendedSinceNanos = context.loop.getMonotonicNanos();
+    }
+  }
+
+  /** Handles deferred packets until one has to wait again. */
+  void resume() {
+    isSuspended = false;
+    try {
+      while (deferred != null && !isSuspended) {
+        handleFirstDeferred(deferred);
+      }
+    } catch (ProtocolViolationException violation) {
+      reject(violation);
+    }
+    if (isSocketClosed && deferred == null) {
+      close(CloseCause.SOCKET_CLOSED);
+    }
+    updateFlowControl();
+  }
+
+  /** Pauses or resumes reading and deliveries to match the queues of the connection. */
+  void updateFlowControl() {
+    if (isClosed()) {
+      return;
+    }
+    boolean shouldRead = !output.isReplyQueueFull() && (deferred == null || !deferred.isFull());
+    if (shouldRead != isReading) {
+      isReading = shouldRead;
+      lastPacketNanos = context.loop.getMonotonicNanos();
+      socket.setReadEnabled(shouldRead);
+      context.connections.requestCheck(this);
+    }
+    if (isEstablished()) {
+      requireNonNull(session).setWritable(!output.isCongested() && !isSocketClosed);
+    }
+  }
+
+  /**
+   * Closes the connection if a timeout has expired, and otherwise returns the earliest time at
+   * which one can. A timeout that is not running counts as if it started now. Time for which the
+   * gateway was paused or did not read is not held against the client.
+   */
+  long checkTimeouts(long nowNanos) {
+    MqttConfig.Timeouts timeouts = context.config.timeouts();
+    if (state == State.AWAITING_CONNECT) {
+      long timeoutNanos = timeouts.connectTimeout().toNanos();
+      return checkTimeout(lastPacketNanos, timeoutNanos, nowNanos, CloseCause.CONNECT_TIMEOUT);
+    }
+    long holdStartNanos =
+        Math.min(
+            isSuspended ? suspendedSinceNanos : nowNanos,
+            session == null ? nowNanos : session.getWaitStartNanos(nowNanos));
+    long holdNanos = timeouts.holdTimeout().toNanos();
+    long lastReadNanos = output.sampleLastReadNanos(nowNanos);
+    long writeNanos = timeouts.writeTimeout().toNanos();
+    long nextNanos =
+        Math.min(
+            checkTimeout(holdStartNanos, holdNanos, nowNanos, CloseCause.HOLD_TIMEOUT),
+            checkTimeout(lastReadNanos, writeNanos, nowNanos, CloseCause.WRITE_TIMEOUT));
+    if (isEstablished() && keepAliveSeconds > 0 && isReading && !isSocketClosed) {
+      long timeoutNanos = keepAliveSeconds * KEEP_ALIVE_NANOS_PER_SECOND;
+      return Math.min(
+          nextNanos,
+          checkTimeout(lastPacketNanos, timeoutNanos, nowNanos, CloseCause.KEEP_ALIVE_TIMEOUT));
+    }
+    return nextNanos;
+  }
+
+  /** Closes the connection, unless it is closed already. */
+  void close(CloseCause cause) {
+    close(cause, state == State.AWAITING_CONNECT ? null : cause.getReasonCode(), null);
+  }
+
+  private long checkTimeout(long startNanos, long timeoutNanos, long nowNanos, CloseCause cause) {
+    long deadlineNanos =
+        Math.max(startNanos, context.pauseDetector.getLastPauseEndNanos()) + timeoutNanos;
+    if (deadlineNanos <= nowNanos) {
+      close(cause);
+    }
+    return deadlineNanos;
+  }
+
+  private void receivePackets(ByteBuffer data) {
+    MqttConfig.ClientLimits limits = context.config.client();
+    while (!isClosed()) {
+      boolean isFirstPacket = state == State.AWAITING_CONNECT;
+      int maxPacketBytes = isFirstPacket ? limits.maxConnectPacketBytes() : limits.maxPacketBytes();
+      int packetBytes = FixedHeader.measurePacket(data, maxPacketBytes);
+      if (packetBytes == FixedHeader.INCOMPLETE) {
+        return;
+      }
+      PacketType type = FixedHeader.getType(data);
+      if (isFirstPacket) {
+        receiveConnect(type, data, packetBytes);
+      } else if (isSuspended && !(isEstablished() && ClientSession.isUnordered(type))) {
+        defer(data, packetBytes);
+      } else if (!requireNonNull(session).tryHandle(type, data, packetBytes)) {
+        suspend();
+        defer(data, packetBytes);
+      }
+      data.position(data.position() + packetBytes);
+    }
+  }
+
+  private void receiveConnect(PacketType type, ByteBuffer data, int packetBytes) {
+    if (type != PacketType.CONNECT) {
+      throw ProtocolViolationException.createProtocolError(type + " precedes CONNECT");
+    }
+    if (context.pauseDetector.check()) {
+      return;
+    }
+    ProtocolVersion version = context.connectDecoder.decodeVersion(data, packetBytes);
+    output.setVersion(version);
+    ConnectPacket packet = context.connectDecoder.decodeRemainder(version);
+    output.setMaxPacketBytes(packet.maxPacketBytes());
+    queuedRequest =
+        ConnectRequest.negotiate(
+            version, packet, context.config.client(), context.loop.getRandom());
+    keepAliveSeconds = queuedRequest.keepAliveSeconds();
+    state = State.AWAITING_ADMISSION;
+    suspend();
+    context.connections.requestCheck(this);
+    if (!context.admission.enqueue(this)) {
+      close(CloseCause.CONNECT_OVERLOAD);
+    }
+  }
+
+  private void defer(ByteBuffer data, int packetBytes) {
+    if (deferred == null) {
+      deferred = new DeferredPackets(context.deferralBudget);
+    }
+    deferred.add(data, packetBytes);
+    context.metrics.deferredPackets.increment();
+  }
+
+  private void handleFirstDeferred(DeferredPackets packets) {
+    ByteBuffer packet = packets.getFirst();
+    if (!requireNonNull(session)
+        .tryHandle(FixedHeader.getType(packet), packet, packet.remaining())) {
+      // Being woken without progress does not restart the hold timeout.
+      isSuspended = true;
+    } else if (!isClosed()) {
+      suspendedSinceNanos = context.loop.getMonotonicNanos();
+      packets.removeFirst();
+      if (packets.isEmpty()) {
+        deferred = null;
+      }
+    }
+  }
+
+  private void reject(ProtocolViolationException violation) {
+    LOG.debug("Closing {}: {}", socket.getRemoteAddress(), violation.getMessage());
+    context.metrics.countInvalidPacket(violation.getReasonCode());
+    close(CloseCause.PROTOCOL_VIOLATION, violation.getReasonCode(), violation.getMessage());
+  }
+
+  private void close(CloseCause cause, @Nullable ReasonCode reason, @Nullable String description) {
+    State previousState = state;
+    if (previousState == State.CLOSED) {
+      return;
+    }
+    state = State.CLOSED;
+    if (reason != null) {
+      output.sendCloseReason(previousState == State.ESTABLISHED, reason, description);
+    }
+    if (cause == CloseCause.WRITE_TIMEOUT) {
+      socket.abort();
+    } else {
+      socket.close();
+    }
+    if (session != null) {
+      session.detach();
+    }
+    if (previousState == State.AWAITING_ADMISSION) {
+      context.admission.cancel(this);
+    } else if (previousState == State.AWAITING_SESSION) {
+      context.admission.releaseSlot();
+    }
+    if (deferred != null) {
+      deferred.clear();
+      deferred = null;
+    }
+    context.connections.remove(this);
+    context.metrics.countClosedConnection(cause);
+  }
+}

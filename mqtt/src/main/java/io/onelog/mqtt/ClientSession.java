@@ -1,0 +1,203 @@
+package io.onelog.mqtt;
+
+import static io.onelog.mqtt.codec.ProtocolViolationException.createProtocolError;
+
+import io.onelog.mqtt.codec.DisconnectPacket;
+import io.onelog.mqtt.codec.PacketType;
+import io.onelog.mqtt.codec.ProtocolVersion;
+import io.onelog.mqtt.codec.ProtocolViolationException;
+import io.onelog.mqtt.codec.ReasonCode;
+import io.onelog.mqtt.codec.SubscribePacket;
+import io.onelog.mqtt.codec.UnsubscribePacket;
+import io.onelog.session.CloseReason;
+import io.onelog.session.Delivery;
+import io.onelog.session.SessionHandle;
+import io.onelog.session.SessionInfo;
+import io.onelog.session.SessionListener;
+import io.onelog.session.SubscribeResult;
+import io.onelog.session.Subscription;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Translates between one connection's packets and its session, from admission to the close. */
+final class ClientSession implements SessionListener {
+  private static final String SHARED_FILTER_PREFIX = "$share/";
+
+  private final GatewayContext context;
+  private final ClientConnection connection;
+  private final PacketOutput output;
+  private final SessionHandle handle;
+  private final boolean endsWithConnection;
+
+  /** Set until CONNACK is sent. */
+  private @Nullable ConnectRequest request;
+
+  /** Set once CONNACK is sent. */
+  private @Nullable InboundPublisher publisher;
+
+  private boolean isWritable = true;
+
+  /** Asks the session shard for the session. */
+  ClientSession(
+      GatewayContext context,
+      ClientConnection connection,
+      PacketOutput output,
+      ConnectRequest request) {
+    this.context = context;
+    this.connection = connection;
+    this.output = output;
+    this.request = request;
+    this.endsWithConnection = request.packet().sessionExpirySeconds() == 0;
+    this.handle = context.sessionClient.connect(request.toSessionOptions(), this);
+  }
+
+  /** Returns whether a packet of {@code type} may overtake packets that are waiting. */
+  static boolean isUnordered(PacketType type) {
+    return switch (type) {
+      case PINGREQ, PUBACK, PUBREC, PUBCOMP -> true;
+      default -> false;
+    };
+  }
+
+  /**
+   * Handles a packet that follows CONNACK.
+   *
+   * @return false if it must be offered again after {@link ClientConnection#resume}
+   */
+  boolean tryHandle(PacketType type, ByteBuffer packet, int packetBytes) {
+    ProtocolVersion version = output.getVersion();
+    switch (type) {
+      case PUBLISH -> {
+        return Objects.requireNonNull(publisher).tryPublish(packet, packetBytes);
+      }
+      case PUBREL -> {
+        return Objects.requireNonNull(publisher).tryRelease(decodePacketId(packet, packetBytes));
+      }
+      case PUBACK -> handle.acknowledge(decodePacketId(packet, packetBytes));
+      case PUBREC -> {
+        int packetId = decodePacketId(packet, packetBytes);
+        handle.markReceived(packetId, context.controlDecoder.isAcknowledgmentPositive());
+      }
+      case PUBCOMP -> handle.complete(decodePacketId(packet, packetBytes));
+      case PINGREQ -> {
+        context.controlDecoder.decodePingRequest(packet, packetBytes);
+        output.sendReply(context.encoder.encodePingResponse());
+      }
+      case SUBSCRIBE ->
+          subscribe(context.controlDecoder.decodeSubscribe(version, packet, packetBytes));
+      case UNSUBSCRIBE ->
+          unsubscribe(context.controlDecoder.decodeUnsubscribe(version, packet, packetBytes));
+      case DISCONNECT ->
+          disconnect(context.controlDecoder.decodeDisconnect(version, packet, packetBytes));
+      default -> throw createProtocolError(type + " is not expected from a connected client");
+    }
+    return true;
+  }
+
+  /** Returns since when an acknowledgment has been waiting, or {@code nowNanos} if none is. */
+  long getWaitStartNanos(long nowNanos) {
+    return publisher == null ? nowNanos : publisher.getWaitStartNanos(nowNanos);
+  }
+
+  void setWritable(boolean writable) {
+    if (writable != isWritable) {
+      isWritable = writable;
+      handle.setWritable(writable);
+    }
+  }
+
+  /** Detaches from the session and publishes the will, unless DISCONNECT has already detached. */
+  void detach() {
+    handle.disconnect(true, SessionHandle.KEEP_EXPIRY);
+  }
+
+  @Override
+  public void onConnected(SessionInfo session) {
+    if (context.pauseDetector.check()) {
+      return;
+    }
+    output.sendReply(
+        context.encoder.encodeConnAck(
+            output.getVersion(),
+            Objects.requireNonNull(request).createConnAck(session, context.config.client())));
+    request = null;
+    publisher = new InboundPublisher(context, connection, output, handle, session);
+    connection.onEstablished();
+  }
+
+  @Override
+  public void onDeliver(Delivery delivery) {
+    if (!output.sendPublish(delivery) && delivery.qos() > 0) {
+      handle.discard(delivery.packetId());
+    }
+    connection.updateFlowControl();
+  }
+
+  @Override
+  public void onRelease(int packetId) {
+    output.sendAcknowledgment(PacketType.PUBREL, packetId, ReasonCode.SUCCESS);
+    connection.updateFlowControl();
+  }
+
+  @Override
+  public void onClosed(CloseReason reason) {
+    connection.close(CloseCause.fromSessionReason(reason));
+  }
+
+  private int decodePacketId(ByteBuffer packet, int packetBytes) {
+    return context.controlDecoder.decodeAcknowledgment(output.getVersion(), packet, packetBytes);
+  }
+
+  /** Later publishes wait for SUBACK, so a client that does not wait still gets its responses. */
+  private void subscribe(SubscribePacket packet) {
+    for (Subscription subscription : packet.subscriptions()) {
+      if (output.getVersion() == ProtocolVersion.MQTT_5
+          && subscription.filter().startsWith(SHARED_FILTER_PREFIX)) {
+        throw new ProtocolViolationException(
+            ReasonCode.SHARED_SUBSCRIPTIONS_NOT_SUPPORTED,
+            "shared subscriptions are not supported");
+      }
+    }
+    connection.suspend();
+    handle.subscribe(packet.subscriptions(), results -> sendSubAck(packet, results));
+  }
+
+  private void sendSubAck(SubscribePacket packet, List<SubscribeResult> results) {
+    List<ReasonCode> reasons = new ArrayList<>(results.size());
+    for (int i = 0; i < results.size(); i++) {
+      reasons.add(
+          switch (results.get(i)) {
+            case GRANTED -> ReasonCode.fromGrantedQos(packet.subscriptions().get(i).qos());
+            case QUOTA_EXCEEDED -> ReasonCode.QUOTA_EXCEEDED;
+            case SHARED_NOT_SUPPORTED -> ReasonCode.SHARED_SUBSCRIPTIONS_NOT_SUPPORTED;
+          });
+    }
+    output.sendReply(context.encoder.encodeSubAck(output.getVersion(), packet.packetId(), reasons));
+    connection.resume();
+  }
+
+  private void unsubscribe(UnsubscribePacket packet) {
+    connection.suspend();
+    handle.unsubscribe(packet.filters(), results -> sendUnsubAck(packet.packetId(), results));
+  }
+
+  private void sendUnsubAck(int packetId, List<Boolean> results) {
+    List<ReasonCode> reasons =
+        results.stream()
+            .map(existed -> existed ? ReasonCode.SUCCESS : ReasonCode.NO_SUBSCRIPTION_EXISTED)
+            .toList();
+    output.sendReply(context.encoder.encodeUnsubAck(output.getVersion(), packetId, reasons));
+    connection.resume();
+  }
+
+  private void disconnect(DisconnectPacket packet) {
+    if (endsWithConnection && packet.sessionExpirySeconds() > 0) {
+      throw createProtocolError("DISCONNECT sets a session expiry interval, but CONNECT had none");
+    }
+    handle.disconnect(packet.publishWill(), packet.sessionExpirySeconds());
+    connection.close(CloseCause.CLIENT_DISCONNECT);
+  }
+}

@@ -1,0 +1,46 @@
+package io.onelog.mqtt;
+
+import io.onelog.mqtt.codec.ReasonCode;
+import io.onelog.session.CloseReason;
+import org.jspecify.annotations.Nullable;
+
+/** Why a connection ended. Each cause is a tag value of the counter of closed connections. */
+enum CloseCause {
+  CLIENT_DISCONNECT(null),
+  SOCKET_CLOSED(null),
+  /** The reason code is that of the violation. */
+  PROTOCOL_VIOLATION(null),
+  CONNECTION_LIMIT(null),
+  CONNECT_TIMEOUT(null),
+  WRITE_TIMEOUT(null),
+  KEEP_ALIVE_TIMEOUT(ReasonCode.KEEP_ALIVE_TIMEOUT),
+  CONNECT_OVERLOAD(ReasonCode.SERVER_BUSY),
+  HOLD_TIMEOUT(ReasonCode.SERVER_BUSY),
+  STREAM_DELETED(ReasonCode.SERVER_BUSY),
+  SESSION_LOST(ReasonCode.SERVER_BUSY),
+  /** A stream shard has seen a newer connection of the session, or the end of the session. */
+  PUBLISH_FENCED(ReasonCode.SESSION_TAKEN_OVER),
+  TAKEN_OVER(ReasonCode.SESSION_TAKEN_OVER),
+  /** The gateway was paused or fenced before it sent CONNACK. */
+  STALE_CONNECT(ReasonCode.SERVER_UNAVAILABLE),
+  SHUTDOWN(ReasonCode.SERVER_SHUTTING_DOWN);
+
+  private final @Nullable ReasonCode reasonCode;
+
+  CloseCause(@Nullable ReasonCode reasonCode) {
+    this.reasonCode = reasonCode;
+  }
+
+  static CloseCause fromSessionReason(CloseReason reason) {
+    return switch (reason) {
+      case TAKEN_OVER -> TAKEN_OVER;
+      case SERVER_BUSY -> CONNECT_OVERLOAD;
+      case CONNECTION_LOST -> SESSION_LOST;
+    };
+  }
+
+  /** Returns the reason to send to the client, or null to close without a packet. */
+  @Nullable ReasonCode getReasonCode() {
+    return reasonCode;
+  }
+}

@@ -1,0 +1,66 @@
+package io.onelog.mqtt;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+
+/**
+ * Copies of a connection's packets that must wait for their turn. Setting them aside lets the
+ * connection go on reading PINGREQ and acknowledgments. An instance exists only while it holds a
+ * packet.
+ */
+final class DeferredPackets {
+  /** The heap cost of a copy beyond its content, which dominates for small packets. */
+  private static final int OVERHEAD_BYTES = 80;
+
+  private final Budget budget;
+  private final ArrayDeque<ByteBuffer> packets = new ArrayDeque<>(2);
+  private int sizeBytes;
+
+  /** The memory that the deferred packets of one gateway share. */
+  static final class Budget {
+    private final MqttConfig.Capacity capacity;
+    private long usedBytes;
+
+    Budget(MqttConfig.Capacity capacity) {
+      this.capacity = capacity;
+    }
+  }
+
+  DeferredPackets(Budget budget) {
+    this.budget = budget;
+  }
+
+  /** Copies the {@code packetBytes} bytes at the position of {@code data}. */
+  void add(ByteBuffer data, int packetBytes) {
+    packets.add(ByteBuffer.allocate(packetBytes).put(0, data, data.position(), packetBytes));
+    account(packetBytes + OVERHEAD_BYTES);
+  }
+
+  ByteBuffer getFirst() {
+    return packets.getFirst();
+  }
+
+  void removeFirst() {
+    account(-(packets.removeFirst().capacity() + OVERHEAD_BYTES));
+  }
+
+  void clear() {
+    packets.clear();
+    account(-sizeBytes);
+  }
+
+  boolean isEmpty() {
+    return packets.isEmpty();
+  }
+
+  /** Returns whether the connection must stop reading. */
+  boolean isFull() {
+    return sizeBytes >= budget.capacity.maxDeferredBytesPerConnection()
+        || budget.usedBytes >= budget.capacity.maxDeferredBytes();
+  }
+
+  private void account(int deltaBytes) {
+    sizeBytes += deltaBytes;
+    budget.usedBytes += deltaBytes;
+  }
+}

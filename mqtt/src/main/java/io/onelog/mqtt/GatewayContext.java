@@ -1,0 +1,61 @@
+package io.onelog.mqtt;
+
+import io.onelog.core.Environment;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.mqtt.codec.ConnectDecoder;
+import io.onelog.mqtt.codec.ControlDecoder;
+import io.onelog.mqtt.codec.PacketEncoder;
+import io.onelog.mqtt.codec.PublishDecoder;
+import io.onelog.mqtt.codec.TopicSyntax;
+import io.onelog.session.SessionClient;
+import io.onelog.stream.client.PublishClient;
+import io.onelog.stream.client.PublishListener;
+import io.onelog.stream.client.PublishOutcome;
+
+/** What the connections of one gateway share, so that each of them stays small. */
+final class GatewayContext {
+  final EventLoop loop;
+  final MqttConfig config;
+  final GatewayMetrics metrics;
+  final PublishClient publishClient;
+  final SessionClient sessionClient;
+  final ConnectDecoder connectDecoder;
+  final PublishDecoder publishDecoder;
+  final ControlDecoder controlDecoder;
+  final PacketEncoder encoder = new PacketEncoder();
+  final ConnectionTable connections = new ConnectionTable();
+  final ConnectAdmission admission;
+  final DeferredPackets.Budget deferralBudget;
+  final PauseDetector pauseDetector;
+
+  /** Receives the outcomes of QoS 0 publishes, for which no connection waits. */
+  final PublishListener unacknowledgedListener;
+
+  /** Creates the context; {@code onPause} runs when the gateway notices that it was paused. */
+  GatewayContext(
+      Environment environment,
+      MqttConfig config,
+      PublishClient publishClient,
+      SessionClient sessionClient,
+      Runnable onPause) {
+    this.loop = environment.loop();
+    this.config = config;
+    this.metrics = new GatewayMetrics(environment.metrics());
+    this.publishClient = publishClient;
+    this.sessionClient = sessionClient;
+    TopicSyntax topicSyntax =
+        new TopicSyntax(config.client().maxTopicBytes(), config.client().maxTopicLevels());
+    connectDecoder = new ConnectDecoder(topicSyntax);
+    publishDecoder = new PublishDecoder(topicSyntax);
+    controlDecoder = new ControlDecoder(topicSyntax);
+    deferralBudget = new DeferredPackets.Budget(config.capacity());
+    pauseDetector = new PauseDetector(loop, config.timeouts(), onPause);
+    admission = new ConnectAdmission(loop, config.capacity(), pauseDetector);
+    unacknowledgedListener =
+        (token, outcome) -> {
+          if (outcome != PublishOutcome.COMMITTED) {
+            metrics.refusedPublishes.increment();
+          }
+        };
+  }
+}

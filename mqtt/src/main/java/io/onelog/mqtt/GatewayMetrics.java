@@ -1,0 +1,54 @@
+package io.onelog.mqtt;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.onelog.mqtt.codec.ReasonCode;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+
+/** The gateway's counters. Instances that share a registry add to the same counters. */
+final class GatewayMetrics {
+  private static final String PREFIX = "onelog.mqtt.";
+
+  final Counter acceptedConnections;
+  final Counter establishedConnections;
+  final Counter receivedPublishes;
+  final Counter refusedPublishes;
+  final Counter sentPublishes;
+  final Counter deferredPackets;
+  final Counter discardedPackets;
+  final Counter pauses;
+
+  private final MeterRegistry registry;
+  private final Map<CloseCause, Counter> closedConnections = new EnumMap<>(CloseCause.class);
+  private final Map<ReasonCode, Counter> invalidPackets = new EnumMap<>(ReasonCode.class);
+
+  GatewayMetrics(MeterRegistry registry) {
+    this.registry = registry;
+    acceptedConnections = registry.counter(PREFIX + "connections.accepted");
+    establishedConnections = registry.counter(PREFIX + "connections.established");
+    receivedPublishes = registry.counter(PREFIX + "publishes.received");
+    refusedPublishes = registry.counter(PREFIX + "publishes.refused");
+    sentPublishes = registry.counter(PREFIX + "publishes.sent");
+    deferredPackets = registry.counter(PREFIX + "packets.deferred");
+    discardedPackets = registry.counter(PREFIX + "packets.discarded");
+    pauses = registry.counter(PREFIX + "pauses");
+  }
+
+  void countClosedConnection(CloseCause cause) {
+    closedConnections
+        .computeIfAbsent(cause, key -> registerCounter("connections.closed", "cause", key))
+        .increment();
+  }
+
+  void countInvalidPacket(ReasonCode reason) {
+    invalidPackets
+        .computeIfAbsent(reason, key -> registerCounter("packets.invalid", "reason", key))
+        .increment();
+  }
+
+  private Counter registerCounter(String name, String tagName, Enum<?> tagValue) {
+    return registry.counter(PREFIX + name, tagName, tagValue.name().toLowerCase(Locale.ROOT));
+  }
+}

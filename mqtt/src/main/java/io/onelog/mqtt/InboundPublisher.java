@@ -1,0 +1,274 @@
+package io.onelog.mqtt;
+
+import static io.onelog.mqtt.codec.ReasonCode.SUCCESS;
+import static io.onelog.stream.client.PublishClient.NO_PACKET_ID;
+
+import io.onelog.core.ShardId;
+import io.onelog.mqtt.codec.PacketType;
+import io.onelog.mqtt.codec.ProtocolVersion;
+import io.onelog.mqtt.codec.ProtocolViolationException;
+import io.onelog.mqtt.codec.PublishDecoder;
+import io.onelog.mqtt.codec.ReasonCode;
+import io.onelog.session.SessionHandle;
+import io.onelog.session.SessionInfo;
+import io.onelog.stream.client.PublishListener;
+import io.onelog.stream.client.PublishOutcome;
+import io.onelog.stream.mapping.Publication;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends one connection's publishes, in order, and acknowledges them in order once committed.
+ *
+ * <p>A <em>durable</em> session can be resumed by another connection, so its QoS 2 packet ids are
+ * held in the shard of their message, and PUBCOMP waits until the release is committed. Any other
+ * session deduplicates in {@link #heldPacketIds} alone.
+ *
+ * <p>A {@code try} method returns false if the packet has to wait. It has then changed nothing that
+ * a second attempt would notice, and has arranged for {@link ClientConnection#resume} to run.
+ */
+final class InboundPublisher implements PublishListener {
+  private static final ShardId[] NO_SHARDS = new ShardId[0];
+
+  private final GatewayContext context;
+  private final ClientConnection connection;
+  private final PacketOutput output;
+  private final SessionHandle session;
+  private final long sessionId;
+  private final long connectionEpoch;
+  private final boolean isDurable;
+  private final AcknowledgmentQueue acknowledgments = new AcknowledgmentQueue();
+
+  /** The shards in which the durable session may hold packet ids, sorted. */
+  private ShardId[] usedShards;
+
+  /** The shard of each QoS 2 packet id of this connection that awaits PUBREL. */
+  private @Nullable Int2ObjectHashMap<ShardId> heldPacketIds;
+
+  private @Nullable TopicAliases topicAliases;
+  private int pendingPubAckCount;
+  private boolean isWaitingForWindow;
+
+  /** When the oldest pending acknowledgment became the oldest. */
+  private long waitStartNanos;
+
+  InboundPublisher(
+      GatewayContext context,
+      ClientConnection connection,
+      PacketOutput output,
+      SessionHandle session,
+      SessionInfo info) {
+    this.context = context;
+    this.connection = connection;
+    this.output = output;
+    this.session = session;
+    this.sessionId = info.sessionId();
+    this.connectionEpoch = info.connectionEpoch();
+    this.isDurable = info.sessionPresent() || info.expirySeconds() > 0;
+    this.usedShards = info.usedShards().toArray(NO_SHARDS);
+    Arrays.sort(usedShards);
+  }
+
+  /** Returns since when an acknowledgment has been waiting, or {@code nowNanos} if none is. */
+  long getWaitStartNanos(long nowNanos) {
+    return acknowledgments.getSize() == 0 ? nowNanos : waitStartNanos;
+  }
+
+  boolean tryPublish(ByteBuffer packet, int packetBytes) {
+    Publication publication = decodePublication(packet, packetBytes);
+    int packetId = context.publishDecoder.getPacketId();
+    int qos = publication.getQos();
+    boolean isDuplicate = qos == 2 && heldPacketIds != null && heldPacketIds.containsKey(packetId);
+    if (qos > 0 && !isDuplicate) {
+      checkReceiveMaximum();
+    }
+    if (qos > 0 && !tryReserveAcknowledgment()) {
+      return false;
+    }
+    if (isDuplicate) {
+      // The queue's order makes this PUBREC wait for the commit of the original.
+      enqueueAcknowledgment(PacketType.PUBREC, packetId, SUCCESS, 0);
+      return true;
+    }
+    ShardId shard = context.publishClient.resolve(publication);
+    if (shard == null) {
+      context.loop.schedule(context.config.timeouts().sweepInterval(), connection::resume);
+      return false;
+    }
+    if (qos == 2 && isDurable && Arrays.binarySearch(usedShards, shard) < 0) {
+      session.useShard(shard, () -> addUsedShard(shard));
+      return false;
+    }
+    if (!context.publishClient.hasCapacity(shard)) {
+      context.publishClient.awaitCapacity(shard, connection::resume);
+      return false;
+    }
+    append(shard, publication, packetId);
+    return true;
+  }
+
+  boolean tryRelease(int packetId) {
+    if (!tryReserveAcknowledgment()) {
+      return false;
+    }
+    ShardId heldShard = heldPacketIds == null ? null : heldPacketIds.remove(packetId);
+    if (!isDurable) {
+      ReasonCode reason = heldShard == null ? ReasonCode.PACKET_IDENTIFIER_NOT_FOUND : SUCCESS;
+      enqueueAcknowledgment(PacketType.PUBCOMP, packetId, reason, 0);
+    } else if (heldShard != null) {
+      release(heldShard, packetId);
+      enqueueAcknowledgment(PacketType.PUBCOMP, packetId, SUCCESS, 1);
+    } else {
+      // An earlier connection published it, and PUBREL has no topic that would name the shard.
+      for (ShardId shard : usedShards) {
+        release(shard, packetId);
+      }
+      enqueueAcknowledgment(PacketType.PUBCOMP, packetId, SUCCESS, usedShards.length);
+    }
+    return true;
+  }
+
+  @Override
+  public void onComplete(int token, PublishOutcome outcome) {
+    if (connection.isClosed()) {
+      return;
+    }
+    boolean isRelease = acknowledgments.getType(token) == PacketType.PUBCOMP;
+    if (outcome == PublishOutcome.FENCED) {
+      connection.close(CloseCause.PUBLISH_FENCED);
+    } else if (outcome == PublishOutcome.STREAM_DELETED && !isRelease) {
+      // The client resends after it has reconnected, to whichever stream covers the topic then.
+      connection.close(CloseCause.STREAM_DELETED);
+    } else {
+      acknowledgments.complete(token);
+      sendReadyAcknowledgments();
+      if (isWaitingForWindow && !isWindowFull()) {
+        isWaitingForWindow = false;
+        connection.resume();
+      }
+      connection.updateFlowControl();
+    }
+  }
+
+  private Publication decodePublication(ByteBuffer packet, int packetBytes) {
+    PublishDecoder decoder = context.publishDecoder;
+    Publication publication = decoder.decode(output.getVersion(), packet, packetBytes);
+    if (publication.isRetain() && isVersion5()) {
+      throw new ProtocolViolationException(
+          ReasonCode.RETAIN_NOT_SUPPORTED, "retained messages are not supported");
+    }
+    if (decoder.getTopicAlias() != PublishDecoder.NO_TOPIC_ALIAS) {
+      if (topicAliases == null) {
+        topicAliases = new TopicAliases(context.config.client().topicAliasMaximum());
+      }
+      topicAliases.apply(decoder.getTopicAlias(), publication);
+    }
+    if (isVersion5() && session.hasNoLocalSubscription()) {
+      publication.setProperties(publication.getProperties().withPublisherId(sessionId));
+    }
+    return publication;
+  }
+
+  private void checkReceiveMaximum() {
+    int unfinishedCount = pendingPubAckCount + (heldPacketIds == null ? 0 : heldPacketIds.size());
+    int receiveMaximum = context.config.client().receiveMaximum();
+    if (unfinishedCount >= receiveMaximum && isVersion5()) {
+      throw new ProtocolViolationException(
+          ReasonCode.RECEIVE_MAXIMUM_EXCEEDED,
+          "unfinished publishes exceed receiveMaximum=" + receiveMaximum);
+    }
+  }
+
+  private boolean tryReserveAcknowledgment() {
+    isWaitingForWindow = isWindowFull();
+    return !isWaitingForWindow;
+  }
+
+  private boolean isWindowFull() {
+    return acknowledgments.getSize() >= context.config.client().receiveMaximum();
+  }
+
+  private void append(ShardId shard, Publication publication, int packetId) {
+    int qos = publication.getQos();
+    boolean isAppended =
+        context.publishClient.publish(
+            shard,
+            publication,
+            sessionId,
+            connectionEpoch,
+            qos == 2 && isDurable ? packetId : NO_PACKET_ID,
+            qos == 0 ? context.unacknowledgedListener : this,
+            acknowledgments.getNextToken());
+    if (!isAppended) {
+      refuseOversizedRecord(qos, packetId);
+      return;
+    }
+    context.metrics.receivedPublishes.increment();
+    if (qos == 1) {
+      enqueueAcknowledgment(PacketType.PUBACK, packetId, SUCCESS, 1);
+    } else if (qos == 2) {
+      if (heldPacketIds == null) {
+        heldPacketIds = new Int2ObjectHashMap<>();
+      }
+      heldPacketIds.put(packetId, shard);
+      enqueueAcknowledgment(PacketType.PUBREC, packetId, SUCCESS, 1);
+    }
+  }
+
+  /** The fault is permanent, so MQTT 5 gets a negative acknowledgment, which ends the retries. */
+  private void refuseOversizedRecord(int qos, int packetId) {
+    context.metrics.refusedPublishes.increment();
+    if (qos == 0 || !isVersion5()) {
+      throw new ProtocolViolationException(
+          ReasonCode.PACKET_TOO_LARGE, "message exceeds the maximum record size");
+    }
+    PacketType type = qos == 1 ? PacketType.PUBACK : PacketType.PUBREC;
+    enqueueAcknowledgment(type, packetId, ReasonCode.QUOTA_EXCEEDED, 0);
+  }
+
+  private void release(ShardId shard, int packetId) {
+    context.publishClient.release(
+        shard, sessionId, connectionEpoch, packetId, this, acknowledgments.getNextToken());
+  }
+
+  private void addUsedShard(ShardId shard) {
+    usedShards = Arrays.copyOf(usedShards, usedShards.length + 1);
+    usedShards[usedShards.length - 1] = shard;
+    Arrays.sort(usedShards);
+    connection.resume();
+  }
+
+  private void enqueueAcknowledgment(
+      PacketType type, int packetId, ReasonCode reason, int commitCount) {
+    if (acknowledgments.getSize() == 0) {
+      waitStartNanos = context.loop.getMonotonicNanos();
+    }
+    if (type == PacketType.PUBACK) {
+      pendingPubAckCount++;
+    }
+    acknowledgments.add(type, packetId, reason, commitCount);
+    sendReadyAcknowledgments();
+  }
+
+  private void sendReadyAcknowledgments() {
+    int sizeBefore = acknowledgments.getSize();
+    while (acknowledgments.isHeadReady()) {
+      PacketType type = acknowledgments.getHeadType();
+      if (type == PacketType.PUBACK) {
+        pendingPubAckCount--;
+      }
+      output.sendAcknowledgment(
+          type, acknowledgments.getHeadPacketId(), acknowledgments.getHeadReason());
+      acknowledgments.removeHead();
+    }
+    if (acknowledgments.getSize() > 0 && acknowledgments.getSize() < sizeBefore) {
+      waitStartNanos = context.loop.getMonotonicNanos();
+    }
+  }
+
+  private boolean isVersion5() {
+    return output.getVersion() == ProtocolVersion.MQTT_5;
+  }
+}

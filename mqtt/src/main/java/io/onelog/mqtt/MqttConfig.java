@@ -1,0 +1,117 @@
+package io.onelog.mqtt;
+
+import java.time.Duration;
+
+/** The settings of one gateway instance. */
+public record MqttConfig(ClientLimits client, Capacity capacity, Timeouts timeouts) {
+  public static final MqttConfig DEFAULT =
+      new MqttConfig(ClientLimits.DEFAULT, Capacity.DEFAULT, Timeouts.DEFAULT);
+
+  private static final int MAX_UNSIGNED_SHORT = 65_535;
+
+  /**
+   * The limits that a client must observe.
+   *
+   * @param maxPacketBytes the largest packet, including its fixed header
+   * @param maxConnectPacketBytes the largest CONNECT packet
+   * @param maxClientIdBytes the longest client id
+   * @param maxTopicBytes the longest topic name or topic filter
+   * @param maxTopicLevels the most levels in a topic name or topic filter
+   * @param receiveMaximum the most unfinished QoS 1 and 2 publishes of a connection; an MQTT 3.1.1
+   *     client, which cannot be told, is slowed down instead of disconnected
+   * @param topicAliasMaximum the highest topic alias
+   * @param maxKeepAliveSeconds replaces an MQTT 5 client's keep-alive if that is longer or 0
+   */
+  public record ClientLimits(
+      int maxPacketBytes,
+      int maxConnectPacketBytes,
+      int maxClientIdBytes,
+      int maxTopicBytes,
+      int maxTopicLevels,
+      int receiveMaximum,
+      int topicAliasMaximum,
+      int maxKeepAliveSeconds) {
+    public static final ClientLimits DEFAULT =
+        new ClientLimits((1 << 20) + (64 << 10), 128 << 10, 256, 4096, 64, 1024, 16, 1800);
+
+    public ClientLimits {
+      requireRange("receiveMaximum", receiveMaximum, 1, MAX_UNSIGNED_SHORT);
+      requireRange("topicAliasMaximum", topicAliasMaximum, 0, MAX_UNSIGNED_SHORT);
+      requireRange("maxKeepAliveSeconds", maxKeepAliveSeconds, 1, MAX_UNSIGNED_SHORT);
+    }
+  }
+
+  /**
+   * The bounds of the gateway's queues.
+   *
+   * @param maxConnections further sockets are closed as they are accepted; the sum over a node's
+   *     instances must leave file descriptors for storage
+   * @param maxConcurrentConnects the most CONNECT packets that wait for their session shard
+   * @param maxQueuedConnects the most CONNECT packets that wait behind those; others are refused
+   * @param maxDeferredBytesPerConnection a connection is not read while this many bytes of its
+   *     packets wait for their turn
+   * @param maxDeferredBytes above this total, no connection with a waiting packet is read
+   * @param maxQueuedOutputBytes deliveries to a connection pause at this many unsent bytes
+   */
+  public record Capacity(
+      int maxConnections,
+      int maxConcurrentConnects,
+      int maxQueuedConnects,
+      int maxDeferredBytesPerConnection,
+      long maxDeferredBytes,
+      int maxQueuedOutputBytes) {
+    public static final Capacity DEFAULT =
+        new Capacity(18_500, 4096, 65_536, 64 << 10, 32 << 20, 256 << 10);
+
+    public Capacity {
+      requireRange("maxConnections", maxConnections, 1, Integer.MAX_VALUE);
+      requireRange("maxConcurrentConnects", maxConcurrentConnects, 1, Integer.MAX_VALUE);
+    }
+  }
+
+  /**
+   * The gateway's timeouts.
+   *
+   * @param connectTimeout the time from accepting a socket to its complete CONNECT packet
+   * @param holdTimeout how long a reply waits for the cluster before the connection is closed with
+   *     a retriable reason
+   * @param writeTimeout how long a connection with a full output queue may accept no byte
+   * @param sweepInterval how often timeouts are checked, and so their precision
+   * @param pauseThreshold a sweep that is this late means that the process was paused
+   */
+  public record Timeouts(
+      Duration connectTimeout,
+      Duration holdTimeout,
+      Duration writeTimeout,
+      Duration sweepInterval,
+      Duration pauseThreshold) {
+    public static final Timeouts DEFAULT =
+        new Timeouts(
+            Duration.ofSeconds(10),
+            Duration.ofSeconds(30),
+            Duration.ofSeconds(60),
+            Duration.ofMillis(250),
+            Duration.ofSeconds(2));
+  }
+
+  /** Returns a copy for an instance that may hold {@code maxConnections} connections. */
+  public MqttConfig withMaxConnections(int maxConnections) {
+    return new MqttConfig(
+        client,
+        new Capacity(
+            maxConnections,
+            capacity.maxConcurrentConnects(),
+            capacity.maxQueuedConnects(),
+            capacity.maxDeferredBytesPerConnection(),
+            capacity.maxDeferredBytes(),
+            capacity.maxQueuedOutputBytes()),
+        timeouts);
+  }
+
+  private static void requireRange(String name, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s=%d is outside the range %d to %d".formatted(name, value, minimum, maximum));
+    }
+  }
+}

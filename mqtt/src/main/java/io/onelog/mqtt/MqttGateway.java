@@ -1,0 +1,114 @@
+package io.onelog.mqtt;
+
+import io.onelog.core.Environment;
+import io.onelog.core.HostPort;
+import io.onelog.core.loop.Cancellable;
+import io.onelog.core.net.Connection;
+import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.Listener;
+import io.onelog.core.net.Network;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataView;
+import io.onelog.session.SessionClient;
+import io.onelog.stream.client.PublishClient;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One gateway instance. It must be created and called on the loop of its {@link Environment}.
+ *
+ * <p>A CONNECT that waited in a paused or isolated gateway may be older than the client's current
+ * connection through another gateway, and must not take the session over. So when the gateway finds
+ * that it was paused, or that the controller has declared its node dead, it discards its accept
+ * backlog and closes every connection that has no CONNACK.
+ */
+public final class MqttGateway {
+  private static final Logger LOG = LoggerFactory.getLogger(MqttGateway.class);
+
+  private final GatewayContext context;
+  private final int nodeId;
+  private final Cancellable sweepTimer;
+  private final List<Listener> listeners = new ArrayList<>();
+  private boolean isNodeAlive;
+
+  public MqttGateway(
+      Environment environment,
+      MqttConfig config,
+      int nodeId,
+      MetadataView metadataView,
+      PublishClient publishClient,
+      SessionClient sessionClient) {
+    this.context =
+        new GatewayContext(environment, config, publishClient, sessionClient, this::handlePause);
+    this.nodeId = nodeId;
+    this.isNodeAlive = metadataView.getMetadata().isAlive(nodeId);
+    this.sweepTimer = context.loop.schedulePeriodic(config.timeouts().sweepInterval(), this::sweep);
+    metadataView.addListener(this::checkFencing);
+  }
+
+  /** Starts to accept MQTT connections on {@code address}. */
+  public void listen(Network network, HostPort address) {
+    listeners.add(network.listen(address, this::accept));
+  }
+
+  public int getConnectionCount() {
+    return context.connections.getSize();
+  }
+
+  /** Stops listening and closes every connection with a retriable reason. */
+  public void close() {
+    sweepTimer.cancel();
+    listeners.forEach(Listener::close);
+    listeners.clear();
+    closeUnestablishedConnections(CloseCause.SHUTDOWN);
+    context.connections.getConnections().forEach(client -> client.close(CloseCause.SHUTDOWN));
+  }
+
+  private ConnectionHandler accept(Connection socket) {
+    boolean isFromStaleBacklog = context.pauseDetector.check();
+    boolean isOverLimit = getConnectionCount() >= context.config.capacity().maxConnections();
+    ClientConnection connection = new ClientConnection(context, socket);
+    context.connections.add(connection);
+    context.metrics.acceptedConnections.increment();
+    if (isFromStaleBacklog) {
+      connection.close(CloseCause.STALE_CONNECT);
+    } else if (isOverLimit) {
+      connection.close(CloseCause.CONNECTION_LIMIT);
+    }
+    return connection;
+  }
+
+  private void sweep() {
+    context.pauseDetector.check();
+    context.connections.sweep(context.loop.getMonotonicNanos());
+  }
+
+  private void handlePause() {
+    LOG.warn("The gateway was paused; closing the connections that have no CONNACK");
+    context.metrics.pauses.increment();
+    discardStaleConnects();
+  }
+
+  private void checkFencing(ClusterMetadata metadata) {
+    boolean wasAlive = isNodeAlive;
+    isNodeAlive = metadata.isAlive(nodeId);
+    if (wasAlive && !isNodeAlive) {
+      discardStaleConnects();
+    }
+  }
+
+  private void discardStaleConnects() {
+    listeners.forEach(Listener::discardBacklog);
+    closeUnestablishedConnections(CloseCause.STALE_CONNECT);
+  }
+
+  private void closeUnestablishedConnections(CloseCause cause) {
+    for (ClientConnection connection : context.connections.getConnections()) {
+      if (!connection.isEstablished()) {
+        connection.close(cause);
+      }
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.onelog.mqtt;
+
+import io.onelog.core.net.Connection;
+import io.onelog.mqtt.codec.PacketType;
+import io.onelog.mqtt.codec.ProtocolVersion;
+import io.onelog.mqtt.codec.ReasonCode;
+import io.onelog.session.Delivery;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes packets to one socket in the client's protocol version, and tracks whether the client
+ * reads them. The socket is congested from the time its queue is full until it has drained.
+ */
+final class PacketOutput {
+  /** The replies that a congested socket may queue before the client's packets are not read. */
+  private static final int MAX_CONGESTED_REPLY_BYTES = 16 << 10;
+
+  private final GatewayContext context;
+  private final Connection socket;
+  private ProtocolVersion version = ProtocolVersion.MQTT_3_1_1;
+  private int maxPacketBytes = Integer.MAX_VALUE;
+  private @Nullable Congestion congestion;
+
+  private static final class Congestion {
+    int replyBytes;
+
+    /** What the queue would hold if the client had read nothing since {@link #lastReadNanos}. */
+    long unreadBytes;
+
+    long lastReadNanos;
+  }
+
+  PacketOutput(GatewayContext context, Connection socket) {
+    this.context = context;
+    this.socket = socket;
+  }
+
+  ProtocolVersion getVersion() {
+    return version;
+  }
+
+  void setVersion(ProtocolVersion version) {
+    this.version = version;
+  }
+
+  void setMaxPacketBytes(int maxPacketBytes) {
+    this.maxPacketBytes = maxPacketBytes;
+  }
+
+  void sendAcknowledgment(PacketType type, int packetId, ReasonCode reason) {
+    sendReply(context.encoder.encodeAcknowledgment(version, type, packetId, reason));
+  }
+
+  /** Sends {@code packet}, or discards it if it exceeds the client's maximum packet size. */
+  void sendReply(ByteBuffer packet) {
+    int packetBytes = packet.remaining();
+    if (checkSize(packetBytes)) {
+      if (congestion != null) {
+        congestion.replyBytes += packetBytes;
+      }
+      socket.write(packet);
+      accountWrite(packetBytes);
+    }
+  }
+
+  /** Sends a PUBLISH, or returns false if it exceeds the client's maximum packet size. */
+  boolean sendPublish(Delivery delivery) {
+    ByteBuffer header = context.encoder.encodePublishHeader(version, delivery);
+    byte[] payload = delivery.message().payload();
+    int packetBytes = header.remaining() + payload.length;
+    if (!checkSize(packetBytes)) {
+      return false;
+    }
+    socket.write(header);
+    socket.write(ByteBuffer.wrap(payload));
+    accountWrite(packetBytes);
+    context.metrics.sentPublishes.increment();
+    return true;
+  }
+
+  /**
+   * Tells the client why the server closes the connection, if its protocol version can: with
+   * DISCONNECT once {@code isEstablished}, and with CONNACK before.
+   */
+  void sendCloseReason(boolean isEstablished, ReasonCode reason, @Nullable String description) {
+    if (isEstablished && version != ProtocolVersion.MQTT_5) {
+      return;
+    }
+    ByteBuffer packet =
+        isEstablished
+            ? context.encoder.encodeDisconnect(reason, description)
+            : context.encoder.encodeRefusal(version, reason, description);
+    if (packet == null) {
+      return;
+    }
+    if (description != null && packet.remaining() > maxPacketBytes) {
+      sendCloseReason(isEstablished, reason, null);
+    } else {
+      sendReply(packet);
+    }
+  }
+
+  boolean isCongested() {
+    return congestion != null;
+  }
+
+  /** Returns whether the client sends requests without reading the replies. */
+  boolean isReplyQueueFull() {
+    return congestion != null && congestion.replyBytes >= MAX_CONGESTED_REPLY_BYTES;
+  }
+
+  void clearCongestion() {
+    congestion = null;
+  }
+
+  /** Returns when the congested socket was last seen to accept bytes, or else {@code nowNanos}. */
+  long sampleLastReadNanos(long nowNanos) {
+    if (congestion == null) {
+      return nowNanos;
+    }
+    if (socket.getQueuedBytes() < congestion.unreadBytes) {
+      congestion.unreadBytes = socket.getQueuedBytes();
+      congestion.lastReadNanos = nowNanos;
+    }
+    return congestion.lastReadNanos;
+  }
+
+  private boolean checkSize(int packetBytes) {
+    if (packetBytes > maxPacketBytes) {
+      context.metrics.discardedPackets.increment();
+      return false;
+    }
+    return true;
+  }
+
+  private void accountWrite(int packetBytes) {
+    if (congestion != null) {
+      congestion.unreadBytes += packetBytes;
+    } else if (socket.getQueuedBytes() >= context.config.capacity().maxQueuedOutputBytes()) {
+      congestion = new Congestion();
+      congestion.unreadBytes = socket.getQueuedBytes();
+      congestion.lastReadNanos = context.loop.getMonotonicNanos();
+    }
+  }
+}

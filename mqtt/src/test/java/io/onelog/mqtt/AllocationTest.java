@@ -1,0 +1,158 @@
+package io.onelog.mqtt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.onelog.core.HostPort;
+import io.onelog.core.ShardId;
+import io.onelog.core.net.Connection;
+import io.onelog.mqtt.codec.NettyCodec;
+import io.onelog.mqtt.codec.ProtocolVersion;
+import io.onelog.stream.client.PublishClient;
+import io.onelog.stream.client.PublishListener;
+import io.onelog.stream.client.PublishOutcome;
+import io.onelog.stream.mapping.Publication;
+import io.onelog.testkit.Simulator;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Drives a connection directly, between a socket and a publish client that allocate nothing. */
+class AllocationTest {
+  private static final ShardId SHARD = new ShardId(1, 0);
+  private static final int READING_COUNT = 10_000;
+
+  private final CountingSocket socket = new CountingSocket();
+  private final SingleWritePublishClient publisher = new SingleWritePublishClient();
+
+  @ParameterizedTest
+  @CsvSource({"MQTT_5, 1", "MQTT_5, 2", "MQTT_3_1_1, 1", "MQTT_3_1_1, 2"})
+  void shouldNotAllocatePerReading(ProtocolVersion version, int qos) {
+    NettyCodec codec = new NettyCodec(version);
+    ClientConnection connection =
+        connect(codec.encode(NettyCodec.createConnect(version, "d42").build()));
+    List<ByteBuffer> packets = new ArrayList<>();
+    packets.add(codec.encode(TestClient.createPublish("devices/d42/readings", qos, 1).build()));
+    if (qos == 2) {
+      packets.add(ByteBuffer.wrap(new byte[] {0x62, 2, 0, 1}));
+    }
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    sendReadings(connection, packets);
+    socket.writeCount = 0;
+
+    long bytesBefore = threads.getCurrentThreadAllocatedBytes();
+    sendReadings(connection, packets);
+    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - bytesBefore;
+
+    assertThat(socket.writeCount).isEqualTo(READING_COUNT * qos);
+    assertThat(allocatedBytes / READING_COUNT).isZero();
+  }
+
+  private ClientConnection connect(ByteBuffer connectPacket) {
+    List<FakeSession> sessions = new ArrayList<>();
+    GatewayContext context =
+        new GatewayContext(
+            new Simulator(1).getHost("gateway").startProcess().getEnvironment(),
+            MqttConfig.DEFAULT,
+            publisher,
+            (options, listener) -> {
+              sessions.add(new FakeSession(options, listener));
+              return sessions.getFirst();
+            },
+            () -> {});
+    ClientConnection connection = new ClientConnection(context, socket);
+    context.connections.add(connection);
+    connection.onData(connectPacket);
+    sessions.getFirst().accept(SHARD);
+    return connection;
+  }
+
+  private void sendReadings(ClientConnection connection, List<ByteBuffer> packets) {
+    for (int i = 0; i < READING_COUNT * packets.size(); i++) {
+      connection.onData(packets.get(i % packets.size()).rewind());
+      publisher.listener.onComplete(publisher.token, PublishOutcome.COMMITTED);
+    }
+  }
+
+  private static final class SingleWritePublishClient implements PublishClient {
+    PublishListener listener;
+    int token;
+
+    @Override
+    public ShardId resolve(Publication publication) {
+      return SHARD;
+    }
+
+    @Override
+    public boolean hasCapacity(ShardId shard) {
+      return true;
+    }
+
+    @Override
+    public void awaitCapacity(ShardId shard, Runnable callback) {
+      throw new AssertionError("every shard has capacity");
+    }
+
+    @Override
+    public boolean publish(
+        ShardId shard,
+        Publication publication,
+        long sessionId,
+        long connectionEpoch,
+        int packetId,
+        PublishListener listener,
+        int token) {
+      release(shard, sessionId, connectionEpoch, packetId, listener, token);
+      return true;
+    }
+
+    @Override
+    public void release(
+        ShardId shard,
+        long sessionId,
+        long connectionEpoch,
+        int packetId,
+        PublishListener listener,
+        int token) {
+      this.listener = listener;
+      this.token = token;
+    }
+  }
+
+  private static final class CountingSocket implements Connection {
+    int writeCount;
+
+    @Override
+    public void write(ByteBuffer data) {
+      writeCount++;
+    }
+
+    @Override
+    public long getQueuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public void setReadEnabled(boolean enabled) {
+      throw new AssertionError("no queue is full");
+    }
+
+    @Override
+    public void close() {
+      throw new AssertionError("the input is valid");
+    }
+
+    @Override
+    public void abort() {
+      close();
+    }
+
+    @Override
+    public HostPort getRemoteAddress() {
+      return new HostPort("client", 1);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.onelog.mqtt;
+
+import static io.netty.handler.codec.mqtt.MqttProperties.MAXIMUM_PACKET_SIZE;
+import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_3_1_1;
+import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.onelog.mqtt.codec.NettyCodec;
+import io.onelog.mqtt.codec.PacketType;
+import io.onelog.mqtt.codec.ProtocolVersion;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DeliveryTest {
+  private final GatewayFixture fixture = new GatewayFixture();
+
+  @ParameterizedTest
+  @EnumSource
+  void shouldRelayEachStepOfEachQos(ProtocolVersion version) {
+    TestClient client = fixture.connect(version);
+    FakeSession session = fixture.getSession();
+    for (int qos = 0; qos <= 2; qos++) {
+      session.deliver(qos, qos, 10);
+    }
+    client.sendAcknowledgment(PacketType.PUBACK, 1);
+    client.sendAcknowledgment(PacketType.PUBREC, 2);
+    assertThat(client.takeEvents()).containsExactly("PUBLISH 0", "PUBLISH 1", "PUBLISH 2");
+
+    session.listener.onRelease(2);
+    assertThat(client.takeEvents()).containsExactly("PUBREL 2");
+
+    client.sendAcknowledgment(PacketType.PUBCOMP, 2);
+    assertThat(session.calls)
+        .containsExactly("acknowledge 1", "markReceived 2 accepted=true", "complete 2");
+  }
+
+  @Test
+  void shouldReportNegativePubRec() {
+    fixture.connect(MQTT_5).sendHex("50 03 0002 80");
+
+    assertThat(fixture.getSession().calls).containsExactly("markReceived 2 accepted=false");
+  }
+
+  @Test
+  void shouldDiscardDeliveryAboveClientMaximumPacketSize() {
+    TestClient client =
+        fixture.connect(
+            MQTT_5,
+            NettyCodec.createConnect(MQTT_5, "d42")
+                .properties(TestClient.createProperties(MAXIMUM_PACKET_SIZE, 100))
+                .build());
+    int headerBytes = 14;
+
+    fixture.getSession().deliver(1, 1, 101 - headerBytes);
+    fixture.getSession().deliver(2, 1, 100 - headerBytes);
+
+    assertThat(client.takeEvents()).containsExactly("PUBLISH 2");
+    assertThat(fixture.getSession().calls).containsExactly("discard 1");
+    assertThat(fixture.getCount("packets.discarded")).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MQTT_5, 'SUBACK [2, 151]'", "MQTT_3_1_1, 'SUBACK [2, 128]'"})
+  void shouldSendSubAckAfterCommitAndBeforeLaterPublishes(ProtocolVersion version, String subAck) {
+    TestClient client = fixture.connect(version);
+    client.send(
+        MqttMessageBuilders.subscribe()
+            .messageId(1)
+            .addSubscription(MqttQoS.EXACTLY_ONCE, "devices/+/commands/#")
+            .addSubscription(MqttQoS.AT_LEAST_ONCE, "refused")
+            .build());
+    client.publish("a", 0, 0);
+    assertThat(client.takeEvents()).isEmpty();
+    assertThat(fixture.publisher.writes).isEmpty();
+
+    fixture.getSession().completeRequest();
+
+    assertThat(client.takeEvents()).containsExactly(subAck);
+    assertThat(fixture.publisher.getTopics()).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MQTT_5, 'UNSUBACK [0, 17]'", "MQTT_3_1_1, 'UNSUBACK []'"})
+  void shouldSendUnsubAckAfterCommit(ProtocolVersion version, String unsubAck) {
+    TestClient client = fixture.connect(version);
+    client.send(
+        MqttMessageBuilders.unsubscribe()
+            .messageId(1)
+            .addTopicFilter("a")
+            .addTopicFilter("unknown")
+            .build());
+    assertThat(client.takeEvents()).isEmpty();
+
+    fixture.getSession().completeRequest();
+
+    assertThat(client.takeEvents()).containsExactly(unsubAck);
+  }
+
+  @Test
+  void shouldCloseWhenSubscriptionIsNotCommittedWithinHoldTimeout() {
+    TestClient client = fixture.connect(MQTT_3_1_1);
+    client.sendHex("82 06 0001 0001 61 00");
+
+    fixture.advanceSeconds(31);
+
+    assertThat(client.takeEvents()).containsExactly("closed");
+  }
+}

@@ -1,0 +1,109 @@
+package io.onelog.mqtt;
+
+import io.onelog.core.ShardId;
+import io.onelog.stream.client.PublishClient;
+import io.onelog.stream.client.PublishListener;
+import io.onelog.stream.client.PublishOutcome;
+import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.stream.mapping.Publication;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Records writes and leaves their completion to the test. A topic's first letter is its shard. */
+final class FakePublishClient implements PublishClient {
+  /** An append, or a release if {@code message} is null. */
+  record Write(
+      ShardId shard,
+      @Nullable MqttMessage message,
+      long sessionId,
+      long connectionEpoch,
+      int packetId,
+      PublishListener listener,
+      int token) {
+    void commit() {
+      complete(PublishOutcome.COMMITTED);
+    }
+
+    void complete(PublishOutcome outcome) {
+      listener.onComplete(token, outcome);
+    }
+  }
+
+  final List<Write> writes = new ArrayList<>();
+  final Set<ShardId> fullShards = new HashSet<>();
+  boolean hasStreams = true;
+  int maxPayloadBytes = Integer.MAX_VALUE;
+  private final List<Runnable> capacityCallbacks = new ArrayList<>();
+
+  static ShardId getShard(String topic) {
+    return new ShardId(1, topic.charAt(0));
+  }
+
+  List<String> getTopics() {
+    return writes.stream()
+        .filter(write -> write.message() != null)
+        .map(write -> write.message().topic())
+        .toList();
+  }
+
+  void restoreCapacity() {
+    fullShards.clear();
+    wakeWaiters();
+  }
+
+  void wakeWaiters() {
+    List<Runnable> callbacks = List.copyOf(capacityCallbacks);
+    capacityCallbacks.clear();
+    callbacks.forEach(Runnable::run);
+  }
+
+  @Override
+  public @Nullable ShardId resolve(Publication publication) {
+    return hasStreams ? getShard(publication.getTopic().toString()) : null;
+  }
+
+  @Override
+  public boolean hasCapacity(ShardId shard) {
+    return !fullShards.contains(shard);
+  }
+
+  @Override
+  public void awaitCapacity(ShardId shard, Runnable callback) {
+    capacityCallbacks.add(callback);
+  }
+
+  @Override
+  public boolean publish(
+      ShardId shard,
+      Publication publication,
+      long sessionId,
+      long connectionEpoch,
+      int packetId,
+      PublishListener listener,
+      int token) {
+    return publication.getPayload().getLength() <= maxPayloadBytes
+        && writes.add(
+            new Write(
+                shard,
+                publication.toMessage(),
+                sessionId,
+                connectionEpoch,
+                packetId,
+                listener,
+                token));
+  }
+
+  @Override
+  public void release(
+      ShardId shard,
+      long sessionId,
+      long connectionEpoch,
+      int packetId,
+      PublishListener listener,
+      int token) {
+    writes.add(new Write(shard, null, sessionId, connectionEpoch, packetId, listener, token));
+  }
+}

@@ -1,0 +1,121 @@
+package io.onelog.mqtt;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.ConnectOptions;
+import io.onelog.session.Delivery;
+import io.onelog.session.SessionHandle;
+import io.onelog.session.SessionInfo;
+import io.onelog.session.SessionListener;
+import io.onelog.session.SubscribeResult;
+import io.onelog.session.Subscription;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** Records the calls of one connection, and completes its requests when the test says so. */
+final class FakeSession implements SessionHandle {
+  static final long SESSION_ID = 70;
+  static final long CONNECTION_EPOCH = 80;
+
+  final ConnectOptions options;
+  final SessionListener listener;
+  final List<String> calls = new ArrayList<>();
+  final Queue<Runnable> pendingRequests = new ArrayDeque<>();
+  boolean isWritable = true;
+  boolean hasNoLocalSubscription;
+  private boolean isDisconnected;
+
+  FakeSession(ConnectOptions options, SessionListener listener) {
+    this.options = options;
+    this.listener = listener;
+  }
+
+  /** Establishes the connection. The session is present if it has {@code usedShards}. */
+  void accept(ShardId... usedShards) {
+    listener.onConnected(
+        new SessionInfo(
+            usedShards.length > 0,
+            SESSION_ID,
+            CONNECTION_EPOCH,
+            Math.min(options.expirySeconds(), 3600),
+            List.of(usedShards)));
+  }
+
+  void deliver(int packetId, int qos, int payloadBytes) {
+    MqttMessage message =
+        new MqttMessage("command", qos, false, new byte[payloadBytes], MessageProperties.NONE);
+    listener.onDeliver(new Delivery(packetId, qos, false, false, List.of(), message));
+  }
+
+  void completeRequest() {
+    pendingRequests.remove().run();
+  }
+
+  @Override
+  public void subscribe(
+      List<Subscription> subscriptions, Consumer<List<SubscribeResult>> callback) {
+    List<SubscribeResult> results =
+        subscriptions.stream()
+            .map(
+                subscription ->
+                    subscription.filter().equals("refused")
+                        ? SubscribeResult.QUOTA_EXCEEDED
+                        : SubscribeResult.GRANTED)
+            .toList();
+    pendingRequests.add(() -> callback.accept(results));
+  }
+
+  @Override
+  public void unsubscribe(List<String> filters, Consumer<List<Boolean>> callback) {
+    List<Boolean> results = filters.stream().map(filter -> !filter.equals("unknown")).toList();
+    pendingRequests.add(() -> callback.accept(results));
+  }
+
+  @Override
+  public void useShard(ShardId shard, Runnable callback) {
+    calls.add("useShard " + (char) shard.index());
+    pendingRequests.add(callback);
+  }
+
+  @Override
+  public void acknowledge(int packetId) {
+    calls.add("acknowledge " + packetId);
+  }
+
+  @Override
+  public void markReceived(int packetId, boolean accepted) {
+    calls.add("markReceived " + packetId + " accepted=" + accepted);
+  }
+
+  @Override
+  public void complete(int packetId) {
+    calls.add("complete " + packetId);
+  }
+
+  @Override
+  public void discard(int packetId) {
+    calls.add("discard " + packetId);
+  }
+
+  @Override
+  public void setWritable(boolean writable) {
+    isWritable = writable;
+  }
+
+  @Override
+  public boolean hasNoLocalSubscription() {
+    return hasNoLocalSubscription;
+  }
+
+  @Override
+  public void disconnect(boolean publishWill, long expirySeconds) {
+    if (!isDisconnected) {
+      isDisconnected = true;
+      calls.add("disconnect will=" + publishWill + " expiry=" + expirySeconds);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.onelog.mqtt;
+
+import static io.onelog.mqtt.FakePublishClient.getShard;
+import static io.onelog.mqtt.codec.PacketType.PUBACK;
+import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_3_1_1;
+import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.onelog.mqtt.codec.NettyCodec;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FlowControlTest {
+  private final GatewayFixture fixture = new GatewayFixture();
+
+  @Test
+  void shouldServePingsAndAcknowledgmentsWhilePublishesWait() {
+    fixture.publisher.fullShards.add(getShard("a"));
+    TestClient client = fixture.connect(MQTT_5);
+    client.publish("a", 1, 1);
+    client.publish("b", 1, 2);
+    client.send(MqttMessage.PINGREQ);
+    client.sendAcknowledgment(PUBACK, 9);
+
+    assertThat(client.takeEvents()).containsExactly("PINGRESP");
+    assertThat(fixture.getSession().calls).containsExactly("acknowledge 9");
+    assertThat(fixture.publisher.writes).isEmpty();
+
+    fixture.publisher.restoreCapacity();
+    assertThat(fixture.publisher.getTopics()).containsExactly("a", "b");
+  }
+
+  @Test
+  void shouldStopReadingAtDeferralLimitAndLoseNothing() {
+    fixture.publisher.fullShards.add(getShard("a"));
+    TestClient client =
+        fixture.connect(MQTT_5, NettyCodec.createConnect(MQTT_5, "d42").keepAlive(2).build());
+    List<String> topics = IntStream.range(0, 100).mapToObj(index -> "a/" + index).toList();
+    topics.forEach(topic -> client.publish(topic, 0, 0));
+    fixture.advanceSeconds(10);
+    assertThat(fixture.getCount("packets.deferred")).isLessThan(15);
+
+    fixture.publisher.restoreCapacity();
+
+    assertThat(client.takeEvents()).isEmpty();
+    assertThat(fixture.publisher.getTopics()).isEqualTo(topics);
+  }
+
+  @Test
+  void shouldShareDeferralBudgetAndReturnItOnClose() {
+    fixture.publisher.fullShards.add(getShard("a"));
+    for (int round = 0; round < 2; round++) {
+      double countBefore = fixture.getCount("packets.deferred");
+      for (int clientIndex = 0; clientIndex < 4; clientIndex++) {
+        TestClient client = fixture.connect(MQTT_3_1_1);
+        IntStream.range(0, 20).forEach(index -> client.publish("a", 0, 0));
+      }
+      assertThat(fixture.getCount("packets.deferred") - countBefore).isBetween(16.0, 20.0);
+      fixture.advanceSeconds(31);
+      assertThat(fixture.gateway.getConnectionCount()).isZero();
+    }
+  }
+
+  @Test
+  void shouldNotRestartHoldTimeoutWhenWokenWithoutCapacity() {
+    fixture.publisher.fullShards.add(getShard("a"));
+    TestClient client = fixture.connect(MQTT_5);
+    client.publish("a", 1, 1);
+    fixture.advanceSeconds(20);
+    fixture.publisher.wakeWaiters();
+    fixture.advanceSeconds(11);
+    fixture.publisher.restoreCapacity();
+
+    assertThat(client.takeEvents()).containsExactly("DISCONNECT 0x89", "closed");
+    assertThat(fixture.publisher.writes).isEmpty();
+  }
+
+  @Test
+  void shouldHandlePacketsOfClientThatLeftBeforeConnAck() {
+    TestClient client = fixture.sendConnect(MQTT_3_1_1, "d42");
+    client.publish("a", 0, 0);
+    client.send(MqttMessage.DISCONNECT);
+    client.closeSocket();
+
+    fixture.getSession().accept();
+
+    assertThat(fixture.publisher.getTopics()).containsExactly("a");
+    assertThat(fixture.getSession().calls).containsExactly("disconnect will=false expiry=-1");
+    assertThat(fixture.gateway.getConnectionCount()).isZero();
+  }
+
+  @Test
+  void shouldPauseDeliveriesUntilOutputHasDrained() {
+    TestClient client = fixture.connect(MQTT_5);
+    client.socket.setReadEnabled(false);
+    fixture.getSession().deliver(1, 1, 20_000);
+    client.sendAcknowledgment(PUBACK, 9);
+    assertThat(fixture.getSession().isWritable).isFalse();
+    assertThat(fixture.getSession().calls).containsExactly("acknowledge 9");
+
+    client.socket.setReadEnabled(true);
+
+    assertThat(client.takeEvents()).containsExactly("PUBLISH 1");
+    assertThat(fixture.getSession().isWritable).isTrue();
+  }
+
+  @Test
+  void shouldStopReadingAndThenCloseClientThatNeverReads() {
+    TestClient stalled = fixture.connect(MQTT_3_1_1);
+    TestClient healthy = fixture.connect(MQTT_3_1_1);
+    stalled.socket.setReadEnabled(false);
+    stalled.sendHex("c000".repeat(50_000));
+    fixture.advanceSeconds(5);
+    healthy.send(MqttMessage.PINGREQ);
+    assertThat(stalled.socket.getQueuedBytes()).isGreaterThan(50_000);
+    assertThat(healthy.takeEvents()).containsExactly("PINGRESP");
+
+    fixture.advanceSeconds(125);
+
+    assertThat(fixture.getCount("connections.closed", "cause", "write_timeout")).isOne();
+    assertThat(fixture.gateway.getConnectionCount()).isOne();
+  }
+
+  @Test
+  void shouldKeepSlowClientThatMakesProgress() {
+    fixture.simulator.getNetwork().setDelay(Duration.ofMillis(5), Duration.ofMillis(5));
+    TestClient client = fixture.connect(MQTT_3_1_1);
+    client.socket.setReadEnabled(false);
+    fixture.getSession().deliver(1, 1, 1_000_000);
+    for (int round = 0; round < 6; round++) {
+      fixture.advanceSeconds(40);
+      client.socket.setReadEnabled(true);
+      fixture.settleNetwork();
+      client.socket.setReadEnabled(false);
+    }
+
+    assertThat(fixture.getSession().isWritable).isFalse();
+    assertThat(fixture.gateway.getConnectionCount()).isOne();
+  }
+}

@@ -1,0 +1,129 @@
+package io.onelog.mqtt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.Counter;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.onelog.core.HostPort;
+import io.onelog.core.ShardId;
+import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import io.onelog.mqtt.codec.NettyCodec;
+import io.onelog.mqtt.codec.ProtocolVersion;
+import io.onelog.testkit.SimulatedProcess;
+import io.onelog.testkit.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A gateway with small limits and fake back ends, on a simulated network. */
+final class GatewayFixture {
+  static final int RECEIVE_MAXIMUM = 4;
+  static final int MAX_CONNECTIONS = 6;
+  static final MqttConfig CONFIG =
+      new MqttConfig(
+          new MqttConfig.ClientLimits(2000, 500, 20, 40, 5, RECEIVE_MAXIMUM, 2, 600),
+          new MqttConfig.Capacity(MAX_CONNECTIONS, 2, 2, 2000, 3000, 10_000),
+          MqttConfig.Timeouts.DEFAULT);
+
+  final Simulator simulator = new Simulator(1);
+  final SimulatedProcess process = simulator.getHost("gateway").startProcess();
+  final MutableMetadataView metadata = new MutableMetadataView();
+  final FakePublishClient publisher = new FakePublishClient();
+  final List<FakeSession> sessions = new ArrayList<>();
+  final MqttGateway gateway;
+
+  private final SimulatedProcess clientProcess = simulator.getHost("client").startProcess();
+  private final HostPort address = process.getHost().getAddress(1883);
+
+  GatewayFixture() {
+    simulator.getNetwork().setWindowBytes(4096);
+    metadata.publish(new ClusterMetadataBuilder().addNodes(1).build());
+    gateway =
+        new MqttGateway(
+            process.getEnvironment(),
+            CONFIG,
+            0,
+            metadata,
+            publisher,
+            (options, listener) -> {
+              sessions.add(new FakeSession(options, listener));
+              return sessions.getLast();
+            });
+    gateway.listen(process.getNetwork(), address);
+  }
+
+  void settleNetwork() {
+    simulator.runFor(Duration.ofMillis(50));
+  }
+
+  void advanceSeconds(int seconds) {
+    simulator.runFor(Duration.ofSeconds(seconds));
+  }
+
+  /** Returns the session of the latest CONNECT. */
+  FakeSession getSession() {
+    return sessions.getLast();
+  }
+
+  TestClient openSocket(ProtocolVersion version) {
+    List<TestClient> clients = new ArrayList<>();
+    clientProcess
+        .getNetwork()
+        .connect(
+            address,
+            socket -> {
+              clients.add(new TestClient(socket, version, this::settleNetwork));
+              return clients.getFirst();
+            },
+            failure -> {
+              throw new AssertionError(failure);
+            });
+    settleNetwork();
+    return clients.getFirst();
+  }
+
+  /** Sends a CONNECT and leaves it unanswered. */
+  TestClient sendConnect(ProtocolVersion version, String clientId) {
+    TestClient client = openSocket(version);
+    client.send(NettyCodec.createConnect(version, clientId).build());
+    return client;
+  }
+
+  /** Connects with a session that ends with the connection. */
+  TestClient connect(ProtocolVersion version) {
+    return connect(version, NettyCodec.createConnect(version, "d42").build());
+  }
+
+  TestClient connectDurably(ProtocolVersion version, ShardId... usedShards) {
+    return connect(
+        version,
+        NettyCodec.createConnect(version, "d42")
+            .cleanSession(false)
+            .properties(TestClient.createProperties(MqttProperties.SESSION_EXPIRY_INTERVAL, 60))
+            .build(),
+        usedShards);
+  }
+
+  TestClient connect(ProtocolVersion version, MqttMessage connect, ShardId... usedShards) {
+    TestClient client = openSocket(version);
+    client.send(connect);
+    getSession().accept(usedShards);
+    assertThat(client.takeEvents())
+        .containsExactly(usedShards.length > 0 ? "CONNACK present" : "CONNACK");
+    return client;
+  }
+
+  double getCount(String name, String... tags) {
+    return process
+        .getEnvironment()
+        .metrics()
+        .find("onelog.mqtt." + name)
+        .tags(tags)
+        .counters()
+        .stream()
+        .mapToDouble(Counter::count)
+        .sum();
+  }
+}

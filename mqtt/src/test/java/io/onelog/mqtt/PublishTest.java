@@ -1,0 +1,236 @@
+package io.onelog.mqtt;
+
+import static io.netty.handler.codec.mqtt.MqttProperties.TOPIC_ALIAS;
+import static io.onelog.mqtt.FakePublishClient.getShard;
+import static io.onelog.mqtt.GatewayFixture.RECEIVE_MAXIMUM;
+import static io.onelog.mqtt.TestClient.createProperties;
+import static io.onelog.mqtt.TestClient.createPublish;
+import static io.onelog.mqtt.codec.PacketType.PUBREL;
+import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_3_1_1;
+import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.onelog.mqtt.FakePublishClient.Write;
+import io.onelog.mqtt.codec.ProtocolVersion;
+import io.onelog.stream.client.PublishClient;
+import io.onelog.stream.client.PublishOutcome;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class PublishTest {
+  private final GatewayFixture fixture = new GatewayFixture();
+  private final List<Write> writes = fixture.publisher.writes;
+
+  @ParameterizedTest
+  @EnumSource
+  void shouldAcknowledgeInOrderWhenShardsCommitOutOfOrder(ProtocolVersion version) {
+    TestClient client = fixture.connect(version);
+    client.publish("a", 1, 1);
+    client.publish("b", 0, 0);
+    client.publish("c", 2, 2);
+    client.publish("d", 1, 3);
+
+    writes.get(3).commit();
+    writes.get(2).commit();
+    writes.get(1).commit();
+    assertThat(client.takeEvents()).isEmpty();
+
+    writes.get(0).commit();
+    assertThat(client.takeEvents()).containsExactly("PUBACK 1", "PUBREC 2", "PUBACK 3");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shouldUseShardBeforeFirstQos2AppendAndKeepLaterPublishesBehindIt(ProtocolVersion version) {
+    TestClient client = fixture.connectDurably(version);
+    client.publish("a/1", 2, 1);
+    client.publish("a/2", 1, 2);
+    client.publish("a/3", 2, 3);
+    assertThat(writes).isEmpty();
+
+    fixture.getSession().completeRequest();
+
+    assertThat(fixture.getSession().calls).containsExactly("useShard a");
+    assertThat(fixture.publisher.getTopics()).containsExactly("a/1", "a/2", "a/3");
+    assertThat(writes)
+        .extracting(Write::packetId)
+        .containsExactly(1, PublishClient.NO_PACKET_ID, 3);
+    assertThat(writes)
+        .extracting(Write::sessionId, Write::connectionEpoch)
+        .containsOnly(tuple(FakeSession.SESSION_ID, FakeSession.CONNECTION_EPOCH));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shouldSendPubCompOnlyAfterReleaseIsCommitted(ProtocolVersion version) {
+    TestClient client = fixture.connectDurably(version, getShard("b"), getShard("a"));
+    client.publish("a", 2, 7);
+    writes.getFirst().commit();
+    client.sendAcknowledgment(PUBREL, 7);
+    assertThat(client.takeEvents()).containsExactly("PUBREC 7");
+    assertThat(writes).extracting(Write::shard).containsExactly(getShard("a"), getShard("a"));
+
+    writes.getLast().commit();
+
+    assertThat(client.takeEvents()).containsExactly("PUBCOMP 7");
+  }
+
+  @Test
+  void shouldReleaseUnknownPacketIdInAllUsedShards() {
+    TestClient client = fixture.connectDurably(MQTT_5, getShard("a"), getShard("b"));
+    client.sendAcknowledgment(PUBREL, 7);
+    assertThat(writes)
+        .extracting(Write::shard, Write::packetId, Write::message)
+        .containsExactly(tuple(getShard("a"), 7, null), tuple(getShard("b"), 7, null));
+
+    writes.get(1).complete(PublishOutcome.STREAM_DELETED);
+    assertThat(client.takeEvents()).isEmpty();
+
+    writes.get(0).commit();
+    assertThat(client.takeEvents()).containsExactly("PUBCOMP 7");
+  }
+
+  @Test
+  void shouldDeduplicateInMemoryWhenSessionEndsWithConnection() {
+    TestClient client = fixture.connect(MQTT_5);
+    client.publish("a/original", 2, 7);
+    client.publish("a/original", 2, 7);
+    assertThat(client.takeEvents()).isEmpty();
+
+    writes.getFirst().commit();
+    client.sendAcknowledgment(PUBREL, 7);
+    client.sendAcknowledgment(PUBREL, 7);
+    client.publish("a/reused", 2, 7);
+
+    assertThat(client.takeEvents())
+        .containsExactly("PUBREC 7", "PUBREC 7", "PUBCOMP 7", "PUBCOMP 7 0x92");
+    assertThat(fixture.publisher.getTopics()).containsExactly("a/original", "a/reused");
+    assertThat(writes).extracting(Write::packetId).containsOnly(PublishClient.NO_PACKET_ID);
+    assertThat(fixture.getSession().calls).isEmpty();
+  }
+
+  @Test
+  void shouldNotAcknowledgeAnythingAfterFencedWrite() {
+    TestClient client = fixture.connectDurably(MQTT_5);
+    client.publish("a", 1, 1);
+    client.publish("b", 1, 2);
+
+    writes.get(0).complete(PublishOutcome.FENCED);
+    writes.get(1).commit();
+
+    assertThat(client.takeEvents()).containsExactly("DISCONNECT 0x8E", "closed");
+  }
+
+  @Test
+  void shouldDisconnectWithRetriableReasonWhenStreamIsDeleted() {
+    TestClient client = fixture.connect(MQTT_5);
+    client.publish("a", 1, 1);
+
+    writes.getFirst().complete(PublishOutcome.STREAM_DELETED);
+
+    assertThat(client.takeEvents()).containsExactly("DISCONNECT 0x89", "closed");
+  }
+
+  @Test
+  void shouldHoldEachAcknowledgmentForBoundedTimeAndNeverSendNegativeOne() {
+    TestClient client = fixture.connect(MQTT_5);
+    client.publish("a", 1, 1);
+    client.publish("a", 1, 2);
+    fixture.advanceSeconds(29);
+    writes.getFirst().commit();
+    fixture.advanceSeconds(29);
+    assertThat(client.takeEvents()).containsExactly("PUBACK 1");
+
+    fixture.advanceSeconds(2);
+
+    assertThat(client.takeEvents()).containsExactly("DISCONNECT 0x89", "closed");
+    assertThat(fixture.getCount("connections.closed", "cause", "hold_timeout")).isOne();
+  }
+
+  @Test
+  void shouldWaitUntilStreamCoversTopic() {
+    fixture.publisher.hasStreams = false;
+    TestClient client = fixture.connect(MQTT_5);
+    client.publish("a", 1, 1);
+    fixture.advanceSeconds(5);
+
+    fixture.publisher.hasStreams = true;
+    fixture.advanceSeconds(1);
+
+    assertThat(fixture.publisher.getTopics()).containsExactly("a");
+  }
+
+  @Test
+  void shouldDisconnectVersion5ClientThatExceedsReceiveMaximum() {
+    TestClient client = fixture.connect(MQTT_5);
+    for (int packetId = 1; packetId <= RECEIVE_MAXIMUM + 1; packetId++) {
+      client.publish("a", 1 + packetId % 2, packetId);
+    }
+
+    assertThat(writes).hasSize(RECEIVE_MAXIMUM);
+    assertThat(client.takeEvents()).containsExactly("DISCONNECT 0x93", "closed");
+  }
+
+  @Test
+  void shouldSlowDownVersion3ClientThatExceedsReceiveMaximum() {
+    TestClient client = fixture.connect(MQTT_3_1_1);
+    for (int packetId = 1; packetId <= RECEIVE_MAXIMUM + 2; packetId++) {
+      client.publish("a", 1, packetId);
+    }
+    assertThat(writes).hasSize(RECEIVE_MAXIMUM);
+
+    writes.getFirst().commit();
+
+    assertThat(writes).hasSize(RECEIVE_MAXIMUM + 1);
+    assertThat(client.takeEvents()).containsExactly("PUBACK 1");
+  }
+
+  @Test
+  void shouldResolveTopicAliasesInPacketOrder() {
+    fixture.publisher.fullShards.add(getShard("a"));
+    TestClient client = fixture.connect(MQTT_5);
+    for (String topic : List.of("a/1", "", "a/2", "")) {
+      client.send(createPublish(topic, 0, 0).properties(createProperties(TOPIC_ALIAS, 2)).build());
+    }
+
+    fixture.publisher.restoreCapacity();
+
+    assertThat(fixture.publisher.getTopics()).containsExactly("a/1", "a/1", "a/2", "a/2");
+  }
+
+  @Test
+  void shouldStoreRetainFlagOfVersion3() {
+    fixture.connect(MQTT_3_1_1).send(createPublish("a", 0, 0).retained(true).build());
+
+    assertThat(writes.getFirst().message().retain()).isTrue();
+  }
+
+  @Test
+  void shouldMarkPublisherOnlyWithNoLocalSubscription() {
+    TestClient client = fixture.connect(MQTT_5);
+    client.publish("a", 0, 0);
+    fixture.getSession().hasNoLocalSubscription = true;
+    client.publish("a", 0, 0);
+
+    assertThat(writes)
+        .extracting(write -> write.message().properties().publisherId())
+        .containsExactly(0L, FakeSession.SESSION_ID);
+  }
+
+  @Test
+  void shouldRefuseOversizedRecordWithoutPositiveAcknowledgment() {
+    fixture.publisher.maxPayloadBytes = 10;
+    TestClient version5 = fixture.connect(MQTT_5);
+    TestClient version3 = fixture.connect(MQTT_3_1_1);
+
+    version5.publish("a", 2, 1);
+    version3.publish("a", 2, 1);
+
+    assertThat(version5.takeEvents()).containsExactly("PUBREC 1 0x97");
+    assertThat(version3.takeEvents()).containsExactly("closed");
+    assertThat(fixture.getCount("publishes.refused")).isEqualTo(2);
+  }
+}
