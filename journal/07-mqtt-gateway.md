@@ -21,7 +21,7 @@ which the simulator does not have.
 | The same, QoS 1, on a random one of 18,000 connections | 432-482 ns | 0 |
 
 The flyweight saves a tenth of the budget, and 118 MB/s of garbage at 200,000 readings/s. The price
-is about 1,000 lines. Netty's codec stays as the oracle of the property tests, and as the client in
+is 1,400 lines. Netty's codec stays as the oracle of the property tests, and as the client in
 all gateway tests.
 
 The last row was the surprise: with a realistic number of connections, cache misses cost five times
@@ -82,8 +82,8 @@ shards, and what the old gateway could still write is fenced by connection epoch
 
 A check in the periodic timer alone is not enough: after SIGCONT the loop may handle socket events
 before timers, and would forward the stale CONNECT first. So the check also runs on each step that
-moves a CONNECT forward. Closing an admitted connect frees a slot, which at first admitted the next
-stale one in the middle of the clean-up; admission now waits for the end of the loop cycle.
+moves a CONNECT forward. Closing an admitted connect frees a slot, which would admit the next
+stale one in the middle of the clean-up; so admission waits for the end of the loop cycle.
 
 The node is usually declared dead sooner than the 2 s threshold, which triggers the same clean-up. A
 lower threshold would narrow the remaining window, but a gateway that is merely busy in a reconnect

@@ -307,6 +307,7 @@ final class ClientConnection implements ConnectionHandler {
       context.admission.releaseSlot();
     }
     if (deferred != null) {
+      context.capacityWaiters.cancel(this);
       deferred.clear();
       deferred = null;
     }

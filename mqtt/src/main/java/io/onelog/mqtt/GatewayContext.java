@@ -26,6 +26,7 @@ final class GatewayContext {
   final ConnectionTable connections = new ConnectionTable();
   final ConnectAdmission admission;
   final DeferredPackets.Budget deferralBudget;
+  final CapacityWaiters capacityWaiters;
   final PauseDetector pauseDetector;
 
   /** Receives the outcomes of QoS 0 publishes, for which no connection waits. */
@@ -49,6 +50,7 @@ final class GatewayContext {
     publishDecoder = new PublishDecoder(topicSyntax);
     controlDecoder = new ControlDecoder(topicSyntax);
     deferralBudget = new DeferredPackets.Budget(config.capacity());
+    capacityWaiters = new CapacityWaiters(publishClient);
     pauseDetector = new PauseDetector(loop, config.timeouts(), onPause);
     admission = new ConnectAdmission(loop, config.capacity(), pauseDetector);
     unacknowledgedListener =

@@ -101,8 +101,7 @@ final class InboundPublisher implements PublishListener {
       session.useShard(shard, () -> addUsedShard(shard));
       return false;
     }
-    if (!context.publishClient.hasCapacity(shard)) {
-      context.publishClient.awaitCapacity(shard, connection::resume);
+    if (!context.capacityWaiters.checkOrAwaitCapacity(shard, connection)) {
       return false;
     }
     append(shard, publication, packetId);
@@ -122,6 +121,12 @@ final class InboundPublisher implements PublishListener {
       enqueueAcknowledgment(PacketType.PUBCOMP, packetId, SUCCESS, 1);
     } else {
       // An earlier connection published it, and PUBREL has no topic that would name the shard.
+      // No earlier append bounds these releases, so they need capacity of their own.
+      for (ShardId shard : usedShards) {
+        if (!context.capacityWaiters.checkOrAwaitCapacity(shard, connection)) {
+          return false;
+        }
+      }
       for (ShardId shard : usedShards) {
         release(shard, packetId);
       }

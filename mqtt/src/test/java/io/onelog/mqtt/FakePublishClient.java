@@ -36,7 +36,7 @@ final class FakePublishClient implements PublishClient {
   final Set<ShardId> fullShards = new HashSet<>();
   boolean hasStreams = true;
   int maxPayloadBytes = Integer.MAX_VALUE;
-  private final List<Runnable> capacityCallbacks = new ArrayList<>();
+  final List<Runnable> capacityCallbacks = new ArrayList<>();
 
   static ShardId getShard(String topic) {
     return new ShardId(1, topic.charAt(0));
@@ -51,10 +51,6 @@ final class FakePublishClient implements PublishClient {
 
   void restoreCapacity() {
     fullShards.clear();
-    wakeWaiters();
-  }
-
-  void wakeWaiters() {
     List<Runnable> callbacks = List.copyOf(capacityCallbacks);
     capacityCallbacks.clear();
     callbacks.forEach(Runnable::run);

@@ -2,6 +2,7 @@ package io.onelog.mqtt;
 
 import static io.onelog.mqtt.FakePublishClient.getShard;
 import static io.onelog.mqtt.codec.PacketType.PUBACK;
+import static io.onelog.mqtt.codec.PacketType.PUBREL;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_3_1_1;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,20 +63,30 @@ class FlowControlTest {
       fixture.advanceSeconds(31);
       assertThat(fixture.gateway.getConnectionCount()).isZero();
     }
+    assertThat(fixture.publisher.capacityCallbacks).hasSize(1);
   }
 
   @Test
-  void shouldNotRestartHoldTimeoutWhenWokenWithoutCapacity() {
-    fixture.publisher.fullShards.add(getShard("a"));
+  void shouldNotRestartHoldTimeoutOnRetryWithoutProgress() {
+    fixture.publisher.hasStreams = false;
     TestClient client = fixture.connect(MQTT_5);
     client.publish("a", 1, 1);
-    fixture.advanceSeconds(20);
-    fixture.publisher.wakeWaiters();
-    fixture.advanceSeconds(11);
-    fixture.publisher.restoreCapacity();
+
+    fixture.advanceSeconds(31);
 
     assertThat(client.takeEvents()).containsExactly("DISCONNECT 0x89", "closed");
     assertThat(fixture.publisher.writes).isEmpty();
+  }
+
+  @Test
+  void shouldReleaseUnknownPacketIdOnlyWhenEveryUsedShardHasCapacity() {
+    fixture.publisher.fullShards.add(getShard("b"));
+    fixture.connectDurably(MQTT_5, getShard("a"), getShard("b")).sendAcknowledgment(PUBREL, 7);
+    assertThat(fixture.publisher.writes).isEmpty();
+
+    fixture.publisher.restoreCapacity();
+
+    assertThat(fixture.publisher.writes).hasSize(2);
   }
 
   @Test
