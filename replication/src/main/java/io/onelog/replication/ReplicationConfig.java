@@ -1,0 +1,83 @@
+package io.onelog.replication;
+
+import java.time.Duration;
+
+/**
+ * The limits and timeouts of replication. No timeout affects safety.
+ *
+ * @param groupCommitInterval the least time between group commits; an idle node commits at once
+ * @param limits the sizes of messages, windows and snapshot intervals
+ * @param timeouts the durations of failure detection and maintenance
+ */
+public record ReplicationConfig(Duration groupCommitInterval, Limits limits, Timeouts timeouts) {
+  private static final int KIB = 1024;
+  private static final int MIB = 1024 * KIB;
+
+  public static final ReplicationConfig DEFAULT =
+      new ReplicationConfig(
+          Duration.ofMillis(2),
+          new Limits(MIB, 32 * MIB, 8 * MIB, 256, 2 * MIB, 256 * KIB, 4, 16 * MIB),
+          new Timeouts(
+              Duration.ofMillis(100),
+              Duration.ofMillis(10),
+              Duration.ofSeconds(1),
+              Duration.ofSeconds(3),
+              Duration.ofSeconds(2),
+              Duration.ofSeconds(5),
+              Duration.ofSeconds(5)));
+
+  /** Sizes for tests and simulation, which reach every limit quickly. */
+  public static final ReplicationConfig SMALL =
+      DEFAULT.withLimits(new Limits(8 * KIB, 64 * KIB, 32 * KIB, 8, 8 * KIB, 2 * KIB, 2, 8 * KIB));
+
+  /**
+   * Sizes. One entry may exceed each of the byte limits.
+   *
+   * @param frameBytes the size at which a frame is sent and the next one begins
+   * @param peerWindowBytes the entries on the live lane that one node has yet to make durable
+   * @param uncommittedBytes the uncommitted entries above which a shard is not writable
+   * @param liveLagEntries the lag up to which a follower outside the ISR uses the live lane
+   * @param chunkBytes the size of one read for catch-up, replay or repair, and of a snapshot chunk
+   * @param bulkWriteBytes the chunk size from which a follower bypasses its write-ahead log
+   * @param transfersPerPeer the chunks that may be in flight to one node
+   * @param snapshotIntervalBytes the least log growth between snapshots, which bounds replay
+   */
+  public record Limits(
+      int frameBytes,
+      int peerWindowBytes,
+      int uncommittedBytes,
+      int liveLagEntries,
+      int chunkBytes,
+      int bulkWriteBytes,
+      int transfersPerPeer,
+      int snapshotIntervalBytes) {}
+
+  /**
+   * Durations.
+   *
+   * @param tickInterval the resolution of the timeouts below, and the interval between probes
+   * @param commitPropagationDelay how long a new commit index waits for a frame to carry it
+   * @param responseTimeout how long a peer may take to answer; also the limit of a handover, and
+   *     how long a leader that cannot commit waits before it resigns
+   * @param maxLag the lag at which a follower leaves the ISR
+   * @param admissionDelay how long a follower tracks the log's end before it joins the ISR
+   * @param preferredLeaderDelay how long the preferred replica tracks it before it leads again
+   * @param retentionInterval the time between retention checks
+   */
+  public record Timeouts(
+      Duration tickInterval,
+      Duration commitPropagationDelay,
+      Duration responseTimeout,
+      Duration maxLag,
+      Duration admissionDelay,
+      Duration preferredLeaderDelay,
+      Duration retentionInterval) {}
+
+  public ReplicationConfig withGroupCommitInterval(Duration newInterval) {
+    return new ReplicationConfig(newInterval, limits, timeouts);
+  }
+
+  public ReplicationConfig withLimits(Limits newLimits) {
+    return new ReplicationConfig(groupCommitInterval, newLimits, timeouts);
+  }
+}

@@ -1,0 +1,113 @@
+package io.onelog.replication.context;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.replication.ReplicationConfig;
+import io.onelog.replication.ReplicationConfig.Limits;
+import io.onelog.replication.ReplicationConfig.Timeouts;
+import io.onelog.storage.LogStore;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Lane;
+import io.onelog.transport.Message;
+import io.onelog.transport.Messenger;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** The collaborators, clock and counters of a node's replicas. */
+public final class ReplicationContext {
+  private final EventLoop loop;
+  private final ReplicationConfig config;
+  private final LogStore store;
+  private final Messenger messenger;
+  private final MetadataClient metadataClient;
+  private final Map<ReplicationEvent, Counter> counters = new EnumMap<>(ReplicationEvent.class);
+  private long tickNanos;
+
+  public ReplicationContext(
+      Environment environment,
+      ReplicationConfig config,
+      LogStore store,
+      Messenger messenger,
+      MetadataClient metadataClient) {
+    this.loop = environment.loop();
+    this.config = config;
+    this.store = store;
+    this.messenger = messenger;
+    this.metadataClient = metadataClient;
+    for (ReplicationEvent event : ReplicationEvent.values()) {
+      counters.put(event, environment.metrics().counter(event.getMeterName()));
+    }
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  public Duration getGroupCommitInterval() {
+    return config.groupCommitInterval();
+  }
+
+  public Limits getLimits() {
+    return config.limits();
+  }
+
+  public Timeouts getTimeouts() {
+    return config.timeouts();
+  }
+
+  public LogStore getStore() {
+    return store;
+  }
+
+  public MetadataClient getMetadataClient() {
+    return metadataClient;
+  }
+
+  public ClusterMetadata getMetadata() {
+    return metadataClient.getMetadata();
+  }
+
+  public int getNodeId() {
+    return metadataClient.getNodeId();
+  }
+
+  public void send(int nodeId, Lane lane, Message message) {
+    messenger.send(Endpoint.ofNode(nodeId), lane, message);
+  }
+
+  /**
+   * Returns the time as counted in ticks. A pause of this process counts as one tick, so that it
+   * does not make every peer time out before their waiting messages have been read.
+   */
+  public long getTickNanos() {
+    return tickNanos;
+  }
+
+  public void advanceTick() {
+    tickNanos += getTimeouts().tickInterval().toNanos();
+  }
+
+  /** Returns whether {@code duration} has passed since {@link #getTickNanos} was {@code start}. */
+  public boolean hasElapsed(long start, Duration duration) {
+    return tickNanos - start >= duration.toNanos();
+  }
+
+  /** Returns whether a peer that was asked at tick time {@code start} should have answered. */
+  public boolean isResponseOverdue(long start) {
+    return hasElapsed(start, getTimeouts().responseTimeout());
+  }
+
+  public void countEvent(ReplicationEvent event) {
+    countEvents(event, 1);
+  }
+
+  public void countEvents(ReplicationEvent event, long count) {
+    requireNonNull(counters.get(event)).increment((double) count);
+  }
+}

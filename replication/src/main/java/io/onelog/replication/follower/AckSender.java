@@ -1,0 +1,85 @@
+package io.onelog.replication.follower;
+
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.protocol.Ack;
+import io.onelog.replication.protocol.AckFrame;
+import io.onelog.transport.Lane;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Collects the answers of a node's followers during one I/O cycle, and sends one frame per leader
+ * node. It also starts the one sync that covers everything received in that cycle.
+ */
+public final class AckSender {
+  private static final class Outbox {
+    final int nodeId;
+    final List<Ack> acks = new ArrayList<>();
+    boolean reportedAcceptingWrites = true;
+
+    Outbox(int nodeId) {
+      this.nodeId = nodeId;
+    }
+  }
+
+  private final ReplicationContext context;
+  private final List<Outbox> outboxes = new ArrayList<>();
+  private final Runnable flusher = this::flush;
+  private boolean flushScheduled;
+  private boolean syncRequired;
+
+  public AckSender(ReplicationContext context) {
+    this.context = context;
+  }
+
+  public void enqueueAck(int leaderId, Ack ack) {
+    getOutbox(leaderId).acks.add(ack);
+    scheduleFlush();
+  }
+
+  /** Sends the queued answers now, and tells leaders if this disk has filled up or recovered. */
+  public void sendFrames() {
+    boolean isAcceptingWrites = context.getStore().isAcceptingWrites();
+    long incarnation = context.getMetadataClient().getIncarnation();
+    for (Outbox outbox : outboxes) {
+      if (!outbox.acks.isEmpty() || outbox.reportedAcceptingWrites != isAcceptingWrites) {
+        outbox.reportedAcceptingWrites = isAcceptingWrites;
+        context.send(
+            outbox.nodeId, Lane.LIVE, new AckFrame(incarnation, isAcceptingWrites, outbox.acks));
+        outbox.acks.clear();
+      }
+    }
+  }
+
+  void requestSync() {
+    syncRequired = true;
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      context.getLoop().execute(flusher);
+    }
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    if (syncRequired) {
+      syncRequired = false;
+      context.getStore().sync();
+    }
+    sendFrames();
+  }
+
+  private Outbox getOutbox(int nodeId) {
+    for (Outbox outbox : outboxes) {
+      if (outbox.nodeId == nodeId) {
+        return outbox;
+      }
+    }
+    Outbox outbox = new Outbox(nodeId);
+    outboxes.add(outbox);
+    return outbox;
+  }
+}

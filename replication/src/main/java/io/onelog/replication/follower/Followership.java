@@ -1,0 +1,210 @@
+package io.onelog.replication.follower;
+
+import io.onelog.core.codec.WireWriter;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.log.EntryCursor;
+import io.onelog.replication.log.EpochHistories;
+import io.onelog.replication.log.ReplicaLog;
+import io.onelog.replication.protocol.Ack;
+import io.onelog.replication.protocol.Ack.Status;
+import io.onelog.replication.protocol.Append;
+import io.onelog.replication.protocol.SnapshotChunk;
+import io.onelog.storage.Entry;
+import io.onelog.storage.ShardLog;
+import io.onelog.storage.Snapshot;
+import io.onelog.storage.WriteCallback;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One epoch in which this node follows a shard's leader.
+ *
+ * <p>The log is cut only where one of the leader's entries has another epoch than the local one.
+ * Messages may therefore be repeated, or overtake each other between lanes, without harm.
+ */
+public final class Followership {
+  private final ReplicationContext context;
+  private final ReplicaLog log;
+  private final ShardLog storedLog;
+  private final AckSender ackSender;
+  private final SnapshotInstaller installer;
+  private final int leaderId;
+  private final int epoch;
+
+  /** The log is known to equal the leader's up to this index. */
+  private long matchedIndex;
+
+  private long matchedRound;
+  private long ackedIndex;
+  private boolean closed;
+  private @Nullable WireWriter receivedSnapshot;
+
+  public Followership(
+      ReplicationContext context,
+      ReplicaLog log,
+      AckSender ackSender,
+      SnapshotInstaller installer,
+      int leaderId,
+      int epoch) {
+    this.context = context;
+    this.log = log;
+    this.storedLog = log.getStoredLog();
+    this.ackSender = ackSender;
+    this.installer = installer;
+    this.leaderId = leaderId;
+    this.epoch = epoch;
+  }
+
+  /** Handles a section whose {@code entries} have been validated. */
+  public void onAppend(Append append, ByteBuffer entries, boolean isCatchUp) {
+    if (!log.hasEntry(append.previousIndex(), append.previousEpoch())) {
+      rejectAppend(append);
+      return;
+    }
+    matchedIndex = Math.max(matchedIndex, append.previousIndex());
+    EntryCursor cursor = new EntryCursor(entries);
+    if (!skipKnownEntries(cursor)) {
+      completeAppend(append, append.isProbe() || entries.hasRemaining());
+    } else if (isCatchUp && entries.remaining() >= context.getLimits().bulkWriteBytes()) {
+      storedLog.appendBulk(cursor.sliceRemaining(), new BulkWrite(append));
+    } else {
+      do {
+        log.appendAndApply(cursor.getEntry());
+      } while (cursor.advance());
+      matchedIndex = log.getLastIndex();
+      ackSender.requestSync();
+      completeAppend(append, false);
+    }
+  }
+
+  /** Answers a section while this replica cannot continue without the leader's snapshot. */
+  public void requestSnapshot(Append append) {
+    sendAck(append.round(), Status.SNAPSHOT_REQUIRED, 0, 0);
+  }
+
+  /**
+   * Handles a part of the leader's snapshot.
+   *
+   * @param isRequired whether this replica has lost its state and, with it, its vote. Otherwise it
+   *     keeps a log that the leader's can continue, because it may have acknowledged those entries.
+   */
+  public void onSnapshotChunk(SnapshotChunk chunk, boolean isRequired) {
+    long previousIndex = chunk.origin().firstIndex() - 1;
+    int previousEpoch = EpochHistories.findEpochAt(chunk.origin().epochHistory(), previousIndex);
+    if (!isRequired && log.hasEntry(previousIndex, previousEpoch)) {
+      acknowledgeSnapshot(chunk.round(), Math.max(matchedIndex, previousIndex));
+      return;
+    }
+    WireWriter received = chunk.position() == 0 ? new WireWriter() : receivedSnapshot;
+    if (received == null || received.getSize() != chunk.position()) {
+      return;
+    }
+    received.writeRaw(chunk.bytes());
+    if (received.getSize() < chunk.totalBytes()) {
+      receivedSnapshot = received;
+      sendAck(chunk.round(), Status.SNAPSHOT_CHUNK_RECEIVED, received.getSize(), 0);
+      return;
+    }
+    receivedSnapshot = null;
+    matchedIndex = 0;
+    long round = chunk.round();
+    installer.installSnapshot(
+        new Snapshot(chunk.snapshotIndex(), received.toByteArray()),
+        chunk.origin(),
+        lastIndex -> acknowledgeSnapshot(round, lastIndex));
+  }
+
+  /** Acknowledges the entries that a sync has made durable. */
+  public void onDurable() {
+    if (getDurableMatch() > ackedIndex) {
+      sendMatchedAck();
+    }
+  }
+
+  /** Ends the epoch. Nothing is acknowledged afterwards, which makes a later vote final. */
+  public void close() {
+    closed = true;
+  }
+
+  /** Stops at the first entry that the log lacks, after removing any entries in its way. */
+  private boolean skipKnownEntries(EntryCursor cursor) {
+    while (cursor.advance()) {
+      Entry entry = cursor.getEntry();
+      if (!log.hasEntry(entry.getIndex(), entry.getEpoch())) {
+        if (entry.getIndex() <= log.getLastIndex()) {
+          log.truncateAfter(entry.getIndex() - 1, entry.getBaseOffset());
+        }
+        return true;
+      }
+      matchedIndex = Math.max(matchedIndex, entry.getIndex());
+    }
+    return false;
+  }
+
+  private void completeAppend(Append append, boolean isAckRequired) {
+    if (append.commitIndex() <= matchedIndex) {
+      log.commit(append.commitIndex(), append.commitOffset());
+    } else if (matchedIndex == log.getLastIndex()) {
+      log.commit(matchedIndex, storedLog.getEndOffset());
+    }
+    log.advanceLogStart(append.logStartOffset());
+    if (isAckRequired || append.round() > matchedRound) {
+      matchedRound = Math.max(matchedRound, append.round());
+      sendMatchedAck();
+    }
+  }
+
+  private void rejectAppend(Append append) {
+    long index =
+        EpochHistories.findPossibleMatch(storedLog, append.previousIndex(), append.previousEpoch());
+    sendAck(append.round(), Status.MISMATCHED, index, storedLog.getEpochAt(index));
+  }
+
+  private void acknowledgeSnapshot(long round, long newMatchedIndex) {
+    matchedIndex = newMatchedIndex;
+    matchedRound = Math.max(matchedRound, round);
+    sendMatchedAck();
+  }
+
+  private long getDurableMatch() {
+    return Math.min(matchedIndex, storedLog.getDurableIndex());
+  }
+
+  private void sendMatchedAck() {
+    ackedIndex = getDurableMatch();
+    sendAck(matchedRound, Status.MATCHED, matchedIndex, ackedIndex);
+  }
+
+  private void sendAck(long round, Status status, long index, long detail) {
+    if (!closed) {
+      ackSender.enqueueAck(
+          leaderId, new Ack(log.getShardId(), epoch, round, status, index, detail));
+    }
+  }
+
+  /** A chunk on its way into a segment. If it is rejected, the leader's timeout repeats it. */
+  private final class BulkWrite implements WriteCallback {
+    private final Append append;
+
+    BulkWrite(Append append) {
+      this.append = append;
+    }
+
+    @Override
+    public void onAppended(ByteBuffer entries) {
+      for (EntryCursor cursor = new EntryCursor(entries); cursor.advance(); ) {
+        log.getDriver().applyIfNext(cursor.getEntry());
+      }
+      if (!closed) {
+        matchedIndex = log.getLastIndex();
+        completeAppend(append, false);
+      }
+    }
+
+    @Override
+    public void onRejected() {
+      context.countEvent(ReplicationEvent.BULK_WRITES_REJECTED);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.onelog.replication.leader;
+
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.log.EntryCursor;
+import io.onelog.replication.log.ReplicaLog;
+import io.onelog.replication.log.ShardSnapshot;
+import io.onelog.replication.protocol.Append;
+import io.onelog.replication.protocol.SnapshotChunk;
+import io.onelog.replication.protocol.SnapshotChunk.LogOrigin;
+import io.onelog.storage.IoClass;
+import io.onelog.storage.ReadCallback;
+import io.onelog.storage.ShardLog;
+import io.onelog.storage.Snapshot;
+import io.onelog.transport.Lane;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One use of a bulk slot: a chunk of entries, or a whole snapshot, for one follower. It waits for a
+ * slot, reads from the disk, sends, and holds the slot until the follower has made the data
+ * durable.
+ */
+final class BulkTransfer implements ReadCallback {
+  private final ReplicationContext context;
+  private final ReplicaLog replicaLog;
+  private final ShardLog log;
+  private final PeerChannel channel;
+  private final Append header;
+  private final boolean isSnapshot;
+  private final Runnable failureHandler;
+  private boolean started;
+  private boolean ended;
+  private long lastSentIndex = ShardLog.NO_INDEX;
+  private @Nullable Snapshot snapshot;
+
+  /**
+   * Creates a transfer that continues the follower's log after {@code header.previousIndex()}.
+   *
+   * @param isSnapshot whether to send the snapshot; the leader's log must then start right after
+   *     {@code header.previousIndex()}
+   */
+  BulkTransfer(
+      ReplicationContext context,
+      ReplicaLog replicaLog,
+      PeerChannel channel,
+      Append header,
+      boolean isSnapshot,
+      Runnable failureHandler) {
+    this.context = context;
+    this.replicaLog = replicaLog;
+    this.log = replicaLog.getStoredLog();
+    this.channel = channel;
+    this.header = header;
+    this.isSnapshot = isSnapshot;
+    this.failureHandler = failureHandler;
+  }
+
+  void start() {
+    started = true;
+    if (isSnapshot) {
+      log.readSnapshot(this::onSnapshotRead);
+    } else {
+      int chunkBytes = context.getLimits().chunkBytes();
+      log.readByIndex(header.previousIndex() + 1, chunkBytes, IoClass.CATCH_UP, this);
+    }
+  }
+
+  /** Releases the slot. Reads that are still in flight have no effect. */
+  void end() {
+    ended = true;
+    channel.endTransfer(this, started);
+  }
+
+  boolean isAwaitingAck() {
+    return lastSentIndex != ShardLog.NO_INDEX;
+  }
+
+  boolean isCompletedBy(long durableIndex) {
+    return isAwaitingAck() && durableIndex >= lastSentIndex;
+  }
+
+  @Override
+  public void onEntries(ByteBuffer entries) {
+    if (ended) {
+      return;
+    }
+    for (EntryCursor cursor = new EntryCursor(entries); cursor.advance(); ) {
+      lastSentIndex = cursor.getEntry().getIndex();
+    }
+    channel.sendCatchUpChunk(header, entries);
+  }
+
+  @Override
+  public void onNotFound() {
+    reportFailure();
+  }
+
+  @Override
+  public void onDamaged(long firstIndex, long lastIndex) {
+    if (!ended) {
+      replicaLog.getRepairer().repairEntries(firstIndex, lastIndex, outcome -> reportFailure());
+    }
+  }
+
+  /** Sends the snapshot's chunk at {@code position}, the count of bytes that the follower has. */
+  void sendSnapshotChunk(long position) {
+    Snapshot sent = snapshot;
+    if (sent == null || position < 0 || position > sent.state().length) {
+      return;
+    }
+    int start = (int) position;
+    int length = Math.min(sent.state().length - start, context.getLimits().chunkBytes());
+    context.send(
+        channel.getNodeId(),
+        Lane.BULK,
+        new SnapshotChunk(
+            header.shardId(),
+            header.epoch(),
+            header.round(),
+            new LogOrigin(
+                log.getFirstIndex(), log.getStartOffset(), List.copyOf(log.getEpochHistory())),
+            sent.index(),
+            sent.state().length,
+            start,
+            ByteBuffer.wrap(sent.state(), start, length)));
+  }
+
+  private void onSnapshotRead(@Nullable Snapshot stored) {
+    if (ended) {
+      return;
+    }
+    Snapshot usable = stored == null ? ShardSnapshot.INITIAL.encode() : stored;
+    if (usable.index() < header.previousIndex()) {
+      // The stored snapshot is damaged, but the state in memory can replace it.
+      replicaLog.getSnapshotWriter().requestSnapshot();
+      reportFailure();
+      return;
+    }
+    snapshot = usable;
+    lastSentIndex = header.previousIndex();
+    sendSnapshotChunk(0);
+  }
+
+  private void reportFailure() {
+    if (!ended) {
+      failureHandler.run();
+    }
+  }
+}

@@ -1,0 +1,365 @@
+package io.onelog.replication.leader;
+
+import io.onelog.core.codec.WireWriter;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.log.EpochHistories;
+import io.onelog.replication.protocol.Ack;
+import io.onelog.replication.protocol.Append;
+import io.onelog.storage.Entry;
+import io.onelog.storage.ShardLog;
+import java.time.Duration;
+import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's progress with one follower, and the choice of what to send it next.
+ *
+ * <p>Every doubt leads back to probing: a mismatch, a timeout, a broken connection or a restart.
+ * Probing forgets the follower's progress and starts a new round, so that older answers are void.
+ */
+final class FollowerLink {
+  private enum Mode {
+    /** Looks for the last common entry, and sends no entries. */
+    PROBING,
+    /** Pushes entries from the tail cache at every group commit. */
+    STREAMING,
+    /** Sends a chunk or a snapshot on the bulk lane. */
+    TRANSFERRING,
+    CLOSED
+  }
+
+  private final ReplicationContext context;
+  private final Leadership leadership;
+  private final ShardLog log;
+  private final PeerChannel channel;
+  private final LagTracker lagTracker;
+  private final Entry cachedEntry = new Entry();
+
+  /** For each section in flight on the live lane: its last index, then its length. */
+  private final LongArrayQueue inFlightSections = new LongArrayQueue();
+
+  private Mode mode = Mode.PROBING;
+  private @Nullable BulkTransfer transfer;
+  private boolean pending;
+  private boolean responsive;
+  private boolean probingSlowly;
+  private long incarnation;
+  private long nextIndex;
+  private long durableIndex;
+  private long admissionIndex;
+  private long minimumRound;
+  private long sentRound;
+  private long confirmedRound;
+  private long sentCommitIndex;
+  private long waitingSinceNanos;
+
+  FollowerLink(ReplicationContext context, Leadership leadership, PeerChannel channel) {
+    this.context = context;
+    this.leadership = leadership;
+    this.log = leadership.getLog().getStoredLog();
+    this.channel = channel;
+    this.lagTracker = new LagTracker(context);
+    this.incarnation = context.getMetadata().getIncarnation(channel.getNodeId());
+  }
+
+  int getNodeId() {
+    return channel.getNodeId();
+  }
+
+  /** Returns the incarnation to which the progress belongs. */
+  long getIncarnation() {
+    return incarnation;
+  }
+
+  /** Returns the index up to which the follower has this leader's entries on its disk. */
+  long getDurableIndex() {
+    return durableIndex;
+  }
+
+  /** Returns the last round that the follower has answered in this epoch. */
+  long getConfirmedRound() {
+    return confirmedRound;
+  }
+
+  /** Returns the first entry that the leader must not delete for this follower's sake. */
+  long getRetainedIndex() {
+    return mode == Mode.PROBING ? Long.MAX_VALUE : nextIndex;
+  }
+
+  boolean isResponsive() {
+    return responsive;
+  }
+
+  boolean isLagging() {
+    return lagTracker.isLagging();
+  }
+
+  /** Returns whether the follower can be expected to make a new entry durable promptly. */
+  boolean isInSync() {
+    return mode == Mode.STREAMING && channel.isAcceptingWrites() && !lagTracker.isLagging();
+  }
+
+  /**
+   * Returns whether the follower has been in sync for {@code duration}. It then also holds the
+   * epoch-start entry, and every entry whose commit may have counted on a disk that it has lost.
+   */
+  boolean hasTrackedFor(Duration duration) {
+    return isInSync() && durableIndex >= admissionIndex && lagTracker.hasTrackedFor(duration);
+  }
+
+  /** Forgets the progress and probes from the log's end at the next group commit. */
+  void restartProbing() {
+    beginProbing(log.getLastIndex());
+    requestSection();
+  }
+
+  /** Restarts probing if the follower's node has booted again. */
+  void observeIncarnation(long currentIncarnation) {
+    if (currentIncarnation > incarnation) {
+      incarnation = currentIncarnation;
+      restartProbing();
+    }
+  }
+
+  void onConnected() {
+    if (mode == Mode.PROBING) {
+      probingSlowly = false;
+      requestSection();
+    }
+  }
+
+  /** Leaves the next probe to the tick, so that a refused connection is not retried in a loop. */
+  void onDisconnected() {
+    responsive = false;
+    if (mode != Mode.PROBING) {
+      beginProbing(log.getLastIndex());
+    }
+  }
+
+  void onBulkDisconnected() {
+    if (mode == Mode.TRANSFERRING) {
+      beginProbing(log.getLastIndex());
+    }
+  }
+
+  /** Lets the next group commit carry this follower's news, if it is on the live lane. */
+  void markPending() {
+    if (mode == Mode.STREAMING) {
+      enqueue();
+    }
+  }
+
+  /** Like {@link #markPending}, but also requests that group commit and also covers a probe. */
+  void requestSection() {
+    enqueue();
+    channel.requestSend();
+  }
+
+  void onAck(Ack ack, long senderIncarnation) {
+    if (senderIncarnation != incarnation) {
+      observeIncarnation(senderIncarnation);
+      return;
+    }
+    if (ack.round() < minimumRound) {
+      return;
+    }
+    responsive = true;
+    probingSlowly = false;
+    waitingSinceNanos = context.getTickNanos();
+    confirmedRound = Math.max(confirmedRound, ack.round());
+    switch (ack.status()) {
+      case MATCHED -> onMatched(ack.index(), ack.detail());
+      case MISMATCHED -> {
+        beginProbing(EpochHistories.findPossibleMatch(log, ack.index(), (int) ack.detail()));
+        requestSection();
+      }
+      case SNAPSHOT_REQUIRED -> beginTransfer(true);
+      case SNAPSHOT_CHUNK_RECEIVED -> {
+        if (transfer != null) {
+          transfer.sendSnapshotChunk(ack.index());
+        }
+      }
+    }
+  }
+
+  void onTick() {
+    if (mode == Mode.STREAMING) {
+      lagTracker.recordProgress(durableIndex, log.getLastIndex());
+    }
+    if (!isAwaitingAck()) {
+      waitingSinceNanos = context.getTickNanos();
+    } else if (context.isResponseOverdue(waitingSinceNanos)) {
+      if (responsive) {
+        context.countEvent(ReplicationEvent.FOLLOWER_TIMEOUTS);
+      }
+      onDisconnected();
+      waitingSinceNanos = context.getTickNanos();
+      probingSlowly = true;
+      requestSection();
+    } else if (mode == Mode.PROBING && !probingSlowly) {
+      requestSection();
+    }
+  }
+
+  /** Adds this follower's section to {@code frame}, if there is anything to tell it. */
+  void writeSection(WireWriter frame) {
+    pending = false;
+    if (mode == Mode.STREAMING && nextIndex <= log.getLastIndex()) {
+      if (!maySendEntries()) {
+        beginProbing(log.getLastIndex());
+      } else if (!log.readCached(nextIndex, cachedEntry)) {
+        beginTransfer(nextIndex < log.getFirstIndex());
+      } else if (channel.checkWindow()) {
+        writeEntries(frame);
+      } else {
+        enqueue();
+      }
+    }
+    boolean hasNews = sentCommitIndex < log.getCommitIndex() || sentRound < leadership.getRound();
+    if (mode == Mode.PROBING || (mode == Mode.STREAMING && hasNews)) {
+      Append.endSection(frame, createHeader().beginSection(frame));
+    }
+  }
+
+  void close() {
+    releaseResources();
+    mode = Mode.CLOSED;
+  }
+
+  private void writeEntries(WireWriter frame) {
+    int entriesPosition = createHeader().beginSection(frame);
+    int maxPosition = entriesPosition + context.getLimits().frameBytes();
+    do {
+      cachedEntry.copyTo(frame.reserve(cachedEntry.getLength()));
+      nextIndex++;
+    } while (frame.getSize() < maxPosition && log.readCached(nextIndex, cachedEntry));
+    int length = Append.endSection(frame, entriesPosition);
+    inFlightSections.addLong(nextIndex - 1);
+    inFlightSections.addLong(length);
+    channel.acquireWindow(length);
+    if (nextIndex <= log.getLastIndex()) {
+      requestSection();
+    }
+  }
+
+  private Append createHeader() {
+    sentRound = leadership.getRound();
+    sentCommitIndex = log.getCommitIndex();
+    return new Append(
+        log.getShardId(),
+        leadership.getEpoch(),
+        sentRound,
+        mode == Mode.PROBING,
+        nextIndex - 1,
+        log.getEpochAt(nextIndex - 1),
+        sentCommitIndex,
+        log.getCommitOffset(),
+        leadership.getLog().getLogStartOffset());
+  }
+
+  private void onMatched(long matchedIndex, long followerDurableIndex) {
+    durableIndex = followerDurableIndex;
+    while (!inFlightSections.isEmpty() && inFlightSections.peekLong() <= durableIndex) {
+      releaseSection();
+    }
+    if (mode == Mode.STREAMING) {
+      nextIndex = Math.max(nextIndex, matchedIndex + 1);
+      lagTracker.recordProgress(durableIndex, log.getLastIndex());
+    } else if (durableIndex == matchedIndex
+        && (transfer == null || transfer.isCompletedBy(durableIndex))) {
+      // Waiting for durability keeps the windows honest after a probe has released them.
+      nextIndex = matchedIndex + 1;
+      chooseLane();
+    }
+  }
+
+  private void chooseLane() {
+    long lagEntries = log.getLastIndex() + 1 - nextIndex;
+    boolean isNearEnd =
+        lagEntries <= context.getLimits().liveLagEntries() || leadership.isIntactMember(this);
+    if (lagEntries > 0 && !maySendEntries()) {
+      if (mode != Mode.PROBING) {
+        beginProbing(log.getLastIndex());
+      }
+    } else if (lagEntries == 0 || (isNearEnd && log.readCached(nextIndex, cachedEntry))) {
+      releaseResources();
+      mode = Mode.STREAMING;
+      lagTracker.restartTracking();
+      lagTracker.recordProgress(durableIndex, log.getLastIndex());
+      requestSection();
+    } else {
+      beginTransfer(nextIndex < log.getFirstIndex());
+    }
+  }
+
+  /**
+   * A follower with a full disk is only probed, which still tells it the log start. If commits
+   * depend on it, the shard is not writable, and it gets the bounded tail so that a log-start entry
+   * can commit and free space.
+   */
+  private boolean maySendEntries() {
+    return channel.isAcceptingWrites() || leadership.isRequiredForCommit(this);
+  }
+
+  private void beginTransfer(boolean isSnapshot) {
+    releaseResources();
+    mode = Mode.TRANSFERRING;
+    if (isSnapshot) {
+      minimumRound = leadership.beginRound();
+      nextIndex = log.getFirstIndex();
+      durableIndex = 0;
+    }
+    transfer =
+        new BulkTransfer(
+            context,
+            leadership.getLog(),
+            channel,
+            createHeader(),
+            isSnapshot,
+            this::onBulkDisconnected);
+    channel.enqueueTransfer(transfer);
+  }
+
+  private void beginProbing(long probedIndex) {
+    releaseResources();
+    mode = Mode.PROBING;
+    probingSlowly = false;
+    nextIndex = probedIndex + 1;
+    durableIndex = 0;
+    admissionIndex = log.getLastIndex();
+    minimumRound = leadership.beginRound();
+    waitingSinceNanos = context.getTickNanos();
+  }
+
+  private boolean isAwaitingAck() {
+    return switch (mode) {
+      case PROBING -> true;
+      case STREAMING -> durableIndex < nextIndex - 1 || confirmedRound < sentRound;
+      case TRANSFERRING -> transfer != null && transfer.isAwaitingAck();
+      case CLOSED -> false;
+    };
+  }
+
+  private void enqueue() {
+    if (!pending) {
+      pending = true;
+      channel.addPendingLink(this);
+    }
+  }
+
+  private void releaseSection() {
+    inFlightSections.pollLong();
+    channel.releaseWindow(inFlightSections.pollLong());
+  }
+
+  private void releaseResources() {
+    while (!inFlightSections.isEmpty()) {
+      releaseSection();
+    }
+    if (transfer != null) {
+      transfer.end();
+      transfer = null;
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.onelog.replication.leader;
+
+import io.onelog.core.codec.WireWriter;
+import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.context.ReplicationEvent;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The one commit cycle of all shards that a node leads. It flushes the state machines that asked
+ * for it, sends one frame to each follower node and starts one local sync, so its cost follows the
+ * number of active shards only.
+ */
+public final class GroupCommit {
+  private final ReplicationContext context;
+  private final CoalescingTimer timer;
+  private final List<PeerChannel> channels = new ArrayList<>();
+  private final WireWriter entryWriter = new WireWriter();
+  private final WireWriter frameWriter = new WireWriter();
+  private List<Leadership> flushQueue = new ArrayList<>();
+  private List<Leadership> spareFlushQueue = new ArrayList<>();
+  private boolean flushing;
+  private boolean syncRequired;
+  private boolean propagationScheduled;
+
+  public GroupCommit(ReplicationContext context) {
+    this.context = context;
+    this.timer =
+        new CoalescingTimer(context.getLoop(), context.getGroupCommitInterval(), this::run);
+  }
+
+  /** Returns the channel to {@code nodeId}, which is created on first use. */
+  public PeerChannel getChannel(int nodeId) {
+    for (PeerChannel channel : channels) {
+      if (channel.getNodeId() == nodeId) {
+        return channel;
+      }
+    }
+    PeerChannel channel = new PeerChannel(context, nodeId, frameWriter, this::requestRun);
+    channels.add(channel);
+    return channel;
+  }
+
+  /** Returns a shared, empty buffer with room for an entry of {@code length} bytes. */
+  ByteBuffer reserveEntryBuffer(int length) {
+    return entryWriter.clear().reserve(length);
+  }
+
+  void requestFlush(Leadership leadership) {
+    flushQueue.add(leadership);
+    timer.request();
+  }
+
+  void requestSync() {
+    syncRequired = true;
+    requestRun();
+  }
+
+  /** Ensures a run soon, so that followers learn a commit index even if no entry follows. */
+  void scheduleCommitPropagation() {
+    if (!propagationScheduled) {
+      propagationScheduled = true;
+      context.getLoop().schedule(context.getTimeouts().commitPropagationDelay(), this::propagate);
+    }
+  }
+
+  private void propagate() {
+    propagationScheduled = false;
+    if (channels.stream().anyMatch(PeerChannel::hasPendingLinks)) {
+      timer.request();
+    }
+  }
+
+  private void requestRun() {
+    if (!flushing) {
+      timer.request();
+    }
+  }
+
+  private void run() {
+    List<Leadership> leaderships = flushQueue;
+    flushQueue = spareFlushQueue;
+    spareFlushQueue = leaderships;
+    flushing = true;
+    leaderships.forEach(Leadership::onFlushDue);
+    leaderships.clear();
+    flushing = false;
+    if (syncRequired) {
+      syncRequired = false;
+      context.countEvent(ReplicationEvent.GROUP_COMMITS);
+      context.getStore().sync();
+    }
+    channels.forEach(PeerChannel::sendFrames);
+  }
+}

@@ -1,0 +1,220 @@
+package io.onelog.replication.leader;
+
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.Command.IsrChange;
+import io.onelog.metadata.Command.IsrMember;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.storage.ShardLog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's view of the ISR: its quorums, and the proposals that change it. The sets here list
+ * followers only, because the leader is a member of each.
+ *
+ * <p>A quorum is joint: Q members of the recorded set, and Q of every set that the controller may
+ * have recorded instead. A set joins the quorum before it is proposed, so that it comes to hold
+ * everything committed even while commits continue.
+ */
+final class InSyncSet {
+  private final ReplicationContext context;
+  private final ShardLog log;
+  private final List<FollowerLink> links;
+  private final long epochStartIndex;
+
+  /** The proposals for the current ISR version whose outcome is unknown. */
+  private final List<List<FollowerLink>> openProposals = new ArrayList<>();
+
+  private ShardInfo shard;
+  private List<FollowerLink> members;
+  private List<FollowerLink> intactMembers;
+  private @Nullable List<FollowerLink> intendedMembers;
+  private boolean submitting;
+  private long submittedAtNanos = -1;
+
+  InSyncSet(ReplicationContext context, ShardLog log, List<FollowerLink> links, ShardInfo shard) {
+    this.context = context;
+    this.log = log;
+    this.links = links;
+    this.epochStartIndex = log.getLastIndex();
+    this.shard = shard;
+    this.members = selectMembers(shard);
+    this.intactMembers = selectIntactMembers(shard);
+  }
+
+  ShardInfo getShard() {
+    return shard;
+  }
+
+  List<FollowerLink> getIntactMembers() {
+    return intactMembers;
+  }
+
+  boolean isMember(FollowerLink link) {
+    return members.contains(link);
+  }
+
+  /** Returns the number of replicas, the leader included, that a commit needs. */
+  int getQuorumSize() {
+    return getQuorumSize(members);
+  }
+
+  int countInSyncFollowers() {
+    int count = 0;
+    for (int i = 0; i < members.size(); i++) {
+      count += members.get(i).isInSync() ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns the greatest value that a joint quorum has reached. */
+  long findQuorumValue(long leaderValue, ToLongFunction<FollowerLink> followerValue) {
+    long value = findQuorumValue(members, leaderValue, followerValue);
+    if (intendedMembers != null) {
+      value = Math.min(value, findQuorumValue(intendedMembers, leaderValue, followerValue));
+    }
+    for (int i = 0; i < openProposals.size(); i++) {
+      value = Math.min(value, findQuorumValue(openProposals.get(i), leaderValue, followerValue));
+    }
+    return value;
+  }
+
+  /** Adopts the controller's record. A new version decides every open proposal. */
+  void update(ShardInfo newShard) {
+    boolean isNewVersion = newShard.isrVersion() != shard.isrVersion();
+    shard = newShard;
+    if (!isNewVersion) {
+      return;
+    }
+    members = selectMembers(newShard);
+    intactMembers = selectIntactMembers(newShard);
+    intendedMembers = null;
+    openProposals.clear();
+    // The change may be a damage report, which voids what that follower has acknowledged.
+    for (FollowerLink link : links) {
+      if (!intactMembers.contains(link)) {
+        link.restartProbing();
+      }
+    }
+  }
+
+  /** Proposes a change at once, not at the next tick, if {@code link}'s progress allows one. */
+  void onProgress(FollowerLink link) {
+    if (intendedMembers != null || (!intactMembers.contains(link) && isBlocked())) {
+      proposeChange();
+    }
+  }
+
+  /** Proposes the set that matches the followers' progress, if it is not the recorded one. */
+  void proposeChange() {
+    if (submitting) {
+      return;
+    }
+    List<FollowerLink> desired = selectDesiredMembers();
+    boolean isChange = !desired.isEmpty() && !(desired.equals(members) && isAllIntact());
+    if (!context.getMetadataClient().isControllerReachable()
+        || (!isChange && openProposals.isEmpty())) {
+      intendedMembers = null;
+    } else if (!isChange) {
+      // Recording the same set raises the version, which voids the proposals that timed out.
+      intendedMembers = null;
+      submitProposal(members, List.of());
+    } else {
+      intendedMembers = desired;
+      long heldIndex =
+          findQuorumValue(desired, log.getDurableIndex(), FollowerLink::getDurableIndex);
+      if (heldIndex >= Math.max(log.getCommitIndex(), epochStartIndex)) {
+        List<Integer> desiredIds = desired.stream().map(FollowerLink::getNodeId).toList();
+        submitProposal(desired, shard.damaged().stream().filter(desiredIds::contains).toList());
+      }
+    }
+  }
+
+  private boolean isAllIntact() {
+    return intactMembers.size() == members.size();
+  }
+
+  private boolean isBlocked() {
+    return intactMembers.stream().noneMatch(FollowerLink::isInSync);
+  }
+
+  private List<FollowerLink> selectDesiredMembers() {
+    ClusterMetadata metadata = context.getMetadata();
+    Duration admissionDelay = isBlocked() ? Duration.ZERO : context.getTimeouts().admissionDelay();
+    List<FollowerLink> desired = new ArrayList<>();
+    for (FollowerLink link : links) {
+      boolean isAlive = metadata.isAlive(link.getNodeId());
+      if (intactMembers.contains(link)
+          ? !link.isLagging() && (isAlive || link.isResponsive())
+          : isAlive && link.hasTrackedFor(admissionDelay)) {
+        desired.add(link);
+      }
+    }
+    return desired;
+  }
+
+  private void submitProposal(List<FollowerLink> proposed, List<Integer> repairedIds) {
+    if (submittedAtNanos == context.getTickNanos()) {
+      return;
+    }
+    submittedAtNanos = context.getTickNanos();
+    List<IsrMember> isr = new ArrayList<>();
+    isr.add(new IsrMember(context.getNodeId(), context.getMetadataClient().getIncarnation()));
+    proposed.forEach(link -> isr.add(new IsrMember(link.getNodeId(), link.getIncarnation())));
+    IsrChange change =
+        new IsrChange(log.getShardId(), shard.leaderEpoch(), shard.isrVersion(), isr, repairedIds);
+    boolean isFirstAttempt = !openProposals.contains(proposed);
+    if (isFirstAttempt) {
+      openProposals.add(proposed);
+    }
+    submitting = true;
+    context.countEvent(ReplicationEvent.ISR_PROPOSALS);
+    context
+        .getMetadataClient()
+        .submit(
+            new Command.ChangeIsr(List.of(change)),
+            result -> {
+              submitting = false;
+              if (isFirstAttempt && result.status() != CommandResult.Status.TIMEOUT) {
+                openProposals.remove(proposed);
+              }
+            });
+  }
+
+  private int getQuorumSize(List<FollowerLink> followers) {
+    int quorumSize = Math.min(context.getMetadata().getCommitQuorum(), followers.size() + 1);
+    return Math.max(quorumSize, ShardInfo.MIN_ISR_SIZE);
+  }
+
+  private long findQuorumValue(
+      List<FollowerLink> followers, long leaderValue, ToLongFunction<FollowerLink> followerValue) {
+    int quorumSize = getQuorumSize(followers);
+    long best = 0;
+    for (int i = -1; i < followers.size(); i++) {
+      long candidate = i < 0 ? leaderValue : followerValue.applyAsLong(followers.get(i));
+      int count = leaderValue >= candidate ? 1 : 0;
+      for (int j = 0; j < followers.size(); j++) {
+        count += followerValue.applyAsLong(followers.get(j)) >= candidate ? 1 : 0;
+      }
+      if (count >= quorumSize) {
+        best = Math.max(best, candidate);
+      }
+    }
+    return best;
+  }
+
+  private List<FollowerLink> selectMembers(ShardInfo info) {
+    return links.stream().filter(link -> info.isr().contains(link.getNodeId())).toList();
+  }
+
+  private List<FollowerLink> selectIntactMembers(ShardInfo info) {
+    return links.stream().filter(link -> info.isIntactIsrMember(link.getNodeId())).toList();
+  }
+}

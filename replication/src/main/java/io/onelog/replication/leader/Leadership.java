@@ -1,0 +1,302 @@
+package io.onelog.replication.leader;
+
+import static io.onelog.core.Invariants.checkInvariant;
+
+import io.onelog.metadata.ShardInfo;
+import io.onelog.replication.ResultCallback;
+import io.onelog.replication.ShardStateMachine;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.log.ReplicaLog;
+import io.onelog.replication.protocol.Ack;
+import io.onelog.storage.Entry;
+import io.onelog.storage.EntryType;
+import io.onelog.storage.ShardLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.collections.LongArrayQueue;
+
+/**
+ * One epoch in which this node leads a shard. It begins with an epoch-start entry, and is
+ * <em>ready</em> once that entry is committed and the state machine has reached it.
+ */
+public final class Leadership {
+  private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0).asReadOnlyBuffer();
+
+  private final ReplicationContext context;
+  private final GroupCommit groupCommit;
+  private final ReplicaLog log;
+  private final ShardLog storedLog;
+  private final ShardStateMachine stateMachine;
+  private final int epoch;
+  private final long epochStartIndex;
+  private final List<FollowerLink> links = new ArrayList<>();
+  private final InSyncSet inSyncSet;
+  private final Succession succession;
+  private final WaiterQueue confirmations = new WaiterQueue();
+  private final WaiterQueue commitWaiters = new WaiterQueue();
+  private final Entry encodedEntry = new Entry();
+
+  /** For each uncommitted entry of this epoch: its end offset, then its length. */
+  private final LongArrayQueue uncommittedEntries = new LongArrayQueue();
+
+  private long uncommittedBytes;
+  private long round;
+  private boolean ready;
+  private boolean flushRequested;
+  private boolean writeRefused;
+
+  /** Starts to lead in {@code shard.leaderEpoch()}. */
+  public Leadership(
+      ReplicationContext context, GroupCommit groupCommit, ReplicaLog log, ShardInfo shard) {
+    this.context = context;
+    this.groupCommit = groupCommit;
+    this.log = log;
+    this.storedLog = log.getStoredLog();
+    this.stateMachine = log.getDriver().getStateMachine();
+    this.epoch = shard.leaderEpoch();
+    this.epochStartIndex = appendControlEntry(EntryType.EPOCH_START, NO_BYTES);
+    for (int nodeId : shard.replicas()) {
+      if (nodeId != context.getNodeId()) {
+        links.add(new FollowerLink(context, this, groupCommit.getChannel(nodeId)));
+      }
+    }
+    this.inSyncSet = new InSyncSet(context, storedLog, links, shard);
+    this.succession = new Succession(context, storedLog, links, inSyncSet);
+    links.forEach(FollowerLink::restartProbing);
+  }
+
+  public boolean isReady() {
+    return ready;
+  }
+
+  /** See {@link io.onelog.replication.Replica#isWritable}. */
+  public boolean isWritable() {
+    boolean isWritable =
+        ready
+            && uncommittedBytes < context.getLimits().uncommittedBytes()
+            && !succession.isHandingOver()
+            && inSyncSet.countInSyncFollowers() > 0
+            && context.getStore().isAcceptingWrites();
+    writeRefused |= !isWritable;
+    return isWritable;
+  }
+
+  public void requestFlush() {
+    if (ready && !flushRequested) {
+      flushRequested = true;
+      groupCommit.requestFlush(this);
+    }
+  }
+
+  /** Makes the state machine append what it has buffered, so that its state equals the log. */
+  public void flushStateMachine() {
+    if (ready) {
+      stateMachine.flush();
+    }
+  }
+
+  /** See {@link io.onelog.replication.Replica#append}. */
+  public long appendData(ByteBuffer state, ByteBuffer records, int recordCount, long maxTimestamp) {
+    checkInvariant(ready, "append in epoch=%d before its start is committed", epoch);
+    log.appendApplied(encodeEntry(EntryType.DATA, state, records, recordCount, maxTimestamp));
+    return replicateEncodedEntry();
+  }
+
+  /** Appends a log-start entry. A ready leader is required. */
+  public void advanceLogStart(long offset, ResultCallback callback) {
+    flushStateMachine();
+    ByteBuffer state = ByteBuffer.allocate(Long.BYTES);
+    state.putLong(0, Math.min(offset, log.getCommitOffset()));
+    long index = appendControlEntry(EntryType.LOG_START, state);
+    commitWaiters.addWaiter(index, context.getTickNanos(), callback);
+  }
+
+  /** Starts a round whose answer proves that a quorum had not yet voted in a later epoch. */
+  public void confirmLeadership(ResultCallback callback) {
+    confirmations.addWaiter(beginRound(), context.getTickNanos(), callback);
+    for (FollowerLink link : links) {
+      if (link.isResponsive()) {
+        link.requestSection();
+      }
+    }
+  }
+
+  /** Starts a handover to any suitable follower, and returns whether one is in progress. */
+  public boolean handOver() {
+    boolean isHandingOver = succession.handOverToAnyFollower();
+    advanceCommit();
+    return isHandingOver;
+  }
+
+  /** Returns the first entry that a follower is about to receive. */
+  public long getRetainedIndex() {
+    return links.stream().mapToLong(FollowerLink::getRetainedIndex).min().orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns how many entries the followers that are catching up have yet to make durable. */
+  public long getCatchUpEntries() {
+    return links.stream()
+        .filter(link -> link.isResponsive() && !link.isInSync())
+        .mapToLong(link -> log.getLastIndex() - link.getDurableIndex())
+        .sum();
+  }
+
+  /** Adopts the controller's record for this epoch. */
+  public void onShardChanged(ShardInfo shard) {
+    inSyncSet.update(shard);
+    for (FollowerLink link : links) {
+      link.observeIncarnation(context.getMetadata().getIncarnation(link.getNodeId()));
+    }
+    inSyncSet.proposeChange();
+    advanceCommit();
+  }
+
+  public void onAck(int nodeId, long incarnation, Ack ack) {
+    for (int i = 0; i < links.size(); i++) {
+      FollowerLink link = links.get(i);
+      if (link.getNodeId() == nodeId) {
+        link.onAck(ack, incarnation);
+        inSyncSet.onProgress(link);
+      }
+    }
+    advanceCommit();
+  }
+
+  public void onConnected(int nodeId) {
+    forLinkTo(nodeId, FollowerLink::onConnected);
+  }
+
+  public void onDisconnected(int nodeId) {
+    forLinkTo(nodeId, FollowerLink::onDisconnected);
+  }
+
+  public void onBulkDisconnected(int nodeId) {
+    forLinkTo(nodeId, FollowerLink::onBulkDisconnected);
+  }
+
+  public void onTick() {
+    links.forEach(FollowerLink::onTick);
+    inSyncSet.proposeChange();
+    succession.onTick();
+    advanceCommit();
+    int failedCount = confirmations.failExpired(context::isResponseOverdue);
+    context.countEvents(ReplicationEvent.CONFIRMATION_FAILURES, failedCount);
+  }
+
+  /** Commits what a quorum holds. Entries of earlier epochs commit only with the epoch start. */
+  public void advanceCommit() {
+    long quorumIndex =
+        inSyncSet.findQuorumValue(storedLog.getDurableIndex(), FollowerLink::getDurableIndex);
+    long releasedIndex = Math.max(log.getCommitIndex(), epochStartIndex - 1);
+    if (quorumIndex > releasedIndex) {
+      long endOffset = 0;
+      for (; releasedIndex < quorumIndex; releasedIndex++) {
+        endOffset = uncommittedEntries.pollLong();
+        uncommittedBytes -= uncommittedEntries.pollLong();
+      }
+      log.commit(quorumIndex, endOffset);
+      links.forEach(FollowerLink::markPending);
+      groupCommit.scheduleCommitPropagation();
+      commitWaiters.completeUpTo(quorumIndex);
+    }
+    if (!confirmations.isEmpty()) {
+      confirmations.completeUpTo(inSyncSet.findQuorumValue(round, FollowerLink::getConfirmedRound));
+    }
+    if (succession.isHandingOver()) {
+      flushStateMachine();
+      succession.onProgress();
+    }
+    if (writeRefused && isWritable()) {
+      writeRefused = false;
+      stateMachine.onWritable();
+    }
+  }
+
+  /** Becomes ready if the epoch start is committed and the state machine has reached it. */
+  public void checkReadiness() {
+    if (!ready && log.getCommitIndex() >= epochStartIndex && log.getDriver().isCurrent()) {
+      ready = true;
+      writeRefused = false;
+      context.countEvent(ReplicationEvent.LEADERSHIPS_ACQUIRED);
+      stateMachine.onLeadershipAcquired();
+    }
+  }
+
+  /** Ends the epoch and fails everything that waits for it. */
+  public void close() {
+    boolean wasReady = ready;
+    flushStateMachine();
+    ready = false;
+    links.forEach(FollowerLink::close);
+    if (wasReady) {
+      stateMachine.onLeadershipLost();
+    }
+    confirmations.failAll();
+    commitWaiters.failAll();
+  }
+
+  ReplicaLog getLog() {
+    return log;
+  }
+
+  int getEpoch() {
+    return epoch;
+  }
+
+  long getRound() {
+    return round;
+  }
+
+  long beginRound() {
+    return ++round;
+  }
+
+  boolean isIntactMember(FollowerLink link) {
+    return inSyncSet.getIntactMembers().contains(link);
+  }
+
+  /** Returns whether {@code link} is in the ISR and no member is in sync. */
+  boolean isRequiredForCommit(FollowerLink link) {
+    return inSyncSet.isMember(link) && inSyncSet.countInSyncFollowers() == 0;
+  }
+
+  void onFlushDue() {
+    flushRequested = false;
+    flushStateMachine();
+  }
+
+  private long appendControlEntry(EntryType type, ByteBuffer state) {
+    log.appendAndApply(encodeEntry(type, state, NO_BYTES, 0, Entry.NO_TIMESTAMP));
+    return replicateEncodedEntry();
+  }
+
+  private Entry encodeEntry(
+      EntryType type, ByteBuffer state, ByteBuffer records, int recordCount, long maxTimestamp) {
+    return encodedEntry.encode(
+        groupCommit.reserveEntryBuffer(Entry.computeLength(state.remaining(), records.remaining())),
+        type,
+        epoch,
+        storedLog.getLastIndex() + 1,
+        storedLog.getEndOffset(),
+        recordCount,
+        maxTimestamp,
+        state,
+        records);
+  }
+
+  private long replicateEncodedEntry() {
+    uncommittedEntries.addLong(encodedEntry.getEndOffset());
+    uncommittedEntries.addLong(encodedEntry.getLength());
+    uncommittedBytes += encodedEntry.getLength();
+    links.forEach(FollowerLink::markPending);
+    groupCommit.requestSync();
+    return encodedEntry.getIndex();
+  }
+
+  private void forLinkTo(int nodeId, Consumer<FollowerLink> action) {
+    links.stream().filter(link -> link.getNodeId() == nodeId).forEach(action);
+  }
+}

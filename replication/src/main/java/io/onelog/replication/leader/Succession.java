@@ -1,0 +1,136 @@
+package io.onelog.replication.leader;
+
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.storage.ShardLog;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends a leadership on purpose. A <em>handover</em> pauses writes until the successor holds the
+ * whole log, and then asks for an election that the successor wins. A <em>resignation</em> asks for
+ * one without a successor, because this leader cannot commit and another could. Both are ordinary
+ * elections, so the leader may safely resume writes if the controller does not answer.
+ */
+final class Succession {
+  private final ReplicationContext context;
+  private final ShardLog log;
+  private final List<FollowerLink> links;
+  private final InSyncSet inSyncSet;
+  private @Nullable FollowerLink successor;
+  private boolean handoverSubmitted;
+  private long handoverChangedAtNanos;
+  private long healthyAtNanos;
+  private long observedDurableIndex;
+  private long observedLastIndex;
+
+  Succession(
+      ReplicationContext context, ShardLog log, List<FollowerLink> links, InSyncSet inSyncSet) {
+    this.context = context;
+    this.log = log;
+    this.links = links;
+    this.inSyncSet = inSyncSet;
+    this.handoverChangedAtNanos = context.getTickNanos();
+    this.healthyAtNanos = context.getTickNanos();
+  }
+
+  boolean isHandingOver() {
+    return successor != null;
+  }
+
+  /** Starts a handover to any suitable follower, and returns whether one is in progress. */
+  boolean handOverToAnyFollower() {
+    List<FollowerLink> candidates = inSyncSet.getIntactMembers();
+    for (int i = 0; i < candidates.size(); i++) {
+      // Starting at a different follower for each shard spreads this node's load.
+      int position = (log.getShardId().index() / (links.size() + 1) + i) % candidates.size();
+      beginHandover(candidates.get(position), Duration.ZERO);
+    }
+    return isHandingOver();
+  }
+
+  /** Submits the handover once no request waits for a commit and the successor has every entry. */
+  void onProgress() {
+    if (successor != null
+        && !handoverSubmitted
+        && Math.min(successor.getDurableIndex(), log.getCommitIndex()) == log.getLastIndex()) {
+      handoverSubmitted = true;
+      submitResignation(successor.getNodeId(), ReplicationEvent.HANDOVERS);
+    }
+  }
+
+  void onTick() {
+    if (successor != null && context.isResponseOverdue(handoverChangedAtNanos)) {
+      successor = null;
+      handoverChangedAtNanos = context.getTickNanos();
+    }
+    Duration delay = context.getTimeouts().preferredLeaderDelay();
+    for (FollowerLink link : inSyncSet.getIntactMembers()) {
+      if (link.getNodeId() == inSyncSet.getShard().getPreferredLeaderId()
+          && context.hasElapsed(handoverChangedAtNanos, delay)) {
+        beginHandover(link, delay);
+      }
+    }
+    if (!isIsolated() && !isDiskBlocked()) {
+      healthyAtNanos = context.getTickNanos();
+    } else if (context.isResponseOverdue(healthyAtNanos) && canElectAnother()) {
+      healthyAtNanos = context.getTickNanos();
+      submitResignation(ShardInfo.NO_NODE, ReplicationEvent.RESIGNATIONS);
+    }
+    observedDurableIndex = log.getDurableIndex();
+    observedLastIndex = log.getLastIndex();
+  }
+
+  private void beginHandover(FollowerLink candidate, Duration requiredTracking) {
+    if (successor == null
+        && candidate.hasTrackedFor(requiredTracking)
+        && context.getMetadata().isAlive(candidate.getNodeId())
+        && context.getMetadataClient().isControllerReachable()) {
+      successor = candidate;
+      handoverSubmitted = false;
+      handoverChangedAtNanos = context.getTickNanos();
+    }
+  }
+
+  private boolean isIsolated() {
+    return links.stream().noneMatch(FollowerLink::isResponsive);
+  }
+
+  /** Returns whether this disk is full or stalled while enough others could replace it. */
+  private boolean isDiskBlocked() {
+    boolean isStalled =
+        log.getDurableIndex() == observedDurableIndex
+            && observedDurableIndex < observedLastIndex
+            && log.getCommitIndex() < observedLastIndex;
+    return (isStalled || !context.getStore().isAcceptingWrites())
+        && links.stream()
+                .filter(link -> link.isInSync() && link.getDurableIndex() >= log.getDurableIndex())
+                .count()
+            >= ShardInfo.MIN_ISR_SIZE;
+  }
+
+  private boolean canElectAnother() {
+    ClusterMetadata metadata = context.getMetadata();
+    int requiredVotes = inSyncSet.getShard().isr().size() - inSyncSet.getQuorumSize() + 1;
+    return context.getMetadataClient().isControllerReachable()
+        && countAlive(metadata, inSyncSet.getIntactMembers()) >= requiredVotes
+        && countAlive(metadata, links) >= ShardInfo.MIN_ISR_SIZE;
+  }
+
+  private static long countAlive(ClusterMetadata metadata, List<FollowerLink> followers) {
+    return followers.stream().filter(link -> metadata.isAlive(link.getNodeId())).count();
+  }
+
+  private void submitResignation(int successorId, ReplicationEvent event) {
+    context.countEvent(event);
+    int epoch = inSyncSet.getShard().leaderEpoch();
+    // Success arrives as a new epoch in the metadata, and failure as a timeout in onTick.
+    context
+        .getMetadataClient()
+        .submit(new Command.ResignLeadership(log.getShardId(), epoch, successorId), result -> {});
+  }
+}

@@ -1,0 +1,192 @@
+package io.onelog.replication.log;
+
+import io.onelog.metadata.ShardInfo;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.protocol.RepairRequest;
+import io.onelog.replication.protocol.RepairResponse;
+import io.onelog.storage.Entry;
+import io.onelog.storage.IoClass;
+import io.onelog.storage.ReadCallback;
+import io.onelog.storage.ShardLog;
+import io.onelog.storage.WriteCallback;
+import io.onelog.transport.Lane;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces damaged entries with a peer's copy, one range at a time. Entries with the same index and
+ * epoch are identical, so any replica may supply them, whatever its role.
+ */
+public final class LogRepairer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogRepairer.class);
+  private static final ByteBuffer NO_ENTRIES = ByteBuffer.allocate(0);
+  private static final long NO_INDEX = ShardLog.NO_INDEX;
+
+  /** How a repair ended. */
+  public enum Outcome {
+    /** Some entries were replaced. The read is repeated, and may find further damage. */
+    REPAIRED,
+    /** A later attempt may succeed. */
+    UNAVAILABLE,
+    /** Every live peer answered that it has no copy. */
+    NO_COPY
+  }
+
+  /** A read that waits; their number is bounded by the readers. */
+  private record Waiter(long firstIndex, Consumer<Outcome> callback) {}
+
+  private final ReplicationContext context;
+  private final ShardLog log;
+  private final Queue<Integer> remainingPeers = new ArrayDeque<>();
+  private List<Waiter> waiters = new ArrayList<>();
+  private long firstIndex = NO_INDEX;
+  private long lastIndex;
+  private long lastLoggedIndex = NO_INDEX;
+  private int askedPeerId = ShardInfo.NO_NODE;
+  private long askedAtNanos;
+  private Outcome outcomeOnFailure = Outcome.UNAVAILABLE;
+
+  LogRepairer(ReplicationContext context, ShardLog log) {
+    this.context = context;
+    this.log = log;
+  }
+
+  /** Starts or joins a repair. {@code callback} may run during the call. */
+  public void repairEntries(long fromIndex, long toIndex, Consumer<Outcome> callback) {
+    waiters.add(new Waiter(fromIndex, callback));
+    if (firstIndex != NO_INDEX) {
+      return;
+    }
+    if (fromIndex != lastLoggedIndex) {
+      lastLoggedIndex = fromIndex;
+      LOGGER.warn("Entries {} to {} of shard {} are damaged", fromIndex, toIndex, log.getShardId());
+    }
+    firstIndex = fromIndex;
+    lastIndex = toIndex;
+    ShardInfo shard = context.getMetadata().getShard(log.getShardId());
+    for (int nodeId : shard == null ? List.<Integer>of() : shard.replicas()) {
+      if (nodeId != context.getNodeId() && context.getMetadata().isAlive(nodeId)) {
+        remainingPeers.add(nodeId);
+      }
+    }
+    outcomeOnFailure = remainingPeers.isEmpty() ? Outcome.UNAVAILABLE : Outcome.NO_COPY;
+    askNextPeer();
+  }
+
+  /** Answers a peer from this log. Damage found here is not repaired, so requests never chain. */
+  public void onRequest(int peerId, RepairRequest request) {
+    log.readByIndex(
+        request.firstIndex(),
+        context.getLimits().chunkBytes(),
+        IoClass.REDELIVERY,
+        new ReadCallback() {
+          @Override
+          public void onEntries(ByteBuffer entries) {
+            context.send(
+                peerId,
+                Lane.BULK,
+                new RepairResponse(request.shardId(), request.firstIndex(), entries));
+          }
+
+          @Override
+          public void onNotFound() {
+            onEntries(NO_ENTRIES);
+          }
+
+          @Override
+          public void onDamaged(long firstDamagedIndex, long lastDamagedIndex) {
+            onEntries(NO_ENTRIES);
+          }
+        });
+  }
+
+  public void onResponse(int peerId, RepairResponse response) {
+    if (peerId != askedPeerId || response.firstIndex() != firstIndex) {
+      return;
+    }
+    ByteBuffer entries = selectMatchingEntries(response.entries());
+    if (!entries.hasRemaining()) {
+      askNextPeer();
+      return;
+    }
+    askedPeerId = ShardInfo.NO_NODE;
+    log.repair(
+        entries,
+        new WriteCallback() {
+          @Override
+          public void onAppended(ByteBuffer repairedEntries) {
+            endRepair(Outcome.REPAIRED);
+          }
+
+          @Override
+          public void onRejected() {
+            endRepair(Outcome.UNAVAILABLE);
+          }
+        });
+  }
+
+  public void onTick() {
+    if (askedPeerId != ShardInfo.NO_NODE && context.isResponseOverdue(askedAtNanos)) {
+      outcomeOnFailure = Outcome.UNAVAILABLE;
+      askNextPeer();
+    }
+  }
+
+  void close() {
+    if (askedPeerId != ShardInfo.NO_NODE) {
+      endRepair(Outcome.UNAVAILABLE);
+    }
+  }
+
+  /** Returns the prefix of {@code entries} that replaces damaged entries of the same epochs. */
+  private ByteBuffer selectMatchingEntries(ByteBuffer entries) {
+    if (!EntryCursor.isValidSequence(entries, firstIndex)) {
+      context.countEvent(ReplicationEvent.MALFORMED_MESSAGES);
+      outcomeOnFailure = Outcome.UNAVAILABLE;
+      return NO_ENTRIES;
+    }
+    int length = 0;
+    for (EntryCursor cursor = new EntryCursor(entries); cursor.advance(); ) {
+      Entry entry = cursor.getEntry();
+      if (entry.getIndex() > Math.min(lastIndex, log.getLastIndex())
+          || entry.getEpoch() != log.getEpochAt(entry.getIndex())) {
+        break;
+      }
+      length += entry.getLength();
+    }
+    return entries.slice(entries.position(), length);
+  }
+
+  private void askNextPeer() {
+    Integer peerId = remainingPeers.poll();
+    if (peerId == null) {
+      endRepair(outcomeOnFailure);
+      return;
+    }
+    askedPeerId = peerId;
+    askedAtNanos = context.getTickNanos();
+    context.send(peerId, Lane.BULK, new RepairRequest(log.getShardId(), firstIndex));
+  }
+
+  private void endRepair(Outcome outcome) {
+    context.countEvent(
+        outcome == Outcome.REPAIRED ? ReplicationEvent.REPAIRS : ReplicationEvent.REPAIR_FAILURES);
+    long attemptedIndex = firstIndex;
+    List<Waiter> endedWaiters = waiters;
+    waiters = new ArrayList<>();
+    firstIndex = NO_INDEX;
+    askedPeerId = ShardInfo.NO_NODE;
+    remainingPeers.clear();
+    for (Waiter waiter : endedWaiters) {
+      boolean isOtherRange = outcome == Outcome.NO_COPY && waiter.firstIndex() != attemptedIndex;
+      waiter.callback().accept(isOtherRange ? Outcome.UNAVAILABLE : outcome);
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package io.onelog.replication.log;
+
+import static io.onelog.core.Invariants.checkInvariant;
+
+import io.onelog.core.ShardId;
+import io.onelog.replication.ShardStateMachine;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.storage.Entry;
+import io.onelog.storage.SegmentSummary;
+import io.onelog.storage.ShardLog;
+import java.util.List;
+
+/** A stored log together with the state, commit point and start offset that follow it. */
+public final class ReplicaLog {
+  private final ReplicationContext context;
+  private final ShardLog storedLog;
+  private final Runnable progressListener;
+  private final LogRepairer repairer;
+  private final StateMachineDriver driver;
+  private final SnapshotWriter snapshotWriter;
+  private long logStartOffset;
+
+  /**
+   * Creates the replica's log. {@link StateMachineDriver#restoreState} must follow.
+   *
+   * @param progressListener runs when the commit index rises or a replay reaches the log's end; it
+   *     must defer its work
+   */
+  public ReplicaLog(
+      ReplicationContext context,
+      ShardLog storedLog,
+      ShardStateMachine stateMachine,
+      Runnable progressListener) {
+    this.context = context;
+    this.storedLog = storedLog;
+    this.progressListener = progressListener;
+    repairer = new LogRepairer(context, storedLog);
+    driver = new StateMachineDriver(context, storedLog, stateMachine, repairer, progressListener);
+    snapshotWriter = new SnapshotWriter(context, storedLog, driver);
+  }
+
+  public ShardId getShardId() {
+    return storedLog.getShardId();
+  }
+
+  /** Returns the stored log. Its entries and commit point are changed only through this class. */
+  public ShardLog getStoredLog() {
+    return storedLog;
+  }
+
+  public StateMachineDriver getDriver() {
+    return driver;
+  }
+
+  public LogRepairer getRepairer() {
+    return repairer;
+  }
+
+  public SnapshotWriter getSnapshotWriter() {
+    return snapshotWriter;
+  }
+
+  public long getLastIndex() {
+    return storedLog.getLastIndex();
+  }
+
+  public long getCommitIndex() {
+    return storedLog.getCommitIndex();
+  }
+
+  public long getCommitOffset() {
+    return storedLog.getCommitOffset();
+  }
+
+  /** Returns whether the log holds, or once held, the entry with this index and epoch. */
+  public boolean hasEntry(long index, int epoch) {
+    return index <= getLastIndex() && storedLog.getEpochAt(index) == epoch;
+  }
+
+  public long getLogStartOffset() {
+    long committedStart = Math.max(logStartOffset, driver.getCommittedLogStartOffset());
+    return Math.clamp(committedStart, storedLog.getStartOffset(), getCommitOffset());
+  }
+
+  /** Records that the start offset {@code offset} is committed. */
+  public void advanceLogStart(long offset) {
+    logStartOffset = Math.max(logStartOffset, offset);
+  }
+
+  /** Appends {@code entry} and applies it, unless the state is being replayed. */
+  public void appendAndApply(Entry entry) {
+    storedLog.append(entry);
+    driver.applyIfNext(entry);
+  }
+
+  /** Appends a data entry whose effect the leader's state machine already has. */
+  public void appendApplied(Entry entry) {
+    storedLog.append(entry);
+    driver.markApplied(entry);
+  }
+
+  /** Raises the commit point; a lower {@code index} is ignored. */
+  public void commit(long index, long endOffset) {
+    if (index > getCommitIndex()) {
+      storedLog.setCommitPoint(index, endOffset);
+      progressListener.run();
+    }
+  }
+
+  /** Removes the uncommitted entries after {@code index}, and their effect on the state. */
+  public void truncateAfter(long index, long endOffset) {
+    checkInvariant(
+        index >= getCommitIndex(),
+        "truncation to index=%d is below commitIndex=%d, shardId=%s",
+        index,
+        getCommitIndex(),
+        getShardId());
+    context.countEvent(ReplicationEvent.TRUNCATIONS);
+    storedLog.truncateAfter(index, endOffset);
+    snapshotWriter.discardPendingSnapshot();
+    driver.rollBackTo(index);
+  }
+
+  /**
+   * Deletes the segments that lie below the start offset, the snapshot and {@code retainedIndex},
+   * and asks for a snapshot if only the lack of one keeps a segment.
+   */
+  public void deleteObsoleteSegments(long retainedIndex) {
+    long startOffset = getLogStartOffset();
+    long lastObsoleteIndex = 0;
+    List<SegmentSummary> segments = storedLog.getSegments();
+    for (SegmentSummary segment : segments) {
+      // An open segment without records would otherwise cost a snapshot at every check.
+      boolean isOpenWithoutRecords =
+          segment.lastIndex() == getLastIndex() && segment.baseOffset() == segment.endOffset();
+      if (segment.endOffset() > startOffset
+          || segment.lastIndex() >= Math.min(retainedIndex, getCommitIndex() + 1)
+          || isOpenWithoutRecords) {
+        break;
+      }
+      lastObsoleteIndex = segment.lastIndex();
+    }
+    if (lastObsoleteIndex > storedLog.getSnapshotIndex()) {
+      snapshotWriter.requestSnapshot();
+    }
+    long lastDeletedIndex = Math.min(lastObsoleteIndex, driver.getLastDeletableIndex());
+    if (lastDeletedIndex >= storedLog.getFirstIndex()) {
+      storedLog.deleteSegmentsBefore(lastDeletedIndex + 1);
+    }
+  }
+
+  /** Stops replay, repair and snapshots, and closes the state machine. */
+  public void close() {
+    snapshotWriter.discardPendingSnapshot();
+    driver.close();
+    repairer.close();
+  }
+}

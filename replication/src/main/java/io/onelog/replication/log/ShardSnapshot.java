@@ -1,0 +1,88 @@
+package io.onelog.replication.log;
+
+import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.WireReader;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.storage.Snapshot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A state machine's snapshot, with what replication needs to continue from it.
+ *
+ * <pre>
+ * int8   format version
+ * int32  epoch of the entry at the snapshot's index
+ * int64  end offset of that entry
+ * int64  log start offset
+ * bytes  the state machine's snapshot, up to the end
+ * </pre>
+ */
+public final class ShardSnapshot {
+  /** The state before the first entry. Its encoding is empty. */
+  public static final ShardSnapshot INITIAL = new ShardSnapshot(0, 0, 0, 0, null);
+
+  private static final byte FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 21;
+
+  private final long index;
+  private final int epoch;
+  private final long endOffset;
+  private final long logStartOffset;
+  private final byte @Nullable [] state;
+
+  ShardSnapshot(
+      long index, int epoch, long endOffset, long logStartOffset, byte @Nullable [] state) {
+    this.index = index;
+    this.epoch = epoch;
+    this.endOffset = endOffset;
+    this.logStartOffset = logStartOffset;
+    this.state = state;
+  }
+
+  /** Decodes {@code stored}, or throws {@link DecodeException}. */
+  public static ShardSnapshot decode(Snapshot stored) {
+    if (stored.index() == 0) {
+      return INITIAL;
+    }
+    WireReader reader = new WireReader(stored.state());
+    byte version = reader.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new DecodeException("unsupported snapshot version=" + version);
+    }
+    return new ShardSnapshot(
+        stored.index(),
+        reader.readInt(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readBytes(reader.getBuffer().remaining()));
+  }
+
+  public Snapshot encode() {
+    if (state == null) {
+      return new Snapshot(0, new byte[0]);
+    }
+    WireWriter writer = new WireWriter(HEADER_BYTES + state.length);
+    writer.writeByte(FORMAT_VERSION).writeInt(epoch).writeLong(endOffset).writeLong(logStartOffset);
+    return new Snapshot(index, writer.writeRaw(state).toByteArray());
+  }
+
+  public long getIndex() {
+    return index;
+  }
+
+  public int getEpoch() {
+    return epoch;
+  }
+
+  public long getEndOffset() {
+    return endOffset;
+  }
+
+  long getLogStartOffset() {
+    return logStartOffset;
+  }
+
+  byte @Nullable [] getState() {
+    return state;
+  }
+}

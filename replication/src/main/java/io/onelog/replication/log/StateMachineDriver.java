@@ -1,0 +1,260 @@
+package io.onelog.replication.log;
+
+import static io.onelog.core.Invariants.checkInvariant;
+
+import io.onelog.replication.ShardStateMachine;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.storage.Entry;
+import io.onelog.storage.EntryType;
+import io.onelog.storage.IoClass;
+import io.onelog.storage.ReadCallback;
+import io.onelog.storage.ShardLog;
+import io.onelog.storage.Snapshot;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a state machine at the end of its log. After a restart or a truncation it restores the
+ * snapshot and replays in the background, while the log goes on accepting entries.
+ *
+ * <p>A snapshot from the leader may lie beyond the log's end. The state then waits until the log
+ * holds the snapshot's own entry, so that entries of an abandoned epoch are never applied to it.
+ */
+public final class StateMachineDriver {
+  private enum Phase {
+    /** The snapshot is being read, or the driver is closed. */
+    UNLOADED,
+    /** The state is valid up to the applied index, and a read of further entries is in flight. */
+    REPLAYING,
+    /** The state is valid, and the next entry is applied when it is appended. */
+    FOLLOWING_LOG,
+    /** The last attempt failed and is repeated after a delay. */
+    FAILED
+  }
+
+  private final ReplicationContext context;
+  private final ShardLog log;
+  private final ShardStateMachine stateMachine;
+  private final LogRepairer repairer;
+  private final Runnable progressListener;
+  private Phase phase = Phase.UNLOADED;
+
+  /** Raised to make the callbacks of an abandoned attempt do nothing. */
+  private int attempt;
+
+  private long failedAtNanos;
+  private boolean stateLost;
+  private long appliedIndex;
+  private int appliedEpoch;
+  private long appliedBytes;
+  private long logStartOffset;
+  private long logStartIndex;
+  private long committedLogStartOffset;
+
+  StateMachineDriver(
+      ReplicationContext context,
+      ShardLog log,
+      ShardStateMachine stateMachine,
+      LogRepairer repairer,
+      Runnable progressListener) {
+    this.context = context;
+    this.log = log;
+    this.stateMachine = stateMachine;
+    this.repairer = repairer;
+    this.progressListener = progressListener;
+  }
+
+  public ShardStateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  /** Returns whether the state reflects exactly the whole log. */
+  public boolean isCurrent() {
+    return phase == Phase.FOLLOWING_LOG
+        && appliedIndex == log.getLastIndex()
+        && appliedEpoch == log.getLastEpoch();
+  }
+
+  /** Returns whether the state cannot be rebuilt from this disk, even with repairs from peers. */
+  public boolean isStateLost() {
+    return stateLost;
+  }
+
+  /** Returns the total length of the entries that have been applied, replays included. */
+  long getAppliedBytes() {
+    return appliedBytes;
+  }
+
+  /** Returns the greatest start offset among the applied entries that are known committed. */
+  long getCommittedLogStartOffset() {
+    if (logStartIndex <= log.getCommitIndex()) {
+      committedLogStartOffset = Math.max(committedLogStartOffset, logStartOffset);
+    }
+    return committedLogStartOffset;
+  }
+
+  /** Returns the last entry that neither a running nor a future replay needs. */
+  long getLastDeletableIndex() {
+    return phase == Phase.FOLLOWING_LOG ? log.getSnapshotIndex() : 0;
+  }
+
+  /** Rebuilds the state from the stored snapshot and the entries after it. */
+  public void restoreState() {
+    int startedAttempt = ++attempt;
+    phase = Phase.UNLOADED;
+    log.readSnapshot(
+        stored -> {
+          if (startedAttempt == attempt) {
+            onSnapshotRead(stored);
+          }
+        });
+  }
+
+  private void onSnapshotRead(@Nullable Snapshot stored) {
+    ShardSnapshot snapshot = stored == null ? ShardSnapshot.INITIAL : ShardSnapshot.decode(stored);
+    if (snapshot.getIndex() + 1 < log.getFirstIndex()) {
+      failAttempt(true);
+    } else {
+      loadSnapshot(snapshot);
+    }
+  }
+
+  /** Replaces the state with {@code snapshot}, which the log must reach back to. */
+  public void loadSnapshot(ShardSnapshot snapshot) {
+    attempt++;
+    stateMachine.restoreSnapshot(snapshot.getState());
+    appliedIndex = snapshot.getIndex();
+    appliedEpoch = snapshot.getEpoch();
+    logStartOffset = snapshot.getLogStartOffset();
+    logStartIndex = appliedIndex;
+    if (hasAppliedEntry()) {
+      log.setCommitPoint(appliedIndex, snapshot.getEndOffset());
+    }
+    continueReplay();
+  }
+
+  /** Encodes the state, which must be {@linkplain #isCurrent current}. */
+  ShardSnapshot takeSnapshot() {
+    byte[] state = stateMachine.takeSnapshot();
+    return new ShardSnapshot(appliedIndex, appliedEpoch, log.getEndOffset(), logStartOffset, state);
+  }
+
+  /** Applies {@code entry}, which has just joined the log, if the state has reached it. */
+  public void applyIfNext(Entry entry) {
+    if (phase == Phase.FOLLOWING_LOG && entry.getIndex() == appliedIndex + 1 && hasAppliedEntry()) {
+      applyEntry(entry);
+    }
+  }
+
+  /** Counts {@code entry} as applied. */
+  void markApplied(Entry entry) {
+    checkInvariant(
+        entry.getIndex() == appliedIndex + 1,
+        "index=%d does not follow appliedIndex=%d, shardId=%s",
+        entry.getIndex(),
+        appliedIndex,
+        log.getShardId());
+    appliedIndex++;
+    appliedEpoch = entry.getEpoch();
+    appliedBytes += entry.getLength();
+  }
+
+  /** Removes the effect of the entries after {@code index}, which the log no longer holds. */
+  void rollBackTo(long index) {
+    if (logStartIndex > index) {
+      logStartOffset = 0;
+    }
+    if (phase == Phase.REPLAYING || (phase == Phase.FOLLOWING_LOG && appliedIndex > index)) {
+      restoreState();
+    }
+  }
+
+  /** Repeats a failed attempt when its delay has passed. */
+  public void onTick() {
+    if (phase == Phase.FAILED && context.isResponseOverdue(failedAtNanos)) {
+      restoreState();
+    }
+  }
+
+  void close() {
+    attempt++;
+    phase = Phase.UNLOADED;
+    stateMachine.close();
+  }
+
+  private boolean hasAppliedEntry() {
+    return appliedIndex <= log.getLastIndex() && log.getEpochAt(appliedIndex) == appliedEpoch;
+  }
+
+  private void applyEntry(Entry entry) {
+    markApplied(entry);
+    if (entry.getType() == EntryType.DATA) {
+      stateMachine.apply(entry);
+    } else if (entry.getType() == EntryType.LOG_START) {
+      committedLogStartOffset = getCommittedLogStartOffset();
+      logStartOffset = Math.max(logStartOffset, entry.sliceState().getLong());
+      logStartIndex = appliedIndex;
+    }
+  }
+
+  private void continueReplay() {
+    if (appliedIndex < log.getLastIndex() && hasAppliedEntry()) {
+      phase = Phase.REPLAYING;
+      int chunkBytes = context.getLimits().chunkBytes();
+      log.readByIndex(appliedIndex + 1, chunkBytes, IoClass.REDELIVERY, new ReplayRead(attempt));
+    } else {
+      phase = Phase.FOLLOWING_LOG;
+      stateLost = false;
+      progressListener.run();
+    }
+  }
+
+  private void failAttempt(boolean isPermanent) {
+    phase = Phase.FAILED;
+    failedAtNanos = context.getTickNanos();
+    stateLost |= isPermanent;
+  }
+
+  private final class ReplayRead implements ReadCallback {
+    private final int startedAttempt;
+
+    ReplayRead(int startedAttempt) {
+      this.startedAttempt = startedAttempt;
+    }
+
+    @Override
+    public void onEntries(ByteBuffer entries) {
+      if (startedAttempt == attempt) {
+        for (EntryCursor cursor = new EntryCursor(entries); cursor.advance(); ) {
+          applyEntry(cursor.getEntry());
+        }
+        continueReplay();
+      }
+    }
+
+    @Override
+    public void onNotFound() {
+      if (startedAttempt == attempt) {
+        failAttempt(false);
+      }
+    }
+
+    @Override
+    public void onDamaged(long firstIndex, long lastIndex) {
+      if (startedAttempt == attempt) {
+        repairer.repairEntries(firstIndex, lastIndex, this::onRepairEnded);
+      }
+    }
+
+    private void onRepairEnded(LogRepairer.Outcome outcome) {
+      if (startedAttempt != attempt) {
+        return;
+      }
+      if (outcome == LogRepairer.Outcome.REPAIRED) {
+        continueReplay();
+      } else {
+        failAttempt(outcome == LogRepairer.Outcome.NO_COPY);
+      }
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.onelog.replication.node;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.WireReader;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.leader.GroupCommit;
+import io.onelog.replication.leader.Leadership;
+import io.onelog.replication.log.EntryCursor;
+import io.onelog.replication.protocol.Ack;
+import io.onelog.replication.protocol.AckFrame;
+import io.onelog.replication.protocol.Append;
+import io.onelog.replication.protocol.AppendFrame;
+import io.onelog.replication.protocol.RepairRequest;
+import io.onelog.replication.protocol.RepairResponse;
+import io.onelog.replication.protocol.SnapshotChunk;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import io.onelog.transport.PeerListener;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** Passes messages and connection events from other nodes to the replicas that they concern. */
+final class MessageRouter implements PeerListener {
+  private final ReplicationContext context;
+  private final ReplicaTable replicas;
+  private final GroupCommit groupCommit;
+  private final IntHashSet connectedNodeIds = new IntHashSet();
+
+  MessageRouter(ReplicationContext context, ReplicaTable replicas, GroupCommit groupCommit) {
+    this.context = context;
+    this.replicas = replicas;
+    this.groupCommit = groupCommit;
+  }
+
+  void registerWith(Messenger messenger) {
+    messenger.addListener(this);
+    messenger.register(AppendFrame.class, this::onAppendFrame);
+    messenger.register(AckFrame.class, this::onAckFrame);
+    messenger.register(
+        SnapshotChunk.class,
+        (sender, chunk) ->
+            withReplica(
+                chunk.shardId(),
+                replica -> replica.getRole().onSnapshotChunk(sender.nodeId(), chunk)));
+    messenger.register(
+        RepairRequest.class,
+        (sender, request) ->
+            withReplica(
+                request.shardId(),
+                replica -> replica.getLog().getRepairer().onRequest(sender.nodeId(), request)));
+    messenger.register(
+        RepairResponse.class,
+        (sender, response) ->
+            withReplica(
+                response.shardId(),
+                replica -> replica.getLog().getRepairer().onResponse(sender.nodeId(), response)));
+  }
+
+  boolean isConnected(int nodeId) {
+    return connectedNodeIds.contains(nodeId);
+  }
+
+  @Override
+  public void onConnected(Endpoint peer) {
+    if (peer.isMain()) {
+      connectedNodeIds.add(peer.nodeId());
+    }
+    notifyLeaders(peer, Leadership::onConnected);
+  }
+
+  @Override
+  public void onDisconnected(Endpoint peer) {
+    if (peer.isMain()) {
+      connectedNodeIds.remove(peer.nodeId());
+    }
+    notifyLeaders(peer, Leadership::onDisconnected);
+  }
+
+  @Override
+  public void onBulkDisconnected(Endpoint peer) {
+    notifyLeaders(peer, Leadership::onBulkDisconnected);
+  }
+
+  private void notifyLeaders(Endpoint peer, ObjIntConsumer<Leadership> event) {
+    if (peer.isMain()) {
+      replicas.streamLeaderships().forEach(leadership -> event.accept(leadership, peer.nodeId()));
+    }
+  }
+
+  /**
+   * A section with a bad checksum is dropped; the leader's timeout or next section repairs that.
+   */
+  private void onAppendFrame(Endpoint sender, AppendFrame frame) {
+    connectedNodeIds.add(sender.nodeId());
+    WireReader reader = new WireReader(frame.sections());
+    while (reader.hasRemaining()) {
+      Append append = Append.read(reader);
+      ByteBuffer entries = Append.readEntries(reader);
+      ShardReplica replica = findReplica(append.shardId());
+      if (!EntryCursor.isValidSequence(entries, append.previousIndex() + 1)) {
+        context.countEvent(ReplicationEvent.MALFORMED_MESSAGES);
+      } else if (replica != null) {
+        replica.getRole().onAppend(sender.nodeId(), append, entries, frame.isCatchUp());
+      }
+    }
+  }
+
+  private void onAckFrame(Endpoint sender, AckFrame frame) {
+    groupCommit.getChannel(sender.nodeId()).setAcceptingWrites(frame.isAcceptingWrites());
+    for (Ack ack : frame.acks()) {
+      ShardReplica replica = findReplica(ack.shardId());
+      if (replica != null) {
+        replica.getRole().onAck(sender.nodeId(), frame.incarnation(), ack);
+      }
+    }
+  }
+
+  private void withReplica(ShardId shardId, Consumer<ShardReplica> action) {
+    ShardReplica replica = findReplica(shardId);
+    if (replica != null) {
+      action.accept(replica);
+    }
+  }
+
+  private @Nullable ShardReplica findReplica(ShardId shardId) {
+    ShardReplica replica = replicas.getReplica(shardId);
+    if (replica == null) {
+      context.countEvent(ReplicationEvent.IGNORED_MESSAGES);
+    }
+    return replica;
+  }
+}

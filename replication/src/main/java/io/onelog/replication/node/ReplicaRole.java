@@ -1,0 +1,249 @@
+package io.onelog.replication.node;
+
+import io.onelog.metadata.Command;
+import io.onelog.metadata.LogEnd;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.replication.RetentionHold;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.follower.Followership;
+import io.onelog.replication.follower.SnapshotInstaller;
+import io.onelog.replication.leader.Leadership;
+import io.onelog.replication.leader.RetentionEnforcer;
+import io.onelog.replication.log.ReplicaLog;
+import io.onelog.replication.log.SnapshotWriter;
+import io.onelog.replication.protocol.Ack;
+import io.onelog.replication.protocol.Append;
+import io.onelog.replication.protocol.SnapshotChunk;
+import io.onelog.storage.ShardLog;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a replica between epochs. In each it is the leader, a follower, or neither yet. It learns
+ * of an epoch from the controller or from a peer, and from then on refuses all earlier ones. The
+ * epoch needs no disk: each boot starts from metadata that is newer than anything it promised.
+ */
+final class ReplicaRole {
+  private final NodeServices services;
+  private final ReplicationContext context;
+  private final ReplicaLog log;
+  private final ShardLog storedLog;
+  private final SnapshotInstaller installer;
+  private final DamageReporter damageReporter;
+  private ShardInfo shard;
+  private int epoch;
+  private int leaderId = ShardInfo.NO_NODE;
+  private int votedEpoch;
+  private long votedIncarnation;
+  private boolean resigning;
+  private @Nullable Leadership leadership;
+  private @Nullable RetentionEnforcer retentionEnforcer;
+  private @Nullable Followership followership;
+
+  ReplicaRole(NodeServices services, ReplicaLog log, ShardInfo shard) {
+    this.services = services;
+    this.context = services.context();
+    this.log = log;
+    this.storedLog = log.getStoredLog();
+    this.installer = new SnapshotInstaller(context, log, services.ackSender());
+    this.damageReporter = new DamageReporter(context, log);
+    this.shard = shard;
+  }
+
+  int getEpoch() {
+    return epoch;
+  }
+
+  int getLeaderId() {
+    return leaderId;
+  }
+
+  @Nullable Leadership getLeadership() {
+    return leadership;
+  }
+
+  @Nullable RetentionHold getRetentionHold() {
+    return retentionEnforcer == null ? null : retentionEnforcer.getHold();
+  }
+
+  boolean isIntactMember() {
+    return shard.isIntactIsrMember(context.getNodeId()) && !damageReporter.isSilenced();
+  }
+
+  void onShardChanged(ShardInfo newShard) {
+    shard = newShard;
+    enterEpoch(shard.leaderEpoch());
+    damageReporter.reportDamage(shard);
+    if (shard.leaderEpoch() < epoch) {
+      return;
+    }
+    if (leadership != null) {
+      leadership.onShardChanged(shard);
+    } else if (shard.leaderId() == context.getNodeId()) {
+      beginLeadership();
+    } else if (shard.hasLeader()) {
+      leaderId = shard.leaderId();
+    } else {
+      voteIfDue();
+    }
+  }
+
+  void onAppend(int senderId, Append append, ByteBuffer entries, boolean isCatchUp) {
+    Followership following = acceptLeader(senderId, append.epoch());
+    if (following != null && damageReporter.isSnapshotRequired()) {
+      following.requestSnapshot(append);
+    } else if (following != null) {
+      following.onAppend(append, entries, isCatchUp);
+    }
+  }
+
+  void onSnapshotChunk(int senderId, SnapshotChunk chunk) {
+    Followership following = acceptLeader(senderId, chunk.epoch());
+    if (following != null) {
+      following.onSnapshotChunk(chunk, damageReporter.isSnapshotRequired());
+    }
+  }
+
+  void onAck(int senderId, long incarnation, Ack ack) {
+    enterEpoch(ack.epoch());
+    if (leadership != null && ack.epoch() == epoch) {
+      leadership.onAck(senderId, incarnation, ack);
+    }
+  }
+
+  void onDurable() {
+    if (leadership != null) {
+      leadership.advanceCommit();
+    } else if (followership != null) {
+      followership.onDurable();
+    } else {
+      voteIfDue();
+    }
+  }
+
+  void onTick() {
+    log.getDriver().onTick();
+    log.getRepairer().onTick();
+    log.getSnapshotWriter().writeCommittedSnapshot();
+    if (leadership == null) {
+      onShardChanged(shard);
+    } else {
+      damageReporter.reportDamage(shard);
+      leadership.onTick();
+    }
+  }
+
+  /** Takes a snapshot if one is due, and returns its size or 0. */
+  int takeSnapshotIfDue() {
+    SnapshotWriter writer = log.getSnapshotWriter();
+    if (!writer.isSnapshotDue() || installer.isInstalling()) {
+      return 0;
+    }
+    if (leadership != null) {
+      leadership.flushStateMachine();
+    }
+    return writer.takeSnapshot();
+  }
+
+  void enforceRetention(StreamConfig config) {
+    if (retentionEnforcer != null) {
+      retentionEnforcer.enforceRetention(config);
+    }
+    if (!installer.isInstalling()) {
+      log.deleteObsoleteSegments(
+          leadership == null ? Long.MAX_VALUE : leadership.getRetainedIndex());
+    }
+  }
+
+  void close() {
+    endRole();
+    damageReporter.close();
+  }
+
+  private void enterEpoch(int newEpoch) {
+    if (newEpoch > epoch) {
+      endRole();
+      epoch = newEpoch;
+    }
+  }
+
+  private void endRole() {
+    if (leadership != null) {
+      leadership.close();
+    }
+    if (followership != null) {
+      followership.close();
+    }
+    leadership = null;
+    retentionEnforcer = null;
+    followership = null;
+    leaderId = ShardInfo.NO_NODE;
+  }
+
+  private void beginLeadership() {
+    if (damageReporter.isSilenced() || installer.isInstalling()) {
+      return;
+    }
+    if (storedLog.getLastEpoch() >= epoch) {
+      resignInheritedEpoch();
+      return;
+    }
+    leaderId = context.getNodeId();
+    leadership = new Leadership(context, services.groupCommit(), log, shard);
+    retentionEnforcer = new RetentionEnforcer(context, leadership, services.retentionGuard());
+  }
+
+  /** An earlier boot led this epoch, and may have sent entries that this disk never got. */
+  private void resignInheritedEpoch() {
+    if (!resigning) {
+      resigning = true;
+      Command command = new Command.ResignLeadership(log.getShardId(), epoch, ShardInfo.NO_NODE);
+      context.getMetadataClient().submit(command, result -> resigning = false);
+    }
+  }
+
+  /** Returns the role that handles a message from the leader of {@code senderEpoch}, if any. */
+  private @Nullable Followership acceptLeader(int senderId, int senderEpoch) {
+    if (senderEpoch < epoch) {
+      context.countEvent(ReplicationEvent.STALE_EPOCH_MESSAGES);
+      Ack refusal = new Ack(log.getShardId(), epoch, -1, Ack.Status.MISMATCHED, 0, 0);
+      services.ackSender().enqueueAck(senderId, refusal);
+      return null;
+    }
+    enterEpoch(senderEpoch);
+    if (leadership != null || damageReporter.isSilenced() || installer.isInstalling()) {
+      context.countEvent(ReplicationEvent.IGNORED_MESSAGES);
+      return null;
+    }
+    if (followership == null) {
+      leaderId = senderId;
+      followership =
+          new Followership(context, log, services.ackSender(), installer, senderId, epoch);
+    }
+    return followership;
+  }
+
+  /** Reports the log end once it is durable, so that the vote stays true after a power loss. */
+  private void voteIfDue() {
+    long incarnation = context.getMetadataClient().getIncarnation();
+    if (shard.hasLeader()
+        || shard.leaderEpoch() != epoch
+        || (votedEpoch == epoch && votedIncarnation == incarnation)
+        || followership != null
+        || !isIntactMember()
+        || installer.isInstalling()) {
+      return;
+    }
+    if (storedLog.getDurableIndex() < storedLog.getLastIndex()) {
+      context.getStore().sync();
+      return;
+    }
+    votedEpoch = epoch;
+    votedIncarnation = incarnation;
+    LogEnd end = new LogEnd(log.getShardId(), epoch, storedLog.getLastEpoch(), log.getLastIndex());
+    context.getMetadataClient().reportLogEnds(List.of(end));
+  }
+}

@@ -1,0 +1,58 @@
+package io.onelog.replication.node;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.onelog.replication.RetentionHold;
+import io.onelog.replication.leader.Leadership;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/** Publishes a sample of the replicas' state, which a metrics thread may read at any time. */
+final class ReplicationGauges {
+  static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+
+  private record Sample(
+      long replicaCount,
+      long leaderCount,
+      long unwritableCount,
+      long outOfSyncCount,
+      long lagEntries,
+      double catchUpSeconds,
+      long heldRecordCount) {}
+
+  private volatile Sample sample = new Sample(0, 0, 0, 0, 0, 0, 0);
+
+  ReplicationGauges(MeterRegistry metrics) {
+    registerGauge(metrics, "replicas", Sample::replicaCount);
+    registerGauge(metrics, "leaders", Sample::leaderCount);
+    registerGauge(metrics, "leaders.unwritable", Sample::unwritableCount);
+    registerGauge(metrics, "replicas.out.of.sync", Sample::outOfSyncCount);
+    registerGauge(metrics, "catch.up.remaining.entries", Sample::lagEntries);
+    registerGauge(metrics, "catch.up.remaining.seconds", Sample::catchUpSeconds);
+    registerGauge(metrics, "retention.held.records", Sample::heldRecordCount);
+  }
+
+  /** Takes a sample. The time to catch up is extrapolated from the last fall of the lag. */
+  void takeSample(ReplicaTable replicas, List<RetentionHold> holds) {
+    List<Leadership> leaderships = replicas.streamLeaderships().toList();
+    long lagEntries = leaderships.stream().mapToLong(Leadership::getCatchUpEntries).sum();
+    double entriesPerSecond =
+        (double) (sample.lagEntries() - lagEntries) / SAMPLE_INTERVAL.toSeconds();
+    double catchUpSeconds = entriesPerSecond > 0 ? lagEntries / entriesPerSecond : Double.NaN;
+    sample =
+        new Sample(
+            replicas.getReplicas().size(),
+            leaderships.size(),
+            leaderships.stream().filter(leadership -> !leadership.isWritable()).count(),
+            replicas.getReplicas().stream().filter(replica -> !replica.canServeReads()).count(),
+            lagEntries,
+            lagEntries == 0 ? 0 : catchUpSeconds,
+            holds.stream().mapToLong(RetentionHold::getHeldRecordCount).sum());
+  }
+
+  private void registerGauge(MeterRegistry metrics, String name, ToDoubleFunction<Sample> value) {
+    Gauge.builder("onelog.replication." + name, () -> value.applyAsDouble(sample))
+        .register(metrics);
+  }
+}

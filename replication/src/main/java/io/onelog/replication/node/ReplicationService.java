@@ -1,0 +1,232 @@
+package io.onelog.replication.node;
+
+import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.CommitListener;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicaManager;
+import io.onelog.replication.ReplicationConfig;
+import io.onelog.replication.RetentionGuard;
+import io.onelog.replication.RetentionHold;
+import io.onelog.replication.ShardStateMachineFactory;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.follower.AckSender;
+import io.onelog.replication.leader.GroupCommit;
+import io.onelog.replication.leader.Leadership;
+import io.onelog.storage.LogStore;
+import io.onelog.storage.ShardLog;
+import io.onelog.transport.Messenger;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the replicas that the metadata assigns to this node. It holds none until this boot has
+ * registered with the controller. A disk failure is thrown on the loop, which stops the node.
+ */
+public final class ReplicationService implements ReplicaManager {
+  private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** Shards fill at similar rates, so these limits spread their snapshots over several ticks. */
+  private static final int MAX_SNAPSHOTS_PER_TICK = 8;
+
+  private final ReplicationContext context;
+  private final ReplicaTable replicas = new ReplicaTable();
+  private final GroupCommit groupCommit;
+  private final AckSender ackSender;
+  private final CommitDispatcher commitDispatcher;
+  private final MessageRouter router;
+  private final ReplicationGauges gauges;
+  private long retentionCheckedAtNanos;
+  private long sampledAtNanos;
+  private List<Integer> knownStreamIds = List.of();
+
+  public ReplicationService(
+      Environment environment,
+      ReplicationConfig config,
+      LogStore store,
+      Messenger messenger,
+      MetadataClient metadataClient) {
+    context = new ReplicationContext(environment, config, store, messenger, metadataClient);
+    groupCommit = new GroupCommit(context);
+    ackSender = new AckSender(context);
+    commitDispatcher = new CommitDispatcher(environment.loop());
+    gauges = new ReplicationGauges(environment.metrics());
+    router = new MessageRouter(context, replicas, groupCommit);
+    router.registerWith(messenger);
+  }
+
+  /** Starts to follow the metadata. It is called once, after the modules above have been built. */
+  public void start(ShardStateMachineFactory stateMachineFactory, RetentionGuard retentionGuard) {
+    NodeServices services =
+        new NodeServices(
+            context,
+            groupCommit,
+            ackSender,
+            commitDispatcher,
+            stateMachineFactory,
+            retentionGuard,
+            router::isConnected);
+    context.getStore().setListener(new StoreListener());
+    context.getMetadataClient().addListener(metadata -> applyMetadata(services, metadata));
+    context.getLoop().schedulePeriodic(context.getTimeouts().tickInterval(), this::onTick);
+    applyMetadata(services, context.getMetadata());
+  }
+
+  @Override
+  public @Nullable Replica getReplica(ShardId shardId) {
+    return replicas.getReplica(shardId);
+  }
+
+  @Override
+  public Collection<Replica> getReplicas() {
+    return Collections.unmodifiableCollection(replicas.getReplicas());
+  }
+
+  @Override
+  public void addCommitListener(CommitListener listener) {
+    commitDispatcher.addListener(listener);
+  }
+
+  /** Returns the readers that hold back retention in the shards that this node leads. */
+  public List<RetentionHold> getRetentionHolds() {
+    return replicas.getReplicas().stream()
+        .map(replica -> replica.getRole().getRetentionHold())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /**
+   * Hands over every leadership before a planned stop.
+   *
+   * @param completion runs when none is left that could be handed over, or after a timeout
+   */
+  public void handOverLeaderships(Runnable completion) {
+    pollHandovers(context.getTickNanos(), completion);
+  }
+
+  private void pollHandovers(long startNanos, Runnable completion) {
+    boolean isWaiting = false;
+    for (ShardReplica replica : replicas.getReplicas()) {
+      Leadership leadership = replica.getRole().getLeadership();
+      isWaiting |=
+          leadership != null
+              ? leadership.handOver()
+              : replica.getRole().getLeaderId() == ShardInfo.NO_NODE;
+    }
+    if (isWaiting && !context.isResponseOverdue(startNanos)) {
+      context
+          .getLoop()
+          .schedule(HANDOVER_POLL_INTERVAL, () -> pollHandovers(startNanos, completion));
+    } else {
+      completion.run();
+    }
+  }
+
+  private void applyMetadata(NodeServices services, ClusterMetadata metadata) {
+    if (metadata.getIncarnation(context.getNodeId()) == 0) {
+      return;
+    }
+    List<Integer> streamIds = metadata.getStreams().stream().map(StreamInfo::id).toList();
+    if (!streamIds.equals(knownStreamIds)) {
+      knownStreamIds = streamIds;
+      deleteRemovedStreams(metadata);
+    }
+    for (StreamInfo stream : metadata.getStreams()) {
+      for (int index = 0; index < stream.getShardCount(); index++) {
+        ShardInfo shard = stream.shards().get(index);
+        if (shard.replicas().contains(context.getNodeId())) {
+          openReplica(services, stream, new ShardId(stream.id(), index))
+              .getRole()
+              .onShardChanged(shard);
+        }
+      }
+    }
+    if (context.getStore().isDamaged()) {
+      context.getStore().clearDamaged();
+    }
+  }
+
+  private ShardReplica openReplica(NodeServices services, StreamInfo stream, ShardId shardId) {
+    ShardReplica replica = replicas.getReplica(shardId);
+    if (replica == null) {
+      replica = new ShardReplica(services, stream, shardId);
+      replicas.addReplica(replica);
+    }
+    return replica;
+  }
+
+  /** Deletes only what the metadata proves deleted, never what it merely does not mention. */
+  private void deleteRemovedStreams(ClusterMetadata metadata) {
+    for (ShardId shardId : context.getStore().getShardIds()) {
+      if (metadata.isStreamDeleted(shardId.streamId())) {
+        ShardReplica replica = replicas.getReplica(shardId);
+        if (replica != null) {
+          replica.close();
+          replicas.removeReplica(shardId);
+        }
+        context.getStore().deleteLog(shardId);
+      }
+    }
+  }
+
+  private void onTick() {
+    context.advanceTick();
+    int snapshotCount = 0;
+    long snapshotBytes = 0;
+    for (ShardReplica replica : replicas.getReplicas()) {
+      replica.getRole().onTick();
+      if (snapshotCount < MAX_SNAPSHOTS_PER_TICK
+          && snapshotBytes < context.getLimits().chunkBytes()) {
+        int sizeBytes = replica.getRole().takeSnapshotIfDue();
+        snapshotCount += Integer.signum(sizeBytes);
+        snapshotBytes += sizeBytes;
+      }
+    }
+    ackSender.sendFrames();
+    if (context.hasElapsed(retentionCheckedAtNanos, context.getTimeouts().retentionInterval())) {
+      retentionCheckedAtNanos = context.getTickNanos();
+      enforceRetention();
+    }
+    if (context.hasElapsed(sampledAtNanos, ReplicationGauges.SAMPLE_INTERVAL)) {
+      sampledAtNanos = context.getTickNanos();
+      gauges.takeSample(replicas, getRetentionHolds());
+    }
+  }
+
+  private void enforceRetention() {
+    for (ShardReplica replica : replicas.getReplicas()) {
+      StreamInfo stream = context.getMetadata().getStream(replica.getShardId().streamId());
+      if (stream != null) {
+        replica.getRole().enforceRetention(stream.config());
+      }
+    }
+  }
+
+  private final class StoreListener implements LogStore.Listener {
+    @Override
+    public void onDurable(List<ShardLog> logs) {
+      for (ShardLog log : logs) {
+        ShardReplica replica = replicas.getReplica(log.getShardId());
+        if (replica != null) {
+          replica.getRole().onDurable();
+        }
+      }
+      ackSender.sendFrames();
+    }
+
+    @Override
+    public void onFailure(IOException cause) {
+      throw new UncheckedIOException("the log store failed, so this node must stop", cause);
+    }
+  }
+}

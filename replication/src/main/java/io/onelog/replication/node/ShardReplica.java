@@ -1,0 +1,219 @@
+package io.onelog.replication.node;
+
+import static io.onelog.core.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.EntryVisitor;
+import io.onelog.replication.ReadListener;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ResultCallback;
+import io.onelog.replication.ShardStateMachine;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.leader.Leadership;
+import io.onelog.replication.log.EpochHistories;
+import io.onelog.replication.log.RecordReader;
+import io.onelog.replication.log.ReplicaLog;
+import io.onelog.storage.IoClass;
+import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Presents a log and its current role as a {@link Replica}. */
+final class ShardReplica implements Replica {
+  private final ShardId shardId;
+  private final NodeServices services;
+  private final ReplicationContext context;
+  private final ShardStateMachine stateMachine;
+  private final ReplicaLog log;
+  private final RecordReader reader;
+  private final ReplicaRole role;
+  private boolean progressQueued;
+  private boolean closed;
+  private long appliedCommitIndex;
+  private long announcedCommitIndex;
+
+  ShardReplica(NodeServices services, StreamInfo stream, ShardId shardId) {
+    this.shardId = shardId;
+    this.services = services;
+    this.context = services.context();
+    this.stateMachine = services.stateMachineFactory().createStateMachine(this, stream);
+    this.log =
+        new ReplicaLog(
+            context, context.getStore().openLog(shardId), stateMachine, this::queueProgress);
+    this.reader = new RecordReader(context.getLoop(), log);
+    this.role = new ReplicaRole(services, log, stream.shards().get(shardId.index()));
+    log.getDriver().restoreState();
+  }
+
+  ReplicaLog getLog() {
+    return log;
+  }
+
+  ReplicaRole getRole() {
+    return role;
+  }
+
+  /** Tells the state machine what has happened, and returns whether the commit index rose. */
+  boolean dispatchProgress() {
+    progressQueued = false;
+    if (closed) {
+      return false;
+    }
+    Leadership leadership = role.getLeadership();
+    if (leadership != null) {
+      leadership.checkReadiness();
+    }
+    long commitIndex = log.getCommitIndex();
+    if (commitIndex != appliedCommitIndex && log.getDriver().isCurrent()) {
+      appliedCommitIndex = commitIndex;
+      stateMachine.onCommit(commitIndex);
+    }
+    boolean hasRisen = commitIndex > announcedCommitIndex;
+    announcedCommitIndex = commitIndex;
+    return hasRisen;
+  }
+
+  void close() {
+    role.close();
+    closed = true;
+    log.close();
+  }
+
+  @Override
+  public ShardId getShardId() {
+    return shardId;
+  }
+
+  @Override
+  public ShardStateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return getReadyLeadership() != null;
+  }
+
+  @Override
+  public boolean isWritable() {
+    Leadership leadership = role.getLeadership();
+    return leadership != null && leadership.isWritable();
+  }
+
+  @Override
+  public int getLeaderEpoch() {
+    return role.getEpoch();
+  }
+
+  @Override
+  public long getLastIndex() {
+    return log.getLastIndex();
+  }
+
+  @Override
+  public long getCommitIndex() {
+    return log.getCommitIndex();
+  }
+
+  @Override
+  public long getEndOffset() {
+    return log.getStoredLog().getEndOffset();
+  }
+
+  @Override
+  public long getCommitOffset() {
+    return log.getCommitOffset();
+  }
+
+  @Override
+  public long getLogStartOffset() {
+    return log.getLogStartOffset();
+  }
+
+  @Override
+  public void requestFlush() {
+    Leadership leadership = role.getLeadership();
+    if (leadership != null) {
+      leadership.requestFlush();
+    }
+  }
+
+  @Override
+  public long append(ByteBuffer state, ByteBuffer records, int recordCount, long maxTimestamp) {
+    Leadership leadership = role.getLeadership();
+    checkInvariant(
+        leadership != null,
+        "append of recordCount=%d in epoch=%d without leadership, shardId=%s",
+        recordCount,
+        role.getEpoch(),
+        shardId);
+    return requireNonNull(leadership).appendData(state, records, recordCount, maxTimestamp);
+  }
+
+  @Override
+  public void confirmLeadership(ResultCallback callback) {
+    Leadership leadership = getReadyLeadership();
+    if (leadership == null) {
+      context.getLoop().execute(() -> callback.onResult(false));
+    } else {
+      leadership.confirmLeadership(callback);
+    }
+  }
+
+  @Override
+  public void advanceLogStart(long offset, ResultCallback callback) {
+    Leadership leadership = getReadyLeadership();
+    if (leadership == null) {
+      context.getLoop().execute(() -> callback.onResult(false));
+    } else {
+      leadership.advanceLogStart(offset, callback);
+    }
+  }
+
+  @Override
+  public boolean canServeReads() {
+    return !closed && role.isIntactMember();
+  }
+
+  @Override
+  public boolean isLeaderReachable() {
+    int leaderId = role.getLeaderId();
+    return leaderId == context.getNodeId()
+        || (leaderId != ShardInfo.NO_NODE && services.isNodeConnected().test(leaderId));
+  }
+
+  @Override
+  public long readCachedRecords(long offset, int maxBytes, EntryVisitor visitor) {
+    return reader.readCachedRecords(offset, maxBytes, visitor);
+  }
+
+  @Override
+  public void readRecords(long offset, int maxBytes, IoClass ioClass, ReadListener listener) {
+    reader.readRecords(offset, maxBytes, ioClass, listener);
+  }
+
+  @Override
+  public void findOffsetByTimestamp(long timestampMillis, LongConsumer callback) {
+    reader.findOffsetByTimestamp(timestampMillis, callback);
+  }
+
+  @Override
+  public @Nullable EpochEnd getEndOffsetForEpoch(int epoch) {
+    return epoch > role.getEpoch() ? null : EpochHistories.findEpochEnd(log.getStoredLog(), epoch);
+  }
+
+  private @Nullable Leadership getReadyLeadership() {
+    Leadership leadership = role.getLeadership();
+    return leadership != null && leadership.isReady() ? leadership : null;
+  }
+
+  private void queueProgress() {
+    if (!progressQueued) {
+      progressQueued = true;
+      services.commitDispatcher().enqueueReplica(this);
+    }
+  }
+}
