@@ -3,10 +3,22 @@ package io.onelog.storage;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 
 /** An entry whose bytes follow from its fields. */
 public record TestEntry(
     int epoch, long index, long baseOffset, int recordCount, long timestamp, int payloadBytes) {
+  /** Returns {@code count} entries of one record each, whose timestamps equal their indexes. */
+  public static List<TestEntry> createSequence(
+      int epoch, long firstIndex, long baseOffset, int count, int payloadBytes) {
+    return LongStream.range(0, count)
+        .mapToObj(
+            i ->
+                new TestEntry(
+                    epoch, firstIndex + i, baseOffset + i, 1, firstIndex + i, payloadBytes))
+        .toList();
+  }
+
   /** Returns {@code entries} back to back. */
   public static ByteBuffer encodeAll(List<TestEntry> entries) {
     ByteBuffer buffer =

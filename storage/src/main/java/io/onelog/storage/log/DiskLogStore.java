@@ -60,7 +60,7 @@ public final class DiskLogStore implements LogStore {
     }
     DiskLogStore store = new DiskLogStore(environment, fileSystem, config, files);
     store.journal.recover(files.manifest(), files.wal().isDamaged());
-    StoreFiles.deleteUnusedFiles(fileSystem, store.state.collectPaths());
+    StoreFiles.deleteUnusedFiles(fileSystem, store.state.collectRecoveredPaths());
     if (files.manifest().walBytes() != config.walBytes()) {
       LOG.info("Resizing the write-ahead log to walBytes={}", config.walBytes());
       store.journal.getCheckpointer().drainAtStartup();

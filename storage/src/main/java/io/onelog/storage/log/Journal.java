@@ -27,6 +27,12 @@ final class Journal implements WriteAheadLog.Listener {
   private static final ShardId WHOLE_STORE = new ShardId(-1, -1);
   private static final RecordCodec<LogChange> CODEC = RecordCodec.of(LogChange.class);
 
+  /**
+   * Damage to a frame looks like a tear until a later frame says that it was durable. So an idle
+   * log follows its last change with this many more syncs, of empty frames if need be.
+   */
+  private static final int SUCCESSOR_COUNT = 2;
+
   private record LogEnd(LogState log, long lastIndex, int truncationCount) {}
 
   private record FrameEffects(long endPosition, List<LogEnd> logEnds, List<Runnable> actions) {}
@@ -45,10 +51,7 @@ final class Journal implements WriteAheadLog.Listener {
   private final List<LogState> durableLogs = new ArrayList<>();
   private boolean lazySyncScheduled;
 
-  /**
-   * Whether the newest durable frame holds changes, so that damage to it would look like a tear.
-   */
-  private boolean needsSuccessorFrame;
+  private int missingSuccessorCount;
 
   Journal(
       Environment environment,
@@ -91,7 +94,7 @@ final class Journal implements WriteAheadLog.Listener {
       setStoreDamaged(true);
       wal.syncAtStartup();
     }
-    needsSuccessorFrame = true;
+    missingSuccessorCount = SUCCESSOR_COUNT;
     scheduleLazySync();
   }
 
@@ -174,14 +177,16 @@ final class Journal implements WriteAheadLog.Listener {
   @Override
   public void onDurable(long position) {
     latency.recordEnd();
-    needsSuccessorFrame = false;
+    missingSuccessorCount = Math.max(0, missingSuccessorCount - 1);
     while (!closedFrames.isEmpty() && closedFrames.getFirst().endPosition <= position) {
       FrameEffects frame = closedFrames.removeFirst();
-      needsSuccessorFrame |= !frame.logEnds.isEmpty();
+      if (!frame.logEnds.isEmpty()) {
+        missingSuccessorCount = SUCCESSOR_COUNT;
+      }
       reportDurableLogs(frame.logEnds);
       frame.actions.forEach(Runnable::run);
     }
-    if (needsSuccessorFrame) {
+    if (missingSuccessorCount > 0) {
       scheduleLazySync();
     }
     checkpointer.startIfDue();
@@ -233,7 +238,7 @@ final class Journal implements WriteAheadLog.Listener {
       }
     }
     unwrittenCommitPoints.clear();
-    if (needsSuccessorFrame) {
+    if (missingSuccessorCount > 0) {
       wal.appendEmptyFrame();
     }
     sync();

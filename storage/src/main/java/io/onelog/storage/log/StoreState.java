@@ -95,10 +95,13 @@ final class StoreState {
     }
   }
 
-  /** Returns the path of every segment, index and snapshot file that is in use. */
-  Set<String> collectPaths() {
+  /**
+   * Returns the paths that recovery must keep. The files that it has laid replayed entries out in
+   * are not among them: a boot that left no frame behind may have written files of the same names.
+   */
+  Set<String> collectRecoveredPaths() {
     Set<String> paths = new HashSet<>();
-    for (SegmentFile file : files.getAll()) {
+    for (SegmentFile file : files.getRecoveredFiles()) {
       paths.add(file.getPath());
       paths.add(file.getIndexPath());
     }

@@ -5,7 +5,6 @@ import io.onelog.storage.segment.SegmentFile.Source;
 import io.onelog.storage.wal.WalBuffer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,8 +54,9 @@ public final class SegmentFiles {
     return nextFileId++;
   }
 
-  public Collection<SegmentFile> getAll() {
-    return filesById.values();
+  /** Returns the files in use that earlier boots wrote. */
+  public List<SegmentFile> getRecoveredFiles() {
+    return filesById.values().stream().filter(file -> !activeFiles.contains(file)).toList();
   }
 
   /** Keeps {@code file} from being deleted until a matching {@link #release}. */

@@ -1,17 +1,17 @@
 package io.onelog.storage.log;
 
-import static io.onelog.storage.log.StoreFixture.adaptRead;
-import static io.onelog.storage.log.StoreFixture.adaptWrite;
+import static io.onelog.storage.TestCallbacks.adaptRead;
+import static io.onelog.storage.TestCallbacks.adaptWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.ShardLog;
+import io.onelog.storage.TestCallbacks.Damaged;
+import io.onelog.storage.TestCallbacks.Entries;
+import io.onelog.storage.TestCallbacks.NotFound;
+import io.onelog.storage.TestCallbacks.ReadResult;
 import io.onelog.storage.TestEntry;
-import io.onelog.storage.log.StoreFixture.Damaged;
-import io.onelog.storage.log.StoreFixture.Entries;
-import io.onelog.storage.log.StoreFixture.NotFound;
-import io.onelog.storage.log.StoreFixture.ReadResult;
 import java.nio.ByteBuffer;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;

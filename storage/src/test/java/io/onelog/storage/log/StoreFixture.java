@@ -1,10 +1,8 @@
 package io.onelog.storage.log;
 
 import io.onelog.storage.LogStore;
-import io.onelog.storage.ReadCallback;
 import io.onelog.storage.ShardLog;
 import io.onelog.storage.StorageConfig;
-import io.onelog.storage.WriteCallback;
 import io.onelog.testkit.PowerLossError;
 import io.onelog.testkit.SimulatedDisk;
 import io.onelog.testkit.SimulatedHost;
@@ -12,7 +10,6 @@ import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,14 +19,6 @@ import java.util.function.Consumer;
 /** A store on a simulated host. */
 final class StoreFixture implements LogStore.Listener {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
-
-  sealed interface ReadResult {}
-
-  record Entries(ByteBuffer bytes) implements ReadResult {}
-
-  record NotFound() implements ReadResult {}
-
-  record Damaged(long firstIndex, long lastIndex) implements ReadResult {}
 
   private final Simulator simulator;
   private final SimulatedHost host;
@@ -42,39 +31,6 @@ final class StoreFixture implements LogStore.Listener {
     this.durabilityListener = durabilityListener;
     simulator = new Simulator(seed);
     host = simulator.getHost("node");
-  }
-
-  static ReadCallback adaptRead(Consumer<ReadResult> consumer) {
-    return new ReadCallback() {
-      @Override
-      public void onEntries(ByteBuffer entries) {
-        consumer.accept(new Entries(ByteBuffer.allocate(entries.remaining()).put(entries).flip()));
-      }
-
-      @Override
-      public void onNotFound() {
-        consumer.accept(new NotFound());
-      }
-
-      @Override
-      public void onDamaged(long firstIndex, long lastIndex) {
-        consumer.accept(new Damaged(firstIndex, lastIndex));
-      }
-    };
-  }
-
-  static WriteCallback adaptWrite(Consumer<Boolean> consumer) {
-    return new WriteCallback() {
-      @Override
-      public void onAppended(ByteBuffer entries) {
-        consumer.accept(true);
-      }
-
-      @Override
-      public void onRejected() {
-        consumer.accept(false);
-      }
-    };
   }
 
   /** Starts a process, and another for as long as the power fails during recovery. */

@@ -1,6 +1,6 @@
 package io.onelog.storage.log;
 
-import static io.onelog.storage.log.StoreFixture.adaptWrite;
+import static io.onelog.storage.TestCallbacks.adaptWrite;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,261 @@
+package io.onelog.storage.log;
+
+import static io.onelog.storage.TestCallbacks.adaptRead;
+import static io.onelog.storage.TestCallbacks.adaptWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import io.onelog.core.ShardId;
+import io.onelog.storage.Entry;
+import io.onelog.storage.IoClass;
+import io.onelog.storage.LogStore;
+import io.onelog.storage.ShardLog;
+import io.onelog.storage.Snapshot;
+import io.onelog.storage.StorageConfig;
+import io.onelog.storage.TestCallbacks.Damaged;
+import io.onelog.storage.TestCallbacks.Entries;
+import io.onelog.storage.TestCallbacks.ReadResult;
+import io.onelog.storage.TestEntry;
+import io.onelog.storage.segment.DataPaths;
+import io.onelog.testkit.SimulatedDisk;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DiskLogStoreTest {
+  private static final ShardId SHARD = new ShardId(1, 0);
+  private static final int PAYLOAD_BYTES = 1000;
+
+  /** Enough entries to push the first ones out of the cache. */
+  private static final int MANY_ENTRIES = 600;
+
+  private final StoreFixture fixture = new StoreFixture(1, _ -> {});
+  private final SimulatedDisk disk = fixture.getDisk();
+  private LogStore store;
+  private ShardLog log;
+
+  @BeforeEach
+  void restart() {
+    fixture.losePower();
+    store = fixture.start(StorageConfig.SMALL);
+    log = store.openLog(SHARD);
+  }
+
+  @Test
+  void shouldRejectEntryThatDoesNotContinueLog() {
+    assertThatIllegalStateException()
+        .isThrownBy(() -> log.append(new TestEntry(1, 2, 0, 1, 0, 10).encode()))
+        .withMessageContaining("index=2");
+  }
+
+  @Test
+  void shouldCutLastFrameSilentlyIfNoLaterFrameVouchesForIt() {
+    appendDurably(1);
+    appendDurably(1);
+    flipBitInSecondFrame();
+
+    restart();
+
+    assertThat(log.getLastIndex()).isEqualTo(1);
+    assertThat(log.isDamaged()).isFalse();
+  }
+
+  @Test
+  void shouldKeepLogsDamagedAcrossRestartsUntilCleared() {
+    appendDurably(1);
+    appendDurably(1);
+    fixture.runUntilIdle();
+    flipBitInSecondFrame();
+
+    restart();
+    restart();
+    assertThat(log.getLastIndex()).isEqualTo(1);
+    assertThat(log.isDamaged()).isTrue();
+    assertThat(store.openLog(new ShardId(1, 1)).isDamaged()).isTrue();
+
+    log.clearDamaged();
+    store.clearDamaged();
+    fixture.runUntilIdle();
+    restart();
+    assertThat(log.isDamaged()).isFalse();
+    assertThat(store.openLog(new ShardId(1, 1)).isDamaged()).isTrue();
+    assertThat(store.openLog(new ShardId(1, 2)).isDamaged()).isFalse();
+  }
+
+  @Test
+  void shouldRecoverFromSecondCopyOfManifest() {
+    appendDurably(MANY_ENTRIES);
+    fixture.runUntilIdle();
+    disk.flipBit(DataPaths.MANIFEST, 100);
+
+    restart();
+
+    assertThat(log.isDamaged()).isFalse();
+    assertThat(log.getLastIndex()).isEqualTo(MANY_ENTRIES);
+  }
+
+  @Test
+  void shouldRebuildMissingIndexFiles() {
+    appendDurably(MANY_ENTRIES);
+    fixture.runUntilIdle();
+    assertThat(fixture.listFiles(".index")).isNotEmpty().allSatisfy(fixture::deleteFile);
+
+    restart();
+
+    assertThat(readEntry(10)).isEqualTo(new Entries(encodeEntries(10, 1)));
+  }
+
+  @Test
+  void shouldReportDamagedEntryAndServeItAfterRepair() {
+    appendDurably(MANY_ENTRIES);
+    fixture.runUntilIdle();
+    disk.flipBit(fixture.listFiles(".segment").getFirst(), 8 * (2 * PAYLOAD_BYTES + 500));
+    assertThat(readEntry(3)).isEqualTo(new Damaged(3, 3));
+
+    boolean repaired =
+        fixture.awaitResult(done -> log.repair(encodeEntries(3, 1), adaptWrite(done)));
+    fixture.runUntilIdle();
+    restart();
+
+    assertThat(repaired).isTrue();
+    assertThat(readEntry(3)).isEqualTo(new Entries(encodeEntries(3, 1)));
+  }
+
+  @Test
+  void shouldRejectRepairFromAnotherEpoch() {
+    appendDurably(3);
+    ByteBuffer divergent = TestEntry.encodeAll(TestEntry.createSequence(2, 3, 2, 1, PAYLOAD_BYTES));
+
+    assertThat(fixture.<Boolean>awaitResult(done -> log.repair(divergent, adaptWrite(done))))
+        .isFalse();
+  }
+
+  @Test
+  void shouldNotEvictTailForBulkAppendsOrColdReads() {
+    appendDurably(MANY_ENTRIES);
+    for (long index = 1; index <= MANY_ENTRIES; index++) {
+      assertThat(readEntry(index)).isInstanceOf(Entries.class);
+    }
+    ByteBuffer bulk = encodeEntries(MANY_ENTRIES + 1, MANY_ENTRIES);
+    log.appendBulk(bulk, adaptWrite(_ -> {}));
+    fixture.runUntil(() -> log.getDurableIndex() == 2 * MANY_ENTRIES);
+
+    assertThat(log.readCached(1, new Entry())).isFalse();
+    assertThat(log.readCached(MANY_ENTRIES, new Entry())).isTrue();
+    assertThat(log.readCached(MANY_ENTRIES + 1, new Entry())).isFalse();
+  }
+
+  @Test
+  void shouldPersistCommitPointWithoutExplicitSync() {
+    appendDurably(5);
+    log.setCommitPoint(4, 4);
+    fixture.getSimulator().runFor(Duration.ofSeconds(1));
+
+    restart();
+
+    assertThat(log.getCommitIndex()).isEqualTo(4);
+  }
+
+  @Test
+  void shouldKeepSnapshotThroughResetAndWithholdItWhenDamaged() {
+    Snapshot snapshot = new Snapshot(50, new byte[] {1, 2, 3});
+    fixture.<Boolean>awaitResult(done -> log.writeSnapshot(snapshot, done));
+    log.reset(51, 70, List.of());
+    fixture.runUntilIdle();
+    restart();
+    assertThat(fixture.awaitResult(log::readSnapshot))
+        .usingRecursiveComparison()
+        .isEqualTo(snapshot);
+
+    disk.flipBit(fixture.listFiles(".snapshot").getFirst(), 70);
+
+    assertThat(fixture.awaitResult(log::readSnapshot)).isNull();
+  }
+
+  @Test
+  void shouldRefuseWritesOnFullDiskUntilRetentionFreesSpace() {
+    disk.setCapacityBytes(disk.getUsedBytes() + MANY_ENTRIES * PAYLOAD_BYTES);
+    while (store.isAcceptingWrites()) {
+      appendDurably(10);
+    }
+    fixture.runUntilIdle();
+    assertThat(store.isAcceptingWrites()).isFalse();
+    assertThat(readEntry(1)).isEqualTo(new Entries(encodeEntries(1, 1)));
+
+    appendDurably(1);
+    log.deleteSegmentsBefore(log.getLastIndex() / 2);
+    fixture.runUntilIdle();
+
+    assertThat(store.isAcceptingWrites()).isTrue();
+    assertThat(fixture.getFailures()).isEmpty();
+  }
+
+  @Test
+  void shouldReportNothingDurableAfterSyncFailure() {
+    appendDurably(1);
+    disk.failNextSync();
+
+    appendEntries(1);
+    fixture.runUntilIdle();
+    appendEntries(1);
+    fixture.runUntilIdle();
+
+    assertThat(fixture.getFailures()).hasSize(1);
+    assertThat(log.getDurableIndex()).isEqualTo(1);
+    assertThat(store.isAcceptingWrites()).isFalse();
+  }
+
+  @Test
+  void shouldRecoverThousandsOfShards() {
+    int shardCount = 3000;
+    for (int shard = 0; shard < shardCount; shard++) {
+      log = store.openLog(new ShardId(1, shard));
+      appendEntries(1);
+    }
+    fixture.runUntilIdle();
+
+    restart();
+
+    assertThat(store.getShardIds()).hasSize(shardCount);
+    assertThat(store.getShardIds()).allMatch(id -> store.openLog(id).getLastIndex() == 1);
+  }
+
+  @Test
+  void shouldWriteNothingWhileIdle() {
+    appendDurably(1);
+    fixture.runUntilIdle();
+    disk.losePowerAfter(0);
+
+    fixture.getSimulator().runFor(Duration.ofMinutes(1));
+
+    assertThat(fixture.getProcess().isAlive()).isTrue();
+  }
+
+  private void appendEntries(int count) {
+    TestEntry.createSequence(1, log.getLastIndex() + 1, log.getEndOffset(), count, PAYLOAD_BYTES)
+        .forEach(entry -> log.append(entry.encode()));
+  }
+
+  private void appendDurably(int count) {
+    appendEntries(count);
+    store.sync();
+    fixture.runUntil(() -> log.getDurableIndex() == log.getLastIndex());
+  }
+
+  /** A frame of one entry takes three sectors. */
+  private void flipBitInSecondFrame() {
+    disk.flipBit(DataPaths.WAL, 8 * 4 * SimulatedDisk.SECTOR_BYTES);
+  }
+
+  private ReadResult readEntry(long index) {
+    return fixture.awaitResult(
+        done -> log.readByIndex(index, 0, IoClass.HISTORICAL, adaptRead(done)));
+  }
+
+  private static ByteBuffer encodeEntries(long firstIndex, int count) {
+    return TestEntry.encodeAll(
+        TestEntry.createSequence(1, firstIndex, firstIndex - 1, count, PAYLOAD_BYTES));
+  }
+}
