@@ -29,16 +29,16 @@ final class WorkerPool implements Closeable {
   private static final int ACCEPT_BACKLOG = 1_024;
 
   /**
-   * A small, reused young generation avoids first touches of memory during the run, and the
-   * parallel collector pauses for a few milliseconds, since almost nothing survives.
+   * A collector pause would count as broker latency, and the parallel collector pauses for 10 to 30
+   * ms with 18,000 connections. Pre-touching keeps page faults out of the run.
    */
   private static final List<String> WORKER_JVM_OPTIONS =
       List.of(
-          "-XX:+UseParallelGC",
-          "-XX:ParallelGCThreads=4",
+          "-XX:+UseZGC",
+          "-XX:+AlwaysPreTouch",
           "-XX:+ExitOnOutOfMemoryError",
-          "-Xmn128m",
-          "-Xms320m",
+          "-XX:SoftMaxHeapSize=512m",
+          "-Xms512m",
           "-Xmx2g",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",

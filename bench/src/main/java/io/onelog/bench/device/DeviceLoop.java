@@ -2,6 +2,8 @@ package io.onelog.bench.device;
 
 import io.netty.handler.codec.mqtt.MqttConnAckVariableHeader;
 import io.onelog.bench.audit.Ledgers;
+import io.onelog.bench.metrics.Latency;
+import io.onelog.bench.metrics.LatencyRecorder;
 import io.onelog.bench.task.TaskContext;
 import io.onelog.bench.workload.ArrivalQueue;
 import io.onelog.bench.workload.DeviceRange;
@@ -30,6 +32,7 @@ final class DeviceLoop {
   private final DeviceRange range;
   private final List<Device> devices;
   private final ArrivalQueue arrivals;
+  private final LatencyRecorder lag;
   private final CountDownLatch unreadyDevices;
   private volatile boolean drained;
   private boolean stopped;
@@ -44,6 +47,7 @@ final class DeviceLoop {
             .mapToObj(index -> new Device(context, index))
             .toList();
     this.arrivals = new ArrivalQueue(task.readingSchedule(), range);
+    this.lag = task.metrics().createRecorder(Latency.GENERATOR_LAG);
     this.unreadyDevices = new CountDownLatch(range.getSize());
   }
 
@@ -70,6 +74,7 @@ final class DeviceLoop {
     long nowNanos = context.task().clock().getElapsedNanos();
     int count = 0;
     for (; count < MAX_READINGS_PER_TIMER && arrivals.getNextDueNanos() <= nowNanos; count++) {
+      lag.recordLatency(arrivals.getNextDueNanos(), context.task().clock().getElapsedNanos());
       devices.get(arrivals.removeNext() - range.start()).publishReading();
     }
     long delayNanos;

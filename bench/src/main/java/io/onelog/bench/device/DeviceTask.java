@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 public final class DeviceTask implements LoadTask {
   private static final Logger LOG = LoggerFactory.getLogger(DeviceTask.class);
 
-  /** About half of what one loop sustains; nearly all of its time is in socket system calls. */
-  private static final int READINGS_PER_SECOND_PER_LOOP = 25_000;
+  /** A loop saturates near 25,000/s, mostly in system calls. See journal/09-load-generator.md. */
+  private static final int READINGS_PER_SECOND_PER_LOOP = 10_000;
 
   private static final long DELETION_TIMEOUT_SECONDS = 20;
 
@@ -39,7 +39,7 @@ public final class DeviceTask implements LoadTask {
         Math.clamp(
             Math.ceilDiv(rate, READINGS_PER_SECOND_PER_LOOP),
             1,
-            Runtime.getRuntime().availableProcessors());
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3));
     this.range = range;
     this.group =
         new MultiThreadIoEventLoopGroup(

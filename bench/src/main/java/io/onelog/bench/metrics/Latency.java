@@ -7,7 +7,12 @@ public enum Latency {
   /** Ends when a device receives a command. */
   COMMAND("command", 200),
   /** Ends when a consumer's poll returns a reading. */
-  CONSUMER("publish-to-consumer", 1_000);
+  CONSUMER("publish-to-consumer", 1_000),
+  /**
+   * Ends when a device's event loop handles a due reading. It is included in the reading's other
+   * latencies, and shows whether the load generator itself is overloaded.
+   */
+  GENERATOR_LAG("generator lag", 50);
 
   private final String label;
   private final int gateMs;
