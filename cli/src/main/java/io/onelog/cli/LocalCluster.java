@@ -1,0 +1,183 @@
+package io.onelog.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.server.http.ClusterStatus;
+import io.onelog.server.http.HttpApi;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Runs each node of a {@link LocalLayout} as its own process, and stops them when this JVM exits.
+ */
+final class LocalCluster implements AutoCloseable {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final LocalLayout layout;
+  private final FileChannel lockFile;
+  private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
+  private final HttpClient httpClient = HttpClient.newHttpClient();
+
+  private LocalCluster(LocalLayout layout, FileChannel lockFile) {
+    this.layout = layout;
+    this.lockFile = lockFile;
+  }
+
+  /** Starts the nodes, waits until every shard is writable, and writes {@code cluster.json}. */
+  static LocalCluster start(LocalLayout layout) throws IOException, InterruptedException {
+    Files.createDirectories(layout.directory());
+    FileChannel lockFile =
+        FileChannel.open(
+            layout.directory().resolve("local.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
+    if (lockFile.tryLock() == null) {
+      lockFile.close();
+      throw new IOException("another `onelog local` is using " + layout.directory());
+    }
+    Files.deleteIfExists(layout.getClusterFile());
+    LocalCluster cluster = new LocalCluster(layout, lockFile);
+    Runtime.getRuntime().addShutdownHook(new Thread(cluster::stopNodes, "shutdown"));
+    for (LocalLayout.Node node : layout.listNodes()) {
+      Files.writeString(Path.of(node.config()), layout.formatConfig(node));
+      Files.deleteIfExists(Path.of(node.pidFile()));
+      cluster.startNode(node);
+    }
+    cluster.awaitReadiness();
+    String json =
+        HttpApi.createJsonMapper()
+            .writerWithDefaultPrettyPrinter()
+            .writeValueAsString(new LocalLayout.ClusterFile(layout.listNodes()));
+    AtomicFiles.writeString(layout.getClusterFile(), json + "\n");
+    return cluster;
+  }
+
+  void startNode(LocalLayout.Node node) throws IOException {
+    String launcher =
+        requireNonNull(
+            System.getProperty("onelog.launcher"), "onelog.launcher is not set; run bin/onelog");
+    processes.put(
+        node.id(),
+        new ProcessBuilder(launcher, "server", "--config", node.config())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(layout.getLogFile(node.id()).toFile()))
+            .start());
+  }
+
+  Process getProcess(int nodeId) {
+    return requireNonNull(processes.get(nodeId));
+  }
+
+  ClusterStatus fetchStatus(LocalLayout.Node node) throws IOException, InterruptedException {
+    return HttpApi.createJsonMapper()
+        .readValue(fetchPath(node, "/v1/cluster").body(), ClusterStatus.class);
+  }
+
+  private void awaitReadiness() throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+    for (LocalLayout.Node node : layout.listNodes()) {
+      while (!isReady(node)) {
+        checkProcesses();
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IOException(
+              "node %d was not ready within %d s; see %s"
+                  .formatted(node.id(), START_TIMEOUT.toSeconds(), layout.getLogFile(node.id())));
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  private void checkProcesses() throws IOException {
+    for (Map.Entry<Integer, Process> entry : processes.entrySet()) {
+      if (!entry.getValue().isAlive()) {
+        Path logFile = layout.getLogFile(entry.getKey());
+        String lastLine =
+            Files.readAllLines(logFile).reversed().stream()
+                .filter(line -> !line.startsWith("\t"))
+                .findFirst()
+                .orElse("");
+        throw new IOException(
+            "node %d exited with code %d; %s ends with:%n%s"
+                .formatted(entry.getKey(), entry.getValue().exitValue(), logFile, lastLine));
+      }
+    }
+  }
+
+  /**
+   * The pid file shows that the answer comes from this cluster's node and not from another program
+   * on its port.
+   */
+  private boolean isReady(LocalLayout.Node node) throws InterruptedException {
+    try {
+      return Files.exists(Path.of(node.pidFile()))
+          && fetchPath(node, "/health/ready").statusCode() == HttpURLConnection.HTTP_OK;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private HttpResponse<String> fetchPath(LocalLayout.Node node, String path)
+      throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://" + node.http() + path))
+            .timeout(REQUEST_TIMEOUT)
+            .build();
+    return httpClient.send(request, HttpResponse.BodyHandlers.ofString());
+  }
+
+  /**
+   * Stops this object's processes, and nodes that were restarted by hand from the same
+   * configuration.
+   */
+  private void stopNodes() {
+    List<ProcessHandle> handles =
+        Stream.concat(
+                processes.values().stream().map(Process::toHandle),
+                layout.listNodes().stream().flatMap(node -> findRunningNode(node).stream()))
+            .distinct()
+            .toList();
+    handles.forEach(ProcessHandle::destroy);
+    CompletableFuture.allOf(
+            handles.stream().map(ProcessHandle::onExit).toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> true)
+        .completeOnTimeout(false, STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+        .join();
+    handles.forEach(ProcessHandle::destroyForcibly);
+  }
+
+  private static Optional<ProcessHandle> findRunningNode(LocalLayout.Node node) {
+    try {
+      return ProcessHandle.of(Long.parseLong(Files.readString(Path.of(node.pidFile())).strip()))
+          .filter(process -> process.info().commandLine().orElse("").endsWith(node.config()));
+    } catch (IOException | NumberFormatException _) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopNodes();
+    httpClient.close();
+    lockFile.close();
+  }
+}

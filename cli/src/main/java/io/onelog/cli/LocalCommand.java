@@ -1,0 +1,63 @@
+package io.onelog.cli;
+
+import io.onelog.metadata.ClusterSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code onelog local}. */
+@Command(
+    name = "local",
+    showDefaultValues = true,
+    sortOptions = false,
+    description =
+        "Runs a cluster on loopback, one process per node, until interrupted. Node N listens on MQTT 1883+N, Kafka 9092+N, HTTP 8080+N and cluster port 7070+N, plus the offset.")
+final class LocalCommand implements Callable<Integer> {
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER,
+      description = "Holds data, configuration, logs and cluster.json. Existing data is reopened.")
+  private Path dataDirectory = Path.of("");
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Nodes with storage and a gateway.")
+  private int nodeCount = ClusterSettings.DEFAULT.initialNodeCount();
+
+  @Option(names = "--gateways", paramLabel = "N", description = "Additional gateway-only nodes.")
+  private int gatewayCount;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Shards of each initial stream.")
+  private int shardCount = ClusterSettings.DEFAULT.shardCount();
+
+  @Option(names = "--port-offset", paramLabel = "N", description = "Added to every port.")
+  private int portOffset;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LocalLayout layout =
+        new LocalLayout(dataDirectory, nodeCount, gatewayCount, shardCount, portOffset);
+    try (LocalCluster cluster = LocalCluster.start(layout)) {
+      for (LocalLayout.Node node : layout.listNodes()) {
+        System.out.printf(
+            "node %d  mqtt %s  kafka %s  http %s%n",
+            node.id(), node.mqtt(), Objects.requireNonNullElse(node.kafka(), "-"), node.http());
+        var _ =
+            cluster
+                .getProcess(node.id())
+                .onExit()
+                .thenAccept(
+                    process ->
+                        System.out.printf(
+                            "node %d exited with code %d; to restart it: onelog server --config %s%n",
+                            node.id(), process.exitValue(), node.config()));
+      }
+      System.out.println("Ready: " + layout.getClusterFile() + ". Press Ctrl-C to stop.");
+      Thread.currentThread().join();
+    }
+    return 0;
+  }
+}

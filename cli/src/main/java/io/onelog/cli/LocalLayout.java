@@ -1,0 +1,144 @@
+package io.onelog.cli;
+
+import io.onelog.metadata.ClusterSettings;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.server.config.ConfigException;
+import io.onelog.server.config.NodeConfigReader;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files, ports and roles of a cluster on loopback. The first {@code nodeCount} nodes are
+ * combined nodes, and the rest are gateways.
+ */
+record LocalLayout(
+    Path directory, int nodeCount, int gatewayCount, int shardCount, int portOffset) {
+  private static final int VOTER_COUNT = 3;
+  private static final int MAX_PORT = 65_535;
+
+  /** More nodes would make the HTTP ports run into the Kafka ports. */
+  private static final int MAX_TOTAL_NODES = 1000;
+
+  /** One entry of {@code cluster.json}. A gateway has no Kafka address. */
+  record Node(
+      int id,
+      List<NodeRole> roles,
+      String mqtt,
+      @Nullable String kafka,
+      String http,
+      String config,
+      String dataDir,
+      String pidFile) {}
+
+  /** The contents of {@code cluster.json}. */
+  record ClusterFile(List<Node> nodes) {}
+
+  LocalLayout {
+    directory = directory.toAbsolutePath().normalize();
+    checkRange("--nodes", nodeCount, ShardInfo.MIN_ISR_SIZE, MAX_TOTAL_NODES);
+    checkRange("--gateways", gatewayCount, 0, MAX_TOTAL_NODES - nodeCount);
+    checkRange("--shards", shardCount, 1, ClusterSettings.MAX_SHARDS_PER_STREAM);
+    checkRange(
+        "--port-offset",
+        portOffset,
+        1 - NodeConfigReader.DEFAULT_MQTT_PORT,
+        MAX_PORT - NodeConfigReader.DEFAULT_KAFKA_PORT - nodeCount - gatewayCount);
+  }
+
+  private static void checkRange(String option, int value, int min, int max) {
+    if (value < min || value > max) {
+      throw new ConfigException("%s is %d; expected %d to %d".formatted(option, value, min, max));
+    }
+  }
+
+  Path getClusterFile() {
+    return directory.resolve("cluster.json");
+  }
+
+  Path getLogFile(int nodeId) {
+    return getNodePath(nodeId, ".log");
+  }
+
+  List<Node> listNodes() {
+    return IntStream.range(0, nodeCount + gatewayCount).mapToObj(this::describeNode).toList();
+  }
+
+  /** Returns the node's TOML. Its paths are relative to {@link #directory}. */
+  String formatConfig(Node node) {
+    return """
+        # Written by `onelog local` each time it starts.
+        node_id = %1$d
+        roles = [%2$s]
+        data_dir = "node-%1$d"
+        pid_file = "node-%1$d.pid"
+
+        [cluster]
+        listen = "%3$s"
+        controllers = [%4$s]
+        initial_storage_nodes = %5$d
+        shards = %6$d
+
+        [mqtt]
+        listen = "%7$s"
+
+        [kafka]
+        listen = "%8$s"
+
+        [http]
+        listen = "%9$s"
+        """
+        .formatted(
+            node.id(),
+            formatStrings(node.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT))),
+            formatAddress(NodeConfigReader.DEFAULT_CLUSTER_PORT, node.id()),
+            formatStrings(
+                IntStream.range(0, Math.min(nodeCount, VOTER_COUNT))
+                    .mapToObj(
+                        id -> id + "@" + formatAddress(NodeConfigReader.DEFAULT_CLUSTER_PORT, id))),
+            nodeCount,
+            shardCount,
+            node.mqtt(),
+            formatAddress(NodeConfigReader.DEFAULT_KAFKA_PORT, node.id()),
+            node.http());
+  }
+
+  private Node describeNode(int id) {
+    List<NodeRole> roles =
+        Stream.of(NodeRole.values())
+            .filter(
+                role ->
+                    switch (role) {
+                      case GATEWAY -> true;
+                      case STORAGE -> id < nodeCount;
+                      case CONTROLLER -> id < Math.min(nodeCount, VOTER_COUNT);
+                    })
+            .toList();
+    return new Node(
+        id,
+        roles,
+        formatAddress(NodeConfigReader.DEFAULT_MQTT_PORT, id),
+        id < nodeCount ? formatAddress(NodeConfigReader.DEFAULT_KAFKA_PORT, id) : null,
+        formatAddress(NodeConfigReader.DEFAULT_HTTP_PORT, id),
+        getNodePath(id, ".toml").toString(),
+        getNodePath(id, "").toString(),
+        getNodePath(id, ".pid").toString());
+  }
+
+  private Path getNodePath(int nodeId, String suffix) {
+    return directory.resolve("node-" + nodeId + suffix);
+  }
+
+  private String formatAddress(int basePort, int nodeId) {
+    return "127.0.0.1:" + (basePort + nodeId + portOffset);
+  }
+
+  private static String formatStrings(Stream<String> values) {
+    return values.collect(Collectors.joining("\", \"", "\"", "\""));
+  }
+}

@@ -1,0 +1,48 @@
+package io.onelog.cli;
+
+import io.onelog.metadata.NodeRefusedException;
+import io.onelog.server.Server;
+import io.onelog.server.config.NodeConfig;
+import io.onelog.server.config.NodeConfigReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code onelog server}. */
+@Command(name = "server", description = "Runs one node until it receives SIGTERM.")
+final class ServerCommand implements Callable<Integer> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerCommand.class);
+
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The node's TOML file. ONELOG_* variables override its keys.")
+  private Path configFile = Path.of("");
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeConfig config = NodeConfigReader.readConfig(configFile, System.getenv());
+    Server server = new Server(config, ServerCommand::haltProcess);
+    if (config.pidFile() != null) {
+      AtomicFiles.writeString(config.pidFile(), ProcessHandle.current().pid() + "\n");
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  /** Stops at once, with no handover, because the node's state can no longer be trusted. */
+  private static void haltProcess(Throwable failure) {
+    if (failure instanceof NodeRefusedException) {
+      LOGGER.error("{}", failure.getMessage());
+    } else {
+      LOGGER.error("Stopping after a fatal error", failure);
+    }
+    Runtime.getRuntime().halt(1);
+  }
+}

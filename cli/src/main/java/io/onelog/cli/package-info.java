@@ -1,0 +1,5 @@
+/** The {@code onelog} command and its subcommands. */
+@NullMarked
+package io.onelog.cli;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,116 @@
+package io.onelog.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.nio.file.Files;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.onelog");
+
+  private static final List<String> MODULES =
+      List.of(
+          "core",
+          "transport",
+          "storage",
+          "metadata",
+          "replication",
+          "stream",
+          "session",
+          "mqtt",
+          "kafka",
+          "server",
+          "bench",
+          "cli");
+
+  /** The packages that connect state machines to threads, sockets, files and the terminal. */
+  private static final String[] ADAPTER_PACKAGES =
+      toPackages(
+          Stream.of("transport.netty", "storage.disk", "metadata.ratis", "server", "bench", "cli"));
+
+  private static String[] toPackages(Stream<String> modules) {
+    return modules.map(module -> "io.onelog." + module + "..").toArray(String[]::new);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+      core,        ''
+      transport,   core
+      storage,     core
+      metadata,    core transport
+      replication, core transport storage metadata
+      stream,      core transport storage metadata replication
+      session,     core transport storage metadata replication stream
+      mqtt,        core transport metadata stream session
+      kafka,       core transport storage metadata replication stream
+      server,      core transport storage metadata replication stream session mqtt kafka
+      bench,       ''
+      """)
+  void shouldPointDependenciesTowardTheLog(String module, String dependencies) {
+    List<String> allowed = List.of((module + " " + dependencies).split(" "));
+    noClasses()
+        .that()
+        .resideInAPackage("io.onelog." + module + "..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(toPackages(MODULES.stream().filter(other -> !allowed.contains(other))))
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "org.apache.kafka.., kafka bench",
+    "org.apache.ratis.., metadata.ratis",
+    "io.netty.., transport.netty bench"
+  })
+  void shouldKeepLibraryBehindItsModule(String libraryPackage, String users) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(toPackages(Stream.of(users.split(" "))))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(libraryPackage)
+        .check(CLASSES);
+  }
+
+  @Test
+  void shouldKeepStateMachinesDeterministic() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(ADAPTER_PACKAGES)
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .callMethod(UUID.class, "randomUUID")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(
+            Thread.class,
+            ThreadLocalRandom.class,
+            CompletableFuture.class,
+            Executors.class,
+            Files.class)
+        .check(CLASSES);
+  }
+}

@@ -1,0 +1,66 @@
+package io.onelog.server;
+
+import io.onelog.core.Environment;
+import io.onelog.core.net.Network;
+import io.onelog.metadata.MutableMetadataView;
+import io.onelog.mqtt.MqttGateway;
+import io.onelog.server.config.ModuleConfigs;
+import io.onelog.server.config.NodeConfig;
+import io.onelog.session.client.GatewaySessionClient;
+import io.onelog.stream.client.PublishClient;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.InProcessNetwork;
+import io.onelog.transport.Messenger;
+import io.onelog.transport.NetworkMessenger;
+
+/**
+ * One gateway instance. It shares nothing with its {@link Node} but metadata images, so it may run
+ * on any loop.
+ */
+public final class GatewayRole {
+  private final MqttGateway gateway;
+
+  /**
+   * Starts gateway number {@code instance}, counted from 1. Call it on the loop of {@code
+   * environment}.
+   */
+  public GatewayRole(Node node, int instance, Environment environment, Network network) {
+    NodeConfig config = node.getConfig();
+    ModuleConfigs modules = config.modules();
+    Network clusterNetwork =
+        new InProcessNetwork(environment.loop(), network, node.getInProcessTarget());
+    Messenger messenger =
+        new NetworkMessenger(
+            environment,
+            clusterNetwork,
+            new Endpoint(config.nodeId(), instance),
+            modules.transport());
+    MutableMetadataView metadata = new MutableMetadataView();
+    node.forwardMetadata(
+        environment.loop(),
+        image -> {
+          image
+              .getNodes()
+              .forEach(peer -> messenger.setAddress(peer.id(), peer.descriptor().clusterAddress()));
+          metadata.publish(image);
+        });
+    gateway =
+        new MqttGateway(
+            environment,
+            modules.mqtt(),
+            config.nodeId(),
+            metadata,
+            PublishClient.create(environment, modules.publish(), messenger, metadata),
+            new GatewaySessionClient(environment, modules.session(), messenger, metadata));
+    gateway.listen(network, config.mqtt().bind());
+  }
+
+  public int getConnectionCount() {
+    return gateway.getConnectionCount();
+  }
+
+  /** Stops accepting and disconnects the devices. */
+  public void close() {
+    gateway.close();
+  }
+}

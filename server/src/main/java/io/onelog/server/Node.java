@@ -1,0 +1,137 @@
+package io.onelog.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.Environment;
+import io.onelog.core.disk.FileSystem;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.core.net.Network;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.consensus.ConsensusLog;
+import io.onelog.metadata.service.MetadataService;
+import io.onelog.replication.ReplicaManager;
+import io.onelog.server.config.NodeConfig;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.InProcessNetwork;
+import io.onelog.transport.Messenger;
+import io.onelog.transport.NetworkMessenger;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machines on a node's main loop. Production and the simulator both assemble a node here.
+ */
+public final class Node {
+  private final NodeConfig config;
+  private final Environment environment;
+  private final NetworkMessenger messenger;
+  private final MetadataService metadata;
+  private final @Nullable StorageRole storage;
+
+  /**
+   * Recovers the data directory, which blocks, then binds the listeners and starts the roles.
+   *
+   * @param fileSystem null on a gateway-only node
+   * @param consensusLogFactory called only if the node is a controller voter
+   */
+  public Node(
+      NodeConfig config,
+      Environment environment,
+      Network network,
+      @Nullable FileSystem fileSystem,
+      Function<Messenger, ConsensusLog> consensusLogFactory)
+      throws IOException {
+    this.config = config;
+    this.environment = environment;
+    messenger =
+        new NetworkMessenger(
+            environment, network, Endpoint.ofNode(config.nodeId()), config.modules().transport());
+    messenger.listen(config.cluster().bind(), config.cluster().advertised());
+    ConsensusLog consensusLog =
+        config.hasRole(NodeRole.CONTROLLER) ? consensusLogFactory.apply(messenger) : null;
+    metadata =
+        new MetadataService(
+            environment,
+            config.modules().metadata(),
+            config.toDescriptor(),
+            config.voters(),
+            messenger,
+            fileSystem,
+            consensusLog);
+    storage =
+        config.hasRole(NodeRole.STORAGE)
+            ? new StorageRole(
+                config,
+                environment,
+                network,
+                requireNonNull(fileSystem),
+                messenger,
+                metadata.getClient())
+            : null;
+    metadata.start();
+  }
+
+  public MetadataService getMetadataService() {
+    return metadata;
+  }
+
+  /** Returns the node's replicas, or null if it has no storage role. */
+  public @Nullable ReplicaManager getReplicaManager() {
+    return storage == null ? null : storage.getReplicaManager();
+  }
+
+  /**
+   * Returns whether the node has registered, every shard has a live leader, and those led here
+   * accept writes.
+   */
+  public boolean isReady() {
+    MetadataClient client = metadata.getClient();
+    ClusterMetadata cluster = client.getMetadata();
+    return client.isControllerReachable()
+        && cluster.getSessionStream() != null
+        && cluster.getStreams().stream()
+            .flatMap(stream -> stream.shards().stream())
+            .allMatch(shard -> cluster.isAlive(shard.leaderId()))
+        && (storage == null || storage.isEveryLedShardWritable());
+  }
+
+  /**
+   * Moves this node's leaderships to other nodes, closes the Kafka listener, then runs {@code
+   * onDone}.
+   */
+  public void drain(Runnable onDone) {
+    if (storage == null) {
+      onDone.run();
+    } else {
+      storage.drain(onDone);
+    }
+  }
+
+  /**
+   * Passes each metadata image, the current one first, to {@code listener} on {@code loop}.
+   * Thread-safe.
+   */
+  void forwardMetadata(EventLoop loop, Consumer<ClusterMetadata> listener) {
+    Consumer<ClusterMetadata> forwarder = image -> loop.execute(() -> listener.accept(image));
+    environment
+        .loop()
+        .execute(
+            () -> {
+              forwarder.accept(metadata.getClient().getMetadata());
+              metadata.getClient().addListener(forwarder);
+            });
+  }
+
+  InProcessNetwork.Target getInProcessTarget() {
+    return new InProcessNetwork.Target(
+        config.cluster().advertised(), environment.loop(), messenger::acceptConnection);
+  }
+
+  NodeConfig getConfig() {
+    return config;
+  }
+}

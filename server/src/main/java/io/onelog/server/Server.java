@@ -1,0 +1,124 @@
+package io.onelog.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.onelog.core.Environment;
+import io.onelog.core.disk.FileSystem;
+import io.onelog.core.net.Network;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ratis.RatisConsensusLog;
+import io.onelog.server.config.NodeConfig;
+import io.onelog.server.http.ClusterStatus;
+import io.onelog.server.http.HttpApi;
+import io.onelog.storage.disk.LocalFileSystem;
+import io.onelog.transport.netty.NettyEventLoop;
+import io.onelog.transport.netty.NettyNetwork;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link Node} and its gateways on real threads, sockets and files. */
+public final class Server implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+
+  private record Gateway(NettyEventLoop loop, GatewayRole role) {}
+
+  private final PrometheusMeterRegistry metrics =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final List<Gateway> gateways = new ArrayList<>();
+  private final NettyEventLoop mainLoop;
+  private final Node node;
+  private final HttpApi httpApi;
+
+  /**
+   * Starts the node, and returns once it has recovered its data and bound its cluster port.
+   *
+   * @param failureHandler gets whatever escapes a state machine, and must stop the process
+   */
+  public Server(NodeConfig config, Consumer<Throwable> failureHandler) throws IOException {
+    mainLoop = new NettyEventLoop("main", failureHandler);
+    Environment environment = new Environment(mainLoop, metrics);
+    Path dataDirectory = config.dataDirectory();
+    FileSystem fileSystem =
+        dataDirectory == null ? null : LocalFileSystem.open(dataDirectory, mainLoop);
+    node =
+        mainLoop.call(
+            () ->
+                new Node(
+                    config,
+                    environment,
+                    new NettyNetwork(mainLoop, false),
+                    fileSystem,
+                    messenger ->
+                        RatisConsensusLog.create(
+                            environment,
+                            messenger,
+                            requireNonNull(dataDirectory).resolve("controller"),
+                            config.modules().raft())));
+    if (config.hasRole(NodeRole.GATEWAY)) {
+      for (int instance = 1; instance <= config.gatewayThreadCount(); instance++) {
+        // Without storage the main loop is nearly idle, so the first gateway shares it.
+        boolean sharesMainLoop = instance == 1 && !config.hasRole(NodeRole.STORAGE);
+        startGateway(
+            config,
+            instance,
+            sharesMainLoop ? mainLoop : new NettyEventLoop("gateway-" + instance, failureHandler));
+      }
+    }
+    new JvmMemoryMetrics().bindTo(metrics);
+    Gauge.builder("onelog.mqtt.connections", this::countConnections).register(metrics);
+    httpApi =
+        new HttpApi(
+            config.http().bind(),
+            new HttpApi.Sources(
+                () -> mainLoop.call(node::isReady),
+                metrics::scrape,
+                () ->
+                    ClusterStatus.of(
+                        mainLoop.call(node.getMetadataService().getClient()::getMetadata))));
+    LOGGER.info("Node {} started with roles {}", config.nodeId(), config.roles());
+  }
+
+  private void startGateway(NodeConfig config, int instance, NettyEventLoop loop) {
+    Network network = new NettyNetwork(loop, config.gatewayThreadCount() > 1);
+    gateways.add(
+        new Gateway(
+            loop,
+            loop.call(
+                () -> new GatewayRole(node, instance, new Environment(loop, metrics), network))));
+  }
+
+  private int countConnections() {
+    return gateways.stream()
+        .mapToInt(gateway -> gateway.loop().call(gateway.role()::getConnectionCount))
+        .sum();
+  }
+
+  /**
+   * Disconnects devices and hands over leaderships. Nothing acknowledged depends on it: a crash is
+   * as safe.
+   */
+  @Override
+  public void close() {
+    httpApi.close();
+    gateways.forEach(gateway -> gateway.loop().execute(gateway.role()::close));
+    CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    mainLoop.execute(() -> node.drain(() -> drained.complete(true)));
+    if (!drained.completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join()) {
+      LOGGER.warn("Leaderships were not handed over within {} s", DRAIN_TIMEOUT.toSeconds());
+    }
+    LOGGER.info("Node {} stopped", node.getConfig().nodeId());
+  }
+}

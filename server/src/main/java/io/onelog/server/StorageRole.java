@@ -1,0 +1,93 @@
+package io.onelog.server;
+
+import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
+import io.onelog.core.disk.FileSystem;
+import io.onelog.core.net.Network;
+import io.onelog.kafka.KafkaDecompressor;
+import io.onelog.kafka.KafkaService;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.replication.ReplicaManager;
+import io.onelog.replication.node.ReplicationService;
+import io.onelog.server.config.ModuleConfigs;
+import io.onelog.server.config.NodeConfig;
+import io.onelog.session.service.SessionService;
+import io.onelog.storage.LogStore;
+import io.onelog.storage.log.DiskLogStore;
+import io.onelog.stream.StreamService;
+import io.onelog.stream.record.Decompressor;
+import io.onelog.transport.Messenger;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The log store, the replicas, their state machines and the Kafka front end of one node. */
+final class StorageRole {
+  private final MetadataClient metadata;
+  private final ReplicationService replication;
+  private final KafkaService kafka;
+
+  StorageRole(
+      NodeConfig config,
+      Environment environment,
+      Network network,
+      FileSystem fileSystem,
+      Messenger messenger,
+      MetadataClient metadata)
+      throws IOException {
+    this.metadata = metadata;
+    ModuleConfigs modules = config.modules();
+    LogStore logStore = DiskLogStore.open(environment, fileSystem, modules.storage());
+    replication =
+        new ReplicationService(environment, modules.replication(), logStore, messenger, metadata);
+    Decompressor decompressor = new KafkaDecompressor();
+    StreamService streams =
+        new StreamService(
+            environment, modules.stream(), messenger, metadata, replication, decompressor);
+    SessionService sessions =
+        new SessionService(
+            environment,
+            modules.session(),
+            messenger,
+            metadata,
+            replication,
+            streams.getPublishClient(),
+            streams::createFenceClient,
+            decompressor);
+    kafka = new KafkaService(environment, modules.kafka(), metadata, replication, streams);
+    replication.start(
+        (replica, stream) ->
+            stream.isInternal()
+                ? sessions.createStateMachine(replica)
+                : streams.createStateMachine(replica, stream),
+        sessions.getRetentionGuard());
+    kafka.listen(network, config.kafka().bind());
+  }
+
+  ReplicaManager getReplicaManager() {
+    return replication;
+  }
+
+  boolean isEveryLedShardWritable() {
+    ClusterMetadata cluster = metadata.getMetadata();
+    List<ShardId> ledShards = new ArrayList<>();
+    cluster.forEachShard(
+        (shardId, shard) -> {
+          if (shard.leaderId() == metadata.getNodeId()) {
+            ledShards.add(shardId);
+          }
+        });
+    return ledShards.stream()
+        .map(replication::getReplica)
+        .allMatch(replica -> replica != null && replica.isWritable());
+  }
+
+  void drain(Runnable onDone) {
+    replication.handOverLeaderships(
+        () -> {
+          kafka.close();
+          onDone.run();
+        });
+  }
+}

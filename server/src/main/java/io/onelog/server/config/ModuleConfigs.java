@@ -1,0 +1,44 @@
+package io.onelog.server.config;
+
+import io.onelog.kafka.KafkaConfig;
+import io.onelog.metadata.ClusterSettings;
+import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.ratis.RatisConfig;
+import io.onelog.mqtt.MqttConfig;
+import io.onelog.replication.ReplicationConfig;
+import io.onelog.session.SessionConfig;
+import io.onelog.storage.StorageConfig;
+import io.onelog.stream.StreamServiceConfig;
+import io.onelog.stream.client.PublishConfig;
+import io.onelog.transport.TransportConfig;
+
+/**
+ * The sizes, limits and timeouts of every module. The {@code tuning} table overrides them by name.
+ */
+public record ModuleConfigs(
+    TransportConfig transport,
+    MetadataConfig metadata,
+    RatisConfig raft,
+    StorageConfig storage,
+    ReplicationConfig replication,
+    StreamServiceConfig stream,
+    PublishConfig publish,
+    SessionConfig session,
+    MqttConfig mqtt,
+    KafkaConfig kafka) {
+
+  static ModuleConfigs createDefault(
+      ClusterSettings clusterSettings, int maxConnectionsPerGateway) {
+    return new ModuleConfigs(
+        TransportConfig.DEFAULT,
+        MetadataConfig.DEFAULT.withClusterSettings(clusterSettings),
+        RatisConfig.DEFAULT,
+        StorageConfig.DEFAULT,
+        ReplicationConfig.DEFAULT,
+        StreamServiceConfig.DEFAULT,
+        PublishConfig.DEFAULT,
+        SessionConfig.DEFAULT,
+        MqttConfig.DEFAULT.withMaxConnections(maxConnectionsPerGateway),
+        KafkaConfig.DEFAULT);
+  }
+}

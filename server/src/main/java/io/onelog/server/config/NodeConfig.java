@@ -1,0 +1,47 @@
+package io.onelog.server.config;
+
+import io.onelog.core.HostPort;
+import io.onelog.metadata.NodeDescriptor;
+import io.onelog.metadata.NodeRole;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The validated configuration of one node.
+ *
+ * @param dataDirectory null on a gateway-only node that has none configured
+ * @param voters the cluster addresses of the controller's voters, by node id
+ * @param gatewayThreadCount the number of gateway instances, each with its own loop
+ */
+public record NodeConfig(
+    int nodeId,
+    List<NodeRole> roles,
+    String rack,
+    @Nullable Path dataDirectory,
+    @Nullable Path pidFile,
+    Map<Integer, HostPort> voters,
+    ListenerAddress cluster,
+    ListenerAddress mqtt,
+    ListenerAddress kafka,
+    ListenerAddress http,
+    int gatewayThreadCount,
+    ModuleConfigs modules) {
+
+  public boolean hasRole(NodeRole role) {
+    return roles.contains(role);
+  }
+
+  /** Returns what this node registers with the controller. */
+  public NodeDescriptor toDescriptor() {
+    return new NodeDescriptor(
+        nodeId,
+        roles,
+        rack,
+        cluster.advertised(),
+        hasRole(NodeRole.STORAGE) ? kafka.advertised() : null,
+        hasRole(NodeRole.GATEWAY) ? mqtt.advertised() : null,
+        http.advertised());
+  }
+}

@@ -1,0 +1,176 @@
+package io.onelog.server.config;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.HostPort;
+import io.onelog.metadata.ClusterSettings;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.mqtt.MqttConfig;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Builds a {@link NodeConfig} from a TOML file and {@code ONELOG_} environment variables. */
+public final class NodeConfigReader {
+  public static final int DEFAULT_CLUSTER_PORT = 7070;
+  public static final int DEFAULT_MQTT_PORT = 1883;
+  public static final int DEFAULT_KAFKA_PORT = 9092;
+  public static final int DEFAULT_HTTP_PORT = 8080;
+
+  private static final int MAX_NODE_ID = 65_535;
+  private static final int MAX_GATEWAY_THREADS = 256;
+
+  private final Settings settings;
+  private final Path baseDirectory;
+  private final boolean allowAnonymous;
+
+  private NodeConfigReader(Settings settings, Path baseDirectory) {
+    this.settings = settings;
+    this.baseDirectory = baseDirectory;
+    this.allowAnonymous =
+        settings.take("allow_anonymous", ValueParsers::parseBoolean).orElse(false);
+  }
+
+  /**
+   * Reads {@code file}, whose relative paths are relative to its directory. Throws {@link
+   * ConfigException}.
+   */
+  public static NodeConfig readConfig(Path file, Map<String, String> environment) {
+    try {
+      String toml = Files.readString(file).replaceFirst("^\uFEFF", "");
+      return new NodeConfigReader(
+              new Settings(toml, environment), requireNonNull(file.toAbsolutePath().getParent()))
+          .buildConfig();
+    } catch (NoSuchFileException e) {
+      throw new ConfigException(file + " does not exist", e);
+    } catch (CharacterCodingException e) {
+      throw new ConfigException(file + " is not UTF-8 text", e);
+    } catch (IOException | ConfigException e) {
+      throw new ConfigException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private NodeConfig buildConfig() {
+    Optional<Integer> nodeId =
+        settings.take("node_id", ValueParsers.createIntParser(0, MAX_NODE_ID));
+    List<NodeRole> roles =
+        settings
+            .take(
+                "roles",
+                text ->
+                    ValueParsers.parseList(
+                        text, role -> ValueParsers.parseEnum(NodeRole.class, role)))
+            .orElse(List.of(NodeRole.values()));
+    Map<Integer, HostPort> voters =
+        settings.take("cluster.controllers", NodeConfigReader::parseVoters).orElse(Map.of());
+    int gatewayThreadCount =
+        settings
+            .take("mqtt.threads", ValueParsers.createIntParser(1, MAX_GATEWAY_THREADS))
+            .orElse(1);
+    NodeConfig config =
+        new NodeConfig(
+            nodeId.orElse(0),
+            roles,
+            settings.take("rack", text -> text).orElse(""),
+            settings.take("data_dir", baseDirectory::resolve).orElse(null),
+            settings.take("pid_file", baseDirectory::resolve).orElse(null),
+            voters,
+            readListener("cluster", DEFAULT_CLUSTER_PORT),
+            readListener("mqtt", DEFAULT_MQTT_PORT),
+            readListener("kafka", DEFAULT_KAFKA_PORT),
+            readListener("http", DEFAULT_HTTP_PORT),
+            gatewayThreadCount,
+            readModuleConfigs(gatewayThreadCount));
+    // A misspelled key is reported before the missing key that it stands for.
+    settings.rejectUnknownKeys();
+    require(nodeId.isPresent(), "node_id is required");
+    require(!voters.isEmpty(), "cluster.controllers is required");
+    require(
+        config.dataDirectory() != null || roles.stream().allMatch(NodeRole.GATEWAY::equals),
+        "data_dir is required for the storage and controller roles");
+    require(
+        config.hasRole(NodeRole.CONTROLLER) == voters.containsKey(config.nodeId()),
+        "node_id "
+            + config.nodeId()
+            + " must be in cluster.controllers exactly if roles includes controller");
+    return config;
+  }
+
+  private ModuleConfigs readModuleConfigs(int gatewayThreadCount) {
+    ClusterSettings defaults = ClusterSettings.DEFAULT;
+    Function<String, Integer> shardCountParser =
+        ValueParsers.createIntParser(1, ClusterSettings.MAX_SHARDS_PER_STREAM);
+    int initialNodeCount =
+        settings
+            .take(
+                "cluster.initial_storage_nodes",
+                ValueParsers.createIntParser(ShardInfo.MIN_ISR_SIZE, MAX_NODE_ID))
+            .orElse(defaults.initialNodeCount());
+    ClusterSettings clusterSettings =
+        defaults
+            .withInitialNodeCount(initialNodeCount)
+            .withShardCounts(
+                settings.take("cluster.shards", shardCountParser).orElse(defaults.shardCount()),
+                settings
+                    .take("cluster.session_shards", shardCountParser)
+                    .orElse(defaults.sessionShardCount()));
+    int maxConnections =
+        settings
+            .take("mqtt.max_connections", ValueParsers.createIntParser(1, Integer.MAX_VALUE))
+            .orElse(MqttConfig.DEFAULT.capacity().maxConnections());
+    ModuleConfigs configured =
+        ModuleConfigs.createDefault(
+            clusterSettings, Math.ceilDiv(maxConnections, gatewayThreadCount));
+    return (ModuleConfigs) RecordBinder.bindRecord(settings, "tuning", configured);
+  }
+
+  private ListenerAddress readListener(String table, int defaultPort) {
+    HostPort bind =
+        settings
+            .take(table + ".listen", HostPort::parse)
+            .orElse(new HostPort("127.0.0.1", defaultPort));
+    Optional<HostPort> advertised = settings.take(table + ".advertise", HostPort::parse);
+    InetAddress bindAddress = new InetSocketAddress(bind.host(), bind.port()).getAddress();
+    require(bindAddress != null, table + ".listen: cannot resolve host " + bind.host());
+    require(
+        allowAnonymous || requireNonNull(bindAddress).isLoopbackAddress(),
+        table
+            + ".listen is "
+            + bind
+            + ", which lets anyone on the network connect without authentication; bind to loopback, or set allow_anonymous = true on a trusted network");
+    require(
+        advertised.isPresent() || !requireNonNull(bindAddress).isAnyLocalAddress(),
+        table + ".advertise is required when " + table + ".listen is a wildcard address");
+    return new ListenerAddress(bind, advertised.orElse(bind));
+  }
+
+  private static Map<Integer, HostPort> parseVoters(String text) {
+    Map<Integer, HostPort> voters = new TreeMap<>();
+    for (String[] parts : ValueParsers.parseList(text, voter -> voter.split("@", 2))) {
+      if (parts.length != 2
+          || voters.put(
+                  ValueParsers.createIntParser(0, MAX_NODE_ID).apply(parts[0]),
+                  HostPort.parse(parts[1]))
+              != null) {
+        throw new IllegalArgumentException("expected node_id@host:port entries with distinct ids");
+      }
+    }
+    return voters;
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new ConfigException(message);
+    }
+  }
+}

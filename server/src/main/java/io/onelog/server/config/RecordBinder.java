@@ -1,0 +1,61 @@
+package io.onelog.server.config;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.RecordComponent;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Overrides the components of nested configuration records with settings named after them in snake
+ * case.
+ */
+final class RecordBinder {
+  private static final Map<Class<?>, Function<String, ?>> PARSERS =
+      Map.of(
+          int.class, ValueParsers.createIntParser(0, Integer.MAX_VALUE),
+          long.class, ValueParsers::parseLong,
+          double.class, Double::parseDouble,
+          boolean.class, ValueParsers::parseBoolean,
+          Duration.class, ValueParsers::parseDuration);
+
+  private RecordBinder() {}
+
+  /** Returns {@code defaults} with the settings under {@code prefix} applied. */
+  static Object bindRecord(Settings settings, String prefix, Object defaults) {
+    RecordComponent[] components = defaults.getClass().getRecordComponents();
+    Object[] values = new Object[components.length];
+    try {
+      for (int index = 0; index < values.length; index++) {
+        RecordComponent component = components[index];
+        String key =
+            prefix
+                + "."
+                + component.getName().replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT);
+        values[index] =
+            bindValue(settings, key, component.getType(), component.getAccessor().invoke(defaults));
+      }
+      Class<?>[] types =
+          Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+      return defaults.getClass().getConstructor(types).newInstance(values);
+    } catch (InvocationTargetException e) {
+      throw new ConfigException(
+          "invalid value in " + prefix + ": " + e.getTargetException().getMessage(), e);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot bind " + defaults.getClass(), e);
+    }
+  }
+
+  private static Object bindValue(
+      Settings settings, String key, Class<?> type, Object defaultValue) {
+    if (type.isRecord()) {
+      return bindRecord(settings, key, defaultValue);
+    }
+    Function<String, ?> parser = PARSERS.get(type);
+    return parser == null
+        ? defaultValue
+        : settings.<Object>take(key, parser::apply).orElse(defaultValue);
+  }
+}

@@ -1,0 +1,75 @@
+package io.onelog.server.config;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The dotted keys of a TOML document, each overridden by its environment variable: {@code
+ * mqtt.listen} by {@code ONELOG_MQTT_LISTEN}. Values are text, and arrays are comma-separated.
+ */
+final class Settings {
+  private static final String VARIABLE_PREFIX = "ONELOG_";
+
+  private final Map<String, String> unreadKeys = new TreeMap<>();
+  private final Map<String, String> unreadVariables = new TreeMap<>();
+
+  Settings(String toml, Map<String, String> environment) {
+    try {
+      addTable("", new TomlMapper().readTree(toml));
+    } catch (JacksonException e) {
+      String line = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
+      throw new ConfigException("invalid TOML" + line + ": " + e.getOriginalMessage(), e);
+    }
+    unreadVariables.putAll(environment);
+    unreadVariables.keySet().removeIf(name -> !name.startsWith(VARIABLE_PREFIX));
+  }
+
+  private void addTable(String prefix, JsonNode table) {
+    for (Map.Entry<String, JsonNode> property : table.properties()) {
+      String key = prefix + property.getKey();
+      JsonNode value = property.getValue();
+      if (value.isObject()) {
+        addTable(key + ".", value);
+      } else if (value.isArray()) {
+        unreadKeys.put(
+            key, value.valueStream().map(JsonNode::asText).collect(Collectors.joining(",")));
+      } else {
+        unreadKeys.put(key, value.asText());
+      }
+    }
+  }
+
+  /** Consumes {@code key} and returns its parsed value, or nothing if it is not set. */
+  <T> Optional<T> take(String key, Function<String, T> parser) {
+    String variable = VARIABLE_PREFIX + key.replace('.', '_').toUpperCase(Locale.ROOT);
+    String fromFile = unreadKeys.remove(key);
+    String fromEnvironment = unreadVariables.remove(variable);
+    String text = fromEnvironment != null ? fromEnvironment : fromFile;
+    try {
+      return Optional.ofNullable(text).map(parser);
+    } catch (IllegalArgumentException | ArithmeticException e) {
+      throw new ConfigException(
+          "invalid value '%s' for %s: %s"
+              .formatted(text, fromEnvironment != null ? variable : key, e.getMessage()),
+          e);
+    }
+  }
+
+  /** Throws if a key or an {@code ONELOG_} variable was never consumed. */
+  void rejectUnknownKeys() {
+    List<String> unknown =
+        Stream.concat(unreadKeys.keySet().stream(), unreadVariables.keySet().stream()).toList();
+    if (!unknown.isEmpty()) {
+      throw new ConfigException("unknown key " + String.join(", ", unknown));
+    }
+  }
+}

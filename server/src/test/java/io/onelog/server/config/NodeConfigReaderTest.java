@@ -1,0 +1,103 @@
+package io.onelog.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.onelog.core.HostPort;
+import io.onelog.metadata.NodeRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeConfigReaderTest {
+  private static final String MINIMAL =
+      """
+      node_id = 1
+      data_dir = "data"
+      cluster.controllers = ["1@127.0.0.1:7070", "2@host2:7070"]
+      """;
+
+  @TempDir private Path directory;
+
+  private NodeConfig readConfig(String toml, Map<String, String> environment) throws IOException {
+    return NodeConfigReader.readConfig(
+        Files.writeString(directory.resolve("node.toml"), toml), environment);
+  }
+
+  @Test
+  void shouldDefaultToAllRolesOnLoopback() throws IOException {
+    NodeConfig config = readConfig(MINIMAL, Map.of("PATH", "/bin"));
+    assertThat(config.roles()).containsExactlyInAnyOrder(NodeRole.values());
+    assertThat(config.mqtt().bind()).isEqualTo(new HostPort("127.0.0.1", 1883));
+    assertThat(config.dataDirectory()).isEqualTo(directory.resolve("data"));
+    assertThat(config.voters()).containsEntry(2, new HostPort("host2", 7070));
+  }
+
+  @Test
+  void shouldAcceptByteOrderMarkAndCrLf() throws IOException {
+    assertThat(readConfig("\uFEFF" + MINIMAL.replace("\n", "\r\n"), Map.of()).nodeId())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void shouldPreferEnvironmentToFile() throws IOException {
+    NodeConfig config =
+        readConfig(
+            MINIMAL
+                + "tuning.storage.segment_bytes = \"1MiB\"\ntuning.transport.ping_interval = \"1s\"",
+            Map.of(
+                "ONELOG_NODE_ID",
+                "2",
+                "ONELOG_ROLES",
+                "controller, storage",
+                "ONELOG_TUNING_TRANSPORT_PING_INTERVAL",
+                "250ms"));
+    assertThat(config.nodeId()).isEqualTo(2);
+    assertThat(config.roles()).containsExactly(NodeRole.CONTROLLER, NodeRole.STORAGE);
+    assertThat(config.modules().storage().segmentBytes()).isEqualTo(1 << 20);
+    assertThat(config.modules().transport().pingInterval()).isEqualTo(Duration.ofMillis(250));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      mqtt.lisen = "127.0.0.1:1"               | unknown key mqtt.lisen
+      mqtt.listen = "1883"                     | invalid value '1883' for mqtt.listen: expected host:port
+      mqtt.threads = 0                         | for mqtt.threads: expected an integer from 1 to 256
+      roles = ["broker"]                       | for roles: expected one of
+      roles = ["storage"]                      | must be in cluster.controllers exactly if
+      kafka.listen = "0.0.0.0:9092"            | allow_anonymous
+      tuning.storage.wal_bytes = 0             | invalid value in tuning.storage: walBytes=0
+      tuning.transport.ping_interval = 5       | expected a duration
+      rack = eu                                | invalid TOML at line 4
+      """)
+  void shouldNameInvalidKey(String line, String expectedMessage) {
+    assertThatThrownBy(() -> readConfig(MINIMAL + line, Map.of()))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void shouldNameUnknownVariable() {
+    assertThatThrownBy(() -> readConfig(MINIMAL, Map.of("ONELOG_NODEID", "1")))
+        .hasMessageContaining("unknown key ONELOG_NODEID");
+  }
+
+  @Test
+  void shouldRequireAdvertisedAddressForWildcard() {
+    assertThatThrownBy(
+            () ->
+                readConfig(
+                    MINIMAL + "allow_anonymous = true\nkafka.listen = \"0.0.0.0:9092\"", Map.of()))
+        .hasMessageContaining("kafka.advertise is required");
+  }
+}
