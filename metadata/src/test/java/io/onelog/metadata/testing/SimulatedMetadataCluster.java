@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Runs the real controller and metadata clients on a {@link Simulator}. Node {@code N} runs on host
@@ -69,9 +70,14 @@ public final class SimulatedMetadataCluster {
   }
 
   public SimulatedMetadataCluster(Simulator simulator, int voterCount, MetadataConfig config) {
+    this(simulator, IntStream.range(0, voterCount).boxed().toList(), config);
+  }
+
+  public SimulatedMetadataCluster(
+      Simulator simulator, List<Integer> voterIds, MetadataConfig config) {
     this.simulator = simulator;
     this.config = config;
-    for (int nodeId = 0; nodeId < voterCount; nodeId++) {
+    for (int nodeId : voterIds) {
       voters.put(nodeId, ClusterMetadataBuilder.createDescriptor(nodeId).clusterAddress());
     }
   }

@@ -1,0 +1,239 @@
+package io.onelog.replication.testing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.ClusterSettings;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.NodeDescriptor;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import io.onelog.metadata.testing.SimulatedMetadataCluster;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicationConfig;
+import io.onelog.replication.node.ReplicationService;
+import io.onelog.storage.LogStore;
+import io.onelog.storage.StorageConfig;
+import io.onelog.storage.log.DiskLogStore;
+import io.onelog.testkit.SimulatedProcess;
+import io.onelog.testkit.Simulator;
+import io.onelog.transport.NetworkMessenger;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs three storage nodes, 0 to 2, with the real log store, replication and controller on a {@link
+ * Simulator}. Node {@code N} runs on host {@code node<N>}.
+ *
+ * <pre>{@code
+ * var cluster = new SimulatedReplicationCluster(simulator, Options.DEFAULT,
+ *     node -> node.replication().start(factory, RetentionGuard.NONE));
+ * cluster.start();
+ * cluster.getNode(1).process().crash();
+ * cluster.startNode(1);
+ * cluster.waitUntilHealthy();
+ * }</pre>
+ */
+public final class SimulatedReplicationCluster {
+  public static final List<Integer> STORAGE_NODE_IDS = List.of(0, 1, 2);
+
+  private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(60);
+
+  /**
+   * The cluster's settings.
+   *
+   * @param hasSeparateController whether nodes 3 to 5 are the voters, in place of the storage nodes
+   */
+  public record Options(
+      ClusterSettings settings,
+      StorageConfig storage,
+      ReplicationConfig replication,
+      boolean hasSeparateController) {
+    /** Two shards per stream, small buffers, and combined nodes. */
+    public static final Options DEFAULT =
+        new Options(
+            ClusterSettings.DEFAULT.withShardCounts(2, 2),
+            StorageConfig.SMALL,
+            ReplicationConfig.SMALL,
+            false);
+
+    public Options withSettings(ClusterSettings newSettings) {
+      return new Options(newSettings, storage, replication, hasSeparateController);
+    }
+
+    public Options withSeparateController() {
+      return new Options(settings, storage, replication, true);
+    }
+  }
+
+  /** One run of a storage node. */
+  public record StorageNode(
+      int id,
+      SimulatedProcess process,
+      NetworkMessenger messenger,
+      MetadataClient metadataClient,
+      LogStore store,
+      ReplicationService replication) {
+    public Environment getEnvironment() {
+      return process.getEnvironment();
+    }
+  }
+
+  private final Simulator simulator;
+  private final Options options;
+  private final Consumer<StorageNode> initializer;
+  private final SimulatedMetadataCluster metadataCluster;
+  private final SortedMap<Integer, StorageNode> nodes = new TreeMap<>();
+
+  /**
+   * Creates the cluster.
+   *
+   * @param initializer builds the upper modules at each start of a storage node, and calls {@link
+   *     ReplicationService#start}
+   */
+  public SimulatedReplicationCluster(
+      Simulator simulator, Options options, Consumer<StorageNode> initializer) {
+    this.simulator = simulator;
+    this.options = options;
+    this.initializer = initializer;
+    metadataCluster =
+        new SimulatedMetadataCluster(
+            simulator,
+            getVoterIds(),
+            MetadataConfig.DEFAULT.withClusterSettings(options.settings()));
+    metadataCluster.setNodeInitializer(this::startStorage);
+  }
+
+  /** Starts every node and runs until the cluster is healthy. */
+  public void start() {
+    if (options.hasSeparateController()) {
+      for (int nodeId : getVoterIds()) {
+        metadataCluster.startNode(
+            ClusterMetadataBuilder.createDescriptor(nodeId, NodeRole.CONTROLLER));
+      }
+    }
+    STORAGE_NODE_IDS.forEach(this::startNode);
+    waitUntilHealthy();
+  }
+
+  /** Starts or restarts a storage node. It registers as the simulation runs. */
+  public StorageNode startNode(int nodeId) {
+    NodeDescriptor descriptor =
+        options.hasSeparateController()
+            ? ClusterMetadataBuilder.createDescriptor(nodeId, NodeRole.STORAGE, NodeRole.GATEWAY)
+            : ClusterMetadataBuilder.createDescriptor(nodeId, NodeRole.values());
+    metadataCluster.startNode(descriptor);
+    return getNode(nodeId);
+  }
+
+  /** Runs until every shard has a writable leader and an intact ISR of all its replicas. */
+  public void waitUntilHealthy() {
+    if (!simulator.tryRunUntil(this::isHealthy, HEALTH_TIMEOUT)) {
+      StringBuilder message = new StringBuilder("the cluster is not healthy:");
+      getMetadata().forEachShard((id, shard) -> message.append("\n" + id + " " + shard));
+      throw new AssertionError(message);
+    }
+  }
+
+  /** Returns the controller's fixture, which also starts gateways and executes commands. */
+  public SimulatedMetadataCluster getMetadataCluster() {
+    return metadataCluster;
+  }
+
+  /** Returns the most recent image that any node has. */
+  public ClusterMetadata getMetadata() {
+    return metadataCluster.getLatestMetadata();
+  }
+
+  public ShardInfo getShard(ShardId shardId) {
+    return requireNonNull(getMetadata().getShard(shardId));
+  }
+
+  /** Returns the latest run of a storage node. */
+  public StorageNode getNode(int nodeId) {
+    return requireNonNull(nodes.get(nodeId));
+  }
+
+  /** Returns the storage nodes that have neither crashed nor been paused, by ascending id. */
+  public List<StorageNode> getRunningNodes() {
+    return nodes.values().stream().filter(SimulatedReplicationCluster::isRunning).toList();
+  }
+
+  /** Returns the replica of the recorded leader, if it is running and ready. */
+  public @Nullable Replica findLeader(ShardId shardId) {
+    StorageNode node = nodes.get(getMetadata().getLeaderId(shardId));
+    Replica replica =
+        node != null && isRunning(node) ? node.replication().getReplica(shardId) : null;
+    return replica != null && replica.isLeader() ? replica : null;
+  }
+
+  private static boolean isRunning(StorageNode node) {
+    return node.process().isAlive() && !node.process().isPaused();
+  }
+
+  private List<Integer> getVoterIds() {
+    return options.hasSeparateController() ? List.of(3, 4, 5) : STORAGE_NODE_IDS;
+  }
+
+  private boolean isHealthy() {
+    ClusterMetadata metadata = getMetadata();
+    return metadata.getSessionStream() != null
+        && metadata.getStreams().stream()
+            .allMatch(
+                stream ->
+                    IntStream.range(0, stream.getShardCount())
+                        .allMatch(index -> isHealthy(new ShardId(stream.id(), index))));
+  }
+
+  private boolean isHealthy(ShardId shardId) {
+    Replica leader = findLeader(shardId);
+    ShardInfo shard = getShard(shardId);
+    return leader != null
+        && leader.isWritable()
+        && shard.replicas().stream()
+            .allMatch(
+                nodeId -> {
+                  Replica replica = getNode(nodeId).replication().getReplica(shardId);
+                  return shard.isIntactIsrMember(nodeId)
+                      && replica != null
+                      && replica.canServeReads();
+                });
+  }
+
+  private void startStorage(SimulatedMetadataCluster.Node node) {
+    if (!STORAGE_NODE_IDS.contains(node.id())) {
+      return;
+    }
+    LogStore store;
+    try {
+      store =
+          DiskLogStore.open(
+              node.getEnvironment(), node.process().getFileSystem(), options.storage());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    ReplicationService replication =
+        new ReplicationService(
+            node.getEnvironment(),
+            options.replication(),
+            store,
+            node.messenger(),
+            node.getClient());
+    StorageNode storageNode =
+        new StorageNode(
+            node.id(), node.process(), node.messenger(), node.getClient(), store, replication);
+    nodes.put(node.id(), storageNode);
+    initializer.accept(storageNode);
+  }
+}
