@@ -1,0 +1,148 @@
+package io.onelog.stream.shard;
+
+import static io.onelog.stream.KafkaBatches.createIdempotentBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.record.InvalidBatchException;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.record.RecordBatch;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class ShardStateTest {
+  private final ShardState state = new ShardState();
+  private final WireWriter log = new WireWriter();
+
+  @Property(seed = "1", tries = 100)
+  void shouldReachLeaderStateFromChangesAndSnapshots(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    ShardState leader = new ShardState();
+    ShardState follower = new ShardState();
+    for (int entry = 0; entry < 50; entry++) {
+      log.clear();
+      for (int count = random.nextInt(8); count > 0; count--) {
+        changeRandomly(leader, random);
+      }
+      follower.apply(log.getView());
+      if (random.nextInt(10) == 0) {
+        ByteBuffer snapshot = ByteBuffer.wrap(follower.takeSnapshot());
+        follower = new ShardState();
+        follower.apply(snapshot);
+      }
+      assertThat(follower.takeSnapshot()).isEqualTo(leader.takeSnapshot());
+    }
+  }
+
+  @Test
+  void shouldHoldPacketIdsLikeSet() {
+    SplittableRandom random = new SplittableRandom(1);
+    SessionFence session = new SessionFence();
+    Set<Integer> expected = new HashSet<>();
+    for (int i = 0; i < 2000; i++) {
+      int packetId = random.nextInt(65_531, 65_536);
+      if (random.nextBoolean()) {
+        assertThat(session.holdPacketId(packetId)).isEqualTo(expected.add(packetId));
+      } else {
+        assertThat(session.releasePacketId(packetId)).isEqualTo(expected.remove(packetId));
+      }
+      assertThat(session.getSortedPacketIds())
+          .containsExactly(expected.stream().mapToInt(id -> id).sorted().toArray());
+    }
+  }
+
+  @Test
+  void shouldRememberLastFiveBatches() {
+    for (int sequence = 0; sequence < 6; sequence++) {
+      addBatch(1, 0, sequence, 0);
+    }
+
+    assertThat(state.getProducers().findDuplicate(wrapBatch(1, 0, 0))).isNull();
+    assertThat(state.getProducers().findDuplicate(wrapBatch(1, 0, 1))).isNotNull();
+  }
+
+  @Test
+  void shouldCheckSequencesAndEpochs() {
+    addBatch(1, 3, 0, 0);
+    addBatch(2, 0, Integer.MAX_VALUE, 0);
+
+    assertThat(findError(1, 3, 1)).isEqualTo(ProduceError.NONE);
+    assertThat(findError(1, 3, 2)).isEqualTo(ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(findError(1, 2, 1)).isEqualTo(ProduceError.INVALID_PRODUCER_EPOCH);
+    assertThat(findError(1, 4, 1)).isEqualTo(ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(findError(1, 4, 0)).isEqualTo(ProduceError.NONE);
+    assertThat(findError(2, 0, 0)).isEqualTo(ProduceError.NONE);
+  }
+
+  @Test
+  void shouldAcceptNonZeroFirstSequenceOnlyIfStateMayHaveExpired() {
+    assertThat(findError(5, 0, 9)).isEqualTo(ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+
+    state.expireProducer(5, log);
+
+    assertThat(findError(5, 0, 9)).isEqualTo(ProduceError.NONE);
+    assertThat(findError(6, 0, 9)).isEqualTo(ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @Test
+  void shouldExpireLeastRecentProducerByLoggedTime() {
+    long expiryMs = ShardConfig.DEFAULT.producerExpiry().toMillis();
+    addBatch(1, 0, 0, 0);
+    addBatch(2, 0, 0, 0);
+    addBatch(1, 0, 1, expiryMs);
+    assertThat(state.getProducers().findExpiredProducer(ShardConfig.DEFAULT)).isNegative();
+
+    addBatch(1, 0, 2, expiryMs + 1);
+
+    assertThat(state.getProducers().findExpiredProducer(ShardConfig.DEFAULT)).isEqualTo(2);
+  }
+
+  @Test
+  void shouldRefuseUnknownFormatVersion() {
+    assertThatThrownBy(() -> state.apply(ByteBuffer.wrap(new byte[] {2})))
+        .hasMessageContaining("version=2");
+  }
+
+  private void changeRandomly(ShardState leader, SplittableRandom random) {
+    long id = random.nextInt(1, 5);
+    int number = random.nextInt(1, 5);
+    boolean isOpen = leader.findSession(id) != null;
+    switch (random.nextInt(isOpen ? 12 : 5)) {
+      case 0 -> {
+        SequenceList fenced = SequenceList.EMPTY.withAppended(new long[] {number, 300});
+        leader.putWriter(id, new WriterState(number, 301, fenced), log);
+      }
+      case 1 -> leader.raiseSessionEpoch(id, number, log);
+      case 2 -> leader.closeSession(id, log);
+      case 3 -> leader.addProducerBatch(new ProducerTable.Batch(id, number / 4, 1, 2, 3, 4), log);
+      case 4 -> leader.expireProducer(id, log);
+      case 5, 6 -> leader.releasePacketId(id, number, log);
+      default -> leader.holdPacketId(id, number, log);
+    }
+  }
+
+  private void addBatch(long producerId, int epoch, int sequence, long loggedTimeMs) {
+    state.addProducerBatch(
+        new ProducerTable.Batch(producerId, epoch, sequence, 1, sequence, loggedTimeMs), log);
+  }
+
+  private ProduceError findError(long producerId, int epoch, int sequence) {
+    try {
+      state.getProducers().checkSequence(wrapBatch(producerId, epoch, sequence));
+      return ProduceError.NONE;
+    } catch (InvalidBatchException e) {
+      return e.getError();
+    }
+  }
+
+  private static RecordBatch wrapBatch(long producerId, int epoch, int sequence) {
+    return new RecordBatch().wrap(createIdempotentBatch(producerId, epoch, sequence, "a"), 0);
+  }
+}
