@@ -9,7 +9,8 @@ import java.nio.ByteBuffer;
 public interface Decompressor {
   /**
    * Opens a stream of the uncompressed records of one v2 batch. Any exception, also from the
-   * stream, means that the batch is corrupt. Corrupt input must not cause an {@link Error}, nor an allocation in proportion to a claimed length.
+   * stream, means that the batch is corrupt. Corrupt input must not cause an {@link Error}, nor an
+   * allocation in proportion to a claimed length.
    *
    * @param compression never {@link Compression#NONE}
    * @param compressed the bytes after the batch header; borrowed until the stream is closed, and

@@ -1,0 +1,148 @@
+package io.onelog.stream;
+
+import static io.onelog.stream.KafkaBatches.createIdempotentBatch;
+import static io.onelog.stream.StreamCluster.STORAGE_NODE_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.metadata.Command;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.stream.record.ProduceError;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class IdempotentProduceTest {
+  private static final long PRODUCER_ID = 9;
+
+  private record Result(ProduceError error, long baseOffset) {
+    static Result createSuccess(long baseOffset) {
+      return new Result(ProduceError.NONE, baseOffset);
+    }
+  }
+
+  private StreamCluster cluster = new StreamCluster(1);
+
+  @Test
+  void shouldReturnOriginalOffsetWhenLeaderCrashesAtEveryStep() {
+    List<Result> firstResults = new ArrayList<>();
+    for (int cutEventCount = 0; firstResults.isEmpty(); cutEventCount++) {
+      cluster = new StreamCluster(1);
+      produce(createIdempotentBatch(PRODUCER_ID, 0, 0, "a"));
+      ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 1, "b", "c");
+      int leaderId = cluster.waitForLeader();
+      submit(leaderId, batch, firstResults::add);
+      long cutAtEvent = cluster.simulator.getEventCount() + cutEventCount;
+      cluster.waitUntil(() -> cluster.simulator.getEventCount() >= cutAtEvent);
+
+      cluster.getProcess(leaderId).crash();
+
+      assertThat(produce(batch)).isEqualTo(Result.createSuccess(1));
+      assertThat(cluster.readValues()).containsExactly("a", "b", "c");
+    }
+    assertThat(firstResults).containsExactly(Result.createSuccess(1));
+  }
+
+  @Test
+  void shouldReturnOriginalOffsetAfterRetentionAndPowerLoss() {
+    produce(createIdempotentBatch(1, 0, 0, "first"));
+    ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, "a");
+    produce(batch);
+    for (int sequence = 1; sequence < 100; sequence++) {
+      produce(createIdempotentBatch(1, 0, sequence, "x".repeat(1000)));
+    }
+    StreamConfig config = new StreamConfig(cluster.getReadings().config().template(), 1, 1, true);
+    cluster.metadata.executeCommand(
+        0, new Command.UpdateStreamConfig(cluster.shard.streamId(), config));
+    cluster.waitUntil(() -> cluster.getReplica(0).getLogStartOffset() > 50);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+
+    cluster.restartAllAfterPowerLoss();
+
+    assertThat(produce(batch)).isEqualTo(Result.createSuccess(1));
+    assertThat(cluster.getReplica(cluster.waitForLeader()).getEndOffset()).isEqualTo(101);
+  }
+
+  @Test
+  void shouldKeepProducerStateThroughClockJump() {
+    ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, "a");
+    produce(batch);
+
+    cluster.getProcess(cluster.waitForLeader()).getHost().adjustClock(Duration.ofDays(2));
+    produce(createIdempotentBatch(1, 0, 0, "b"));
+
+    assertThat(produce(batch)).isEqualTo(Result.createSuccess(0));
+  }
+
+  @Test
+  void shouldFailUncommittedBatchAndItsDuplicateAndRollBackTheirState() {
+    int leaderId = cluster.waitForLeader();
+    List<String> others =
+        List.of(
+            "node" + (leaderId + 1) % STORAGE_NODE_COUNT,
+            "node" + (leaderId + 2) % STORAGE_NODE_COUNT);
+    cluster.simulator.getNetwork().partition(List.of("node" + leaderId), others);
+    ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, "retried");
+    List<Result> results = new ArrayList<>();
+    submit(leaderId, batch, results::add);
+    submit(leaderId, batch, results::add);
+    cluster.waitUntil(
+        () -> cluster.metadata.getLatestMetadata().getLeaderId(cluster.shard) != leaderId);
+    produce(createIdempotentBatch(1, 0, 0, "other"));
+
+    cluster.simulator.getNetwork().heal();
+    // The deposed node is the preferred leader, so it leads again once it has caught up.
+    cluster.waitUntil(
+        () -> cluster.metadata.getLatestMetadata().getLeaderId(cluster.shard) == leaderId);
+
+    Result unknown = new Result(ProduceError.NOT_LEADER_OR_FOLLOWER, -1);
+    assertThat(results).containsExactly(unknown, unknown);
+    assertThat(produce(batch)).isEqualTo(Result.createSuccess(1));
+    assertThat(cluster.readValues()).containsExactly("other", "retried");
+  }
+
+  @Test
+  void shouldRefuseOnFollowerAndBelowTwoReplicas() {
+    int leaderId = cluster.waitForLeader();
+    int followerId = (leaderId + 1) % STORAGE_NODE_COUNT;
+    ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, "a");
+    List<Result> results = new ArrayList<>();
+
+    submit(followerId, batch, results::add);
+    cluster.getProcess(followerId).crash();
+    cluster.getProcess((leaderId + 2) % STORAGE_NODE_COUNT).crash();
+    cluster.waitUntil(() -> !cluster.getReplica(leaderId).isWritable());
+    submit(leaderId, batch, results::add);
+
+    assertThat(results)
+        .containsExactly(
+            new Result(ProduceError.NOT_LEADER_OR_FOLLOWER, -1),
+            new Result(ProduceError.NOT_ENOUGH_REPLICAS, -1));
+  }
+
+  @Test
+  void shouldAppendNothingForRefusedBatch() {
+    ByteBuffer corrupt = createIdempotentBatch(PRODUCER_ID, 0, 0, "a").put(62, (byte) 1);
+
+    assertThat(produce(corrupt)).isEqualTo(new Result(ProduceError.CORRUPT_MESSAGE, -1));
+    assertThat(produce(createIdempotentBatch(PRODUCER_ID, 0, 1, "b")))
+        .isEqualTo(new Result(ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1));
+    assertThat(cluster.readValues()).isEmpty();
+  }
+
+  private Result produce(ByteBuffer batch) {
+    int leaderId = cluster.waitForLeader();
+    return cluster.waitForResult(callback -> submit(leaderId, batch, callback));
+  }
+
+  private void submit(int nodeId, ByteBuffer batch, Consumer<Result> callback) {
+    cluster
+        .getService(nodeId)
+        .produce(
+            cluster.shard,
+            batch,
+            (error, baseOffset, _) -> callback.accept(new Result(error, baseOffset)));
+  }
+}

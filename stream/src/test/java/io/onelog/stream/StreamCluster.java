@@ -1,0 +1,263 @@
+package io.onelog.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterSettings;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.testing.SimulatedMetadataCluster;
+import io.onelog.metadata.testing.SimulatedMetadataCluster.Node;
+import io.onelog.replication.ReadListener;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicationConfig;
+import io.onelog.replication.RetentionGuard;
+import io.onelog.replication.node.ReplicationService;
+import io.onelog.storage.Entry;
+import io.onelog.storage.IoClass;
+import io.onelog.storage.LogStore;
+import io.onelog.storage.StorageConfig;
+import io.onelog.storage.log.DiskLogStore;
+import io.onelog.stream.client.PublishClient;
+import io.onelog.stream.client.PublishConfig;
+import io.onelog.stream.client.PublishOutcome;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.shard.ShardConfig;
+import io.onelog.testkit.SimulatedProcess;
+import io.onelog.testkit.Simulator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Three storage nodes and two gateways, on the real controller, replication and storage, with small
+ * buffers. {@code readings} has one shard.
+ */
+final class StreamCluster {
+  static final int STORAGE_NODE_COUNT = 3;
+  static final int FIRST_GATEWAY = 3;
+  static final int SECOND_GATEWAY = 4;
+  static final PublishConfig PUBLISH_CONFIG = PublishConfig.DEFAULT.withSizes(512, 4096, 8192);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  final Simulator simulator;
+  final SimulatedMetadataCluster metadata;
+  final ShardId shard;
+  private final Map<Integer, ReplicationService> replication = new TreeMap<>();
+  private final Map<Integer, StreamService> services = new TreeMap<>();
+  private final Map<Integer, PublishClient> clients = new TreeMap<>();
+
+  StreamCluster(long seed) {
+    simulator = new Simulator(seed);
+    metadata =
+        new SimulatedMetadataCluster(
+            simulator, STORAGE_NODE_COUNT, ClusterSettings.DEFAULT.withShardCounts(1, 1));
+    metadata.setNodeInitializer(this::initializeNode);
+    metadata.startVoters();
+    metadata.startNode(FIRST_GATEWAY);
+    metadata.startNode(SECOND_GATEWAY);
+    metadata.waitUntilReady();
+    shard = new ShardId(getReadings().id(), 0);
+    waitForLeader();
+  }
+
+  private void initializeNode(Node node) {
+    var environment = node.getEnvironment();
+    if (node.id() >= STORAGE_NODE_COUNT) {
+      clients.put(
+          node.id(),
+          PublishClient.create(environment, PUBLISH_CONFIG, node.messenger(), node.getClient()));
+      return;
+    }
+    ReplicationService replicas =
+        new ReplicationService(
+            environment,
+            ReplicationConfig.SMALL,
+            openStore(node),
+            node.messenger(),
+            node.getClient());
+    StreamService service =
+        new StreamService(
+            environment,
+            new StreamServiceConfig(ShardConfig.DEFAULT.withEntryBytes(300), PUBLISH_CONFIG),
+            node.messenger(),
+            node.getClient(),
+            replicas,
+            KafkaBatches.DECOMPRESSOR);
+    replicas.start(service, RetentionGuard.NONE);
+    replication.put(node.id(), replicas);
+    services.put(node.id(), service);
+  }
+
+  private static LogStore openStore(Node node) {
+    try {
+      return DiskLogStore.open(
+          node.getEnvironment(), node.process().getFileSystem(), StorageConfig.SMALL);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  StreamInfo getReadings() {
+    return requireNonNull(metadata.getLatestMetadata().getStreamByName("readings"));
+  }
+
+  SimulatedProcess getProcess(int nodeId) {
+    return metadata.getNode(nodeId).process();
+  }
+
+  StreamService getService(int nodeId) {
+    return requireNonNull(services.get(nodeId));
+  }
+
+  PublishClient getClient(int gatewayId) {
+    return requireNonNull(clients.get(gatewayId));
+  }
+
+  Replica getReplica(int nodeId) {
+    return requireNonNull(findReplica(nodeId));
+  }
+
+  private @Nullable Replica findReplica(int nodeId) {
+    return requireNonNull(replication.get(nodeId)).getReplica(shard);
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    simulator.runUntil(condition, TIMEOUT);
+  }
+
+  /** Runs {@code request} and the simulation until the request reports its only result. */
+  <T> T waitForResult(Consumer<Consumer<T>> request) {
+    List<T> results = new ArrayList<>();
+    request.accept(results::add);
+    waitUntil(() -> !results.isEmpty());
+    assertThat(results).hasSize(1);
+    return results.getFirst();
+  }
+
+  /** Returns the id of the shard's leader, once it runs and is writable. */
+  int waitForLeader() {
+    waitUntil(
+        () -> {
+          int leaderId = metadata.getLatestMetadata().getLeaderId(shard);
+          if (leaderId < 0 || !getProcess(leaderId).isAlive() || getProcess(leaderId).isPaused()) {
+            return false;
+          }
+          Replica replica = findReplica(leaderId);
+          return replica != null && replica.isWritable();
+        });
+    return metadata.getLatestMetadata().getLeaderId(shard);
+  }
+
+  /** Cuts the power of every storage node at once, and restarts them. */
+  void restartAllAfterPowerLoss() {
+    for (int nodeId = 0; nodeId < STORAGE_NODE_COUNT; nodeId++) {
+      getProcess(nodeId).getHost().losePower();
+    }
+    metadata.startVoters();
+  }
+
+  void openSession(long sessionId, long connectionEpoch, int sessionLeaderEpoch) {
+    var client = getService(waitForLeader()).createFenceClient(0, sessionLeaderEpoch);
+    waitForResult(
+        done -> client.openSession(shard, sessionId, connectionEpoch, () -> done.accept(1)));
+  }
+
+  /** One device connection, through which a test publishes and releases. */
+  final class Connection {
+    private final PublishClient client;
+    private final long sessionId;
+    private final long epoch;
+
+    Connection(int gatewayId, long sessionId, long epoch) {
+      this.client = getClient(gatewayId);
+      this.sessionId = sessionId;
+      this.epoch = epoch;
+    }
+
+    void submitPublish(String value, int packetId, Consumer<PublishOutcome> callback) {
+      Publication publication =
+          new Publication()
+              .setMessage(
+                  new MqttMessage(
+                      "devices/d42/readings",
+                      packetId == PublishClient.NO_PACKET_ID ? 1 : 2,
+                      false,
+                      value.getBytes(UTF_8),
+                      MessageProperties.NONE));
+      assertThat(client.resolve(publication)).isEqualTo(shard);
+      boolean isAccepted =
+          client.publish(
+              shard,
+              publication,
+              sessionId,
+              epoch,
+              packetId,
+              (_, outcome) -> callback.accept(outcome),
+              0);
+      assertThat(isAccepted).isTrue();
+    }
+
+    void submitRelease(int packetId, Consumer<PublishOutcome> callback) {
+      client.release(
+          shard, sessionId, epoch, packetId, (_, outcome) -> callback.accept(outcome), 0);
+    }
+
+    PublishOutcome publish(String value, int packetId) {
+      return waitForResult(callback -> submitPublish(value, packetId, callback));
+    }
+
+    PublishOutcome release(int packetId) {
+      return waitForResult(callback -> submitRelease(packetId, callback));
+    }
+  }
+
+  /**
+   * Returns the values in the leader's log as Kafka reads them, and checks that offsets are dense.
+   */
+  List<String> readValues() {
+    Replica leader = getReplica(waitForLeader());
+    waitUntil(() -> leader.getCommitOffset() == leader.getEndOffset());
+    List<String> values = new ArrayList<>();
+    while (values.size() < leader.getCommitOffset()) {
+      waitForResult(
+          done ->
+              leader.readRecords(
+                  values.size(),
+                  4096,
+                  IoClass.HISTORICAL,
+                  new ReadListener() {
+                    @Override
+                    public boolean visitEntry(Entry entry) {
+                      for (var record : KafkaBatches.readRecords(entry.sliceRecords())) {
+                        assertThat(record.offset()).isEqualTo(values.size());
+                        values.add(UTF_8.decode(record.value()).toString());
+                      }
+                      return true;
+                    }
+
+                    @Override
+                    public void onReadCompleted(long nextOffset) {
+                      done.accept(nextOffset);
+                    }
+
+                    @Override
+                    public void onReadFailed() {
+                      throw new AssertionError("read failed at offset=" + values.size());
+                    }
+                  }));
+    }
+    return values;
+  }
+}
