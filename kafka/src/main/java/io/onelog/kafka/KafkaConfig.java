@@ -32,4 +32,9 @@ public record KafkaConfig(
           Duration.ofMillis(250),
           Duration.ofSeconds(2),
           12);
+
+  public KafkaConfig withConnections(ConnectionLimits limits) {
+    return new KafkaConfig(
+        limits, produce, fetch, groups, timeoutCheckInterval, isolationTimeout, defaultShardCount);
+  }
 }

@@ -1,20 +1,16 @@
 package io.onelog.kafka.admin;
 
+import io.onelog.kafka.protocol.ErrorMessages;
 import io.onelog.metadata.CommandResult;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome for one resource of an administrative request. */
 record AdminResult(Errors error, @Nullable String message) {
-  private static final int MAX_MESSAGE_LENGTH = 1_000;
-
   static final AdminResult OK = new AdminResult(Errors.NONE, null);
 
-  /** A message may quote the client's input, so it is cut to fit a protocol string. */
   AdminResult {
-    if (message != null && message.length() > MAX_MESSAGE_LENGTH) {
-      message = message.substring(0, MAX_MESSAGE_LENGTH);
-    }
+    message = ErrorMessages.truncateMessage(message);
   }
 
   static AdminResult fromCommand(CommandResult result) {

@@ -11,6 +11,7 @@ import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.ErrorMessages;
 import io.onelog.kafka.protocol.Request;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.stream.BatchProducer;
@@ -115,7 +116,7 @@ public final class ProduceHandler {
             result
                 .setErrorCode(error.getCode())
                 .setBaseOffset(baseOffset)
-                .setErrorMessage(errorMessage);
+                .setErrorMessage(ErrorMessages.truncateMessage(errorMessage));
             if (error == ProduceError.NOT_LEADER_OR_FOLLOWER) {
               redirectClient(shardId, result);
             }

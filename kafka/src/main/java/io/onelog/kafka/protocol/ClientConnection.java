@@ -91,7 +91,11 @@ final class ClientConnection implements ConnectionHandler {
 
   void writeCompletedResponses() {
     while (!startedRequests.isEmpty() && startedRequests.getFirst().isCompleted()) {
-      startedRequests.removeFirst().writeResponse(socket);
+      try {
+        startedRequests.removeFirst().writeResponse(socket);
+      } catch (RuntimeException e) { // A value that the request's version cannot represent.
+        close(CloseReason.UNENCODABLE_RESPONSE, e.toString());
+      }
       lastActivityNanos = acceptor.getMonotonicNanos();
     }
     resumeIfPossible();

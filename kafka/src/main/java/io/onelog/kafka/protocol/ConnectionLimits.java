@@ -7,7 +7,8 @@ import java.time.Duration;
  *
  * @param maxConnections the number of connections to one node
  * @param maxRequestBytes the size of a request frame
- * @param maxRequestFields the number of integers, strings, byte arrays and UUIDs in a request
+ * @param maxRequestFields the number of integers, byte arrays and UUIDs in a request, with each
+ *     string counted as ten
  * @param maxPipelinedProduces the number of Produce requests in progress on a connection
  * @param maxQueuedResponseBytes the unsent bytes above which a connection starts no request
  * @param idleTimeout how long a connection may go without starting or completing a request
@@ -20,5 +21,5 @@ public record ConnectionLimits(
     int maxQueuedResponseBytes,
     Duration idleTimeout) {
   public static final ConnectionLimits DEFAULT =
-      new ConnectionLimits(4_096, 16 << 20, 200_000, 256, 256 << 10, Duration.ofMinutes(10));
+      new ConnectionLimits(4_096, 16 << 20, 100_000, 256, 256 << 10, Duration.ofMinutes(10));
 }

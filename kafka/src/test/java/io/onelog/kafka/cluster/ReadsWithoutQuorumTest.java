@@ -1,0 +1,120 @@
+package io.onelog.kafka.cluster;
+
+import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
+import static io.onelog.kafka.testing.Requests.EARLIEST;
+import static io.onelog.kafka.testing.Requests.LATEST;
+import static io.onelog.kafka.testing.Requests.METADATA_VERSION;
+import static io.onelog.kafka.testing.Requests.appendValues;
+import static io.onelog.kafka.testing.Requests.assertError;
+import static io.onelog.kafka.testing.Requests.createBatch;
+import static io.onelog.kafka.testing.Requests.createMetadata;
+import static io.onelog.kafka.testing.Requests.describeTopic;
+import static io.onelog.kafka.testing.Requests.fetch;
+import static io.onelog.kafka.testing.Requests.findEpochEnd;
+import static io.onelog.kafka.testing.Requests.getValues;
+import static io.onelog.kafka.testing.Requests.listOffset;
+import static io.onelog.kafka.testing.Requests.produce;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.kafka.testing.GroupClient;
+import io.onelog.kafka.testing.KafkaCluster;
+import io.onelog.kafka.testing.WireClient;
+import io.onelog.metadata.ShardInfo;
+import java.time.Duration;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test leaves one node running: the leader of partition 0, or one of its followers. */
+class ReadsWithoutQuorumTest {
+  private final KafkaCluster cluster = new KafkaCluster();
+  private final ShardInfo shard = cluster.getShard(0);
+  private final GroupClient member = new GroupClient(cluster, null);
+  private int survivorId;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void shouldServeCommittedRecordsInTheLastKnownEpoch(int replicaIndex) {
+    WireClient survivor = keepOnlyReplica(replicaIndex);
+
+    MetadataResponseData metadata = survivor.call(createMetadata(TOPIC), METADATA_VERSION);
+
+    assertThat(metadata.brokers()).hasSize(KafkaCluster.NODE_COUNT);
+    assertThat(metadata.topics().find(TOPIC).partitions().getFirst().leaderId())
+        .isEqualTo(survivorId);
+    assertThat(metadata.topics().find(TOPIC).partitions().getFirst().leaderEpoch())
+        .isEqualTo(shard.leaderEpoch());
+    assertThat(listOffset(survivor, EARLIEST).offset()).isZero();
+    assertThat(getValues(fetch(survivor, 0))).containsExactly("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void shouldClaimNothingThatItCannotProve(int replicaIndex) {
+    WireClient survivor = keepOnlyReplica(replicaIndex);
+
+    assertError(fetch(survivor, 100).errorCode(), Errors.NONE);
+    assertThat(findEpochEnd(survivor, shard.leaderEpoch()).endOffset()).isEqualTo(Long.MAX_VALUE);
+    assertError(listOffset(survivor, LATEST).errorCode(), Errors.LEADER_NOT_AVAILABLE);
+    assertError(listOffset(survivor, Long.MAX_VALUE).errorCode(), Errors.LEADER_NOT_AVAILABLE);
+    assertError(describeTopic(survivor, "orders").errorCode(), Errors.LEADER_NOT_AVAILABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void shouldRefuseWritesUntilAnotherNodeReturns(int replicaIndex) {
+    WireClient survivor = keepOnlyReplica(replicaIndex);
+    assertError(
+        produce(survivor, 0, createBatch("refused")).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
+
+    cluster.restartNode(shard.replicas().getLast());
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.waitUntilWritable();
+    WireClient leader = cluster.connectToLeader(0);
+    appendValues(leader, "c");
+
+    assertThat(getValues(fetch(leader, 0))).containsExactly("a", "b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void shouldSendExhaustedConsumerToAnotherNodeOnce(int replicaIndex) {
+    WireClient survivor = keepOnlyReplica(replicaIndex);
+    assertError(fetch(survivor, 2).errorCode(), Errors.NONE);
+    assertError(fetch(survivor, 2).errorCode(), Errors.NONE);
+
+    assertError(fetch(survivor, 2).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(describeTopic(survivor, TOPIC).partitions().getFirst().leaderId())
+        .isNotEqualTo(survivorId)
+        .isNotNegative();
+    assertThat(describeTopic(survivor, TOPIC).partitions().getFirst().leaderId())
+        .isEqualTo(survivorId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void shouldKeepTheLastGenerationWithoutChangingIt(int replicaIndex) {
+    keepOnlyReplica(replicaIndex);
+    member.connectVia(survivorId);
+
+    assertThat(member.heartbeatFor(GroupClient.SESSION_TIMEOUT.multipliedBy(3)))
+        .isEqualTo(Errors.NONE);
+    assertThat(member.fetchOffset(0).committedOffset()).isEqualTo(1);
+    assertError(member.fetchOffset(1).errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
+    assertThat(member.commitOffset(2)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    assertError(member.join().errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
+    member.setGeneration(member.getGeneration() + 1);
+    assertThat(member.heartbeat()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+  }
+
+  private WireClient keepOnlyReplica(int replicaIndex) {
+    appendValues(cluster.connectToLeader(0), "a", "b");
+    GroupClient.formGroup(member);
+    assertThat(member.commitOffset(1)).isEqualTo(Errors.NONE);
+    cluster.runFor(Duration.ofSeconds(1));
+    survivorId = shard.replicas().get(replicaIndex);
+    cluster.crashAllExcept(survivorId);
+    return cluster.connect(survivorId);
+  }
+}

@@ -1,0 +1,100 @@
+package io.onelog.kafka.group;
+
+import static io.onelog.kafka.testing.GroupClient.SESSION_TIMEOUT;
+import static io.onelog.kafka.testing.GroupClient.formGroup;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.kafka.testing.GroupClient;
+import io.onelog.kafka.testing.KafkaCluster;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CoordinatorFailoverTest {
+  private final KafkaCluster cluster = new KafkaCluster();
+  private final int coordinatorId = GroupClient.findCoordinator(cluster, 0);
+  private final int otherId = (coordinatorId + 1) % KafkaCluster.NODE_COUNT;
+  private final GroupClient first = new GroupClient(cluster, null);
+  private final GroupClient second = new GroupClient(cluster, "static");
+
+  @BeforeEach
+  void formStableGroup() {
+    formGroup(first, second);
+    assertThat(first.commitOffset(42)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void shouldRefuseRequestsOnOtherNodes() {
+    first.connectTo(otherId);
+
+    assertThat(first.heartbeat()).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(first.commitOffset(43)).isEqualTo(Errors.NOT_COORDINATOR);
+  }
+
+  @Test
+  void shouldMoveGroupAwayAndBackWithoutRebalance() {
+    cluster.crashNode(coordinatorId);
+    cluster.runFor(Duration.ofSeconds(3));
+    assertGroupContinues(42);
+    assertThat(first.commitOffset(43)).isEqualTo(Errors.NONE);
+
+    cluster.restartNode(coordinatorId);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(first.heartbeat()).isEqualTo(Errors.NOT_COORDINATOR);
+    assertGroupContinues(43);
+  }
+
+  @Test
+  void shouldNotExpireMembersAfterItsOwnPause() {
+    cluster.getProcess(coordinatorId).pause();
+    cluster.runFor(Duration.ofSeconds(3));
+    for (int round = 0; round < 10; round++) {
+      assertGroupContinues(42);
+      cluster.runFor(SESSION_TIMEOUT.dividedBy(2));
+    }
+
+    cluster.getProcess(coordinatorId).resume();
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertGroupContinues(42);
+  }
+
+  @Test
+  void shouldExpireMemberThatDiedWithTheCoordinator() {
+    cluster.crashNode(coordinatorId);
+    cluster.runFor(Duration.ofSeconds(3));
+    first.connectVia(otherId);
+
+    assertThat(first.heartbeatFor(SESSION_TIMEOUT.multipliedBy(2)))
+        .isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(first.join().members()).hasSize(1);
+  }
+
+  @Test
+  void shouldRecoverFromFailoverDuringRebalance() {
+    first.startJoin();
+    second.join();
+    first.awaitJoin();
+
+    cluster.crashNode(coordinatorId);
+    cluster.runFor(Duration.ofSeconds(3));
+    first.connectVia(otherId);
+    second.connectVia(otherId);
+
+    assertThat(first.heartbeat()).isEqualTo(Errors.ILLEGAL_GENERATION);
+    formGroup(first, second);
+    assertThat(second.commitOffset(43)).isEqualTo(Errors.NONE);
+  }
+
+  private void assertGroupContinues(long expectedOffset) {
+    for (GroupClient member : List.of(first, second)) {
+      member.connectVia(otherId);
+      assertThat(member.heartbeat()).isEqualTo(Errors.NONE);
+      assertThat(member.sync()).isEqualTo(member.getMemberId());
+      assertThat(member.fetchOffset(0).committedOffset()).isEqualTo(expectedOffset);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.onelog.kafka.produce;
+
+import static io.onelog.kafka.testing.Requests.PRODUCE_VERSION;
+import static io.onelog.kafka.testing.Requests.appendValues;
+import static io.onelog.kafka.testing.Requests.assertError;
+import static io.onelog.kafka.testing.Requests.createBatch;
+import static io.onelog.kafka.testing.Requests.createProduce;
+import static io.onelog.kafka.testing.Requests.createRecords;
+import static io.onelog.kafka.testing.Requests.fetch;
+import static io.onelog.kafka.testing.Requests.getResult;
+import static io.onelog.kafka.testing.Requests.getValues;
+import static io.onelog.kafka.testing.Requests.produce;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.kafka.testing.KafkaCluster;
+import io.onelog.kafka.testing.WireClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ProduceHandlerTest {
+  private final KafkaCluster cluster = new KafkaCluster();
+  private final int leaderId = cluster.getShard(0).leaderId();
+  private final int followerId = (leaderId + 1) % KafkaCluster.NODE_COUNT;
+  private final WireClient leader = cluster.connect(leaderId);
+
+  @ParameterizedTest
+  @EnumSource(CompressionType.class)
+  void shouldStoreBatchInEveryCodec(CompressionType codec) {
+    MemoryRecords batch =
+        MemoryRecords.withRecords(Compression.of(codec).build(), createRecords("a", "b"));
+
+    assertError(produce(leader, 0, batch).errorCode(), Errors.NONE);
+    assertThat(getValues(fetch(leader, 0))).containsExactly("a", "b");
+  }
+
+  @Test
+  void shouldRefuseCorruptBatchWithoutAnOffset() {
+    MemoryRecords batch = createBatch("a");
+    batch.buffer().put(batch.sizeInBytes() - 2, (byte) 0);
+
+    PartitionProduceResponse result = produce(leader, 0, batch);
+
+    assertError(result.errorCode(), Errors.CORRUPT_MESSAGE);
+    assertThat(result.baseOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void shouldNameTheLeaderWhenSentToFollower() {
+    ProduceResponseData response =
+        cluster.connect(followerId).call(createProduce(0, createBatch("a")), PRODUCE_VERSION);
+
+    assertError(getResult(response).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(getResult(response).currentLeader().leaderId()).isEqualTo(leaderId);
+    assertThat(response.nodeEndpoints().find(leaderId).host()).isEqualTo("node" + leaderId);
+  }
+
+  @Test
+  void shouldReturnOriginalOffsetForRetryAfterFailover() {
+    appendValues(leader, "first");
+    MemoryRecords batch =
+        MemoryRecords.withIdempotentRecords(
+            Compression.NONE, initProducer(leader), (short) 0, 0, createRecords("a"));
+    assertThat(produce(leader, 0, batch).baseOffset()).isEqualTo(1);
+
+    cluster.crashNode(leaderId);
+    cluster.waitUntilWritable();
+    WireClient newLeader = cluster.connectToLeader(0);
+
+    assertThat(produce(newLeader, 0, batch).baseOffset()).isEqualTo(1);
+    assertThat(getValues(fetch(newLeader, 0))).containsExactly("first", "a");
+  }
+
+  @Test
+  void shouldHoldBatchUntilTheElectionEnds() {
+    WireClient follower = cluster.connect(followerId);
+    cluster.crashNode(leaderId);
+    cluster.getSimulator().runUntil(() -> !cluster.getShard(0).hasLeader(), KafkaCluster.TIMEOUT);
+    cluster.runFor(Duration.ofMillis(1));
+
+    PartitionProduceResponse result = produce(follower, 0, createBatch("a"));
+
+    int newLeaderId = cluster.getShard(0).leaderId();
+    if (newLeaderId == followerId) {
+      assertError(result.errorCode(), Errors.NONE);
+    } else {
+      assertThat(result.currentLeader().leaderId()).isEqualTo(newLeaderId).isNotNegative();
+    }
+  }
+
+  @Test
+  void shouldReportTimeoutRatherThanRefusalAfterAppend() {
+    cluster.getShard(0).replicas().stream()
+        .filter(id -> id != leaderId)
+        .forEach(id -> cluster.getProcess(id).pause());
+
+    ProduceResponseData response =
+        leader.call(createProduce(0, createBatch("a")).setTimeoutMs(50), PRODUCE_VERSION);
+
+    assertError(getResult(response).errorCode(), Errors.REQUEST_TIMED_OUT);
+    assertThat(getResult(response).baseOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void shouldSendNoResponseForAcksZero() {
+    leader.sendBytes(
+        WireClient.encodeFrame(
+            createProduce(0, createBatch("a")).setAcks((short) 0), PRODUCE_VERSION, -1));
+
+    assertThat(getValues(fetch(leader, 0))).containsExactly("a");
+  }
+
+  @Test
+  void shouldCloseConnectionWhenAcksZeroFails() {
+    WireClient follower = cluster.connect(followerId);
+
+    follower.send(createProduce(0, createBatch("a")).setAcks((short) 0), PRODUCE_VERSION);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(follower.isClosed()).isTrue();
+  }
+
+  @Test
+  void shouldRefuseUnknownPartition() {
+    assertError(
+        produce(leader, KafkaCluster.PARTITION_COUNT, createBatch("a")).errorCode(),
+        Errors.UNKNOWN_TOPIC_OR_PARTITION);
+  }
+
+  @Test
+  void shouldNeverRepeatProducerIdAcrossNodesAndRestarts() {
+    List<Long> ids =
+        new ArrayList<>(
+            List.of(
+                initProducer(leader),
+                initProducer(leader),
+                initProducer(cluster.connect(followerId))));
+    cluster.crashNode(leaderId);
+    cluster.restartNode(leaderId);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    ids.add(initProducer(cluster.connect(leaderId)));
+
+    assertThat(ids).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void shouldRefuseTransactionalProducerWithMessage() {
+    FindCoordinatorResponseData response =
+        leader.call(new FindCoordinatorRequestData().setKey("id").setKeyType((byte) 1), 3);
+
+    assertThat(Errors.forCode(response.errorCode()).exception())
+        .isNotInstanceOf(RetriableException.class);
+    assertThat(response.errorMessage()).contains("does not support transactions");
+  }
+
+  private static long initProducer(WireClient client) {
+    InitProducerIdResponseData response =
+        client.call(new InitProducerIdRequestData().setTransactionalId(null), 4);
+    assertError(response.errorCode(), Errors.NONE);
+    return response.producerId();
+  }
+}

@@ -1,0 +1,171 @@
+package io.onelog.kafka.testing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
+import io.onelog.kafka.KafkaConfig;
+import io.onelog.kafka.KafkaDecompressor;
+import io.onelog.kafka.KafkaService;
+import io.onelog.kafka.protocol.ConnectionLimits;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.ClusterSettings;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.testing.SimulatedMetadataCluster;
+import io.onelog.metadata.testing.SimulatedMetadataCluster.Node;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicaManager;
+import io.onelog.replication.ReplicationConfig;
+import io.onelog.replication.RetentionGuard;
+import io.onelog.replication.node.ReplicationService;
+import io.onelog.storage.LogStore;
+import io.onelog.storage.StorageConfig;
+import io.onelog.storage.log.DiskLogStore;
+import io.onelog.stream.StreamService;
+import io.onelog.stream.StreamServiceConfig;
+import io.onelog.testkit.SimulatedHost;
+import io.onelog.testkit.SimulatedProcess;
+import io.onelog.testkit.Simulator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Three simulated nodes with the production storage, replication, controller and front end. */
+public final class KafkaCluster {
+  public static final String TOPIC = "readings";
+  public static final int PARTITION_COUNT = 3;
+  public static final int NODE_COUNT = 3;
+  public static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final int KAFKA_PORT = 9092;
+
+  /** Retention is off, because test records carry timestamps near 1970. */
+  private static final ClusterSettings SETTINGS =
+      new ClusterSettings(
+          NODE_COUNT,
+          ClusterMetadata.DEFAULT_COMMIT_QUORUM,
+          NODE_COUNT,
+          PARTITION_COUNT,
+          1,
+          StreamConfig.UNLIMITED,
+          StreamConfig.UNLIMITED);
+
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedProcess clientProcess = simulator.getHost("client").startProcess();
+  private final SimulatedMetadataCluster nodes =
+      new SimulatedMetadataCluster(simulator, NODE_COUNT, SETTINGS);
+  private final Map<Integer, ReplicaManager> replicasByNode = new HashMap<>();
+
+  public KafkaCluster() {
+    this(ConnectionLimits.DEFAULT);
+  }
+
+  public KafkaCluster(ConnectionLimits limits) {
+    nodes.setNodeInitializer(
+        node -> startServices(node, KafkaConfig.DEFAULT.withConnections(limits)));
+    nodes.startVoters();
+    waitUntilWritable();
+  }
+
+  public Simulator getSimulator() {
+    return simulator;
+  }
+
+  public void runFor(Duration duration) {
+    simulator.runFor(duration);
+  }
+
+  public WireClient connect(int nodeId) {
+    return new WireClient(simulator, clientProcess, getHost(nodeId).getAddress(KAFKA_PORT));
+  }
+
+  public WireClient connectToLeader(int partition) {
+    return connect(getShard(partition).leaderId());
+  }
+
+  public StreamInfo getStream() {
+    return requireNonNull(nodes.getLatestMetadata().getStreamByName(TOPIC));
+  }
+
+  public ShardInfo getShard(int partition) {
+    return getStream().shards().get(partition);
+  }
+
+  public SimulatedProcess getProcess(int nodeId) {
+    return nodes.getNode(nodeId).process();
+  }
+
+  public void crashNode(int nodeId) {
+    getProcess(nodeId).crash();
+  }
+
+  public void restartNode(int nodeId) {
+    nodes.startNode(nodeId);
+  }
+
+  /** Crashes every other node, and runs until {@code survivorId} serves without a quorum. */
+  public void crashAllExcept(int survivorId) {
+    IntStream.range(0, NODE_COUNT).filter(id -> id != survivorId).forEach(this::crashNode);
+    runFor(Duration.ofSeconds(5));
+  }
+
+  /** Runs until each partition has a writable leader that every running node knows. */
+  public void waitUntilWritable() {
+    simulator.runUntil(
+        () -> IntStream.range(0, PARTITION_COUNT).allMatch(this::isWritable), TIMEOUT);
+    runFor(Duration.ofMillis(100));
+  }
+
+  public double getCount(int nodeId, String name, String... tags) {
+    return nodes.getNode(nodeId).getEnvironment().metrics().counter(name, tags).count();
+  }
+
+  private SimulatedHost getHost(int nodeId) {
+    return getProcess(nodeId).getHost();
+  }
+
+  private boolean isWritable(int partition) {
+    ShardInfo shard = getShard(partition);
+    if (!shard.hasLeader()
+        || !getProcess(shard.leaderId()).isAlive()
+        || getProcess(shard.leaderId()).isPaused()) {
+      return false;
+    }
+    Replica replica =
+        replicasByNode.get(shard.leaderId()).getReplica(new ShardId(getStream().id(), partition));
+    return replica != null && replica.isWritable();
+  }
+
+  private static LogStore openStore(Node node) {
+    try {
+      return DiskLogStore.open(
+          node.getEnvironment(), node.process().getFileSystem(), StorageConfig.SMALL);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void startServices(Node node, KafkaConfig config) {
+    Environment environment = node.getEnvironment();
+    LogStore store = openStore(node);
+    ReplicationService replicas =
+        new ReplicationService(
+            environment, ReplicationConfig.DEFAULT, store, node.messenger(), node.getClient());
+    StreamService streams =
+        new StreamService(
+            environment,
+            StreamServiceConfig.DEFAULT,
+            node.messenger(),
+            node.getClient(),
+            replicas,
+            new KafkaDecompressor());
+    replicas.start(streams, RetentionGuard.NONE);
+    replicasByNode.put(node.id(), replicas);
+    new KafkaService(environment, config, node.getClient(), replicas, streams)
+        .listen(node.process().getNetwork(), node.process().getHost().getAddress(KAFKA_PORT));
+  }
+}
