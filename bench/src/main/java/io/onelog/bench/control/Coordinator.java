@@ -89,9 +89,8 @@ public final class Coordinator {
   private Timeline prepareWorkers(WorkerPool pool) throws IOException, InterruptedException {
     long[] startOffsets = fetchEndOffsets();
     startWorkers(pool);
-    List<WorkerRole> roles = workers.stream().map(WorkerHandle::getRole).toList();
     List<Assignment> assignments =
-        Placement.assignWork(plan, roles, deployment.maxDevicesPerWorker(), startOffsets);
+        Placement.assignWork(plan, getRoles(), deployment.maxDevicesPerWorker(), startOffsets);
     Timeline timeline =
         new Timeline(
             workers.size(), entry -> progress.accept(ProgressFormatter.formatRow(workload, entry)));
@@ -120,10 +119,10 @@ public final class Coordinator {
       workers.addAll(
           pool.acceptRemoteWorkers(deployment.listenAddress(), deployment.remoteWorkerCount()));
     }
-    if (workers.stream().noneMatch(worker -> worker.getRole() == WorkerRole.DEVICES)) {
-      int count = Placement.countLocalProcesses(workload, deployment.maxDevicesPerWorker());
-      workers.addAll(pool.startProcesses(count));
-    }
+    workers.addAll(
+        pool.startProcesses(
+            Placement.chooseLocalProcesses(
+                workload, getRoles(), deployment.maxDevicesPerWorker())));
     workers.addFirst(pool.startThread(deployment.monitor()));
   }
 
@@ -230,6 +229,10 @@ public final class Coordinator {
             statuses.size(),
             sumCounts(statuses, Counter.DEVICES_SUBSCRIBED),
             sumCounts(statuses, Counter.CONNECT_FAILURES));
+  }
+
+  private List<WorkerRole> getRoles() {
+    return workers.stream().map(WorkerHandle::getRole).toList();
   }
 
   private List<Status> getStatuses() throws IOException {

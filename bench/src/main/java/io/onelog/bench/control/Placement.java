@@ -5,6 +5,7 @@ import io.onelog.bench.workload.DeviceRange;
 import io.onelog.bench.workload.RunPlan;
 import io.onelog.bench.workload.Workload;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -13,19 +14,30 @@ import java.util.stream.IntStream;
  * commands, and takes the devices or groups if no other worker offers that role.
  */
 final class Placement {
-  // Below both limits the devices do not need a heap and a file table of their own.
+  // Below both limits a run needs no child process.
   private static final int MAX_IN_PROCESS_DEVICES = 2_000;
   private static final int MAX_IN_PROCESS_RATE = 20_000;
 
   private Placement() {}
 
-  /** Returns the number of child processes for a run that has no remote device worker. */
-  static int countLocalProcesses(Workload workload, int maxDevicesPerWorker) {
+  /** Returns the roles of the child processes that a run needs besides {@code remoteRoles}. */
+  static List<WorkerRole> chooseLocalProcesses(
+      Workload workload, List<WorkerRole> remoteRoles, int maxDevicesPerWorker) {
     int connectionCount = workload.hasDevices() ? workload.deviceCount() : 1;
-    boolean fitsInProcess =
-        connectionCount <= Math.min(MAX_IN_PROCESS_DEVICES, maxDevicesPerWorker)
-            && workload.rate() <= MAX_IN_PROCESS_RATE;
-    return fitsInProcess ? 0 : Math.ceilDiv(connectionCount, maxDevicesPerWorker);
+    List<WorkerRole> roles = new ArrayList<>();
+    if (connectionCount <= Math.min(MAX_IN_PROCESS_DEVICES, maxDevicesPerWorker)
+        && workload.rate() <= MAX_IN_PROCESS_RATE) {
+      return roles;
+    }
+    if (!remoteRoles.contains(WorkerRole.DEVICES)) {
+      int count = Math.ceilDiv(connectionCount, maxDevicesPerWorker);
+      roles.addAll(Collections.nCopies(count, WorkerRole.DEVICES));
+    }
+    // The consumers' garbage must not pause the dispatcher.
+    if (!remoteRoles.contains(WorkerRole.CONSUMERS) && workload.groupCount() > 0) {
+      roles.add(WorkerRole.CONSUMERS);
+    }
+    return roles;
   }
 
   /**

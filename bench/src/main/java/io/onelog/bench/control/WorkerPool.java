@@ -32,14 +32,17 @@ final class WorkerPool implements Closeable {
    * A collector pause would count as broker latency, and the parallel collector pauses for 10 to 30
    * ms with 18,000 connections. Pre-touching keeps page faults out of the run.
    */
+  private static final List<String> DEVICE_HEAP_OPTIONS =
+      List.of("-XX:+UseZGC", "-XX:SoftMaxHeapSize=512m", "-Xms512m", "-XX:+AlwaysPreTouch");
+
+  /** Consumers allocate gigabytes per second and retain little, so pauses are short and cheap. */
+  private static final List<String> CONSUMER_HEAP_OPTIONS =
+      List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=4", "-Xmn512m", "-Xms768m");
+
   private static final List<String> WORKER_JVM_OPTIONS =
       List.of(
-          "-XX:+UseZGC",
-          "-XX:+AlwaysPreTouch",
+          "-Xmx4g",
           "-XX:+ExitOnOutOfMemoryError",
-          "-XX:SoftMaxHeapSize=512m",
-          "-Xms512m",
-          "-Xmx2g",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "-Dio.netty.leakDetection.level=disabled",
@@ -63,23 +66,14 @@ final class WorkerPool implements Closeable {
     }
   }
 
-  /** Starts {@code count} device workers as child processes, with this JVM's class path. */
-  List<WorkerHandle> startProcesses(int count) throws IOException {
+  /** Starts one child process, with this JVM's class path, for each element of {@code roles}. */
+  List<WorkerHandle> startProcesses(List<WorkerRole> roles) throws IOException {
     try (ServerSocket listener = createLoopbackListener()) {
-      List<String> command = new ArrayList<>();
-      command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-      command.addAll(WORKER_JVM_OPTIONS);
-      command.addAll(List.of("-cp", System.getProperty("java.class.path"), WORKER_MAIN_CLASS));
-      String host = listener.getInetAddress().getHostAddress();
-      command.add("--coordinator=" + host + ":" + listener.getLocalPort());
-      for (int index = 0; index < count; index++) {
-        processes.add(
-            new ProcessBuilder(command)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start());
+      String address = listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort();
+      for (WorkerRole role : roles) {
+        processes.add(startProcess(role, address));
       }
-      return acceptWorkers(listener, count);
+      return acceptWorkers(listener, roles.size());
     }
   }
 
@@ -115,6 +109,19 @@ final class WorkerPool implements Closeable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private static Process startProcess(WorkerRole role, String coordinator) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(role == WorkerRole.DEVICES ? DEVICE_HEAP_OPTIONS : CONSUMER_HEAP_OPTIONS);
+    command.addAll(WORKER_JVM_OPTIONS);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), WORKER_MAIN_CLASS));
+    command.addAll(List.of("--coordinator", coordinator, "--role", role.toString()));
+    return new ProcessBuilder(command)
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start();
   }
 
   private static ServerSocket createLoopbackListener() throws IOException {

@@ -43,6 +43,10 @@ class PlacementTest {
   void shouldStartEnoughProcessesForTheFleet() {
     RunPlan fleet = TestPlans.createPlan(WorkloadKind.FLEET, "--duration=1");
 
-    assertThat(Placement.countLocalProcesses(fleet.workload(), 18_000)).isEqualTo(112);
+    assertThat(Placement.chooseLocalProcesses(fleet.workload(), List.of(CONSUMERS), 18_000))
+        .hasSize(112)
+        .containsOnly(DEVICES);
+    assertThat(Placement.chooseLocalProcesses(fleet.workload(), List.of(DEVICES), 18_000))
+        .containsExactly(CONSUMERS);
   }
 }
