@@ -122,6 +122,27 @@ class ConnectTest {
   }
 
   @Test
+  void shouldHoldConnectsWithoutWritingWhileShardIsNotWritable() {
+    device.connect(0);
+    sessionShard.setWritable(false);
+    int entryCount = sessionShard.getEntryCount();
+    Device cancelled = new Device(cluster, "d1");
+    cancelled.cleanStart = true;
+    cancelled.startConnect(1);
+    cluster.settle();
+    cancelled.disconnect();
+    Device successor = new Device(cluster, "d1");
+    successor.startConnect(1);
+    cluster.runForSeconds(10);
+    assertThat(sessionShard.getEntryCount()).isEqualTo(entryCount);
+    assertThat(device.closeReason).isNull();
+
+    sessionShard.setWritable(true);
+    cluster.settle();
+    assertThat(successor.session.sessionPresent()).isTrue();
+  }
+
+  @Test
   void shouldRefuseConnectsBeyondWaitingLimit() {
     SessionCluster tiny = new SessionCluster(1, SessionCluster.TINY_CONFIG);
     List<Device> devices =

@@ -25,6 +25,7 @@ final class GatewayChannel {
   private final Long2ObjectHashMap<Attachment> attachmentsByConnectionId =
       new Long2ObjectHashMap<>();
   private final SequencedSet<Attachment> waitingForWindow = new LinkedHashSet<>();
+  private final DeferredRequests deferredRequests = new DeferredRequests();
 
   private long nextReceiveSequence;
   private long nextSendSequence;
@@ -58,6 +59,10 @@ final class GatewayChannel {
 
   long getChannelId() {
     return channelId;
+  }
+
+  DeferredRequests getDeferredRequests() {
+    return deferredRequests;
   }
 
   boolean isOpen() {

@@ -32,7 +32,6 @@ final class OperationLog {
   private final WireWriter buffer = new WireWriter();
   private final ByteBuffer noRecords = ByteBuffer.allocate(0);
   private final Queue<Waiter> waiters = new ArrayDeque<>();
-  private boolean runningWaiters;
 
   OperationLog(Replica replica, ShardState state) {
     this.replica = replica;
@@ -73,8 +72,12 @@ final class OperationLog {
    */
   void runAfterCommit(Runnable action) {
     requestFlush();
-    waiters.add(new Waiter(replica.getLastIndex() + (buffer.getSize() > 0 ? 1 : 0), action));
-    runCommittedWaiters();
+    long index = replica.getLastIndex() + (buffer.getSize() > 0 ? 1 : 0);
+    if (waiters.isEmpty() && index <= replica.getCommitIndex()) {
+      action.run();
+    } else {
+      waiters.add(new Waiter(index, action));
+    }
   }
 
   /** Has the next group commit write the buffered operations, if there are any. */
@@ -92,13 +95,8 @@ final class OperationLog {
   }
 
   void runCommittedWaiters() {
-    if (runningWaiters) {
-      return;
-    }
-    runningWaiters = true;
     while (!waiters.isEmpty() && waiters.element().index() <= replica.getCommitIndex()) {
       waiters.remove().action().run();
     }
-    runningWaiters = false;
   }
 }

@@ -73,7 +73,7 @@ public final class ShardLeader {
     if (channel == null || channel.getChannelId() != section.channelId()) {
       context.eventSender().sendReset(gateway, section.shardIndex(), section.channelId());
     } else if (channel.acceptSection(section)) {
-      section.requests().forEach(request -> handleRequest(channel, request));
+      section.requests().forEach(request -> admitRequest(channel, request));
       dispatcher.resumeChannel(channel);
     } else {
       closeChannel(gateway);
@@ -144,6 +144,13 @@ public final class ShardLeader {
 
   void onWritable() {
     context.router().restartPolls(inboxRouter);
+    long nowNanos = context.loop().getMonotonicNanos();
+    for (GatewayChannel channel : channels.values()) {
+      DeferredRequests deferred = channel.getDeferredRequests();
+      while (!deferred.isEmpty() && replica.isWritable()) {
+        handleRequest(channel, deferred.removeOldestRequest(nowNanos));
+      }
+    }
   }
 
   void close() {
@@ -152,6 +159,18 @@ public final class ShardLeader {
     cursors.close();
     wills.close();
     usedShards.close();
+  }
+
+  private void admitRequest(GatewayChannel channel, Request request) {
+    DeferredRequests deferred = channel.getDeferredRequests();
+    if (DeferredRequests.isDeferrable(request) && (!deferred.isEmpty() || !replica.isWritable())) {
+      deferred.addRequest(request, context.loop().getMonotonicNanos());
+      return;
+    }
+    if (request instanceof Request.Disconnect) {
+      deferred.removeRequest(request.connectionId());
+    }
+    handleRequest(channel, request);
   }
 
   private void handleRequest(GatewayChannel channel, Request request) {

@@ -59,6 +59,10 @@ final class InMemoryReplica implements Replica {
     leader = false;
   }
 
+  void notifyWritable() {
+    node.process.execute(stateMachine::onWritable);
+  }
+
   void notifyCommit() {
     node.process.execute(
         () -> {

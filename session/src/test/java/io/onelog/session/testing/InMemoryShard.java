@@ -63,7 +63,7 @@ public final class InMemoryShard {
   public void setWritable(boolean writable) {
     this.writable = writable;
     if (writable) {
-      replicas.get(leaderId).getStateMachine().onWritable();
+      replicas.get(leaderId).notifyWritable();
     }
   }
 
