@@ -1,0 +1,172 @@
+package io.onelog.systemtests.cluster;
+
+import static java.util.stream.Collectors.joining;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * Runs {@code bin/onelog local} with three storage nodes for the tests of one class. Register it in
+ * a static field with {@code @RegisterExtension}.
+ *
+ * <p>A test fails if a node exits by itself. Nodes that a test leaves killed are restarted for the
+ * next one. Logs stay in {@code target/clusters/CLASS}; data is deleted.
+ */
+public final class LocalCluster implements BeforeAllCallback, AfterEachCallback, AfterAllCallback {
+  /** Bounds every wait. It is generous, because tests assert outcomes and never speed. */
+  public static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  public static final int SHARD_COUNT = 6;
+  public static final int STORAGE_NODE_COUNT = 3;
+
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
+  private final int gatewayCount;
+  private final List<ClusterNode> nodes = new ArrayList<>();
+  private PortReservation ports;
+  private Path directory;
+  private Process launcher;
+
+  /** Adds {@code gatewayCount} gateway-only nodes, whose ids follow those of the storage nodes. */
+  public LocalCluster(int gatewayCount) {
+    this.gatewayCount = gatewayCount;
+  }
+
+  public ClusterNode getNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  public List<ClusterNode> getNodes() {
+    return List.copyOf(nodes);
+  }
+
+  public List<ClusterNode> getStorageNodes() {
+    return nodes.stream().filter(ClusterNode::hasStorage).toList();
+  }
+
+  public String getBootstrapServers() {
+    return getStorageNodes().stream()
+        .map(node -> node.getKafkaAddress().toString())
+        .collect(joining(","));
+  }
+
+  /** Waits until every node is ready and every shard has all of its replicas in sync. */
+  public void awaitRecovery() {
+    for (ClusterNode node : nodes) {
+      await("readiness of " + node).atMost(TIMEOUT).until(node::isReady);
+      await("full replication in the view of " + node)
+          .atMost(TIMEOUT)
+          .until(node::isFullyReplicated);
+    }
+  }
+
+  /** Stops {@code onelog local} with SIGTERM and runs it again on the same directory. */
+  public void reopen() throws IOException {
+    stop();
+    start();
+  }
+
+  @Override
+  public void beforeAll(ExtensionContext context) throws IOException {
+    directory =
+        Path.of(
+            System.getProperty("onelog.clusters.directory"),
+            context.getRequiredTestClass().getSimpleName());
+    deleteRecursively(directory);
+    Files.createDirectories(directory);
+    ports = PortReservation.acquire(STORAGE_NODE_COUNT + gatewayCount);
+    Runtime.getRuntime().addShutdownHook(new Thread(LocalCluster::killDescendants));
+    start();
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) throws IOException {
+    nodes.forEach(ClusterNode::checkProcess);
+    for (ClusterNode node : nodes) {
+      if (node.isKilled()) {
+        node.restart();
+      }
+    }
+    awaitRecovery();
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) throws IOException {
+    nodes.forEach(ClusterNode::kill);
+    if (launcher != null) {
+      stop();
+    }
+    for (ClusterNode node : nodes) {
+      node.eraseData();
+    }
+    if (ports != null) {
+      ports.close();
+    }
+  }
+
+  /** Starts {@code bin/onelog} with {@code arguments}, appending its output to {@code logFile}. */
+  static Process launch(Path logFile, String... arguments) throws IOException {
+    List<String> command = new ArrayList<>(List.of(System.getProperty("onelog.launcher")));
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+        .start();
+  }
+
+  static void deleteRecursively(Path root) throws IOException {
+    if (Files.exists(root)) {
+      try (Stream<Path> paths = Files.walk(root)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
+  private void start() throws IOException {
+    Path clusterFile = directory.resolve("cluster.json");
+    Path logFile = directory.resolve("local.log");
+    Files.deleteIfExists(clusterFile);
+    launcher =
+        launch(
+            logFile,
+            "local",
+            "--data-dir=" + directory,
+            "--nodes=" + STORAGE_NODE_COUNT,
+            "--gateways=" + gatewayCount,
+            "--shards=" + SHARD_COUNT,
+            "--port-offset=" + ports.offset());
+    await("creation of " + clusterFile)
+        .atMost(START_TIMEOUT)
+        .failFast("onelog local has exited; see " + logFile, () -> !launcher.isAlive())
+        .until(() -> Files.exists(clusterFile));
+    nodes.clear();
+    for (JsonNode description : new ObjectMapper().readTree(clusterFile.toFile()).get("nodes")) {
+      nodes.add(new ClusterNode(description, directory));
+    }
+  }
+
+  private void stop() {
+    launcher.destroy();
+    await("exit of onelog local").atMost(TIMEOUT).until(() -> !launcher.isAlive());
+  }
+
+  /** Leaves no node behind when the test JVM is interrupted. */
+  private static void killDescendants() {
+    ProcessHandle.current().descendants().toList().forEach(ProcessHandle::destroyForcibly);
+  }
+}

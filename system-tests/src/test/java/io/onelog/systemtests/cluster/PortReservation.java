@@ -1,0 +1,60 @@
+package io.onelog.systemtests.cluster;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+
+/**
+ * A {@code --port-offset} that no other test uses. It is held by listening on the port of the
+ * offset itself, so it excludes other JVMs and ends with this one.
+ */
+record PortReservation(int offset, ServerSocket lock) implements AutoCloseable {
+  private static final List<Integer> BASE_PORTS = List.of(1883, 7070, 8080, 9092);
+
+  // Offsets in this range give disjoint ports, all below Linux's ephemeral range.
+  private static final int FIRST_OFFSET = 14_000;
+  private static final int LAST_OFFSET = 20_000;
+  private static final int OFFSET_STEP = 100;
+
+  static PortReservation acquire(int nodeCount) throws IOException {
+    for (int offset = FIRST_OFFSET; offset <= LAST_OFFSET; offset += OFFSET_STEP) {
+      ServerSocket lock = tryListen(offset);
+      if (lock != null && arePortsFree(offset, nodeCount)) {
+        return new PortReservation(offset, lock);
+      }
+      if (lock != null) {
+        lock.close();
+      }
+    }
+    throw new IOException(
+        "no port offset from %d to %d is free".formatted(FIRST_OFFSET, LAST_OFFSET));
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private static boolean arePortsFree(int offset, int nodeCount) throws IOException {
+    for (int basePort : BASE_PORTS) {
+      for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+        try (ServerSocket socket = tryListen(basePort + offset + nodeId)) {
+          if (socket == null) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  private static ServerSocket tryListen(int port) throws IOException {
+    try {
+      return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+    } catch (BindException _) {
+      return null;
+    }
+  }
+}
