@@ -125,13 +125,7 @@ final class FaultScenario {
       case PAUSE -> process.pause();
       case ISOLATION -> cluster.isolateNode(random.nextInt(processCount));
       case ONE_WAY_PARTITION ->
-          simulator
-              .getNetwork()
-              .blockLink(
-                  process.getHost().getName(),
-                  cluster
-                      .getHost((nodeId + random.nextInt(1, processCount)) % processCount)
-                      .getName());
+          cluster.blockLink(nodeId, (nodeId + random.nextInt(1, processCount)) % processCount);
       case CONNECTION_RESET -> process.resetConnections();
       case SLOW_DISK ->
           process.getHost().getDisk().setLatency(Duration.ZERO, Duration.ofMillis(200));

@@ -111,7 +111,11 @@ final class TestCluster {
   }
 
   void crashNode(int nodeId) {
-    getNode(nodeId).process().crash();
+    cluster.getMetadataCluster().getNode(nodeId).process().crash();
+  }
+
+  void blockLink(int sourceId, int targetId) {
+    simulator.getNetwork().blockLink(getHost(sourceId).getName(), getHost(targetId).getName());
   }
 
   /** Blocks all traffic between {@code nodeId} and each of {@code otherIds}. */
@@ -157,11 +161,12 @@ final class TestCluster {
   void writeBatches(int batchCount) {
     for (int batch = 0; batch < batchCount; batch++) {
       Replica leader = waitForWritableLeader();
-      long expectedCount = getAcknowledgedCount() + 10;
       for (int i = 0; i < 10; i++) {
         assertThat(tryWrite(leader)).isTrue();
       }
-      runUntil(() -> getAcknowledgedCount() == expectedCount || !leader.isLeader());
+      long endOffset = ((HashingStateMachine) leader.getStateMachine()).getRecordCount();
+      runUntil(
+          () -> getHistory(SHARD).getAcknowledgedEndOffset() == endOffset || !leader.isLeader());
     }
   }
 

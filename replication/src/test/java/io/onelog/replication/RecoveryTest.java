@@ -1,0 +1,144 @@
+package io.onelog.replication;
+
+import static io.onelog.replication.TestCluster.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
+import io.onelog.testkit.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Replicas that return with an old, empty or damaged disk. */
+class RecoveryTest {
+  /** Enough data to push the first segments out of the tail cache. */
+  private static final int COLD_BATCH_COUNT = 300;
+
+  private final TestCluster cluster = new TestCluster(Options.DEFAULT.withSeparateController());
+  private final int leaderId = cluster.getLeaderId();
+  private final int followerId = cluster.getFollowerIds().getFirst();
+  private final int otherFollowerId = cluster.getFollowerIds().getLast();
+  private final SimulatedDisk followerDisk = cluster.getHost(followerId).getDisk();
+
+  @Test
+  void shouldCatchUpOnBulkLaneWhileWritesContinue() {
+    cluster.crashNode(followerId);
+    cluster.writeBatches(COLD_BATCH_COUNT);
+    Replica leader = cluster.waitForWritableLeader();
+
+    cluster.getCluster().startNode(followerId);
+    while (!cluster.getShard().isr().contains(followerId)) {
+      assertThat(cluster.tryWrite(leader)).isTrue();
+      cluster.runFor(Duration.ofMillis(5));
+    }
+
+    assertThat(cluster.getEventCount(leaderId, ReplicationEvent.CATCH_UP_BYTES))
+        .isGreaterThan(COLD_BATCH_COUNT * 9L * HashingStateMachine.RECORD_BYTES);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void shouldNotLetErasedReplicaVoteOrServeReads() {
+    cluster.partitionNode(leaderId, List.of(otherFollowerId));
+    cluster.writeBatches(1);
+    cluster.crashNode(leaderId);
+    cluster.crashNode(followerId);
+
+    followerDisk.erase();
+    cluster.getCluster().startNode(followerId);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getShard().hasLeader()).isFalse();
+    assertThat(cluster.getReplica(followerId).canServeReads()).isFalse();
+    cluster.getSimulator().getNetwork().heal();
+    cluster.getCluster().startNode(leaderId);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void shouldRefillOlderCopyOfDisk() {
+    cluster.writeBatches(10);
+    SimulatedDisk.Image olderImage = followerDisk.copyImage();
+    cluster.writeBatches(10);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.crashNode(followerId);
+
+    followerDisk.restoreImage(olderImage);
+    cluster.getCluster().startNode(followerId);
+
+    cluster.verifyConvergence();
+    assertThat(cluster.getReplica(followerId).getCommitOffset()).isEqualTo(200);
+  }
+
+  @Test
+  void shouldInstallSnapshotWhenLeaderHasDeletedLogStart() {
+    cluster.writeBatches(100);
+    cluster.getReplica(leaderId).advanceLogStart(900, isCommitted -> {});
+    cluster.runFor(Duration.ofSeconds(15));
+    cluster.crashNode(followerId);
+
+    followerDisk.erase();
+    cluster.getCluster().startNode(followerId);
+
+    cluster.verifyConvergence();
+    assertThat(cluster.getEventCount(followerId, ReplicationEvent.SNAPSHOTS_INSTALLED)).isOne();
+    assertThat(cluster.getReplica(followerId).getLogStartOffset()).isEqualTo(900);
+    assertThat(cluster.getStateMachine(followerId).getRecordCount()).isEqualTo(1000);
+  }
+
+  @Test
+  void shouldReplaceDamagedSnapshotFromLeader() {
+    cluster.writeBatches(100);
+    cluster.getReplica(leaderId).advanceLogStart(900, isCommitted -> {});
+    cluster.runFor(Duration.ofSeconds(15));
+    cluster.crashNode(followerId);
+
+    cluster.damageFiles(followerId, ".snapshot", Integer.MAX_VALUE);
+    cluster.getCluster().startNode(followerId);
+
+    cluster.verifyConvergence();
+    assertThat(cluster.getEventCount(followerId, ReplicationEvent.DAMAGE_REPORTS)).isOne();
+    assertThat(cluster.getEventCount(followerId, ReplicationEvent.SNAPSHOTS_INSTALLED)).isOne();
+  }
+
+  @Test
+  void shouldRepairDamagedSegmentFromPeer() {
+    cluster.writeBatches(COLD_BATCH_COUNT);
+    cluster.damageFiles(leaderId, ".segment", 3);
+
+    NavigableMap<Long, Long> values = cluster.readCommittedValues(cluster.getReplica(leaderId));
+
+    assertThat(values).isEqualTo(cluster.getHistory(SHARD).getAcknowledgedValues());
+    assertThat(cluster.getEventCount(leaderId, ReplicationEvent.REPAIRS)).isGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void shouldFailReadOfDamagedSegmentWithoutPeers() {
+    cluster.writeBatches(COLD_BATCH_COUNT);
+    cluster.damageFiles(leaderId, ".segment", 1);
+    cluster.getFollowerIds().forEach(cluster::crashNode);
+    NavigableMap<Long, Long> values = new TreeMap<>();
+
+    long offset = 0;
+    while (offset >= 0) {
+      assertThat(offset).isLessThan(cluster.getAcknowledgedCount());
+      offset = cluster.readOnce(cluster.getReplica(leaderId), offset, values);
+    }
+
+    assertThat(cluster.getHistory(SHARD).getAcknowledgedValues()).containsAllEntriesOf(values);
+  }
+
+  @Test
+  void shouldStopNodeWhenSyncFails() {
+    cluster.getShard().replicas().stream()
+        .filter(nodeId -> nodeId != leaderId)
+        .forEach(nodeId -> cluster.getHost(nodeId).getDisk().failNextSync());
+
+    assertThatThrownBy(() -> cluster.writeBatches(1)).hasMessageContaining("must stop");
+    assertThat(cluster.getAcknowledgedCount()).isZero();
+  }
+}

@@ -1,0 +1,178 @@
+package io.onelog.replication;
+
+import static io.onelog.replication.TestCluster.SHARD;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
+import io.onelog.testkit.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Deletion of records and streams, and full disks. */
+class RetentionTest {
+  private static final Duration SEVERAL_CHECKS = Duration.ofSeconds(20);
+  private static final long SHORT_RETENTION_MS = 1000;
+
+  private final TestCluster cluster = new TestCluster(Options.DEFAULT);
+  private final int leaderId = cluster.getLeaderId();
+  private final List<Integer> nodeIds = cluster.getShard().replicas();
+
+  @Test
+  void shouldDeleteExpiredSegmentsOnEveryReplica() {
+    cluster.writeBatches(300);
+
+    configureRetention(SHORT_RETENTION_MS, StreamConfig.UNLIMITED, false);
+
+    for (int nodeId : nodeIds) {
+      assertThat(cluster.getReplica(nodeId).getLogStartOffset()).isEqualTo(3000);
+      assertThat(cluster.getNode(nodeId).store().openLog(SHARD).getSizeBytes()).isLessThan(1000);
+    }
+  }
+
+  @Test
+  void shouldKeepConfiguredSize() {
+    cluster.writeBatches(300);
+
+    configureRetention(StreamConfig.UNLIMITED, 100_000, false);
+
+    assertThat(cluster.getNode(leaderId).store().openLog(SHARD).getSizeBytes())
+        .isBetween(100_000L, 140_000L);
+  }
+
+  @Test
+  void shouldKeepStateAndLogStartAcrossRestartAfterDeletion() {
+    cluster.writeBatches(100);
+    configureRetention(SHORT_RETENTION_MS, StreamConfig.UNLIMITED, false);
+
+    nodeIds.forEach(nodeId -> cluster.getHost(nodeId).losePower());
+    nodeIds.forEach(cluster.getCluster()::startNode);
+
+    assertThat(cluster.waitForWritableLeader().getLogStartOffset()).isEqualTo(1000);
+    assertThat(cluster.getStateMachine(cluster.getLeaderId()).getRecordCount()).isEqualTo(1000);
+  }
+
+  @Test
+  void shouldStopAtSlowestGroupAndNameIt() {
+    cluster.writeBatches(100);
+    commitGroupOffset(123);
+
+    configureRetention(SHORT_RETENTION_MS, StreamConfig.UNLIMITED, false);
+
+    assertThat(cluster.getReplica(leaderId).getLogStartOffset()).isEqualTo(123);
+    assertThat(cluster.getNode(leaderId).replication().getRetentionHolds())
+        .containsExactly(new RetentionHold(SHARD, "group billing", 123, 1000));
+    commitGroupOffset(1000);
+    cluster.runFor(SEVERAL_CHECKS);
+    assertThat(cluster.getReplica(leaderId).getLogStartOffset()).isEqualTo(1000);
+    assertThat(cluster.getNode(leaderId).replication().getRetentionHolds()).isEmpty();
+  }
+
+  @Test
+  void shouldStopAtGuardAndDeleteNothingWithoutItsAnswer() {
+    cluster.writeBatches(100);
+    cluster.setRetentionGuard((shardId, offset, callback) -> {});
+
+    configureRetention(SHORT_RETENTION_MS, StreamConfig.UNLIMITED, false);
+    assertThat(cluster.getReplica(leaderId).getLogStartOffset()).isZero();
+    cluster.setRetentionGuard((shardId, offset, callback) -> callback.accept(Math.min(offset, 77)));
+    cluster.runFor(SEVERAL_CHECKS);
+
+    assertThat(cluster.getReplica(leaderId).getLogStartOffset()).isEqualTo(77);
+    assertThat(cluster.getNode(leaderId).replication().getRetentionHolds())
+        .containsExactly(new RetentionHold(SHARD, RetentionHold.SESSIONS, 77, 1000));
+  }
+
+  @Test
+  void shouldCountUnreadRecordsWhenTheirDeletionIsAllowed() {
+    cluster.writeBatches(100);
+    commitGroupOffset(123);
+
+    configureRetention(SHORT_RETENTION_MS, StreamConfig.UNLIMITED, true);
+
+    assertThat(cluster.getReplica(leaderId).getLogStartOffset()).isEqualTo(1000);
+    assertThat(cluster.getEventCount(leaderId, ReplicationEvent.UNREAD_RECORDS_DELETED))
+        .isEqualTo(877);
+  }
+
+  @Test
+  void shouldRefuseWritesOnFullDisksAndRecoverThroughRetention() {
+    cluster.writeBatches(400);
+    for (int nodeId : nodeIds) {
+      SimulatedDisk disk = cluster.getHost(nodeId).getDisk();
+      disk.setCapacityBytes(disk.getUsedBytes() + 48 * 1024);
+    }
+    cluster.runFor(SEVERAL_CHECKS);
+    Replica leader = cluster.getReplica(leaderId);
+    assertThat(leader.isWritable()).isFalse();
+    assertThat(cluster.readCommittedValues(leader)).hasSize(4000);
+
+    configureRetention(SHORT_RETENTION_MS, StreamConfig.UNLIMITED, false);
+
+    cluster.writeBatches(10);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void shouldMoveLeadershipAwayFromOnlyFullDisk() {
+    cluster.writeBatches(10);
+    SimulatedDisk disk = cluster.getHost(leaderId).getDisk();
+
+    disk.setCapacityBytes(disk.getUsedBytes() + 48 * 1024);
+    cluster.runUntil(() -> cluster.getLeaderId() != leaderId);
+    cluster.writeBatches(100);
+    disk.setCapacityBytes(Long.MAX_VALUE);
+
+    cluster.verifyConvergence();
+    assertThat(cluster.getAcknowledgedCount()).isEqualTo(1100);
+  }
+
+  @Test
+  void shouldDeleteStreamAlsoOnNodeThatWasDown() {
+    cluster.writeBatches(200);
+    int followerId = cluster.getFollowerIds().getFirst();
+    HashingStateMachine stateMachine = cluster.getStateMachine(leaderId);
+    cluster.crashNode(followerId);
+    cluster.tryWrite(cluster.getReplica(leaderId));
+
+    executeCommand(new Command.DeleteStream(SHARD.streamId()));
+    cluster.getCluster().startNode(followerId);
+    cluster.runFor(SEVERAL_CHECKS);
+
+    assertThat(stateMachine.isClosed()).isTrue();
+    for (int nodeId : nodeIds) {
+      assertThat(cluster.getNode(nodeId).replication().getReplica(SHARD)).isNull();
+      assertThat(cluster.listFiles(nodeId, "")).isEmpty();
+    }
+  }
+
+  private void configureRetention(long retentionMs, long retentionBytes, boolean deleteUnread) {
+    TopicTemplate template =
+        requireNonNull(cluster.getCluster().getMetadata().getStream(SHARD.streamId()))
+            .config()
+            .template();
+    executeCommand(
+        new Command.UpdateStreamConfig(
+            SHARD.streamId(),
+            new StreamConfig(template, retentionMs, retentionBytes, deleteUnread)));
+    cluster.runFor(SEVERAL_CHECKS);
+  }
+
+  private void commitGroupOffset(long offset) {
+    executeCommand(
+        new Command.CommitOffsets(
+            "billing", -1, Map.of(SHARD, new CommittedOffset(offset, -1, ""))));
+  }
+
+  private void executeCommand(Command command) {
+    assertThat(cluster.getCluster().getMetadataCluster().executeCommand(leaderId, command).isOk())
+        .isTrue();
+  }
+}
