@@ -31,6 +31,13 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.onelog</groupId>
+      <artifactId>onelog-replication</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
     <!-- The reference for the batch format and the partitioner. -->
     <dependency>
       <groupId>org.apache.kafka</groupId>

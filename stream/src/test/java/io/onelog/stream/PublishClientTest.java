@@ -180,8 +180,7 @@ class PublishClientTest {
     cluster.new Connection(FIRST_GATEWAY, NO_SESSION, 0).publish("before", NO_PACKET_ID);
 
     cluster.getProcess(FIRST_GATEWAY).crash();
-    cluster.metadata.startNode(FIRST_GATEWAY);
-    cluster.metadata.waitUntilReady();
+    cluster.startGateway(FIRST_GATEWAY);
     cluster.new Connection(FIRST_GATEWAY, NO_SESSION, 0).publish("after", NO_PACKET_ID);
 
     assertThat(cluster.readValues()).containsExactly("before", "after");

@@ -11,14 +11,12 @@ import io.onelog.metadata.testing.SimulatedMetadataCluster;
 import io.onelog.metadata.testing.SimulatedMetadataCluster.Node;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
-import io.onelog.replication.ReplicationConfig;
 import io.onelog.replication.RetentionGuard;
-import io.onelog.replication.node.ReplicationService;
+import io.onelog.replication.testing.SimulatedReplicationCluster;
+import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
+import io.onelog.replication.testing.SimulatedReplicationCluster.StorageNode;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
-import io.onelog.storage.LogStore;
-import io.onelog.storage.StorageConfig;
-import io.onelog.storage.log.DiskLogStore;
 import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.PublishConfig;
 import io.onelog.stream.client.PublishOutcome;
@@ -28,8 +26,6 @@ import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.shard.ShardConfig;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +33,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Three storage nodes and two gateways, on the real controller, replication and storage, with small
@@ -54,59 +49,42 @@ final class StreamCluster {
   final Simulator simulator;
   final SimulatedMetadataCluster metadata;
   final ShardId shard;
-  private final Map<Integer, ReplicationService> replication = new TreeMap<>();
+  private final SimulatedReplicationCluster storage;
   private final Map<Integer, StreamService> services = new TreeMap<>();
   private final Map<Integer, PublishClient> clients = new TreeMap<>();
 
   StreamCluster(long seed) {
     simulator = new Simulator(seed);
-    metadata =
-        new SimulatedMetadataCluster(
-            simulator, STORAGE_NODE_COUNT, ClusterSettings.DEFAULT.withShardCounts(1, 1));
-    metadata.setNodeInitializer(this::initializeNode);
-    metadata.startVoters();
-    metadata.startNode(FIRST_GATEWAY);
-    metadata.startNode(SECOND_GATEWAY);
-    metadata.waitUntilReady();
+    Options options = Options.DEFAULT.withSettings(ClusterSettings.DEFAULT.withShardCounts(1, 1));
+    storage = new SimulatedReplicationCluster(simulator, options, this::startStreamService);
+    metadata = storage.getMetadataCluster();
+    storage.start();
+    startGateway(FIRST_GATEWAY);
+    startGateway(SECOND_GATEWAY);
     shard = new ShardId(getReadings().id(), 0);
-    waitForLeader();
   }
 
-  private void initializeNode(Node node) {
-    var environment = node.getEnvironment();
-    if (node.id() >= STORAGE_NODE_COUNT) {
-      clients.put(
-          node.id(),
-          PublishClient.create(environment, PUBLISH_CONFIG, node.messenger(), node.getClient()));
-      return;
-    }
-    ReplicationService replicas =
-        new ReplicationService(
-            environment,
-            ReplicationConfig.SMALL,
-            openStore(node),
-            node.messenger(),
-            node.getClient());
+  private void startStreamService(StorageNode node) {
     StreamService service =
         new StreamService(
-            environment,
+            node.getEnvironment(),
             new StreamServiceConfig(ShardConfig.DEFAULT.withEntryBytes(300), PUBLISH_CONFIG),
             node.messenger(),
-            node.getClient(),
-            replicas,
+            node.metadataClient(),
+            node.replication(),
             KafkaBatches.DECOMPRESSOR);
-    replicas.start(service, RetentionGuard.NONE);
-    replication.put(node.id(), replicas);
+    node.replication().start(service, RetentionGuard.NONE);
     services.put(node.id(), service);
   }
 
-  private static LogStore openStore(Node node) {
-    try {
-      return DiskLogStore.open(
-          node.getEnvironment(), node.process().getFileSystem(), StorageConfig.SMALL);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  /** Starts or restarts a gateway, and runs until it has registered. */
+  void startGateway(int gatewayId) {
+    Node node = metadata.startNode(gatewayId);
+    clients.put(
+        gatewayId,
+        PublishClient.create(
+            node.getEnvironment(), PUBLISH_CONFIG, node.messenger(), node.getClient()));
+    metadata.waitUntilReady();
   }
 
   StreamInfo getReadings() {
@@ -126,11 +104,7 @@ final class StreamCluster {
   }
 
   Replica getReplica(int nodeId) {
-    return requireNonNull(findReplica(nodeId));
-  }
-
-  private @Nullable Replica findReplica(int nodeId) {
-    return requireNonNull(replication.get(nodeId)).getReplica(shard);
+    return requireNonNull(storage.getNode(nodeId).replication().getReplica(shard));
   }
 
   void waitUntil(BooleanSupplier condition) {
@@ -150,11 +124,7 @@ final class StreamCluster {
   int waitForLeader() {
     waitUntil(
         () -> {
-          int leaderId = metadata.getLatestMetadata().getLeaderId(shard);
-          if (leaderId < 0 || !getProcess(leaderId).isAlive() || getProcess(leaderId).isPaused()) {
-            return false;
-          }
-          Replica replica = findReplica(leaderId);
+          Replica replica = storage.findLeader(shard);
           return replica != null && replica.isWritable();
         });
     return metadata.getLatestMetadata().getLeaderId(shard);
