@@ -24,6 +24,12 @@ public interface ConsensusLog {
 
   /** The replicated state machine. */
   interface Listener {
+    /**
+     * {@link #open} has found no damage. If the disk is not writable, the voter starts once it is.
+     * May be repeated.
+     */
+    void onOpened();
+
     /** Delivers committed entries in order. Indexes are positive and may have gaps. */
     void onCommitted(long index, byte[] entry);
 
@@ -52,8 +58,10 @@ public interface ConsensusLog {
   /**
    * On the leader, makes {@code voterId} the voter of {@code nodeId}: it first catches up without a
    * vote, then replaces the node's previous id. Does nothing if that is done or under way.
+   *
+   * @return whether {@code voterId} has its vote
    */
-  void ensureVoter(int nodeId, long voterId);
+  boolean ensureVoter(int nodeId, long voterId);
 
   /** Stops this voter. */
   void close();

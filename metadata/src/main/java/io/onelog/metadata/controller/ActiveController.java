@@ -41,6 +41,7 @@ final class ActiveController {
   private final ElectionCoordinator elections;
   private final UpdatePublisher publisher;
   private final Cancellable expiryTimer;
+  private final Cancellable checkTimer;
   private final Counter nodeFailures;
   private final Counter electionCount;
   private final Counter expiredGroups;
@@ -70,18 +71,20 @@ final class ActiveController {
             .dividedBy(EXPIRY_CHECKS_PER_RETENTION)
             .plus(config.failureTimeout());
     this.expiryTimer = loop.schedulePeriodic(expiryInterval, this::expireGroups);
+    this.checkTimer =
+        loop.schedulePeriodic(config.heartbeatInterval().dividedBy(2), this::proposeDueChanges);
   }
 
-  /** Announces this leader to the nodes and acts on what the failure detector already knows. */
+  /** Acts on what the failure detector already knows. */
   void start() {
     detector.startGracePeriod();
     proposeDueChanges();
-    detector.forEachResponsiveNode(this::answerHeartbeat);
   }
 
   void close() {
     proposals.close();
     expiryTimer.cancel();
+    checkTimer.cancel();
   }
 
   void answerHeartbeat(int nodeId, Heartbeat heartbeat) {

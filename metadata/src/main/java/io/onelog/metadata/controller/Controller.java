@@ -43,6 +43,7 @@ public final class Controller implements ConsensusLog.Listener {
   private final Counter replacedVoters;
   private final Set<Integer> reportedForeignNodeIds = new HashSet<>();
   private @Nullable ActiveController active;
+  private Runnable startCallback = () -> {};
 
   public Controller(
       Environment environment,
@@ -63,8 +64,15 @@ public final class Controller implements ConsensusLog.Listener {
     this.replacedVoters = environment.metrics().counter("onelog.metadata.voter.replacements");
   }
 
-  /** Starts to serve nodes and to vote. {@code identity} is verified and durable. */
-  public void start(DiskIdentity identity) {
+  /**
+   * Starts to serve nodes and to vote.
+   *
+   * @param identity verified and durable
+   * @param onVoterIdSettled runs once the log has been checked and, if damaged, the voter id
+   *     replaced
+   */
+  public void start(DiskIdentity identity, Runnable onVoterIdSettled) {
+    startCallback = onVoterIdSettled;
     messenger.register(Heartbeat.class, this::onHeartbeat);
     messenger.register(
         CommandRequest.class,
@@ -83,16 +91,19 @@ public final class Controller implements ConsensusLog.Listener {
             }
           }
         });
-    environment
-        .loop()
-        .schedulePeriodic(
-            config.heartbeatInterval().dividedBy(2),
-            () -> runIfLeader(ActiveController::proposeDueChanges));
+
     openLog(identity);
   }
 
   public boolean isLeader() {
     return active != null;
+  }
+
+  @Override
+  public void onOpened() {
+    Runnable callback = startCallback;
+    startCallback = () -> {};
+    callback.run();
   }
 
   @Override
@@ -133,6 +144,7 @@ public final class Controller implements ConsensusLog.Listener {
             log,
             new UpdatePublisher(messenger, stateMachine, clusterId, term));
     active.start();
+    detector.forEachResponsiveNode(this::answerHeartbeat);
   }
 
   @Override
@@ -175,10 +187,25 @@ public final class Controller implements ConsensusLog.Listener {
     }
     identityKeeper.witnessGeneration(nodeId, heartbeat.generation());
     detector.onHeartbeat(nodeId, heartbeat);
-    if (active != null && voterNodeIds.contains(nodeId) && heartbeat.voterId() != 0) {
-      log.ensureVoter(nodeId, heartbeat.voterId());
+    answerHeartbeat(nodeId, heartbeat);
+  }
+
+  /**
+   * A booting voter gets no answer, and so cannot register, until it has its vote. A node that
+   * looks healthy therefore counts toward the controller's quorum, and the next disk may be
+   * replaced.
+   */
+  private void answerHeartbeat(int nodeId, Heartbeat heartbeat) {
+    if (active == null) {
+      return;
     }
-    runIfLeader(leader -> leader.answerHeartbeat(nodeId, heartbeat));
+    boolean lacksVote =
+        voterNodeIds.contains(nodeId)
+            && heartbeat.voterId() != 0
+            && !log.ensureVoter(nodeId, heartbeat.voterId());
+    if (!lacksVote || stateMachine.getBootId(nodeId) == heartbeat.bootId()) {
+      active.answerHeartbeat(nodeId, heartbeat);
+    }
   }
 
   private void runIfLeader(Consumer<ActiveController> action) {

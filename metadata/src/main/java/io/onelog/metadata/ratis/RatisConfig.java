@@ -30,6 +30,7 @@ public record RatisConfig(
   public static final RatisConfig DEFAULT =
       new RatisConfig(Duration.ofMillis(300), Duration.ofSeconds(1), 4096, 2 << 20);
 
+  private static final int PREALLOCATED_BYTES = 128 << 10;
   private static final int MAX_APPEND_BYTES = ConsensusLog.MAX_ENTRY_BYTES + (64 << 10);
 
   RaftProperties toProperties(Path storageDirectory) {
@@ -51,7 +52,9 @@ public record RatisConfig(
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, TimeDuration.ONE_SECOND);
 
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
-    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(segmentBytes));
+    // Each term starts a segment, so a new leader waits for this many zeros to be written and
+    // synced.
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(PREALLOCATED_BYTES));
     Log.setSegmentCacheNumMax(properties, 2);
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_APPEND_BYTES));
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_APPEND_BYTES + Long.BYTES));

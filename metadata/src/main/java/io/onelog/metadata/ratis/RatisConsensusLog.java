@@ -50,7 +50,7 @@ public final class RatisConsensusLog implements ConsensusLog {
 
   private @Nullable Run run;
   private int pendingAppendCount;
-  private boolean isReplacingVoter;
+  private @Nullable RaftPeer joiningPeer;
   private boolean isClosed;
 
   @FunctionalInterface
@@ -115,24 +115,19 @@ public final class RatisConsensusLog implements ConsensusLog {
   }
 
   @Override
-  public void ensureVoter(int nodeId, long voterId) {
+  public boolean ensureVoter(int nodeId, long voterId) {
     RatisVoter current = voter;
     RaftPeer peer = PeerIds.createPeer(nodeId, voterId);
-    if (current == null || isReplacingVoter || current.getPeers().contains(peer)) {
-      return;
+    if (current == null) {
+      return false;
     }
-    isReplacingVoter = true;
-    submitRequest(
-        running -> running.replacePeer(peer),
-        isSuccess -> {
-          isReplacingVoter = false;
-          if (isSuccess) {
-            LOG.info(
-                "Voter {} has caught up and replaced the previous voter of nodeId={}",
-                peer.getId(),
-                nodeId);
-          }
-        });
+    if (current.getPeers().contains(peer)) {
+      return !peer.equals(joiningPeer);
+    }
+    if (joiningPeer == null) {
+      replacePeer(peer);
+    }
+    return false;
   }
 
   /** Blocks until the server has released its directory, for at most a few seconds. */
@@ -171,6 +166,18 @@ public final class RatisConsensusLog implements ConsensusLog {
         () -> {
           if (run != null) {
             run.superviseVoter();
+          }
+        });
+  }
+
+  private void replacePeer(RaftPeer peer) {
+    joiningPeer = peer;
+    submitRequest(
+        running -> running.replacePeer(peer),
+        isSuccess -> {
+          joiningPeer = null;
+          if (isSuccess) {
+            LOG.info("Voter {} has caught up and replaced its node's previous voter", peer.getId());
           }
         });
   }
@@ -295,14 +302,17 @@ public final class RatisConsensusLog implements ConsensusLog {
      * that was writable both before and after.
      */
     void startVoter() {
-      if (tryStartVoter()) {
+      if (!tryStartVoter()
+          && directories.isWritable()
+          && !tryStartVoter()
+          && directories.isWritable()) {
+        loop.execute(listener::onStorageDamaged);
         return;
       }
-      if (!directories.isWritable()) {
+      if (voter == null) {
         loop.execute(this::scheduleRestart);
-      } else if (!tryStartVoter()) {
-        loop.execute(directories.isWritable() ? listener::onStorageDamaged : this::scheduleRestart);
       }
+      loop.execute(listener::onOpened);
     }
 
     private boolean tryStartVoter() {

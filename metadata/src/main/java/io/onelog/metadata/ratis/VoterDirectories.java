@@ -10,7 +10,7 @@ import org.apache.ratis.util.FileUtils;
 
 /** The storage of a node's voters: one directory per voter id. All methods block. */
 final class VoterDirectories {
-  private static final int PROBE_BYTES = 8 << 20;
+  private static final int PROBE_BYTES = 1 << 20;
 
   private final Path root;
 
@@ -43,12 +43,8 @@ final class VoterDirectories {
     try {
       Path probe = Files.createDirectories(root).resolve("probe");
       try {
-        Files.write(
-            probe,
-            new byte[PROBE_BYTES],
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.SYNC);
+        Files.write(probe, new byte[PROBE_BYTES]);
+        syncPath(probe);
       } finally {
         Files.deleteIfExists(probe);
       }

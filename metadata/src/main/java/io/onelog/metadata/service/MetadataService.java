@@ -90,10 +90,11 @@ public final class MetadataService {
     }
     identityKeeper.start(
         identity -> {
-          if (controller != null) {
-            controller.start(identity);
+          if (controller == null) {
+            client.start();
+          } else {
+            controller.start(identity, client::start);
           }
-          client.start();
         });
   }
 

@@ -124,7 +124,7 @@ class RatisConsensusLogTest {
     }
     TestVoter restarted = startVoter(1, stopped.voterId, stopped.state.index());
     waitUntil(() -> restarted.isDamaged);
-    assertThat(restarted.state.entries()).isEmpty();
+    assertThat(restarted.isOpen).isFalse();
   }
 
   @Test
@@ -140,7 +140,7 @@ class RatisConsensusLogTest {
     FOUNDERS.forEach((nodeId, voterId) -> startVoter(nodeId, voterId, 5));
     commitEntries(1);
     waitForConvergence();
-    assertThat(voters.values()).noneMatch(voter -> voter.isDamaged);
+    assertThat(voters.values()).allMatch(voter -> voter.isOpen && !voter.isDamaged);
   }
 
   private TestVoter startVoter(int nodeId, long voterId, long minimumIndex) {

@@ -29,6 +29,7 @@ final class TestVoter implements ConsensusLog.Listener {
   final long voterId;
   final List<Throwable> failures = new CopyOnWriteArrayList<>();
   volatile State state = new State(0, List.of());
+  volatile boolean isOpen;
   volatile boolean isLeader;
   volatile boolean isDamaged;
   volatile boolean hasLoadedSnapshot;
@@ -74,6 +75,11 @@ final class TestVoter implements ConsensusLog.Listener {
           return true;
         });
     loop.close();
+  }
+
+  @Override
+  public void onOpened() {
+    isOpen = true;
   }
 
   /** Ignores an entry that a retry has repeated, as the controller does. */

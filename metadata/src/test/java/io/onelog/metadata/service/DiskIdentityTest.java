@@ -59,7 +59,6 @@ class DiskIdentityTest extends ClusterTestBase {
     startAndRegister(nodeId);
     assertAllReplicasDamaged(nodeId);
 
-    simulator.runFor(Duration.ofSeconds(1));
     crashNode((nodeId + 1) % 3);
     assertThat(cluster.executeCommand(nodeId, new Command.Barrier()).isOk()).isTrue();
   }

@@ -56,6 +56,7 @@ final class SimulatedConsensusLog implements ConsensusLog, PeerListener {
   @Override
   public void open(Membership membership, Listener listener) {
     voter = new Voter(membership, listener);
+    loop.execute(listener::onOpened);
   }
 
   @Override
@@ -65,8 +66,9 @@ final class SimulatedConsensusLog implements ConsensusLog, PeerListener {
   }
 
   @Override
-  public void ensureVoter(int nodeId, long voterId) {
+  public boolean ensureVoter(int nodeId, long voterId) {
     runIfOpen(open -> open.requestedVoters.put(nodeId, voterId));
+    return voter != null && voter.group.isVoter(nodeId, voterId);
   }
 
   @Override
