@@ -37,6 +37,13 @@
     </dependency>
     <dependency>
       <groupId>io.onelog</groupId>
+      <artifactId>onelog-replication</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.onelog</groupId>
       <artifactId>onelog-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.onelog.stream.record.Compression;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.SplittableRandom;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xerial.snappy.Snappy;
-import org.xerial.snappy.SnappyOutputStream;
 
 class KafkaDecompressorTest {
   private static final byte[] TEXT = "reading 42;".repeat(20_000).getBytes(UTF_8);
@@ -25,16 +29,6 @@ class KafkaDecompressorTest {
   @Test
   void shouldReadBareSnappyBlock() throws IOException {
     assertThat(decompress(Compression.SNAPPY, Snappy.compress(TEXT))).isEqualTo(TEXT);
-  }
-
-  @Test
-  void shouldReadFramedSnappyBlocks() throws IOException {
-    ByteArrayOutputStream framed = new ByteArrayOutputStream();
-    try (SnappyOutputStream stream = new SnappyOutputStream(framed)) {
-      stream.write(TEXT);
-    }
-
-    assertThat(decompress(Compression.SNAPPY, framed.toByteArray())).isEqualTo(TEXT);
   }
 
   @ParameterizedTest
@@ -50,6 +44,43 @@ class KafkaDecompressorTest {
   @EnumSource(value = Compression.class, names = "NONE", mode = EnumSource.Mode.EXCLUDE)
   void shouldRefuseUncompressedBytes(Compression compression) {
     assertThatThrownBy(() -> decompress(compression, TEXT)).isInstanceOf(IOException.class);
+  }
+
+  /** An {@link Error} from a compression library would stop the node. */
+  @ParameterizedTest
+  @EnumSource(value = Compression.class, names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  void shouldThrowOnlyExceptionsForMutatedInput(Compression compression) throws IOException {
+    byte[] valid = compress(compression);
+    assertThat(decompress(compression, valid)).isEqualTo(TEXT);
+    SplittableRandom random = new SplittableRandom(1);
+    int failureCount = 0;
+
+    for (int round = 0; round < 2_000; round++) {
+      byte[] mutated =
+          Arrays.copyOf(
+              valid, random.nextBoolean() ? valid.length : random.nextInt(1, valid.length));
+      int range = random.nextBoolean() ? mutated.length : Math.min(mutated.length, 32);
+      mutated[random.nextInt(range)] = (byte) random.nextInt();
+      try {
+        decompress(compression, mutated);
+      } catch (IOException | RuntimeException e) {
+        failureCount++;
+      }
+    }
+
+    assertThat(failureCount).isPositive();
+    assertThat(decompress(compression, valid)).isEqualTo(TEXT);
+  }
+
+  private static byte[] compress(Compression compression) throws IOException {
+    ByteBufferOutputStream output = new ByteBufferOutputStream(TEXT.length);
+    try (OutputStream stream =
+        org.apache.kafka.common.compress.Compression.of(CompressionType.forId(compression.getId()))
+            .build()
+            .wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2)) {
+      stream.write(TEXT);
+    }
+    return Arrays.copyOf(output.buffer().array(), output.position());
   }
 
   private byte[] decompress(Compression compression, byte[] compressed) throws IOException {

@@ -21,6 +21,7 @@ import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.WireClient;
 import io.onelog.metadata.ShardInfo;
 import java.time.Duration;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +107,22 @@ class ReadsWithoutQuorumTest {
     assertError(member.join().errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
     member.setGeneration(member.getGeneration() + 1);
     assertThat(member.heartbeat()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void shouldServeCommittedRecordsWhileSeparateControllerCannotElect(int replicaIndex) {
+    KafkaCluster separate = KafkaCluster.createWithSeparateController();
+    appendValues(separate.connectToLeader(0), "a", "b");
+    separate.runFor(Duration.ofSeconds(1));
+    int nodeId = separate.getShard(0).replicas().get(replicaIndex);
+    separate.crashAllExcept(nodeId);
+    WireClient survivor = separate.connect(nodeId);
+
+    assertThat(describeTopic(survivor, TOPIC).partitions().getFirst().leaderId()).isEqualTo(nodeId);
+    assertThat(getValues(fetch(survivor, 0))).containsExactly("a", "b");
+    assertThat(Errors.forCode(produce(survivor, 0, createBatch("c")).errorCode()).exception())
+        .isInstanceOf(RetriableException.class);
   }
 
   private WireClient keepOnlyReplica(int replicaIndex) {

@@ -13,26 +13,16 @@ import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.metadata.testing.SimulatedMetadataCluster;
-import io.onelog.metadata.testing.SimulatedMetadataCluster.Node;
 import io.onelog.replication.Replica;
-import io.onelog.replication.ReplicaManager;
-import io.onelog.replication.ReplicationConfig;
 import io.onelog.replication.RetentionGuard;
-import io.onelog.replication.node.ReplicationService;
-import io.onelog.storage.LogStore;
-import io.onelog.storage.StorageConfig;
-import io.onelog.storage.log.DiskLogStore;
+import io.onelog.replication.testing.SimulatedReplicationCluster;
+import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
+import io.onelog.replication.testing.SimulatedReplicationCluster.StorageNode;
 import io.onelog.stream.StreamService;
 import io.onelog.stream.StreamServiceConfig;
-import io.onelog.testkit.SimulatedHost;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Three simulated nodes with the production storage, replication, controller and front end. */
@@ -44,31 +34,39 @@ public final class KafkaCluster {
   private static final int KAFKA_PORT = 9092;
 
   /** Retention is off, because test records carry timestamps near 1970. */
-  private static final ClusterSettings SETTINGS =
-      new ClusterSettings(
-          NODE_COUNT,
-          ClusterMetadata.DEFAULT_COMMIT_QUORUM,
-          NODE_COUNT,
-          PARTITION_COUNT,
-          1,
-          StreamConfig.UNLIMITED,
-          StreamConfig.UNLIMITED);
+  private static final Options OPTIONS =
+      Options.DEFAULT.withSettings(
+          new ClusterSettings(
+              NODE_COUNT,
+              ClusterMetadata.DEFAULT_COMMIT_QUORUM,
+              NODE_COUNT,
+              PARTITION_COUNT,
+              1,
+              StreamConfig.UNLIMITED,
+              StreamConfig.UNLIMITED));
 
   private final Simulator simulator = new Simulator(1);
   private final SimulatedProcess clientProcess = simulator.getHost("client").startProcess();
-  private final SimulatedMetadataCluster nodes =
-      new SimulatedMetadataCluster(simulator, NODE_COUNT, SETTINGS);
-  private final Map<Integer, ReplicaManager> replicasByNode = new HashMap<>();
+  private final SimulatedReplicationCluster nodes;
 
   public KafkaCluster() {
     this(ConnectionLimits.DEFAULT);
   }
 
   public KafkaCluster(ConnectionLimits limits) {
-    nodes.setNodeInitializer(
-        node -> startServices(node, KafkaConfig.DEFAULT.withConnections(limits)));
-    nodes.startVoters();
+    this(OPTIONS, KafkaConfig.DEFAULT.withConnections(limits));
+  }
+
+  private KafkaCluster(Options options, KafkaConfig config) {
+    nodes =
+        new SimulatedReplicationCluster(simulator, options, node -> startServices(node, config));
+    nodes.start();
     waitUntilWritable();
+  }
+
+  /** Returns a cluster whose controller outlives the storage nodes. */
+  public static KafkaCluster createWithSeparateController() {
+    return new KafkaCluster(OPTIONS.withSeparateController(), KafkaConfig.DEFAULT);
   }
 
   public Simulator getSimulator() {
@@ -80,7 +78,8 @@ public final class KafkaCluster {
   }
 
   public WireClient connect(int nodeId) {
-    return new WireClient(simulator, clientProcess, getHost(nodeId).getAddress(KAFKA_PORT));
+    return new WireClient(
+        simulator, clientProcess, getProcess(nodeId).getHost().getAddress(KAFKA_PORT));
   }
 
   public WireClient connectToLeader(int partition) {
@@ -88,7 +87,7 @@ public final class KafkaCluster {
   }
 
   public StreamInfo getStream() {
-    return requireNonNull(nodes.getLatestMetadata().getStreamByName(TOPIC));
+    return requireNonNull(nodes.getMetadata().getStreamByName(TOPIC));
   }
 
   public ShardInfo getShard(int partition) {
@@ -124,48 +123,23 @@ public final class KafkaCluster {
     return nodes.getNode(nodeId).getEnvironment().metrics().counter(name, tags).count();
   }
 
-  private SimulatedHost getHost(int nodeId) {
-    return getProcess(nodeId).getHost();
-  }
-
   private boolean isWritable(int partition) {
-    ShardInfo shard = getShard(partition);
-    if (!shard.hasLeader()
-        || !getProcess(shard.leaderId()).isAlive()
-        || getProcess(shard.leaderId()).isPaused()) {
-      return false;
-    }
-    Replica replica =
-        replicasByNode.get(shard.leaderId()).getReplica(new ShardId(getStream().id(), partition));
-    return replica != null && replica.isWritable();
+    Replica leader = nodes.findLeader(new ShardId(getStream().id(), partition));
+    return leader != null && leader.isWritable();
   }
 
-  private static LogStore openStore(Node node) {
-    try {
-      return DiskLogStore.open(
-          node.getEnvironment(), node.process().getFileSystem(), StorageConfig.SMALL);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private void startServices(Node node, KafkaConfig config) {
+  private static void startServices(StorageNode node, KafkaConfig config) {
     Environment environment = node.getEnvironment();
-    LogStore store = openStore(node);
-    ReplicationService replicas =
-        new ReplicationService(
-            environment, ReplicationConfig.DEFAULT, store, node.messenger(), node.getClient());
     StreamService streams =
         new StreamService(
             environment,
             StreamServiceConfig.DEFAULT,
             node.messenger(),
-            node.getClient(),
-            replicas,
+            node.metadataClient(),
+            node.replication(),
             new KafkaDecompressor());
-    replicas.start(streams, RetentionGuard.NONE);
-    replicasByNode.put(node.id(), replicas);
-    new KafkaService(environment, config, node.getClient(), replicas, streams)
+    node.replication().start(streams, RetentionGuard.NONE);
+    new KafkaService(environment, config, node.metadataClient(), node.replication(), streams)
         .listen(node.process().getNetwork(), node.process().getHost().getAddress(KAFKA_PORT));
   }
 }
