@@ -1,15 +1,14 @@
 package io.onelog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.atIndex;
 
-import io.onelog.core.HostPort;
 import io.onelog.systemtests.client.Device;
 import io.onelog.systemtests.client.KafkaClients;
 import io.onelog.systemtests.client.MqttLibrary;
+import io.onelog.systemtests.client.RawClient;
 import io.onelog.systemtests.cluster.ClusterNode;
 import io.onelog.systemtests.cluster.LocalCluster;
-import java.io.IOException;
-import java.net.Socket;
 import java.util.HexFormat;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,11 +49,10 @@ class InvalidInputIT {
   void shouldRefuseInvalidFirstMqttPacket(String description, String input, String expectedReply)
       throws Exception {
     double countBefore = node.fetchMetric("onelog_mqtt_packets_invalid_total");
-    try (Socket socket = openSocket(node.getMqttAddress())) {
-      writeHex(socket, input);
+    try (RawClient client = new RawClient(node.getMqttAddress())) {
+      client.writeHex(input);
 
-      assertThat(socket.getInputStream().readAllBytes())
-          .isEqualTo(HexFormat.of().parseHex(expectedReply));
+      assertThat(client.readUntilClosed()).isEqualTo(HexFormat.of().parseHex(expectedReply));
     }
     assertThat(node.fetchMetric("onelog_mqtt_packets_invalid_total")).isEqualTo(countBefore + 1);
   }
@@ -67,14 +65,13 @@ class InvalidInputIT {
   })
   void shouldDisconnectWithReasonCode(String description, String input, int expectedReason)
       throws Exception {
-    try (Socket socket = openSocket(node.getMqttAddress())) {
-      writeHex(socket, CONNECT_5);
-      byte[] connAckHeader = socket.getInputStream().readNBytes(2);
-      assertThat(socket.getInputStream().readNBytes(connAckHeader[1])).startsWith(0, 0);
+    try (RawClient client = new RawClient(node.getMqttAddress())) {
+      client.writeHex(CONNECT_5);
+      assertThat(client.readShortPacket()).startsWith(0x20).contains(0, atIndex(3));
 
-      writeHex(socket, input);
+      client.writeHex(input);
 
-      byte[] disconnect = socket.getInputStream().readAllBytes();
+      byte[] disconnect = client.readUntilClosed();
       assertThat(disconnect).startsWith(0xE0, disconnect.length - 2, expectedReason);
     }
   }
@@ -90,22 +87,12 @@ class InvalidInputIT {
   })
   void shouldCloseKafkaConnection(String description, String input) throws Exception {
     double countBefore = node.fetchMetric("onelog_kafka_connections_closed_total");
-    try (Socket socket = openSocket(node.getKafkaAddress())) {
-      writeHex(socket, input);
+    try (RawClient client = new RawClient(node.getKafkaAddress())) {
+      client.writeHex(input);
 
-      assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+      assertThat(client.readUntilClosed()).isEmpty();
     }
     assertThat(node.fetchMetric("onelog_kafka_connections_closed_total"))
         .isEqualTo(countBefore + 1);
-  }
-
-  private static Socket openSocket(HostPort address) throws IOException {
-    Socket socket = new Socket(address.host(), address.port());
-    socket.setSoTimeout((int) LocalCluster.TIMEOUT.toMillis());
-    return socket;
-  }
-
-  private static void writeHex(Socket socket, String hex) throws IOException {
-    socket.getOutputStream().write(HexFormat.of().parseHex(hex.replace(" ", "")));
   }
 }

@@ -19,6 +19,9 @@ import org.apache.kafka.common.serialization.StringSerializer;
 public record KafkaClients(LocalCluster cluster) {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
+  /** A producer waits this long for a frozen node before it tries another. */
+  private static final int PRODUCER_REQUEST_TIMEOUT_MS = 5000;
+
   public Admin createAdmin() {
     return Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()));
   }
@@ -30,7 +33,9 @@ public record KafkaClients(LocalCluster cluster) {
             "bootstrap.servers",
             cluster.getBootstrapServers(),
             "compression.type",
-            compressionType),
+            compressionType,
+            "request.timeout.ms",
+            PRODUCER_REQUEST_TIMEOUT_MS),
         new StringSerializer(),
         new StringSerializer());
   }

@@ -3,6 +3,8 @@ package io.onelog.systemtests.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.core.HostPort;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.eclipse.paho.mqttv5.client.IMqttToken;
 import org.eclipse.paho.mqttv5.client.MqttCallback;
 import org.eclipse.paho.mqttv5.client.MqttClient;
@@ -14,6 +16,13 @@ import org.eclipse.paho.mqttv5.common.MqttMessage;
 import org.eclipse.paho.mqttv5.common.packet.MqttProperties;
 
 final class Paho5Device extends Device implements MqttCallback {
+  /** Paho logs each PUBCOMP at level INFO. The reference keeps the level from being collected. */
+  private static final Logger PAHO_LOGGER = Logger.getLogger("org.eclipse.paho");
+
+  static {
+    PAHO_LOGGER.setLevel(Level.WARNING);
+  }
+
   private final MqttClient client;
 
   Paho5Device(String id) throws MqttException {
