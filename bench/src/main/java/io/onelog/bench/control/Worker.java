@@ -170,6 +170,7 @@ public final class Worker {
   }
 
   private Result stopTasks() throws InterruptedException {
+    tasks.forEach(LoadTask::requestStop);
     Ledgers ledgers = Ledgers.createEmpty();
     for (LoadTask task : tasks) {
       task.stop(ledgers);

@@ -67,8 +67,12 @@ public final class ConsumerGroupTask implements LoadTask {
   }
 
   @Override
+  public void requestStop() {
+    members.forEach(GroupMember::requestStop);
+  }
+
+  @Override
   public void stop(Ledgers ledgers) throws InterruptedException {
-    close();
     for (Thread thread : threads) {
       thread.join();
     }
@@ -93,6 +97,6 @@ public final class ConsumerGroupTask implements LoadTask {
 
   @Override
   public void close() {
-    members.forEach(GroupMember::requestStop);
+    requestStop();
   }
 }

@@ -20,6 +20,9 @@ public interface LoadTask extends AutoCloseable {
     return true;
   }
 
+  /** Precedes {@link #stop} without blocking, so that slow shutdowns of several tasks overlap. */
+  default void requestStop() {}
+
   /** Stops sending and reading, and adds this task's ledgers to {@code ledgers}. */
   void stop(Ledgers ledgers) throws InterruptedException;
 
