@@ -126,6 +126,8 @@ public final class RatisConsensusLog implements ConsensusLog {
     }
     if (joiningPeer == null) {
       replacePeer(peer);
+    } else if (PeerIds.getNodeId(joiningPeer.getId()) == nodeId && !joiningPeer.equals(peer)) {
+      stepDown("the joining voter " + joiningPeer.getId() + " has been superseded");
     }
     return false;
   }
@@ -180,6 +182,15 @@ public final class RatisConsensusLog implements ConsensusLog {
             LOG.info("Voter {} has caught up and replaced its node's previous voter", peer.getId());
           }
         });
+  }
+
+  /**
+   * Ratis checks for a lost majority and for a stalled joiner only after an election timeout
+   * without events, which never comes while appends continue. Stepping down ends both states.
+   */
+  private void stepDown(String reason) {
+    LOG.info("Stepping down because {}", reason);
+    submitRequest(running -> running.stepDown(config.requestTimeout()), _ -> {});
   }
 
   private void onCandidacy(Endpoint sender, CrashElection.Candidacy candidacy) {
@@ -290,6 +301,11 @@ public final class RatisConsensusLog implements ConsensusLog {
         listener.onLeadershipAcquired(leadingTerm);
       }
       RatisVoter current = voter;
+      if (current != null
+          && leadingTerm != 0
+          && !current.hasResponsiveMajority(config.electionTimeout().multipliedBy(2))) {
+        stepDown("a majority is silent");
+      }
       if (current != null && !isRestarting && !current.getInfo().isAlive()) {
         LOG.warn("The voter has stopped and will restart");
         scheduleRestart();

@@ -4,6 +4,7 @@ import io.onelog.metadata.consensus.ConsensusLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
@@ -22,6 +23,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -32,7 +34,7 @@ import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.FileUtils;
 
-/** One run of a Ratis server. Only the getters may be called on the main loop; the rest blocks. */
+/** One run of a Ratis server. Only its {@code get} and {@code has} methods do not block. */
 final class RatisVoter {
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -103,6 +105,20 @@ final class RatisVoter {
     return division.getRaftConf().getCurrentPeers();
   }
 
+  /** Returns whether a majority, this leader included, has answered within {@code timeout}. */
+  boolean hasResponsiveMajority(Duration timeout) {
+    List<ByteString> peerIds =
+        getPeers().stream().map(peer -> peer.getId().toByteString()).toList();
+    long followerCount =
+        getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+            .filter(
+                follower ->
+                    peerIds.contains(follower.getId().getId())
+                        && follower.getLastRpcElapsedTimeMs() < timeout.toMillis())
+            .count();
+    return followerCount + 1 > peerIds.size() / 2;
+  }
+
   /** Returns the end of the log, which may lie in the snapshot. */
   TermIndex readLastEntry() {
     TermIndex last = division.getRaftLog().getLastEntryTermIndex();
@@ -157,6 +173,17 @@ final class RatisVoter {
                         RaftGroupIdProto.newBuilder().setId(getGroupId().toByteString())))
             .setLeaderLastEntry(readLastEntry().toProto())
             .build());
+  }
+
+  CompletableFuture<RaftClientReply> stepDown(Duration timeout) throws IOException {
+    return server.transferLeadershipAsync(
+        new TransferLeadershipRequest(
+            clientId,
+            server.getId(),
+            getGroupId(),
+            nextCallId.incrementAndGet(),
+            null,
+            timeout.toMillis()));
   }
 
   void close() throws IOException {

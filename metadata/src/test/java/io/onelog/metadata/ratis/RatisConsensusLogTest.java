@@ -101,14 +101,29 @@ class RatisConsensusLogTest {
   }
 
   @Test
-  void shouldLoseLeadershipWithoutMajority() {
+  void shouldLoseLeadershipWithoutMajorityWhileAppendsContinue() {
     int leaderId = waitForLeader();
+    TestVoter leader = requireNonNull(voters.get(leaderId));
+    leader.startPeriodicAppends();
     stopVoter((leaderId + 1) % 3);
     stopVoter((leaderId + 2) % 3);
-    TestVoter leader = requireNonNull(voters.get(leaderId));
-    leader.append("uncommitted");
     waitUntil(() -> !leader.isLeader);
-    assertThat(leader.state.entries()).isEmpty();
+    assertThat(leader.isDamaged).isFalse();
+  }
+
+  @Test
+  void shouldAdmitVoterWhosePredecessorNeverCaughtUp() {
+    commitEntries(1);
+    stopVoter(2);
+    requireNonNull(voters.get(waitForLeader())).ensureVoter(2, 22);
+    voters.values().forEach(TestVoter::startPeriodicAppends);
+    TestVoter replacement = startVoter(2, 32, 0);
+    waitUntil(
+        () -> {
+          voters.values().forEach(voter -> voter.ensureVoter(2, 32));
+          return !replacement.state.entries().isEmpty();
+        });
+    assertThat(replacement.state.entries()).startsWith("entry-0");
   }
 
   @ParameterizedTest

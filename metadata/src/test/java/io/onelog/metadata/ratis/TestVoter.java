@@ -64,6 +64,11 @@ final class TestVoter implements ConsensusLog.Listener {
     loop.execute(() -> log.append(entry.getBytes(StandardCharsets.UTF_8)));
   }
 
+  /** Appends more often than the election timeout, so that Ratis's leader is never idle. */
+  void startPeriodicAppends() {
+    loop.execute(() -> loop.schedulePeriodic(CONFIG.electionTimeout(), () -> append("periodic")));
+  }
+
   void ensureVoter(int nodeId, long newVoterId) {
     loop.execute(() -> log.ensureVoter(nodeId, newVoterId));
   }
