@@ -11,8 +11,8 @@ import java.time.Duration;
  *     times larger grow with it, up to 16 times this size
  * @param indexIntervalBytes the distance between index points, and so the smallest disk read
  * @param maxIndexBytes the memory for indexes that were loaded from disk
- * @param ioBufferBytes the largest single segment write, and the initial size of read buffers
- * @param writerCount the number of executors that write segments
+ * @param ioBufferBytes the largest single segment write, and a quarter of the largest read
+ * @param writerCount the most executors that write segments at once
  * @param minFreeBytes the free disk space below which writes are refused
  * @param lazySyncDelay how long commit points and other changes wait for a group commit
  * @param diskPollInterval how often free space is measured and writes to a full disk are retried
@@ -39,7 +39,7 @@ public record StorageConfig(
           32 * KIB,
           64 * MIB,
           MIB,
-          2,
+          8,
           512 * MIB,
           Duration.ofMillis(100),
           Duration.ofSeconds(1),
@@ -53,7 +53,7 @@ public record StorageConfig(
           KIB,
           4 * KIB,
           8 * KIB,
-          2,
+          3,
           64 * KIB,
           DEFAULT.lazySyncDelay,
           DEFAULT.diskPollInterval,

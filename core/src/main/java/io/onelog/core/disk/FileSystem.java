@@ -58,7 +58,7 @@ public interface FileSystem {
     if (!exists(path)) {
       return null;
     }
-    try (DiskFile file = open(path, false)) {
+    try (DiskFile file = openForReading(path, false)) {
       ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
       file.read(contents, 0);
       return contents.array();

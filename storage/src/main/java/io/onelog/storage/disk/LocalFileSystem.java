@@ -100,9 +100,12 @@ public final class LocalFileSystem implements FileSystem, Closeable {
     if (!exists(directory)) {
       return List.of();
     }
-    try (Stream<Path> children = Files.list(root.resolve(directory))) {
-      return children.map(child -> child.getFileName().toString()).sorted().toList();
-    }
+    return OpenRetry.open(
+        () -> {
+          try (Stream<Path> children = Files.list(root.resolve(directory))) {
+            return children.map(child -> child.getFileName().toString()).sorted().toList();
+          }
+        });
   }
 
   @Override
@@ -153,7 +156,7 @@ public final class LocalFileSystem implements FileSystem, Closeable {
       options.add(DIRECT);
     }
     try {
-      return new LocalFile(file, FileChannel.open(file, options), direct);
+      return new LocalFile(file, OpenRetry.open(() -> FileChannel.open(file, options)), direct);
     } catch (IOException e) {
       throw LocalFile.classifyFailure(e, file);
     }
@@ -209,7 +212,7 @@ public final class LocalFileSystem implements FileSystem, Closeable {
   }
 
   private static void forceDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
+    try (FileChannel channel = OpenRetry.open(() -> FileChannel.open(directory, READ))) {
       channel.force(true);
     }
   }

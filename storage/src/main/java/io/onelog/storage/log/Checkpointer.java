@@ -29,6 +29,12 @@ final class Checkpointer {
   private static final int MAX_FILES_PER_BATCH = 64;
   private static final int BUFFERS_PER_BATCH = 8;
 
+  /** Long runs saturate a disk with this many writers, and more would only delay commits. */
+  private static final int MIN_WORKER_COUNT = 2;
+
+  /** Short runs are bound by the latency of a write and a sync per file, so they get more. */
+  private static final int RUNS_PER_WORKER = 128;
+
   private record Worker(IoExecutor executor, SegmentWriter writer) {}
 
   private final EventLoop loop;
@@ -113,8 +119,9 @@ final class Checkpointer {
 
     void start() {
       wal.sync();
-      busyWorkerCount = workers.size();
-      workers.forEach(this::writeNextBatch);
+      int usefulCount = Math.max(MIN_WORKER_COUNT, unwrittenRuns.size() / RUNS_PER_WORKER);
+      busyWorkerCount = Math.min(workers.size(), usefulCount);
+      workers.subList(0, busyWorkerCount).forEach(this::writeNextBatch);
     }
 
     private void writeNextBatch(Worker worker) {

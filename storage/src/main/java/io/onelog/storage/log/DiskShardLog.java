@@ -29,6 +29,8 @@ final class DiskShardLog implements ShardLog {
   /** The last segment is closed for retention only once it has this fraction of the full size. */
   private static final int MIN_SEGMENT_DIVISOR = 16;
 
+  private static final long MAX_BUFFERS_PER_READ = 4;
+
   private final LogState state;
   private final StoreServices services;
   private final Journal journal;
@@ -175,13 +177,13 @@ final class DiskShardLog implements ShardLog {
   @Override
   public void readByIndex(long index, int maxBytes, IoClass ioClass, ReadCallback callback) {
     EntryQuery query = new EntryQuery(index, UNBOUNDED, UNBOUNDED);
-    services.submitRead(ioClass, new ReadRequest(state, query, true, maxBytes, callback));
+    submitExactRead(query, maxBytes, ioClass, callback);
   }
 
   @Override
   public void readByOffset(long offset, int maxBytes, IoClass ioClass, ReadCallback callback) {
     EntryQuery query = new EntryQuery(UNBOUNDED, offset, UNBOUNDED);
-    services.submitRead(ioClass, new ReadRequest(state, query, true, maxBytes, callback));
+    submitExactRead(query, maxBytes, ioClass, callback);
   }
 
   @Override
@@ -233,6 +235,12 @@ final class DiskShardLog implements ShardLog {
     if (isDamaged()) {
       applyChange(new ClearLogDamage());
     }
+  }
+
+  private void submitExactRead(
+      EntryQuery query, int maxBytes, IoClass ioClass, ReadCallback callback) {
+    int limit = (int) Math.min(maxBytes, MAX_BUFFERS_PER_READ * services.config().ioBufferBytes());
+    services.submitRead(ioClass, new ReadRequest(state, query, true, limit, callback));
   }
 
   private void applyChange(LogChange change) {

@@ -20,10 +20,12 @@ import io.onelog.storage.TestEntry;
 import io.onelog.storage.log.DiskLogStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,22 @@ class LocalFileSystemTest {
     assertThat(LocalFile.classifyFailure(ioError, directory)).isSameAs(ioError);
     assertThat(LocalFile.classifyFailure(new IOException("No space left on device"), directory))
         .isInstanceOf(DiskFullException.class);
+  }
+
+  @Test
+  void shouldRetryOpeningWhileFileDescriptorsAreExhausted() throws IOException {
+    AtomicInteger attemptCount = new AtomicInteger();
+
+    int successfulAttempt =
+        OpenRetry.open(
+            () -> {
+              if (attemptCount.incrementAndGet() < 3) {
+                throw new FileSystemException("file", null, "Too many open files");
+              }
+              return attemptCount.get();
+            });
+
+    assertThat(successfulAttempt).isEqualTo(3);
   }
 
   @Test

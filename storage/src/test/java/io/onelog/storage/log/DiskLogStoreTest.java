@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.disk.DiskFile;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.LogStore;
@@ -18,10 +19,13 @@ import io.onelog.storage.TestCallbacks.ReadResult;
 import io.onelog.storage.TestEntry;
 import io.onelog.storage.segment.DataPaths;
 import io.onelog.testkit.SimulatedDisk;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 
 class DiskLogStoreTest {
@@ -205,6 +209,24 @@ class DiskLogStoreTest {
     assertThat(fixture.getFailures()).hasSize(1);
     assertThat(log.getDurableIndex()).isEqualTo(1);
     assertThat(store.isAcceptingWrites()).isFalse();
+  }
+
+  @RepeatedTest(10)
+  void shouldSyncTailThatItRecoversFromPageCache(RepetitionInfo repetition) throws IOException {
+    appendDurably(repetition.getCurrentRepetition());
+    // Leaves the newest frames written but unsynced, as a crash between the two calls does.
+    ByteBuffer walContents = ByteBuffer.wrap(disk.copyImage().files().get(DataPaths.WAL));
+    fixture.getProcess().crash();
+    try (DiskFile wal = fixture.getProcess().getFileSystem().open(DataPaths.WAL, true)) {
+      wal.write(ByteBuffer.allocate(walContents.capacity()), 0);
+      wal.sync();
+      wal.write(walContents, 0);
+    }
+    fixture.start(StorageConfig.SMALL);
+
+    restart();
+
+    assertThat(log.getLastIndex()).isEqualTo(repetition.getCurrentRepetition());
   }
 
   @Test
