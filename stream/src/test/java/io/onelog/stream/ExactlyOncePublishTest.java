@@ -28,6 +28,7 @@ class ExactlyOncePublishTest {
     GATEWAY_PAUSE,
     GATEWAY_PARTITION,
     LEADER_CRASH,
+    LEADER_CRASH_AND_DEVICE_RECONNECT,
     LEADER_PAUSE,
     POWER_LOSS
   }
@@ -109,7 +110,7 @@ class ExactlyOncePublishTest {
       case GATEWAY_PAUSE -> cluster.getProcess(FIRST_GATEWAY).pause();
       case GATEWAY_PARTITION ->
           cluster.simulator.getNetwork().blockLink("node" + FIRST_GATEWAY, "node" + leaderId);
-      case LEADER_CRASH -> cluster.getProcess(leaderId).crash();
+      case LEADER_CRASH, LEADER_CRASH_AND_DEVICE_RECONNECT -> cluster.getProcess(leaderId).crash();
       case LEADER_PAUSE -> cluster.getProcess(leaderId).pause();
       case POWER_LOSS -> cluster.restartAllAfterPowerLoss();
     }

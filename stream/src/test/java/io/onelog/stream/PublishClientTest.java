@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.Command;
 import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicationConfig;
 import io.onelog.stream.StreamCluster.Connection;
 import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.PublishOutcome;
@@ -154,6 +155,37 @@ class PublishClientTest {
         Integer.MAX_VALUE,
         entry -> batchSizes.add(new RecordBatch().wrap(entry.sliceRecords(), 0).getRecordCount()));
     assertThat(batchSizes).containsExactly(2);
+  }
+
+  @Test
+  void shouldNotAcceptPublishThatOvertakesRefusedOne() {
+    StreamCluster cluster = new StreamCluster(1);
+    int leaderId = cluster.waitForLeader();
+    Replica leader = cluster.getReplica(leaderId);
+    Connection connection = cluster.new Connection(FIRST_GATEWAY, NO_SESSION, 0);
+    connection.publish("a", NO_PACKET_ID);
+    List<SimulatedProcess> followers =
+        List.of(
+            cluster.getProcess((leaderId + 1) % STORAGE_NODE_COUNT),
+            cluster.getProcess((leaderId + 2) % STORAGE_NODE_COUNT));
+    followers.forEach(SimulatedProcess::pause);
+    String large = "x".repeat(ReplicationConfig.SMALL.limits().uncommittedBytes());
+    cluster.new Connection(SECOND_GATEWAY, NO_SESSION, 0)
+        .submitPublish(large, NO_PACKET_ID, _ -> {});
+    cluster.waitUntil(() -> !leader.isWritable());
+
+    // The gateway does not hear that "b" was refused, so it sends "c" next.
+    cluster.simulator.getNetwork().blockLink("node" + leaderId, "node" + FIRST_GATEWAY);
+    connection.submitPublish("b", NO_PACKET_ID, _ -> {});
+    cluster.simulator.runFor(Duration.ofMillis(20));
+    followers.forEach(SimulatedProcess::resume);
+    cluster.waitUntil(leader::isWritable);
+    connection.submitPublish("c", NO_PACKET_ID, _ -> {});
+    cluster.simulator.runFor(Duration.ofMillis(20));
+    cluster.simulator.getNetwork().heal();
+    connection.publish("d", NO_PACKET_ID);
+
+    assertThat(cluster.readValues()).containsExactly("a", large, "b", "c", "d");
   }
 
   @Test
