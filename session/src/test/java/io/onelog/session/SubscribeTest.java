@@ -67,6 +67,25 @@ class SubscribeTest {
   }
 
   @Test
+  void shouldLeaveNoGapWhenShardFallsBehindAnotherOnItsNode() {
+    InMemoryShard neighbor = cluster.getSessionShard("d3");
+    assertThat(neighbor).isNotSameAs(sessionShard);
+    while (neighbor.getLeaderId() != sessionShard.getLeaderId()) {
+      cluster.failOver(neighbor, 0);
+    }
+    new Device(cluster, "d3").connect(0).subscribe(TOPIC, 1);
+    device.subscribe(TOPIC, 1);
+    sessionShard.setWritable(false);
+    cluster.publish(TOPIC, 1, "first");
+    cluster.settle();
+    sessionShard.setWritableWithoutNotification();
+    cluster.publish(TOPIC, 1, "second");
+    cluster.settle();
+
+    assertThat(device.payloads).containsExactly("first", "second");
+  }
+
+  @Test
   void shouldNotDeliverEarlierRecordsAfterFailover() {
     device.subscribe("devices/other/commands", 1);
     cluster.publish(TOPIC, 1, "before");

@@ -75,7 +75,7 @@ public final class SessionService {
         new SourceService(
             environment, config.routing(), messenger, metadataView, replicas, decompressor);
     retentionGuard = new UnreadRecordGuard(environment, config.timeouts(), messenger, metadataView);
-    Gauge.builder("onelog.session.count", sessionCount::get).register(environment.metrics());
+    Gauge.builder("onelog.session.stored", sessionCount::get).register(environment.metrics());
     Gauge.builder("onelog.session.inbox.references", referenceCount::get)
         .register(environment.metrics());
     messenger.register(GatewayFrame.class, this::handleFrame);

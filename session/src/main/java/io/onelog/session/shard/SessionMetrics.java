@@ -23,7 +23,7 @@ public final class SessionMetrics {
 
   /** Registers the counters in {@code registry}. */
   public SessionMetrics(MeterRegistry registry) {
-    createdSessions = registry.counter("onelog.session.created");
+    createdSessions = registry.counter("onelog.session.started");
     resumedSessions = registry.counter("onelog.session.resumed");
     expiredSessions = registry.counter("onelog.session.expired");
     takeovers = registry.counter("onelog.session.takeovers");

@@ -67,6 +67,11 @@ public final class InMemoryShard {
     }
   }
 
+  /** Makes the shard writable before its state machine is told, as replication may. */
+  public void setWritableWithoutNotification() {
+    writable = true;
+  }
+
   /** Deletes every committed record, as retention does if it may delete unread data. */
   public void deleteRecords() {
     logStartOffset = getEndOffset(commitIndex);
