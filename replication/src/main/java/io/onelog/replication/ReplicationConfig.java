@@ -21,6 +21,7 @@ public record ReplicationConfig(Duration groupCommitInterval, Limits limits, Tim
               Duration.ofMillis(100),
               Duration.ofMillis(10),
               Duration.ofSeconds(1),
+              Duration.ofSeconds(10),
               Duration.ofSeconds(3),
               Duration.ofSeconds(2),
               Duration.ofSeconds(5),
@@ -59,6 +60,8 @@ public record ReplicationConfig(Duration groupCommitInterval, Limits limits, Tim
    * @param commitPropagationDelay how long a new commit index waits for a frame to carry it
    * @param responseTimeout how long a peer may take to answer; also the limit of a handover, and
    *     how long a leader that cannot commit waits before it resigns
+   * @param transferTimeout how long a follower may take to store a chunk, which waits behind its
+   *     live writes
    * @param maxLag the lag at which a follower leaves the ISR
    * @param admissionDelay how long a follower tracks the log's end before it joins the ISR
    * @param preferredLeaderDelay how long the preferred replica tracks it before it leads again
@@ -68,14 +71,11 @@ public record ReplicationConfig(Duration groupCommitInterval, Limits limits, Tim
       Duration tickInterval,
       Duration commitPropagationDelay,
       Duration responseTimeout,
+      Duration transferTimeout,
       Duration maxLag,
       Duration admissionDelay,
       Duration preferredLeaderDelay,
       Duration retentionInterval) {}
-
-  public ReplicationConfig withGroupCommitInterval(Duration newInterval) {
-    return new ReplicationConfig(newInterval, limits, timeouts);
-  }
 
   public ReplicationConfig withLimits(Limits newLimits) {
     return new ReplicationConfig(groupCommitInterval, newLimits, timeouts);

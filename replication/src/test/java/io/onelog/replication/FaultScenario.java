@@ -32,6 +32,8 @@ final class FaultScenario {
     ONE_WAY_PARTITION,
     CONNECTION_RESET,
     SLOW_DISK,
+    FULL_DISK,
+    POWER_LOSS_DURING_WRITE,
     HANDOVER,
     ERASED_DISK,
     DAMAGED_FILE,
@@ -129,17 +131,23 @@ final class FaultScenario {
       case CONNECTION_RESET -> process.resetConnections();
       case SLOW_DISK ->
           process.getHost().getDisk().setLatency(Duration.ZERO, Duration.ofMillis(200));
+      case FULL_DISK -> {
+        SimulatedDisk disk = process.getHost().getDisk();
+        disk.setCapacityBytes(disk.getUsedBytes() + random.nextInt(80 * 1024));
+      }
+      case POWER_LOSS_DURING_WRITE ->
+          process.getHost().getDisk().losePowerAfter(random.nextInt(1, 40));
       case HANDOVER -> process.execute(() -> node.replication().handOverLeaderships(() -> {}));
       case ERASED_DISK -> {
         cluster.crashNode(unreliableNodeId);
         cluster.getHost(unreliableNodeId).getDisk().erase();
-        cluster.getCluster().startNode(unreliableNodeId);
+        restartNode(unreliableNodeId);
       }
       case DAMAGED_FILE -> damageRandomFile();
       case RECOVERY -> recoverEverything();
       case QUICK_RESTART -> {
         process.crash();
-        cluster.getCluster().startNode(nodeId);
+        restartNode(nodeId);
       }
     }
   }
@@ -159,13 +167,26 @@ final class FaultScenario {
   private void recoverEverything() {
     simulator.getNetwork().heal();
     for (int nodeId : SimulatedReplicationCluster.STORAGE_NODE_IDS) {
-      cluster.getHost(nodeId).getDisk().setLatency(Duration.ofNanos(100_000), Duration.ofMillis(1));
+      resetDiskFaults(nodeId);
       SimulatedProcess process = cluster.getNode(nodeId).process();
       if (!process.isAlive()) {
-        cluster.getCluster().startNode(nodeId);
+        restartNode(nodeId);
       } else if (process.isPaused()) {
         process.resume();
       }
     }
+  }
+
+  /** Start-up blocks on the disk outside the simulator's control, so it gets a working one. */
+  private void restartNode(int nodeId) {
+    resetDiskFaults(nodeId);
+    cluster.getCluster().startNode(nodeId);
+  }
+
+  private void resetDiskFaults(int nodeId) {
+    SimulatedDisk disk = cluster.getHost(nodeId).getDisk();
+    disk.setLatency(Duration.ofNanos(100_000), Duration.ofMillis(1));
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    disk.losePowerAfter(Long.MAX_VALUE);
   }
 }

@@ -42,6 +42,21 @@ class RecoveryTest {
   }
 
   @Test
+  void shouldSendEachChunkOnceToSlowDisk() {
+    cluster.crashNode(followerId);
+    cluster.writeBatches(20);
+    cluster.runUntil(() -> !cluster.getShard().isr().contains(followerId));
+    cluster.getCluster().startNode(followerId);
+    cluster.runUntil(() -> cluster.getEventCount(leaderId, ReplicationEvent.CATCH_UP_BYTES) > 0);
+
+    followerDisk.setLatency(Duration.ofMillis(1200), Duration.ofMillis(1200));
+    cluster.runUntil(() -> cluster.getReplica(followerId).getEndOffset() == 200);
+
+    assertThat(cluster.getEventCount(leaderId, ReplicationEvent.CATCH_UP_BYTES))
+        .isLessThanOrEqualTo(cluster.getNode(leaderId).store().openLog(SHARD).getSizeBytes());
+  }
+
+  @Test
   void shouldNotLetErasedReplicaVoteOrServeReads() {
     cluster.partitionNode(leaderId, List.of(otherFollowerId));
     cluster.writeBatches(1);

@@ -37,6 +37,7 @@ public final class Followership {
 
   private long matchedRound;
   private long ackedIndex;
+  private boolean bulkWriteInFlight;
   private boolean closed;
   private @Nullable WireWriter receivedSnapshot;
 
@@ -67,7 +68,7 @@ public final class Followership {
     if (!skipKnownEntries(cursor)) {
       completeAppend(append, append.isProbe() || entries.hasRemaining());
     } else if (isCatchUp && entries.remaining() >= context.getLimits().bulkWriteBytes()) {
-      storedLog.appendBulk(cursor.sliceRemaining(), new BulkWrite(append));
+      beginBulkWrite(append, cursor.sliceRemaining());
     } else {
       do {
         log.appendAndApply(cursor.getEntry());
@@ -142,6 +143,16 @@ public final class Followership {
     return false;
   }
 
+  /** Drops a chunk that the leader repeats while the first copy still waits for the disk. */
+  private void beginBulkWrite(Append append, ByteBuffer entries) {
+    if (bulkWriteInFlight) {
+      context.countEvent(ReplicationEvent.IGNORED_MESSAGES);
+    } else {
+      bulkWriteInFlight = true;
+      storedLog.appendBulk(entries, new BulkWrite(append));
+    }
+  }
+
   private void completeAppend(Append append, boolean isAckRequired) {
     if (append.commitIndex() <= matchedIndex) {
       log.commit(append.commitIndex(), append.commitOffset());
@@ -183,7 +194,7 @@ public final class Followership {
     }
   }
 
-  /** A chunk on its way into a segment. If it is rejected, the leader's timeout repeats it. */
+  /** A chunk on its way into a segment. If it is rejected, the leader probes again. */
   private final class BulkWrite implements WriteCallback {
     private final Append append;
 
@@ -193,6 +204,7 @@ public final class Followership {
 
     @Override
     public void onAppended(ByteBuffer entries) {
+      bulkWriteInFlight = false;
       for (EntryCursor cursor = new EntryCursor(entries); cursor.advance(); ) {
         log.getDriver().applyIfNext(cursor.getEntry());
       }
@@ -204,7 +216,11 @@ public final class Followership {
 
     @Override
     public void onRejected() {
+      bulkWriteInFlight = false;
       context.countEvent(ReplicationEvent.BULK_WRITES_REJECTED);
+      if (!closed) {
+        rejectAppend(append);
+      }
     }
   }
 }

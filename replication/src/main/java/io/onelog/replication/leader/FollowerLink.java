@@ -189,7 +189,7 @@ final class FollowerLink {
     }
     if (!isAwaitingAck()) {
       waitingSinceNanos = context.getTickNanos();
-    } else if (context.isResponseOverdue(waitingSinceNanos)) {
+    } else if (isAckOverdue()) {
       if (responsive) {
         context.countEvent(ReplicationEvent.FOLLOWER_TIMEOUTS);
       }
@@ -339,6 +339,12 @@ final class FollowerLink {
       case TRANSFERRING -> transfer != null && transfer.isAwaitingAck();
       case CLOSED -> false;
     };
+  }
+
+  private boolean isAckOverdue() {
+    return mode == Mode.TRANSFERRING
+        ? context.hasElapsed(waitingSinceNanos, context.getTimeouts().transferTimeout())
+        : context.isResponseOverdue(waitingSinceNanos);
   }
 
   private void enqueue() {
