@@ -14,7 +14,7 @@
 
   <properties>
     <paho.version>1.2.5</paho.version>
-    <system.test.forks>3</system.test.forks>
+    <system.test.forks>4</system.test.forks>
   </properties>
 
   <dependencies>

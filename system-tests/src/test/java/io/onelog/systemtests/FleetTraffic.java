@@ -45,8 +45,10 @@ final class FleetTraffic implements AutoCloseable {
 
   /** Waits until every device has completed further cycles. */
   void awaitProgress() throws Exception {
-    for (Worker worker : workers) {
-      int targetCount = worker.cycleCount().get() + CYCLES_PER_PROGRESS_CHECK;
+    List<Integer> startCounts = workers.stream().map(worker -> worker.cycleCount().get()).toList();
+    for (int i = 0; i < workers.size(); i++) {
+      Worker worker = workers.get(i);
+      int targetCount = startCounts.get(i) + CYCLES_PER_PROGRESS_CHECK;
       await("progress of " + worker.device().getId())
           .atMost(LocalCluster.TIMEOUT)
           .until(() -> worker.result().isDone() || worker.cycleCount().get() >= targetCount);
