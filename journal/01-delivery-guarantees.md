@@ -67,8 +67,10 @@ QoS 1 thus costs one commit and no session write, and QoS 2 two commits in the m
 4. **QoS 1 creates no fence.** A late QoS 1 record from a frozen gateway is a duplicate of one that
    the device has resent, which at-least-once allows. Sessions that end with their connection
    deduplicate QoS 2 in the gateway's memory, so random client ids leave no state in stream shards.
-5. **No stored outcome per record.** The only per-record refusal is a fence, and fences only rise. A
-   resent record that is not fenced now was not fenced then.
+5. **No stored outcome per record (wrong, and withdrawn).** The only per-record refusal is a fence,
+   and fences only rise, so it seemed that a resent record that is not fenced now was not fenced then.
+   But closing a session removes its fence, and a refused QoS 1 record would then be acknowledged. The
+   shard stores its refusals, as the design said; see [05](05-publish-path.md).
 6. **Older disks are recognised by a generation, not a boot count.** A copy taken while the node runs
    has the current boot count. So the identity file carries a generation that rises twice a second and
    that the voters remember. No scheme is exact: a node rolled back to before an entry, while the only
