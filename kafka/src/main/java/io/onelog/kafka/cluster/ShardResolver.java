@@ -65,9 +65,20 @@ public final class ShardResolver {
     if (replica != null && isStandIn(shard, replica)) {
       return cluster.getNodeId();
     }
+    if (replica != null && isLeaderInDoubt(replica)) {
+      return ShardInfo.NO_NODE;
+    }
     return cluster.getMetadata().isAlive(shard.leaderId())
         ? shard.leaderId()
         : findSoleSurvivorId(shard);
+  }
+
+  /**
+   * Returns whether the leader may be dead with no controller to say so. librdkafka queues an
+   * offset query for a dead leader until its request timeout, so no leader is the better answer.
+   */
+  private boolean isLeaderInDoubt(Replica replica) {
+    return !cluster.getClient().isControllerReachable() && !replica.isLeaderReachable();
   }
 
   private Denied denyAccess(Errors error, ShardInfo shard, boolean isElectionPending) {

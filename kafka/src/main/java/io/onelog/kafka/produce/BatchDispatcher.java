@@ -78,6 +78,10 @@ final class BatchDispatcher {
     }
   }
 
+  boolean lacksQuorum(ShardId shardId) {
+    return resolveShard(shardId) instanceof ShardAccess.Granted granted && granted.isStandIn();
+  }
+
   private void retryHeldBatches() {
     long nowNanos = loop.getMonotonicNanos();
     heldBatchesByShard.forEach((shardId, queue) -> retryShard(shardId, queue, nowNanos));

@@ -3,6 +3,7 @@ package io.onelog.kafka.produce;
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.Broker;
 import io.onelog.kafka.cluster.ClusterView;
@@ -19,6 +20,8 @@ import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.shard.ProduceCallback;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -29,10 +32,12 @@ import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
 
 /** Serves Produce. A response follows the commit of every batch, with {@code acks=1} too. */
 public final class ProduceHandler {
   private static final int FIRST_VERSION_WITH_LEADER_HINT = 10;
+  private static final Duration QUORUM_CHECK_INTERVAL = Duration.ofMillis(500);
 
   private final EventLoop loop;
   private final ClusterView cluster;
@@ -70,6 +75,8 @@ public final class ProduceHandler {
     private final short acks;
     private final ProduceResponseData response = new ProduceResponseData();
     private final CompletionCounter completion = new CompletionCounter(this::finish);
+    private final List<ShardId> shardIds = new ArrayList<>();
+    private @Nullable Cancellable timer;
 
     Operation(Request request, short acks) {
       this.request = request;
@@ -103,11 +110,35 @@ public final class ProduceHandler {
           }
         }
       }
-      completion.seal(loop, Duration.ofMillis(body.timeoutMs()));
+      completion.seal();
+      checkProgress(loop.getMonotonicNanos() + Duration.ofMillis(body.timeoutMs()).toNanos());
+    }
+
+    /**
+     * Ends the request at its deadline, or once a shard has lost its quorum, so that the client
+     * need not wait for its own timeout before it looks for a new leader.
+     */
+    private void checkProgress(long deadlineNanos) {
+      if (completion.isDone()) {
+        return;
+      }
+      long delayNanos =
+          Math.clamp(deadlineNanos - loop.getMonotonicNanos(), 0, QUORUM_CHECK_INTERVAL.toNanos());
+      timer =
+          loop.schedule(
+              Duration.ofNanos(delayNanos),
+              () -> {
+                if (loop.getMonotonicNanos() >= deadlineNanos
+                    || shardIds.stream().anyMatch(dispatcher::lacksQuorum)) {
+                  completion.runAction();
+                }
+                checkProgress(deadlineNanos);
+              });
     }
 
     private void dispatchBatch(ShardId shardId, ByteBuffer batch, PartitionProduceResponse result) {
       receivedBytes.increment(batch.remaining());
+      shardIds.add(shardId);
       completion.startOperation();
       dispatcher.dispatchBatch(
           shardId,
@@ -148,6 +179,9 @@ public final class ProduceHandler {
     }
 
     private void finish() {
+      if (timer != null) {
+        timer.cancel();
+      }
       Errors lastError = Errors.NONE;
       for (TopicProduceResponse topic : response.responses()) {
         for (PartitionProduceResponse result : topic.partitionResponses()) {

@@ -41,7 +41,12 @@ public final class CompletionCounter {
     }
   }
 
-  private void runAction() {
+  public boolean isDone() {
+    return done;
+  }
+
+  /** Runs the action now, unless it has run. Operations that complete later are ignored. */
+  public void runAction() {
     if (timer != null) {
       timer.cancel();
     }

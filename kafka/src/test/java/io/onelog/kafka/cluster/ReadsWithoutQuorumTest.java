@@ -19,11 +19,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.kafka.testing.GroupClient;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.WireClient;
+import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.ShardInfo;
 import java.time.Duration;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -123,6 +126,17 @@ class ReadsWithoutQuorumTest {
     assertThat(getValues(fetch(survivor, 0))).containsExactly("a", "b");
     assertThat(Errors.forCode(produce(survivor, 0, createBatch("c")).errorCode()).exception())
         .isInstanceOf(RetriableException.class);
+  }
+
+  @Test
+  void shouldNameNoLeaderBetweenLosingContactAndStandingIn() {
+    cluster.crashNode(shard.replicas().get(0));
+    cluster.crashNode(shard.replicas().get(1));
+    cluster.runFor(MetadataConfig.DEFAULT.failureTimeout().plusMillis(500));
+
+    MetadataResponseTopic topic = describeTopic(cluster.connect(shard.replicas().get(2)), TOPIC);
+
+    assertError(topic.partitions().getFirst().errorCode(), Errors.LEADER_NOT_AVAILABLE);
   }
 
   private WireClient keepOnlyReplica(int replicaIndex) {

@@ -116,6 +116,20 @@ class ProduceHandlerTest {
   }
 
   @Test
+  void shouldNotKeepProducerWaitingOnIsolatedLeader() {
+    cluster.getShard(0).replicas().stream()
+        .filter(id -> id != leaderId)
+        .forEach(id -> cluster.getProcess(id).pause());
+
+    WireClient.Call<ProduceResponseData> call =
+        leader.send(createProduce(0, createBatch("a")), PRODUCE_VERSION);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(call.isDone()).isTrue();
+    assertError(getResult(call.awaitResponse()).errorCode(), Errors.REQUEST_TIMED_OUT);
+  }
+
+  @Test
   void shouldSendNoResponseForAcksZero() {
     leader.sendBytes(
         WireClient.encodeFrame(
