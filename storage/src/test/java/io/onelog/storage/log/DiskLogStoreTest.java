@@ -67,6 +67,37 @@ class DiskLogStoreTest {
   }
 
   @Test
+  void shouldNotReviveFrameThatFollowedTornOne() {
+    int entriesPerFrame = 30;
+    appendDurably(entriesPerFrame + 5);
+    disk.flipBit(DataPaths.WAL, 8 * PAYLOAD_BYTES);
+    restart();
+    assertThat(log.getLastIndex()).isZero();
+
+    appendDurably(entriesPerFrame);
+    restart();
+
+    assertThat(log.getLastIndex()).isEqualTo(entriesPerFrame);
+  }
+
+  @Test
+  void shouldDeleteStaleFileWhoseNameRecoveryReuses() throws IOException {
+    appendDurably(1);
+    String firstIndexOfSecondGeneration = DataPaths.SHARDS + "/1-0-0000000200000000.index";
+    fixture
+        .getProcess()
+        .getFileSystem()
+        .replaceFile(firstIndexOfSecondGeneration, ByteBuffer.allocate(1));
+
+    restart();
+    assertThat(fixture.listFiles(".index")).isEmpty();
+
+    appendDurably(MANY_ENTRIES);
+    fixture.runUntilIdle();
+    assertThat(fixture.listFiles(".index")).contains(firstIndexOfSecondGeneration);
+  }
+
+  @Test
   void shouldKeepLogsDamagedAcrossRestartsUntilCleared() {
     appendDurably(1);
     appendDurably(1);
