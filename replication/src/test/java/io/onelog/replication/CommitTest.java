@@ -34,11 +34,16 @@ class CommitTest {
       cluster.getHost(nodeId).getDisk().setLatency(SLOW_SYNC, SLOW_SYNC);
     }
 
-    cluster.tryWrite(cluster.waitForWritableLeader());
-    cluster.runFor(SLOW_SYNC.minusMillis(1));
+    assertCommitWaitsForSlowSync(cluster);
+  }
 
-    assertThat(cluster.getAcknowledgedCount()).isZero();
-    cluster.runUntil(() -> cluster.getAcknowledgedCount() == 1);
+  @Test
+  void shouldNotCountLeaderBeforeItsOwnSync() {
+    TestCluster cluster = new TestCluster(Options.DEFAULT.withSeparateController());
+    cluster.getNode(cluster.getFollowerIds().getFirst()).process().pause();
+    cluster.getHost(cluster.getLeaderId()).getDisk().setLatency(SLOW_SYNC, SLOW_SYNC);
+
+    assertCommitWaitsForSlowSync(cluster);
   }
 
   @ParameterizedTest
@@ -153,5 +158,16 @@ class CommitTest {
 
     assertThat(cluster.getReplica(0).canServeReads()).isTrue();
     assertThat(cluster.readCommittedValues(cluster.getReplica(0))).hasSize(50);
+  }
+
+  private static void assertCommitWaitsForSlowSync(TestCluster cluster) {
+    Replica leader = cluster.waitForWritableLeader();
+    cluster.tryWrite(leader);
+    // A confirmation makes the followers answer before their sync has ended.
+    leader.confirmLeadership(isConfirmed -> assertThat(isConfirmed).isTrue());
+    cluster.runFor(SLOW_SYNC.minusMillis(1));
+
+    assertThat(cluster.getAcknowledgedCount()).isZero();
+    cluster.runUntil(() -> cluster.getAcknowledgedCount() == 1);
   }
 }

@@ -44,6 +44,21 @@ class ElectionTest {
   }
 
   @Test
+  void shouldVoteOnlyWithDurableLogEnd() {
+    Duration slowSync = Duration.ofMillis(200);
+    followerIds.forEach(id -> cluster.getHost(id).getDisk().setLatency(slowSync, slowSync));
+    cluster.tryWrite(oldLeader);
+    cluster.runUntil(
+        () -> followerIds.stream().allMatch(id -> cluster.getReplica(id).getEndOffset() == 1));
+
+    cluster.crashNode(oldLeaderId);
+    cluster.runUntil(() -> followerIds.contains(cluster.getLeaderId()));
+
+    assertThat(cluster.getNode(cluster.getLeaderId()).store().openLog(SHARD).getDurableIndex())
+        .isEqualTo(oldLeader.getLastIndex());
+  }
+
+  @Test
   void shouldNotElectWithoutEnoughVotes() {
     cluster.partitionNode(oldLeaderId, List.of(followerIds.getFirst()));
     cluster.writeBatches(1);
