@@ -76,6 +76,8 @@ flipped bits, missing files and a full disk.
 | 1,500 | A read returned a wrong entry. File ids start from the WAL's generation, which a boot that leaves no frame behind shares with the next. Recovery laid replayed entries out under the same names, and so kept the stale files. |
 | 1,500 | One flipped bit in the last frame and another in the header of the empty frame after it cut durable entries silently. There are now two empty frames, which makes this rarer and not impossible. |
 
+After these fixes, 4,000 seeds of each property passed (200 with power loss at every operation).
+
 Nine deliberate bugs were then tried against 40 seeds and the scenario tests. Seven were caught: no WAL sync, no sync at
 recovery, no segment sync, no directory sync, deleting a file before its record is durable, a stale durable index after
 truncation, and a stale read. Two were not, and now have tests of their own: reviving a frame behind a cut tail, and the
