@@ -29,6 +29,10 @@ record AdminResult(Errors error, @Nullable String message) {
     return result.isOk() ? OK : new AdminResult(error, result.message());
   }
 
+  boolean isOk() {
+    return error == Errors.NONE;
+  }
+
   static AdminResult createInvalidConfig(IllegalArgumentException cause) {
     return new AdminResult(Errors.INVALID_CONFIG, cause.getMessage());
   }

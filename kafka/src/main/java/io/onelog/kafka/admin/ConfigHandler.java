@@ -6,7 +6,6 @@ import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.Request;
 import io.onelog.metadata.Command;
-import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import java.util.Arrays;
@@ -99,13 +98,12 @@ public final class ConfigHandler {
 
   private void handleAlterConfigs(Request request, IncrementalAlterConfigsRequestData body) {
     // The changes apply to the local copy of the settings, which the barrier brings up to date.
-    cluster
-        .getClient()
-        .submit(new Command.Barrier(), barrier -> alterResources(request, body, barrier));
+    AdminCommands.submitCommand(
+        cluster, new Command.Barrier(), barrier -> alterResources(request, body, barrier));
   }
 
   private void alterResources(
-      Request request, IncrementalAlterConfigsRequestData body, CommandResult barrier) {
+      Request request, IncrementalAlterConfigsRequestData body, AdminResult barrier) {
     IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
     CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
     for (AlterConfigsResource resource : body.resources()) {
@@ -124,7 +122,7 @@ public final class ConfigHandler {
           };
       StreamInfo stream = cluster.findStream(resource.resourceName());
       if (!barrier.isOk()) {
-        callback.accept(AdminResult.fromCommand(barrier));
+        callback.accept(barrier);
       } else if (resource.resourceType() != TOPIC_RESOURCE) {
         callback.accept(UNSUPPORTED_RESOURCE);
       } else if (stream == null) {
@@ -151,11 +149,8 @@ public final class ConfigHandler {
     if (validateOnly) {
       callback.accept(AdminResult.OK);
     } else {
-      cluster
-          .getClient()
-          .submit(
-              new Command.UpdateStreamConfig(stream.id(), config),
-              outcome -> callback.accept(AdminResult.fromCommand(outcome)));
+      AdminCommands.submitCommand(
+          cluster, new Command.UpdateStreamConfig(stream.id(), config), callback);
     }
   }
 

@@ -6,7 +6,6 @@ import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.Request;
 import io.onelog.metadata.Command;
-import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import java.util.ArrayList;
@@ -103,16 +102,15 @@ public final class TopicHandler {
         topic.numPartitions() == USE_DEFAULT ? defaultShardCount : topic.numPartitions();
     Command.CreateStream create =
         new Command.CreateStream(topic.name(), shardCount, config, validateOnly);
-    cluster
-        .getClient()
-        .submit(
-            create,
-            outcome -> {
-              if (outcome.isOk()) {
-                describeCreatedTopic(create, result);
-              }
-              callback.accept(AdminResult.fromCommand(outcome));
-            });
+    AdminCommands.submitCommand(
+        cluster,
+        create,
+        outcome -> {
+          if (outcome.isOk()) {
+            describeCreatedTopic(create, result);
+          }
+          callback.accept(outcome);
+        });
   }
 
   private static @Nullable AdminResult checkTopic(CreatableTopic topic) {
@@ -159,19 +157,18 @@ public final class TopicHandler {
     DeleteTopicsResponseData response = new DeleteTopicsResponseData();
     CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
     // The barrier makes a topic visible that was created through another node a moment ago.
-    cluster
-        .getClient()
-        .submit(
-            new Command.Barrier(),
-            barrier -> {
-              topics.forEach(
-                  topic -> response.responses().add(deleteTopic(topic, barrier, completion)));
-              completion.seal();
-            });
+    AdminCommands.submitCommand(
+        cluster,
+        new Command.Barrier(),
+        barrier -> {
+          topics.forEach(
+              topic -> response.responses().add(deleteTopic(topic, barrier, completion)));
+          completion.seal();
+        });
   }
 
   private DeletableTopicResult deleteTopic(
-      DeleteTopicState topic, CommandResult barrier, CompletionCounter completion) {
+      DeleteTopicState topic, AdminResult barrier, CompletionCounter completion) {
     DeletableTopicResult result =
         new DeletableTopicResult().setName(topic.name()).setTopicId(topic.topicId());
     completion.startOperation();
@@ -187,7 +184,7 @@ public final class TopicHandler {
             ? cluster.findStream(topic.topicId())
             : cluster.findStream(topic.name());
     if (!barrier.isOk()) {
-      callback.accept(AdminResult.fromCommand(barrier));
+      callback.accept(barrier);
     } else if (stream == null) {
       callback.accept(
           topic.name() == null
@@ -195,11 +192,7 @@ public final class TopicHandler {
               : AdminResult.createUnknownTopic());
     } else {
       result.setName(stream.name()).setTopicId(ClusterView.getTopicId(stream));
-      cluster
-          .getClient()
-          .submit(
-              new Command.DeleteStream(stream.id()),
-              outcome -> callback.accept(AdminResult.fromCommand(outcome)));
+      AdminCommands.submitCommand(cluster, new Command.DeleteStream(stream.id()), callback);
     }
     return result;
   }

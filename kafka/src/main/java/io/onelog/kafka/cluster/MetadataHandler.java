@@ -45,12 +45,13 @@ public final class MetadataHandler {
   }
 
   private void handleMetadata(Request request, MetadataRequestData body) {
-    // Any broker forwards administrative requests, so each names itself as the controller.
+    List<Broker> brokers = cluster.getBrokers();
+    // Any broker forwards administrative requests, so each names itself unless it is isolated.
+    int controllerId = cluster.isIsolated() ? pickOtherBrokerId(brokers) : cluster.getNodeId();
     MetadataResponseData response =
         new MetadataResponseData()
             .setClusterId(cluster.getMetadata().getClusterId())
-            .setControllerId(cluster.getNodeId());
-    List<Broker> brokers = cluster.getBrokers();
+            .setControllerId(controllerId);
     for (Broker broker : brokers) {
       response
           .brokers()
@@ -62,9 +63,7 @@ public final class MetadataHandler {
                   .setRack(broker.rack()));
     }
     int aliasId =
-        request.getClientState().takeRedirectRequest() && cluster.isIsolated()
-            ? pickOtherBrokerId(brokers)
-            : cluster.getNodeId();
+        request.getClientState().takeRedirectRequest() ? controllerId : cluster.getNodeId();
 
     Map<Integer, StreamInfo> streamsById = new LinkedHashMap<>();
     if (body.topics() == null || (request.getVersion() == 0 && body.topics().isEmpty())) {

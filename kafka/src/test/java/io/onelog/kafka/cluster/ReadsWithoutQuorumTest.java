@@ -22,7 +22,10 @@ import io.onelog.kafka.testing.WireClient;
 import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.ShardInfo;
 import java.time.Duration;
+import java.util.List;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
@@ -137,6 +140,18 @@ class ReadsWithoutQuorumTest {
     MetadataResponseTopic topic = describeTopic(cluster.connect(shard.replicas().get(2)), TOPIC);
 
     assertError(topic.partitions().getFirst().errorCode(), Errors.LEADER_NOT_AVAILABLE);
+  }
+
+  @Test
+  void shouldSendAdministratorToAnotherNode() {
+    WireClient survivor = keepOnlyReplica(0);
+
+    DeleteTopicsResponseData deleted =
+        survivor.call(new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC)), 5);
+    MetadataResponseData metadata = survivor.call(createMetadata(TOPIC), METADATA_VERSION);
+
+    assertError(deleted.responses().find(TOPIC).errorCode(), Errors.NOT_CONTROLLER);
+    assertThat(metadata.controllerId()).isNotEqualTo(survivorId).isNotNegative();
   }
 
   private WireClient keepOnlyReplica(int replicaIndex) {

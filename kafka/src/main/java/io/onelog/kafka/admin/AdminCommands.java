@@ -1,0 +1,23 @@
+package io.onelog.kafka.admin;
+
+import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.metadata.Command;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Forwards administrative commands to the controller. */
+final class AdminCommands {
+  private AdminCommands() {}
+
+  /** An isolated node refuses at once, with the code that makes a client look for another node. */
+  static void submitCommand(ClusterView cluster, Command command, Consumer<AdminResult> callback) {
+    if (cluster.isIsolated()) {
+      callback.accept(
+          new AdminResult(Errors.NOT_CONTROLLER, "this node cannot reach the controller"));
+    } else {
+      cluster
+          .getClient()
+          .submit(command, result -> callback.accept(AdminResult.fromCommand(result)));
+    }
+  }
+}
