@@ -37,8 +37,7 @@ and the producer's 5 ms linger already limited each connection to about 160 fetc
 on because it bounds the request rate whatever the commit rate, but its CPU gain under the gateways'
 more frequent commits has yet to be measured.
 
-A short profile of one node (196 samples) points at entries rather than requests: the top frame was
-the first read of a cached entry's header, with 37 samples.
+In a 10 s profile of one node with pacing on, 16 of 196 Java samples were under Fetch.
 
 ## One copy
 

@@ -13,8 +13,8 @@ controller already pushes groups to every storage node, which left two options:
 
 Real processes, 10,000 records/s, three groups with a 10 s session timeout: `kill -9` of one node,
 then of two nodes for about 20 s, caused no rebalance, and all 620,000 records were read once and in
-order by each group. The longest acknowledgment around the single kill was 1.4 s; an equal stall
-occurred with no fault, on a machine that was heavily loaded by other work.
+order by each group. The longest acknowledgments after the two single-node kills were 1.4 s and 1.5 s,
+on a machine that was heavily loaded by other work. The second victim led the controller.
 
 ## Reads without a quorum
 
@@ -40,8 +40,8 @@ The simulated tests passed before each of these was found.
 |---|---|---|
 | The survivor served nothing if it had led the controller | The Ratis leader did not step down while appends continued, so the node believed that it had a controller. The simulated consensus log does step down. | The controller checks for a majority itself. A system test tries each node as the survivor. |
 | `kcat -C -e`, started 1 s after the kill, read everything but had not exited 15 s later | Probably an offset query that librdkafka had queued for a dead leader that was still advertised; started later, it exited in 2 s | A node without the controller names no leader that it cannot reach. The first second remains exposed. |
-| With the leader cut off from the other nodes by packet filters, consumers moved in 4.2 s but the producer stalled for 30.1 s | Its batches were appended and waited for the request's timeout | A request ends when its shard has no quorum: 3.3 s in the same test |
-| An admin client did not get past the isolated node within 5 s | Every node named itself as the controller | An isolated node answers `NOT_CONTROLLER` and names another |
+| With the leader cut off from the other nodes by packet filters, consumers moved in 4.2 s but the producer stalled for 30.1 s | Its batches were appended and waited for the request's timeout | A request ends when its shard has no quorum: 3.3 s and 3.8 s in two runs of the same test |
+| An admin client did not get past the isolated node within 5 s | Every node named itself as the controller | An isolated node answers `NOT_CONTROLLER` and names another: 137 ms |
 
 ## Holding batches
 
