@@ -199,6 +199,13 @@
   </build>
 
   <profiles>
+    <!-- The brokers that Onelog is compared with. See docs/benchmarking.md. -->
+    <profile>
+      <id>peers</id>
+      <modules>
+        <module>peers</module>
+      </modules>
+    </profile>
     <!-- -Dquick builds the jars only. Tests are still compiled, because modules share test-jars. -->
     <profile>
       <id>quick</id>
