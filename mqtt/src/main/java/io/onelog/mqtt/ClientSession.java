@@ -131,7 +131,12 @@ final class ClientSession implements SessionListener {
   @Override
   public void onDeliver(Delivery delivery) {
     if (!output.sendPublish(delivery) && delivery.qos() > 0) {
-      handle.discard(delivery.packetId());
+      if (delivery.qos() == 2 && delivery.duplicate()) {
+        // The device may hold the packet id from an earlier connection, and only PUBREL frees it.
+        handle.markReceived(delivery.packetId(), true);
+      } else {
+        handle.discard(delivery.packetId());
+      }
     }
     connection.updateFlowControl();
   }

@@ -32,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 final class InboundPublisher implements PublishListener {
   private static final ShardId[] NO_SHARDS = new ShardId[0];
 
+  /**
+   * Stands for the shard of a resent PUBLISH. If a new stream has taken over the topic, the first
+   * attempt holds the packet id in another shard, which would drop a later message with that id.
+   */
+  private static final ShardId ANY_USED_SHARD = new ShardId(Integer.MAX_VALUE, Integer.MAX_VALUE);
+
   private final GatewayContext context;
   private final ClientConnection connection;
   private final PacketOutput output;
@@ -116,11 +122,11 @@ final class InboundPublisher implements PublishListener {
     if (!isDurable) {
       ReasonCode reason = heldShard == null ? ReasonCode.PACKET_IDENTIFIER_NOT_FOUND : SUCCESS;
       enqueueAcknowledgment(PacketType.PUBCOMP, packetId, reason, 0);
-    } else if (heldShard != null) {
+    } else if (heldShard != null && !heldShard.equals(ANY_USED_SHARD)) {
       release(heldShard, packetId);
       enqueueAcknowledgment(PacketType.PUBCOMP, packetId, SUCCESS, 1);
     } else {
-      // An earlier connection published it, and PUBREL has no topic that would name the shard.
+      // An earlier connection sent it first, and PUBREL has no topic that would name the shard.
       // No earlier append bounds these releases, so they need capacity of their own.
       for (ShardId shard : usedShards) {
         if (!context.capacityWaiters.checkOrAwaitCapacity(shard, connection)) {
@@ -217,7 +223,7 @@ final class InboundPublisher implements PublishListener {
       if (heldPacketIds == null) {
         heldPacketIds = new Int2ObjectHashMap<>();
       }
-      heldPacketIds.put(packetId, shard);
+      heldPacketIds.put(packetId, context.publishDecoder.isResent() ? ANY_USED_SHARD : shard);
       enqueueAcknowledgment(PacketType.PUBREC, packetId, SUCCESS, 1);
     }
   }

@@ -47,12 +47,7 @@ class DeliveryTest {
 
   @Test
   void shouldDiscardDeliveryAboveClientMaximumPacketSize() {
-    TestClient client =
-        fixture.connect(
-            MQTT_5,
-            NettyCodec.createConnect(MQTT_5, "d42")
-                .properties(TestClient.createProperties(MAXIMUM_PACKET_SIZE, 100))
-                .build());
+    TestClient client = connectWithMaximumPacketSize(100);
     int headerBytes = 14;
 
     fixture.getSession().deliver(1, 1, 101 - headerBytes);
@@ -61,6 +56,19 @@ class DeliveryTest {
     assertThat(client.takeEvents()).containsExactly("PUBLISH 2");
     assertThat(fixture.getSession().calls).containsExactly("discard 1");
     assertThat(fixture.getCount("packets.discarded")).isOne();
+  }
+
+  @Test
+  void shouldReleaseOversizedQos2DeliveryThatEarlierConnectionMayHaveSent() {
+    TestClient client = connectWithMaximumPacketSize(100);
+
+    fixture.getSession().deliver(1, 2, 200, true);
+    fixture.getSession().deliver(2, 1, 200, true);
+    fixture.getSession().deliver(3, 2, 200, false);
+
+    assertThat(client.takeEvents()).isEmpty();
+    assertThat(fixture.getSession().calls)
+        .containsExactly("markReceived 1 accepted=true", "discard 2", "discard 3");
   }
 
   @ParameterizedTest
@@ -108,5 +116,13 @@ class DeliveryTest {
     fixture.advanceSeconds(31);
 
     assertThat(client.takeEvents()).containsExactly("closed");
+  }
+
+  private TestClient connectWithMaximumPacketSize(int sizeBytes) {
+    return fixture.connect(
+        MQTT_5,
+        NettyCodec.createConnect(MQTT_5, "d42")
+            .properties(TestClient.createProperties(MAXIMUM_PACKET_SIZE, sizeBytes))
+            .build());
   }
 }

@@ -46,9 +46,13 @@ final class FakeSession implements SessionHandle {
   }
 
   void deliver(int packetId, int qos, int payloadBytes) {
+    deliver(packetId, qos, payloadBytes, false);
+  }
+
+  void deliver(int packetId, int qos, int payloadBytes, boolean isDuplicate) {
     MqttMessage message =
         new MqttMessage("command", qos, false, new byte[payloadBytes], MessageProperties.NONE);
-    listener.onDeliver(new Delivery(packetId, qos, false, false, List.of(), message));
+    listener.onDeliver(new Delivery(packetId, qos, isDuplicate, false, List.of(), message));
   }
 
   void completeRequest() {

@@ -15,6 +15,7 @@ import io.onelog.mqtt.FakePublishClient.Write;
 import io.onelog.mqtt.codec.ProtocolVersion;
 import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.PublishOutcome;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +92,25 @@ class PublishTest {
 
     writes.get(0).commit();
     assertThat(client.takeEvents()).containsExactly("PUBCOMP 7");
+  }
+
+  /** A stream was created in between, so the first attempt holds the id in another shard. */
+  @ParameterizedTest
+  @EnumSource
+  void shouldReleasePacketIdOfResentPublishInAllUsedShards(ProtocolVersion version) {
+    TestClient client = fixture.connectDurably(version, getShard("a"), getShard("b"));
+    ByteBuffer resent = client.codec.encode(createPublish("b", 2, 7).build());
+    int duplicateFlag = 0x08;
+    client.send(resent.put(0, (byte) (resent.get(0) | duplicateFlag)));
+    writes.removeFirst().commit();
+
+    client.sendAcknowledgment(PUBREL, 7);
+
+    assertThat(writes)
+        .extracting(Write::shard, Write::packetId, Write::message)
+        .containsExactly(tuple(getShard("a"), 7, null), tuple(getShard("b"), 7, null));
+    writes.forEach(Write::commit);
+    assertThat(client.takeEvents()).containsExactly("PUBREC 7", "PUBCOMP 7");
   }
 
   @Test

@@ -31,6 +31,7 @@ public final class PublishDecoder {
   private final Publication publication = new Publication();
   private final TopicSyntax topicSyntax;
   private int packetId;
+  private boolean isResent;
 
   public PublishDecoder(TopicSyntax topicSyntax) {
     this.topicSyntax = topicSyntax;
@@ -44,7 +45,8 @@ public final class PublishDecoder {
     fields.wrap(packet, packetBytes);
     int headerByte = fields.getHeaderByte();
     int qos = (headerByte >>> QOS_SHIFT) & 0x03;
-    if (qos == 3 || (qos == 0 && (headerByte & DUPLICATE_FLAG) != 0)) {
+    isResent = (headerByte & DUPLICATE_FLAG) != 0;
+    if (qos == 3 || (qos == 0 && isResent)) {
       throw createMalformed("PUBLISH flags 0x" + Integer.toHexString(headerByte) + " are invalid");
     }
     int topicOffset = fields.skipString();
@@ -70,6 +72,11 @@ public final class PublishDecoder {
   /** Returns the packet id of the last packet, or 0 at QoS 0. */
   public int getPacketId() {
     return packetId;
+  }
+
+  /** Returns the DUP flag of the last packet. */
+  public boolean isResent() {
+    return isResent;
   }
 
   /** Returns the topic alias of the last packet, or {@link #NO_TOPIC_ALIAS}. */
