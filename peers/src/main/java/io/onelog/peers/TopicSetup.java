@@ -8,16 +8,17 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.NewTopic;
 
-/**
- * Creates the topics of the benchmark, with the partitions and replicas that brokers default to.
- */
+/** Creates the topics of the benchmark, with the brokers' default replication factor. */
 final class TopicSetup {
   static final String READINGS_TOPIC = "readings";
   static final String COMMANDS_TOPIC = "commands";
 
   private TopicSetup() {}
 
-  /** Takes the bootstrap servers and the number of brokers to wait for. */
+  /**
+   * Takes the bootstrap servers, the number of brokers to wait for, and the partition counts of
+   * readings and of commands.
+   */
   public static void main(String[] arguments) throws ExecutionException, InterruptedException {
     int brokerCount = Integer.parseInt(arguments[1]);
     try (Admin admin =
@@ -26,13 +27,16 @@ final class TopicSetup {
         Thread.sleep(100);
       }
       admin
-          .createTopics(List.of(describeTopic(READINGS_TOPIC), describeTopic(COMMANDS_TOPIC)))
+          .createTopics(
+              List.of(
+                  describeTopic(READINGS_TOPIC, arguments[2]),
+                  describeTopic(COMMANDS_TOPIC, arguments[3])))
           .all()
           .get();
     }
   }
 
-  private static NewTopic describeTopic(String name) {
-    return new NewTopic(name, Optional.empty(), Optional.empty());
+  private static NewTopic describeTopic(String name, String partitionCount) {
+    return new NewTopic(name, Optional.of(Integer.parseInt(partitionCount)), Optional.empty());
   }
 }
