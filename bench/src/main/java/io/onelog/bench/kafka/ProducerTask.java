@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProducerTask implements LoadTask {
   private static final long MIN_PARK_NANOS = 200_000;
-  private static final String STALL_PATH = "producers";
+  private static final String READINGS_STALL_PATH = "producers";
+  private static final String COMMANDS_STALL_PATH = "dispatch";
 
   private final TaskContext context;
   private final boolean sendsCommands;
@@ -154,16 +155,17 @@ public final class ProducerTask implements LoadTask {
   }
 
   private void recordAcknowledgment(int partition, long dueNanos) {
-    if (sendsCommands) {
-      context.metrics().increment(Counter.COMMANDS_ACKNOWLEDGED);
-      return;
-    }
     long nowNanos = context.clock().getElapsedNanos();
     long[] previousNanos = lastAcknowledgmentNanos;
-    latency.recordLatency(dueNanos, nowNanos);
-    context.metrics().recordStall(STALL_PATH, dueNanos, previousNanos[partition], nowNanos);
-    context.metrics().increment(Counter.READINGS_ACKNOWLEDGED);
+    String stallPath = sendsCommands ? COMMANDS_STALL_PATH : READINGS_STALL_PATH;
+    context.metrics().recordStall(stallPath, dueNanos, previousNanos[partition], nowNanos);
     previousNanos[partition] = nowNanos;
+    if (sendsCommands) {
+      context.metrics().increment(Counter.COMMANDS_ACKNOWLEDGED);
+    } else {
+      latency.recordLatency(dueNanos, nowNanos);
+      context.metrics().increment(Counter.READINGS_ACKNOWLEDGED);
+    }
   }
 
   private String getScope() {

@@ -17,7 +17,7 @@ import java.util.Map;
  * @param throughput averaged over the seconds after the warm-up and before the drain
  * @param latencies of all messages scheduled after the warm-up, however late they ended
  * @param histograms the same latencies in microseconds, in HdrHistogram's Base64 encoding
- * @param longestStallsMs by MQTT address, "reconnecting" or "producers"
+ * @param longestStallsMs by MQTT address, "reconnecting", "producers" or "dispatch"
  * @param counts totals over set-up, warm-up, measurement and drain
  */
 public record Report(

@@ -1,0 +1,162 @@
+# shellcheck shell=bash disable=SC2154 # scripts/benchmark sources this file and sets the variables.
+# Injects one fault during the measurement and reports its cost. See docs/performance-failover.md.
+
+fault=
+fault_target=leader
+fault_delay_seconds=3
+fault_duration_seconds=5
+fault_nodes=()
+
+# Stores the value $2 of the option $1.
+set_fault_option() {
+  case $1=$2 in
+    --fault=kill | --fault=freeze | --fault=stop | --fault=restart | --fault=none) fault=$2 ;;
+    --fault-target=follower | --fault-target=leader | --fault-target=controller | --fault-target=all) fault_target=$2 ;;
+    --fault-delay=*[!0-9]* | --fault-duration=*[!0-9]*) fail "$1=$2 is not a number" ;;
+    --fault-delay=?*) fault_delay_seconds=$2 ;;
+    --fault-duration=?*) fault_duration_seconds=$2 ;;
+    *) fail "$1=$2 is invalid; see --help" ;;
+  esac
+}
+
+# Runs before the cluster starts.
+configure_fault() {
+  if ! command -v curl >/dev/null || ! command -v jq >/dev/null; then
+    fail "--fault needs curl and jq"
+  fi
+  [[ $fault_target != all || $fault == restart ]] || fail "--fault-target=all needs --fault=restart"
+  if [[ $fault_target == follower ]]; then
+    # Otherwise the target would take its leaderships back after the restart in select_fault_nodes.
+    export ONELOG_TUNING_REPLICATION_TIMEOUTS_PREFERRED_LEADER_DELAY=3600s
+  fi
+}
+
+# Prints the resource $2 of node $1.
+fetch_resource() {
+  curl --silent --fail --max-time 5 "http://${http_addresses[$1]}$2"
+}
+
+is_node_ready() {
+  fetch_resource "$1" /health/ready >/dev/null
+}
+
+is_node_stopped() {
+  ! get_node_pid "$1" >/dev/null
+}
+
+is_fully_replicated() {
+  fetch_resource "$1" /v1/cluster | jq --exit-status 'all(.streams[].shards[]; (.isr | length) == (.replicas | length))' >/dev/null
+}
+
+get_time_ms() {
+  date +%s%3N
+}
+
+# Sets fault_nodes and observer_node. Runs before the load starts.
+select_fault_nodes() {
+  local controller_node other_node
+  controller_node=$(fetch_resource 0 /v1/cluster | jq .controller_id)
+  other_node=$(((controller_node + 1) % 3))
+  observer_node=$(((controller_node + 2) % 3))
+  case $fault_target in
+    controller) fault_nodes=("$controller_node") ;;
+    all) fault_nodes=("${!pid_files[@]}") ;;
+    *) fault_nodes=("$other_node") ;;
+  esac
+  if [[ $fault_target == follower ]]; then
+    signal_fault_nodes TERM
+    wait_until "node $other_node to stop" is_node_stopped "$other_node"
+    start_nodes "$other_node"
+    wait_until "node $other_node to be ready" is_node_ready "$other_node"
+    wait_until "node $other_node to be in sync" is_fully_replicated "$other_node"
+  fi
+  fetch_resource "$observer_node" /v1/cluster >"$directory/before-load.json"
+  initial_term_count=$(count_controller_terms)
+}
+
+signal_fault_nodes() {
+  local node pid pids=()
+  for node in "${fault_nodes[@]}"; do
+    pid=$(get_node_pid "$node") || fail "node $node exited by itself; --keep preserves its log"
+    pids+=("$pid")
+  done
+  fault_time_ms=$(get_time_ms)
+  kill "-$1" "${pids[@]}"
+}
+
+is_fault_node() {
+  [[ $fault != none && " ${fault_nodes[*]} " == *" $1 "* ]]
+}
+
+# Succeeds if the fault ends node $1 for good.
+is_stopped_by_fault() {
+  [[ $fault == kill || $fault == stop ]] && is_fault_node "$1"
+}
+
+# Prints how many controller terms the nodes outside fault_nodes have led.
+count_controller_terms() {
+  local node
+  for node in "${!http_addresses[@]}"; do
+    is_fault_node "$node" || fetch_resource "$node" /metrics
+  done | awk '/^onelog_metadata_controller_terms_total/ { count += $2 } END { print count + 0 }'
+}
+
+inject_single_fault() {
+  local node start_time_ms
+  wait_for_measurement || return 0
+  sleep "$fault_delay_seconds"
+  case $fault in
+    none) return ;;
+    kill | restart) signal_fault_nodes KILL ;;
+    stop) signal_fault_nodes TERM ;;
+    freeze) signal_fault_nodes STOP ;;
+  esac
+  echo "Fault: $fault of nodes ${fault_nodes[*]} at $(date --date="@${fault_time_ms%???}.${fault_time_ms: -3}" +%T.%3N)"
+  if [[ $fault == freeze ]]; then
+    sleep "$fault_duration_seconds"
+    signal_fault_nodes CONT
+  elif [[ $fault == restart ]]; then
+    sleep "$fault_duration_seconds"
+    start_time_ms=$(get_time_ms)
+    start_nodes "${fault_nodes[@]}"
+    for node in "${fault_nodes[@]}"; do
+      wait_until "node $node to be ready" is_node_ready "$node"
+    done
+    restart_summary=", ready $(($(get_time_ms) - start_time_ms)) ms after the start"
+  fi
+  is_load_running || fail "the load ended before the fault did; increase --duration"
+}
+
+# Prints the longest stall, in milliseconds, of the paths $@ in the summary of `onelog bench`.
+get_longest_stall() {
+  local path
+  for path; do
+    grep '^Longest stall:' "$bench_log" | tr -d , | grep -oE "[0-9]+ ms \($path\)" || true
+  done | sort --numeric-sort | awk '{ stall = $1 " ms" } END { print stall == "" ? "none" : stall }'
+}
+
+# A shard's election is needless if no node in fault_nodes led it, and so is every controller term
+# but the one that replaces such a node.
+report_fault() {
+  local node mqtt_addresses other_addresses=() node_ids=() shard_elections controller_elections
+  mapfile -t mqtt_addresses < <(read_node_field mqtt)
+  for node in "${!mqtt_addresses[@]}"; do
+    if is_fault_node "$node"; then
+      node_ids+=("$node")
+    else
+      other_addresses+=("${mqtt_addresses[node]}")
+    fi
+  done
+  shard_elections=$(fetch_resource "$observer_node" /v1/cluster |
+    jq --slurpfile before "$directory/before-load.json" --argjson nodes "[$(IFS=,; echo "${node_ids[*]}")]" '
+      [[$before[0].streams[].shards[]], [.streams[].shards[]]] | transpose
+      | map(select(.[0].leader | IN($nodes[]) | not) | .[1].epoch - .[0].epoch) | add // 0')
+  controller_elections=$(($(count_controller_terms) - initial_term_count))
+  if [[ $fault != none && $fault_target == controller ]]; then
+    controller_elections=$((controller_elections - 1))
+  fi
+  echo "Failover: $fault $fault_target${restart_summary:-}; longest stall of devices on other nodes" \
+    "$(get_longest_stall "${other_addresses[@]}"), of reconnecting devices $(get_longest_stall reconnecting)," \
+    "of Kafka producers $(get_longest_stall producers dispatch); needless elections: $shard_elections of shards," \
+    "$controller_elections of the controller"
+}
