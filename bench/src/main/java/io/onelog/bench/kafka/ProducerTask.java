@@ -133,20 +133,15 @@ public final class ProducerTask implements LoadTask {
     byte[] key = context.plan().getDeviceId(device).getBytes(StandardCharsets.US_ASCII);
     producer.send(
         new ProducerRecord<>(topic, key, codec.encode(device, sequence)),
-        (metadata, failure) -> completeMessage(index, sequence, dueNanos, metadata, failure));
+        (metadata, failure) -> completeMessage(index, dueNanos, metadata, failure));
   }
 
   private void completeMessage(
-      int index,
-      int sequence,
-      long dueNanos,
-      RecordMetadata metadata,
-      @Nullable Exception failure) {
+      int index, long dueNanos, RecordMetadata metadata, @Nullable Exception failure) {
     if (failure == null) {
-      // A key's callbacks run in order, so the prefix ends only at a failure.
-      if (ledger.acknowledgedCounts()[index] == sequence) {
-        ledger.acknowledgedCounts()[index]++;
-      }
+      // A batch that timed out after its append is acknowledged by a retry, after later batches.
+      // The producer is idempotent, so N acknowledgments in any order promise the first N records.
+      ledger.acknowledgedCounts()[index]++;
       recordAcknowledgment(metadata.partition(), dueNanos);
     } else if (!stopped) {
       context.findings().add(getScope(), Fault.REFUSED, 1, failure.toString());
