@@ -42,6 +42,22 @@ class RecoveryTest {
   }
 
   @Test
+  void shouldRejoinWhenEachChunkOutlastsLiveLagLimit() {
+    cluster.crashNode(followerId);
+    cluster.writeBatches(20);
+    Replica leader = cluster.waitForWritableLeader();
+    cluster.getCluster().startNode(followerId);
+    followerDisk.setLatency(Duration.ofMillis(60), Duration.ofMillis(60));
+
+    for (int i = 0; i < 4000 && !cluster.getShard().isr().contains(followerId); i++) {
+      assertThat(cluster.tryWrite(leader)).isTrue();
+      cluster.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(cluster.getShard().isr()).contains(followerId);
+  }
+
+  @Test
   void shouldSendEachChunkOnceToSlowDisk() {
     cluster.crashNode(followerId);
     cluster.writeBatches(20);

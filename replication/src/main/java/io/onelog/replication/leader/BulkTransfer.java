@@ -31,6 +31,7 @@ final class BulkTransfer implements ReadCallback {
   private final Runnable failureHandler;
   private boolean started;
   private boolean ended;
+  private long lastIndexAtStart = Long.MAX_VALUE;
   private long lastSentIndex = ShardLog.NO_INDEX;
   private @Nullable Snapshot snapshot;
 
@@ -61,6 +62,7 @@ final class BulkTransfer implements ReadCallback {
     if (isSnapshot) {
       log.readSnapshot(this::onSnapshotRead);
     } else {
+      lastIndexAtStart = log.getLastIndex();
       int chunkBytes = context.getLimits().chunkBytes();
       log.readByIndex(header.previousIndex() + 1, chunkBytes, IoClass.CATCH_UP, this);
     }
@@ -78,6 +80,11 @@ final class BulkTransfer implements ReadCallback {
 
   boolean isCompletedBy(long durableIndex) {
     return isAwaitingAck() && durableIndex >= lastSentIndex;
+  }
+
+  /** Returns whether the chunk held every entry that the log had when the read started. */
+  boolean hasReachedLogEnd() {
+    return lastSentIndex >= lastIndexAtStart;
   }
 
   @Override

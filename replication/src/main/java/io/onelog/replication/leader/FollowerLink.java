@@ -274,10 +274,16 @@ final class FollowerLink {
     }
   }
 
+  /**
+   * A chunk that reached the log's end leaves only what arrived during its round trip. Another
+   * chunk could not lower that lag, so the follower moves to the live lane however large it is.
+   */
   private void chooseLane() {
     long lagEntries = log.getLastIndex() + 1 - nextIndex;
     boolean isNearEnd =
-        lagEntries <= context.getLimits().liveLagEntries() || leadership.isIntactMember(this);
+        lagEntries <= context.getLimits().liveLagEntries()
+            || leadership.isIntactMember(this)
+            || (transfer != null && transfer.hasReachedLogEnd());
     if (lagEntries > 0 && !maySendEntries()) {
       if (mode != Mode.PROBING) {
         beginProbing(log.getLastIndex());
