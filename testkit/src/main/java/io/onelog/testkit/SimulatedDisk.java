@@ -1,8 +1,10 @@
 package io.onelog.testkit;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,6 +87,22 @@ public final class SimulatedDisk {
     failNextSync = true;
   }
 
+  /** Withdraws a sync failure or a power loss that has been set up and has not happened yet. */
+  public void cancelFaults() {
+    failNextSync = false;
+    operationsUntilPowerLoss = -1;
+  }
+
+  /**
+   * Returns whether the synced contents of some file that survives a power loss hold {@code
+   * pattern}.
+   */
+  public boolean containsSyncedBytes(byte[] pattern) {
+    String text = new String(pattern, ISO_8859_1);
+    return syncedFiles.values().stream()
+        .anyMatch(file -> new String(file.copySyncedBytes(), ISO_8859_1).contains(text));
+  }
+
   /** Returns the paths of all files, sorted. */
   public List<String> listFiles() {
     return List.copyOf(files.keySet());
@@ -153,7 +171,7 @@ public final class SimulatedDisk {
     if (failNextSync) {
       failNextSync = false;
       file.tearUnsyncedWrites(random);
-      throw new IOException("simulated sync failure");
+      throw new SyncFailedException("simulated sync failure");
     }
     file.sync();
   }

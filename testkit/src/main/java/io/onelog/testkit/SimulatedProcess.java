@@ -10,6 +10,7 @@ import io.onelog.core.net.Network;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public final class SimulatedProcess implements EventLoop {
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private final SimulatedSockets sockets;
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private Executor taskRunner = Runnable::run;
   private boolean alive = true;
   private boolean paused;
 
@@ -46,6 +48,11 @@ public final class SimulatedProcess implements EventLoop {
 
   public FileSystem getFileSystem() {
     return new SimulatedFileSystem(this, host.getDisk());
+  }
+
+  /** Passes each task to {@code taskRunner}, which runs it at once and may handle its failure. */
+  public void setTaskRunner(Executor taskRunner) {
+    this.taskRunner = taskRunner;
   }
 
   public boolean isAlive() {
@@ -133,7 +140,7 @@ public final class SimulatedProcess implements EventLoop {
   private void runDeferredTasks() {
     while (!paused && !deferredTasks.isEmpty()) {
       try {
-        deferredTasks.remove().run();
+        taskRunner.execute(deferredTasks.remove());
       } catch (PowerLossError _) {
         host.losePower();
       }

@@ -48,9 +48,7 @@ public final class NodeConfigReader {
   public static NodeConfig readConfig(Path file, Map<String, String> environment) {
     try {
       String toml = Files.readString(file).replaceFirst("^\uFEFF", "");
-      return new NodeConfigReader(
-              new Settings(toml, environment), requireNonNull(file.toAbsolutePath().getParent()))
-          .buildConfig();
+      return parseConfig(toml, environment, requireNonNull(file.toAbsolutePath().getParent()));
     } catch (NoSuchFileException e) {
       throw new ConfigException(file + " does not exist", e);
     } catch (CharacterCodingException e) {
@@ -58,6 +56,12 @@ public final class NodeConfigReader {
     } catch (IOException | ConfigException e) {
       throw new ConfigException(file + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Parses {@code toml}, whose relative paths are relative to {@code baseDirectory}. */
+  public static NodeConfig parseConfig(
+      String toml, Map<String, String> environment, Path baseDirectory) {
+    return new NodeConfigReader(new Settings(toml, environment), baseDirectory).buildConfig();
   }
 
   private NodeConfig buildConfig() {

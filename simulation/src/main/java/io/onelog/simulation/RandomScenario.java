@@ -1,0 +1,165 @@
+package io.onelog.simulation;
+
+import io.onelog.metadata.NodeRole;
+import io.onelog.simulation.client.ClientContext;
+import io.onelog.simulation.client.Workload;
+import io.onelog.simulation.client.kafka.StandaloneConsumer;
+import io.onelog.simulation.cluster.Draws;
+import io.onelog.simulation.cluster.SimulatedCluster;
+import io.onelog.simulation.cluster.SimulatedNode;
+import io.onelog.simulation.fault.Fault;
+import io.onelog.simulation.fault.FaultInjector;
+import io.onelog.simulation.history.Event;
+import io.onelog.simulation.history.History;
+import io.onelog.testkit.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.TopicPartition;
+
+/** The course of one seed: a few phases of faults under load, each followed by a full recovery. */
+final class RandomScenario {
+  private static final Duration MIN_GAP = Duration.ofMillis(10);
+  private static final Duration OUTAGE_READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration COMMIT_PROPAGATION_TIME = Duration.ofMillis(500);
+  private static final List<Fault> STOPS = List.of(Fault.CRASH, Fault.POWER_LOSS);
+  private static final List<Fault> NODE_LOSSES =
+      List.of(
+          Fault.CRASH,
+          Fault.POWER_LOSS,
+          Fault.PAUSE,
+          Fault.NODE_ISOLATION,
+          Fault.GRACEFUL_STOP,
+          Fault.QUICK_RESTART);
+
+  private final Simulation simulation;
+  private final Simulator simulator;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final FaultInjector faults;
+  private final History history;
+  private final RandomGenerator random;
+
+  RandomScenario(Simulation simulation) {
+    this.simulation = simulation;
+    this.simulator = simulation.getSimulator();
+    this.cluster = simulation.getCluster();
+    this.workload = simulation.getWorkload();
+    this.faults = simulation.getFaults();
+    this.history = simulation.getHistory();
+    this.random = simulator.getRandom().split();
+  }
+
+  void run() {
+    workload.addRandomClients();
+    // Retention waits only for groups that have committed, so with it the load starts afterwards.
+    workload.setLoadEnabled(!cluster.getShape().hasRetention());
+    if (Draws.drawChance(random, 15)) {
+      runOverlappingFaults();
+    }
+    simulation.recover();
+    workload.setLoadEnabled(true);
+    for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
+      switch (random.nextInt(8)) {
+        case 0 -> runNodeLoss();
+        case 1 -> runQuorumLoss();
+        default -> runOverlappingFaults();
+      }
+      simulation.recover();
+    }
+    simulation.finish();
+  }
+
+  private void runOverlappingFaults() {
+    simulation.getCoverage().increment("phase.overlapping_faults");
+    int repairPercent = Draws.drawValue(random, 40, 55, 70);
+    Duration maxGap = Duration.ofMillis(Draws.drawValue(random, 300, 2_000, 2_000, 5_000));
+    for (int remaining = random.nextInt(5, 40); remaining > 0; remaining--) {
+      runIntoBurst();
+      if (Draws.drawChance(random, repairPercent)) {
+        faults.repairRandomFault();
+      } else {
+        faults.injectRandomFault();
+      }
+      simulator.runFor(Draws.drawDuration(random, MIN_GAP, maxGap));
+    }
+    if (Draws.drawChance(random, 5)) {
+      // Longer than a gateway's grace period and a group's session timeout.
+      simulator.runFor(Duration.ofSeconds(20));
+    }
+  }
+
+  private void runNodeLoss() {
+    simulation.getCoverage().increment("phase.node_loss");
+    SimulatedNode node = Draws.drawElement(random, cluster.getNodes(NodeRole.STORAGE));
+    runIntoBurst();
+    history.recordEvent(new Event.NodeLost(node.getId()));
+    faults.injectFault(Draws.drawElement(random, NODE_LOSSES), node);
+    for (int remaining = random.nextInt(1, 8); remaining > 0; remaining--) {
+      workload.startBurst();
+      simulator.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  /** Stops all storage nodes but one, reads from it, and restarts one of the others. */
+  void runQuorumLoss() {
+    simulation.getCoverage().increment("phase.quorum_loss");
+    List<SimulatedNode> victims = new ArrayList<>(cluster.getNodes(NodeRole.STORAGE));
+    Collections.shuffle(victims, random);
+    // A damaged record cannot be served while its other copies are down.
+    SimulatedNode survivor =
+        victims.stream().filter(node -> !faults.hasLatentDamage(node)).findFirst().orElseThrow();
+    victims.remove(survivor);
+    Map<TopicPartition, Long> endOffsets = new LinkedHashMap<>();
+    for (TopicPartition partition : cluster.getShape().getPartitions()) {
+      if (survivor.getReplica(cluster.getShardId(partition)) != null) {
+        endOffsets.put(partition, history.getEndOffset(partition));
+      }
+    }
+    simulator.runFor(COMMIT_PROPAGATION_TIME);
+    for (SimulatedNode victim : victims) {
+      runIntoBurst();
+      faults.injectFault(Draws.drawElement(random, STOPS), victim);
+    }
+    history.recordEvent(new Event.QuorumLost(survivor.getId()));
+    workload.startBurst();
+    simulator.runFor(Duration.ofSeconds(1));
+    readFromSurvivor(endOffsets);
+    if (victims.size() == 2) {
+      history.recordEvent(new Event.FaultsRepaired());
+      faults.runNode(Draws.drawElement(random, victims));
+      simulation.waitUntilResolved("P5", simulation::findSlowRequest);
+    }
+  }
+
+  private void readFromSurvivor(Map<TopicPartition, Long> endOffsets) {
+    ClientContext context = workload.createContext("standalone");
+    StandaloneConsumer consumer = new StandaloneConsumer(context, endOffsets.keySet());
+    Supplier<List<Event.SurvivorRead>> reads =
+        () ->
+            endOffsets.entrySet().stream()
+                .map(
+                    end ->
+                        new Event.SurvivorRead(
+                            end.getKey(),
+                            consumer.getPositions().getOrDefault(end.getKey(), -1L),
+                            end.getValue()))
+                .toList();
+    for (long remaining = OUTAGE_READ_TIMEOUT.toSeconds();
+        remaining > 0 && !reads.get().stream().allMatch(Event.SurvivorRead::isComplete);
+        remaining--) {
+      simulator.runFor(Duration.ofSeconds(1));
+    }
+    reads.get().forEach(history::recordEvent);
+    context.process().crash();
+  }
+
+  private void runIntoBurst() {
+    simulator.runFor(Duration.ofNanos(random.nextLong(workload.startBurst().toNanos())));
+  }
+}

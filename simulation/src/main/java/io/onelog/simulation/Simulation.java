@@ -1,0 +1,139 @@
+package io.onelog.simulation;
+
+import io.onelog.simulation.check.Checker;
+import io.onelog.simulation.client.Workload;
+import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.simulation.cluster.SimulatedCluster;
+import io.onelog.simulation.fault.FaultInjector;
+import io.onelog.simulation.history.Coverage;
+import io.onelog.simulation.history.Event;
+import io.onelog.simulation.history.History;
+import io.onelog.simulation.history.Violation;
+import io.onelog.testkit.Simulator;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A cluster with its clients, faults and checkers. A broken promise throws {@link Violation}. */
+public final class Simulation {
+  private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
+
+  /** Below the gateway's hold timeout of 30 s, which would hide a stall behind a reconnect. */
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(29);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MAX_HEALTHY_LATENCY = Duration.ofSeconds(1);
+  private static final Duration STABLE_DURATION = Duration.ofMillis(1_500);
+
+  private final Simulator simulator;
+  private final Coverage coverage;
+  private final History history;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final FaultInjector faults;
+  private final List<Checker> checkers;
+
+  /** Starts the nodes. There is no client yet. */
+  public Simulation(Simulator simulator, ClusterShape shape, Coverage coverage) {
+    LOG.info("Starting {}", shape);
+    this.simulator = simulator;
+    this.coverage = coverage;
+    history = new History(simulator);
+    cluster = new SimulatedCluster(simulator, shape, history, coverage);
+    workload = new Workload(simulator, shape, history, coverage);
+    faults = new FaultInjector(simulator, cluster, workload, coverage);
+    checkers = Checker.createAll(history, cluster, coverage);
+    checkers.forEach(checker -> history.addListener(checker::onEvent));
+    faults.repairAllFaults();
+  }
+
+  public Simulator getSimulator() {
+    return simulator;
+  }
+
+  public Coverage getCoverage() {
+    return coverage;
+  }
+
+  public History getHistory() {
+    return history;
+  }
+
+  public SimulatedCluster getCluster() {
+    return cluster;
+  }
+
+  public Workload getWorkload() {
+    return workload;
+  }
+
+  public FaultInjector getFaults() {
+    return faults;
+  }
+
+  /**
+   * Repairs every fault, and runs until the cluster and its clients have been healthy for a while.
+   */
+  public void recover() {
+    history.recordEvent(new Event.FaultsRepaired());
+    long deadlineNanos = simulator.getNowNanos() + RECOVERY_TIMEOUT.toNanos();
+    faults.repairAllFaults();
+    do {
+      waitUntilResolved("convergence", this::findHealthProblem, deadlineNanos);
+      faults.onHealthy();
+    } while (!staysHealthy());
+    faults.onRecovered();
+    LOG.info("Recovered");
+  }
+
+  /** Stops the load, waits until all that is owed has happened, and checks the whole history. */
+  public void finish() {
+    workload.setLoadEnabled(false);
+    waitUntilResolved("convergence", () -> workload.findPendingWork(simulator.getNowNanos()));
+    simulator.runFor(POLL_INTERVAL);
+    for (Checker checker : checkers) {
+      waitUntilResolved(checker.getName(), checker::findObligation);
+    }
+    checkers.forEach(Checker::checkHistory);
+  }
+
+  /** Runs until {@code problem} gives null. A timeout is a violation that names {@code checker}. */
+  public void waitUntilResolved(String checker, Supplier<@Nullable String> problem) {
+    waitUntilResolved(checker, problem, simulator.getNowNanos() + RECOVERY_TIMEOUT.toNanos());
+  }
+
+  /** Returns a request that has taken longer than it does in a healthy cluster, or null. */
+  public @Nullable String findSlowRequest() {
+    return workload.findPendingWork(simulator.getNowNanos() - MAX_HEALTHY_LATENCY.toNanos());
+  }
+
+  private void waitUntilResolved(
+      String checker, Supplier<@Nullable String> problem, long deadlineNanos) {
+    for (String current = problem.get(); current != null; current = problem.get()) {
+      if (simulator.getNowNanos() > deadlineNanos) {
+        throw new Violation(checker, "after " + RECOVERY_TIMEOUT.toSeconds() + " s, " + current);
+      }
+      simulator.runFor(POLL_INTERVAL);
+    }
+  }
+
+  private boolean staysHealthy() {
+    for (long remaining = STABLE_DURATION.dividedBy(POLL_INTERVAL); remaining > 0; remaining--) {
+      simulator.runFor(POLL_INTERVAL);
+      if (findHealthProblem() != null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private @Nullable String findHealthProblem() {
+    // A graceful stop or a failed sync may end a process after the repair.
+    cluster.getNodes().forEach(faults::runNode);
+    String problem = cluster.findHealthProblem();
+    return problem != null ? problem : findSlowRequest();
+  }
+}

@@ -1,0 +1,57 @@
+package io.onelog.simulation.check;
+
+import io.onelog.simulation.cluster.SimulatedCluster;
+import io.onelog.simulation.history.Coverage;
+import io.onelog.simulation.history.Event;
+import io.onelog.simulation.history.History;
+import io.onelog.simulation.history.Violation;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks one promise against the history. */
+public abstract class Checker {
+  private final String name;
+
+  Checker(String name) {
+    this.name = name;
+  }
+
+  /** Returns one checker for each promise, and those that go with them. */
+  public static List<Checker> createAll(
+      History history, SimulatedCluster cluster, Coverage coverage) {
+    return List.of(
+        new ProtocolChecker(),
+        new ConvergenceChecker(history, cluster),
+        new DurabilityChecker(history, cluster, coverage),
+        new OrderChecker(history),
+        new ExactlyOnceChecker(history),
+        new ResumptionChecker(history),
+        new QuorumChecker(history, coverage),
+        new NodeLossChecker(history));
+  }
+
+  public final String getName() {
+    return name;
+  }
+
+  /** Throws {@link Violation} if {@code event} breaks the promise. */
+  public abstract void onEvent(Event event);
+
+  /** Returns what must still happen now that faults and load have stopped, or null if nothing. */
+  public @Nullable String findObligation() {
+    return null;
+  }
+
+  /** Checks the complete history, once no checker has an obligation. */
+  public void checkHistory() {}
+
+  /** Throws a {@link Violation} whose description is {@code parts} in sequence, unless it holds. */
+  final void require(boolean condition, @Nullable Object... parts) {
+    if (!condition) {
+      throw new Violation(
+          name, Stream.of(parts).map(String::valueOf).collect(Collectors.joining()));
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.onelog.simulation.check;
+
+import io.onelog.simulation.history.Event;
+import io.onelog.simulation.history.History;
+import io.onelog.simulation.history.Message;
+import io.onelog.simulation.history.Subscription;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * P2: each shard has one order, which every reader sees without gaps, and nothing in it vanishes.
+ */
+final class OrderChecker extends Checker {
+  private final History history;
+
+  OrderChecker(History history) {
+    super("P2");
+    this.history = history;
+  }
+
+  @Override
+  public void onEvent(Event event) {
+    switch (event) {
+      case Event.RecordSeen seen -> {
+        Message first = history.getLog(seen.partition()).get(seen.offset());
+        require(seen.message().equals(first), seen, " contradicts ", first);
+        require(
+            seen.partition().equals(seen.message().getOrigin().partition()),
+            seen,
+            " is in the wrong partition");
+      }
+      case Event.Consumed consumed ->
+          require(consumed.offset() == consumed.position(), consumed, " skips records");
+      case Event.LatestOffsetListed listed ->
+          require(listed.offset() >= listed.knownEndOffset(), listed, " goes backwards");
+      default -> require(!(event instanceof Event.ConsumerReset), event);
+    }
+  }
+
+  @Override
+  public void checkHistory() {
+    checkOrder(
+        "the order of sending",
+        history.getMessages().stream().filter(Message::isAcknowledged).toList(),
+        Message::getOrigin);
+    for (Subscription subscription : history.getSubscriptions()) {
+      Set<Message> delivered = subscription.getDeliveryCounts().keySet();
+      delivered.forEach(
+          message ->
+              require(
+                  !message.getOffsets().isEmpty(),
+                  subscription,
+                  " received ",
+                  message,
+                  ", which is not in the log"));
+      // Which copy of a duplicate was delivered is unknown. MQTT orders each QoS by itself.
+      checkOrder(
+          "the deliveries to " + subscription,
+          delivered.stream().filter(message -> message.getOffsets().size() == 1).toList(),
+          message ->
+              List.of(message.getOrigin().partition(), subscription.getDeliveryQos(message)));
+    }
+  }
+
+  /** Requires that messages with equal keys first appear in the log in the given order. */
+  private void checkOrder(
+      String description, List<Message> messages, Function<Message, Object> keyFunction) {
+    Map<Object, Message> latest = new HashMap<>();
+    for (Message message : messages) {
+      Message previous = latest.put(keyFunction.apply(message), message);
+      require(
+          previous == null || previous.getOffsets().getFirst() < message.getOffsets().getFirst(),
+          previous,
+          " precedes ",
+          message,
+          " in ",
+          description);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.onelog.simulation.client;
+
+import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.simulation.cluster.Draws;
+import io.onelog.simulation.history.Coverage;
+import io.onelog.simulation.history.Event;
+import io.onelog.simulation.history.History;
+import io.onelog.simulation.history.Message;
+import io.onelog.testkit.SimulatedProcess;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/** The name and process of one client, and what it knows of the run. */
+public record ClientContext(
+    String name, SimulatedProcess process, ClusterShape shape, History history, Coverage coverage) {
+  private static final int MAX_PAYLOAD_BYTES = 2_000;
+
+  public RandomGenerator getRandom() {
+    return process.getRandom();
+  }
+
+  public long getNowNanos() {
+    return process.getMonotonicNanos();
+  }
+
+  /** Creates a message whose payload is usually small. */
+  public Message createMessage(Message.Origin origin) {
+    RandomGenerator random = getRandom();
+    return history.createMessage(
+        origin, random.nextInt(Draws.drawChance(random, 5) ? MAX_PAYLOAD_BYTES : 100));
+  }
+
+  public void recordEvent(Event event) {
+    history.recordEvent(event);
+  }
+
+  /** Records an {@link Event.InvalidResponse}, which ends the run. */
+  public void reportInvalidResponse(String description) {
+    recordEvent(new Event.InvalidResponse(name, description));
+  }
+
+  /** Runs {@code task} after a random delay below {@code maxDelay}. */
+  public void scheduleWithin(Duration maxDelay, Runnable task) {
+    process.schedule(Duration.ofNanos(getRandom().nextLong(maxDelay.toNanos())), task);
+  }
+}

@@ -1,0 +1,157 @@
+package io.onelog.simulation.client;
+
+import io.onelog.simulation.client.kafka.GroupMember;
+import io.onelog.simulation.client.kafka.LatestOffsetProbe;
+import io.onelog.simulation.client.kafka.Producer;
+import io.onelog.simulation.client.mqtt.Device;
+import io.onelog.simulation.client.mqtt.DeviceProfile;
+import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.simulation.cluster.Draws;
+import io.onelog.simulation.cluster.LogContext;
+import io.onelog.simulation.history.Coverage;
+import io.onelog.simulation.history.History;
+import io.onelog.testkit.SimulatedProcess;
+import io.onelog.testkit.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** The clients of one run, on two hosts, and their load. */
+public final class Workload {
+  private static final List<String> HOST_NAMES = List.of("clients0", "clients1");
+  private static final Duration BURST_DURATION = Duration.ofMillis(20);
+
+  private final Simulator simulator;
+  private final ClusterShape shape;
+  private final History history;
+  private final Coverage coverage;
+  private final RandomGenerator random;
+  private final List<Client> clients = new ArrayList<>();
+  private final Duration maxLoadInterval;
+  private final int maxBurstSize;
+  private boolean isLoadEnabled;
+
+  public Workload(Simulator simulator, ClusterShape shape, History history, Coverage coverage) {
+    this.simulator = simulator;
+    this.shape = shape;
+    this.history = history;
+    this.coverage = coverage;
+    this.random = simulator.getRandom().split();
+    this.maxLoadInterval = Duration.ofMillis(Draws.drawValue(random, 100, 300, 600));
+    this.maxBurstSize = Draws.drawValue(random, 6, 12, 30);
+    generateBackgroundLoad();
+  }
+
+  /** Adds devices, producers, consumer groups and a probe, with random settings. */
+  public void addRandomClients() {
+    List<String> keys =
+        IntStream.range(0, random.nextInt(2, 7)).mapToObj(index -> "d" + index).toList();
+    for (String key : keys) {
+      Device device =
+          addClient(
+              key, context -> new Device(context, DeviceProfile.drawProfile(random, key, keys)));
+      // A late subscription starts amid load and faults.
+      device
+          .getContext()
+          .scheduleWithin(
+              Duration.ofSeconds(Draws.drawValue(random, 1, 15)), device::startSubscribing);
+    }
+    for (int index = random.nextInt(2); index >= 0; index--) {
+      addClient("producer" + index, context -> new Producer(context, keys, drawRequestTimeout()));
+    }
+    for (int index = Draws.drawValue(random, 0, 0, 1, 2); index >= 0; index--) {
+      String groupId = "group" + random.nextInt(2);
+      addClient(
+          "consumer" + index, context -> new GroupMember(context, groupId, drawRequestTimeout()));
+    }
+    addClient("probe", LatestOffsetProbe::new);
+  }
+
+  public <T extends Client> T addClient(String name, Function<ClientContext, T> factory) {
+    T client = factory.apply(createContext(name));
+    clients.add(client);
+    return client;
+  }
+
+  /** Starts a process for a client. */
+  public ClientContext createContext(String name) {
+    SimulatedProcess process =
+        simulator.getHost(Draws.drawElement(random, HOST_NAMES)).startProcess();
+    process.setTaskRunner(
+        task -> {
+          LogContext.setLabel(simulator.getNowNanos(), name);
+          task.run();
+        });
+    return new ClientContext(name, process, shape, history, coverage);
+  }
+
+  public List<Client> getClients() {
+    return clients;
+  }
+
+  public List<String> getHostNames() {
+    return HOST_NAMES;
+  }
+
+  public void setLoadEnabled(boolean enabled) {
+    isLoadEnabled = enabled;
+  }
+
+  /**
+   * Adds load for a short time, so that a fault meets requests at every stage. Returns that time.
+   */
+  public Duration startBurst() {
+    for (int remaining = random.nextInt(maxBurstSize); remaining > 0; remaining--) {
+      simulator.schedule(
+          Duration.ofNanos(random.nextLong(BURST_DURATION.toNanos())), this::generateLoad);
+    }
+    return BURST_DURATION;
+  }
+
+  /** Returns what some client has been waiting for since before {@code sinceNanos}, or null. */
+  public @Nullable String findPendingWork(long sinceNanos) {
+    Map<String, List<TopicPartition>> assignments = new TreeMap<>();
+    for (Client client : clients) {
+      String pending = client.findPendingWork(sinceNanos);
+      if (pending != null) {
+        return client.getContext().name() + " " + pending;
+      }
+      if (client instanceof GroupMember member) {
+        assignments
+            .computeIfAbsent(member.getGroupId(), _ -> new ArrayList<>())
+            .addAll(member.getAssignment());
+      }
+    }
+    List<TopicPartition> partitions = shape.getPartitions();
+    boolean isEachAssignedOnce =
+        assignments.values().stream()
+            .allMatch(
+                assigned ->
+                    assigned.size() == partitions.size() && assigned.containsAll(partitions));
+    return isEachAssignedOnce ? null : "the groups' assignments are " + assignments;
+  }
+
+  private Duration drawRequestTimeout() {
+    return Duration.ofMillis(Draws.drawValue(random, 800, 2_000, 5_000));
+  }
+
+  private void generateBackgroundLoad() {
+    generateLoad();
+    simulator.schedule(
+        Duration.ofNanos(random.nextLong(maxLoadInterval.toNanos())), this::generateBackgroundLoad);
+  }
+
+  private void generateLoad() {
+    if (isLoadEnabled) {
+      Client client = Draws.drawElement(random, clients);
+      client.getContext().process().execute(client::generateLoad);
+    }
+  }
+}

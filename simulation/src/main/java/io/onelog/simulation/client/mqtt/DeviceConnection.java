@@ -1,0 +1,95 @@
+package io.onelog.simulation.client.mqtt;
+
+import io.onelog.core.loop.Cancellable;
+import io.onelog.core.net.Connection;
+import io.onelog.core.net.ConnectionHandler;
+import io.onelog.simulation.client.ClientContext;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+
+/** One TCP connection of a device: framing, pings and the timeout. */
+final class DeviceConnection implements ConnectionHandler {
+
+  private final Device device;
+  private final int nodeId;
+  private final long id;
+  private final Connection socket;
+  private final Cancellable pingTimer;
+  private boolean isAwaitingResponse = true;
+  private boolean isReleased;
+
+  DeviceConnection(
+      ClientContext context,
+      Device device,
+      int nodeId,
+      Connection socket,
+      Duration responseTimeout) {
+
+    this.device = device;
+    this.nodeId = nodeId;
+    this.id = context.getNowNanos();
+    this.socket = socket;
+    this.pingTimer = context.process().schedulePeriodic(responseTimeout, this::checkLiveness);
+  }
+
+  int getNodeId() {
+    return nodeId;
+  }
+
+  /** Returns a number that no other connection of this device has. */
+  long getId() {
+    return id;
+  }
+
+  void sendPacket(ByteBuffer packet) {
+    if (!isReleased) {
+      socket.write(packet);
+    }
+  }
+
+  /** Sends the queued packets and closes. */
+  void close() {
+    abandon();
+    socket.close();
+  }
+
+  /** Stops using the socket without telling the gateway, as when a modem loses its signal. */
+  void abandon() {
+    isReleased = true;
+    pingTimer.cancel();
+  }
+
+  @Override
+  public void onData(ByteBuffer data) {
+    while (data.hasRemaining() && !isReleased) {
+      int start = data.position();
+      int header = Byte.toUnsignedInt(data.get());
+      int length = Packets.readVariableInteger(data);
+      if (length < 0 || length > data.remaining()) {
+        data.position(start);
+        return;
+      }
+      ByteBuffer body = data.slice(data.position(), length);
+      data.position(data.position() + length);
+      isAwaitingResponse = false;
+      device.onPacket(this, header >> 4, header & 0xF, body);
+    }
+    data.position(data.limit());
+  }
+
+  @Override
+  public void onClosed() {
+    if (!isReleased) {
+      device.onConnectionLost("closed");
+    }
+  }
+
+  private void checkLiveness() {
+    if (isAwaitingResponse) {
+      device.onConnectionLost("timeout");
+    } else {
+      isAwaitingResponse = true;
+      sendPacket(Packets.encodeEmpty(Packets.PINGREQ));
+    }
+  }
+}

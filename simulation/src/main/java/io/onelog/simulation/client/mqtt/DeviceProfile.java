@@ -1,0 +1,60 @@
+package io.onelog.simulation.client.mqtt;
+
+import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.simulation.cluster.Draws;
+import io.onelog.simulation.history.Subscription;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * How a device behaves.
+ *
+ * @param isPersistent whether its session, on both sides, outlives its connections
+ * @param publishQos the QoS values from which each publish draws
+ * @param publishKeys the keys from which each publish draws
+ * @param maxInFlight its own limit on unfinished publishes
+ * @param reusesPacketIds whether it takes the lowest free id; otherwise it counts, and soon wraps
+ * @param receiveMaximum what it announces over MQTT 5
+ * @param filters at most one for each stream
+ * @param responseTimeout the silence after which it gives up a connection
+ */
+public record DeviceProfile(
+    boolean isVersion5,
+    boolean isPersistent,
+    List<Integer> publishQos,
+    List<String> publishKeys,
+    int maxInFlight,
+    boolean reusesPacketIds,
+    int receiveMaximum,
+    List<Subscription.Filter> filters,
+    Duration responseTimeout) {
+  /** Draws a device that owns {@code key}, or that is a concentrator for all {@code keys}. */
+  public static DeviceProfile drawProfile(RandomGenerator random, String key, List<String> keys) {
+    List<Subscription.Filter> filters = new ArrayList<>();
+    if (Draws.drawChance(random, 80)) {
+      filters.add(
+          new Subscription.Filter(ClusterShape.COMMANDS, key, Draws.drawValue(random, 1, 2, 2)));
+    }
+    if (Draws.drawChance(random, 30)) {
+      String filterKey =
+          Draws.drawChance(random, 70)
+              ? Subscription.Filter.ANY_KEY
+              : Draws.drawElement(random, keys);
+      filters.add(
+          new Subscription.Filter(
+              ClusterShape.READINGS, filterKey, Draws.drawValue(random, 0, 1, 1, 2, 2, 2)));
+    }
+    return new DeviceProfile(
+        random.nextBoolean(),
+        Draws.drawChance(random, 80),
+        Draws.drawElement(random, List.of(List.of(2), List.of(2), List.of(1), List.of(0, 1, 2))),
+        Draws.drawChance(random, 30) ? keys : List.of(key),
+        Draws.drawValue(random, 1, 3, 20),
+        Draws.drawChance(random, 70),
+        Draws.drawValue(random, 1, 5, 65_535),
+        filters,
+        Duration.ofMillis(Draws.drawValue(random, 500, 1_500, 5_000)));
+  }
+}

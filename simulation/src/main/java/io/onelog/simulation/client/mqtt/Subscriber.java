@@ -1,0 +1,136 @@
+package io.onelog.simulation.client.mqtt;
+
+import io.onelog.simulation.client.ClientContext;
+import io.onelog.simulation.cluster.Draws;
+import io.onelog.simulation.history.Event;
+import io.onelog.simulation.history.Message;
+import io.onelog.simulation.history.Subscription;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receiver's half of a device's session. A QoS 2 message is handed over when PUBLISH arrives.
+ */
+final class Subscriber {
+  private final ClientContext context;
+  private final DeviceProfile profile;
+
+  /** By the index of the filter in the profile. */
+  private final List<Subscription> subscriptions = new ArrayList<>();
+
+  /** The QoS 2 messages that await PUBREL, by packet id. */
+  private final Map<Integer, Message> unreleased = new TreeMap<>();
+
+  private final Set<Integer> unansweredIds = new TreeSet<>();
+
+  Subscriber(ClientContext context, DeviceProfile profile) {
+    this.context = context;
+    this.profile = profile;
+  }
+
+  /** Sends every unconfirmed SUBSCRIBE, and sometimes repeats a confirmed one. */
+  void subscribe(DeviceConnection connection) {
+    for (int index = 0; index < profile.filters().size(); index++) {
+      Subscription.Filter filter = profile.filters().get(index);
+      if (index == subscriptions.size()) {
+        subscriptions.add(context.history().createSubscription(context.name(), filter));
+      }
+      int packetId = Publisher.FIRST_SUBSCRIBE_ID + index;
+      boolean isDue =
+          !subscriptions.get(index).isConfirmed() || Draws.drawChance(context.getRandom(), 30);
+      if (isDue && unansweredIds.add(packetId)) {
+        connection.sendPacket(Packets.encodeSubscribe(profile.isVersion5(), filter, packetId));
+      }
+    }
+  }
+
+  void onDisconnected() {
+    unansweredIds.clear();
+    if (!profile.isPersistent()) {
+      subscriptions.forEach(Subscription::markEnded);
+      subscriptions.clear();
+      unreleased.clear();
+    }
+  }
+
+  void onSubscribeAcknowledgment(ByteBuffer body) {
+    int packetId = Packets.readUnsignedShort(body);
+    int index = packetId - Publisher.FIRST_SUBSCRIBE_ID;
+    int grantedQos = body.get(body.limit() - 1);
+    if (!unansweredIds.remove(packetId) || grantedQos != profile.filters().get(index).qos()) {
+      context.reportInvalidResponse(
+          "unexpected SUBACK with packetId=" + packetId + ", code=" + grantedQos);
+    }
+    subscriptions.get(index).markConfirmed(context.getNowNanos());
+  }
+
+  void onPublish(DeviceConnection connection, int flags, ByteBuffer body) {
+    int qos = (flags >> 1) & 0b11;
+    String topic = Packets.readString(body);
+    int packetId = qos == 0 ? 0 : Packets.readUnsignedShort(body);
+    int propertiesLength = profile.isVersion5() ? Packets.readVariableInteger(body) : 0;
+    Message message =
+        context
+            .history()
+            .findMessage(context.name(), body.position(body.position() + propertiesLength));
+    Message previous = qos == 2 ? unreleased.put(packetId, message) : null;
+    if (previous == null) {
+      deliverMessage(connection, topic, message, qos);
+    } else if (previous.equals(message)) {
+      context.coverage().increment("mqtt.qos2_delivery_deduplicated");
+    } else {
+      context.reportInvalidResponse(
+          "packetId=" + packetId + " of unreleased " + previous + " was reused for " + message);
+    }
+    if (profile.isVersion5() && unreleased.size() > profile.receiveMaximum()) {
+      context.reportInvalidResponse(
+          "unreleased ids "
+              + unreleased.keySet()
+              + " exceed receiveMaximum="
+              + profile.receiveMaximum());
+    }
+    if (qos > 0) {
+      connection.sendPacket(
+          Packets.encodeAcknowledgment(qos == 1 ? Packets.PUBACK : Packets.PUBREC, packetId));
+    }
+  }
+
+  void onRelease(DeviceConnection connection, int packetId) {
+    if (unreleased.remove(packetId) == null) {
+      context.coverage().increment("mqtt.pubrel_received_again");
+    }
+    connection.sendPacket(Packets.encodeAcknowledgment(Packets.PUBCOMP, packetId));
+  }
+
+  @Nullable String findPendingWork(long sinceNanos) {
+    if (!unansweredIds.isEmpty()) {
+      return "awaits SUBACK";
+    }
+    for (Message message : unreleased.values()) {
+      if (message.getSentNanos() < sinceNanos) {
+        return "awaits PUBREL for " + message;
+      }
+    }
+    return null;
+  }
+
+  private void deliverMessage(DeviceConnection connection, String topic, Message message, int qos) {
+    Message.Origin origin = message.getOrigin();
+    for (Subscription subscription : subscriptions) {
+      if (subscription.matches(message)
+          && subscription.getDeliveryQos(message) == qos
+          && topic.equals(Packets.formatTopic(origin.partition().topic(), origin.key()))) {
+        context.recordEvent(new Event.Delivered(subscription, message, qos, connection.getId()));
+        return;
+      }
+    }
+    context.reportInvalidResponse(
+        "no subscription explains " + message + " with qos=" + qos + " on topic=" + topic);
+  }
+}

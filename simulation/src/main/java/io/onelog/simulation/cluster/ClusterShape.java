@@ -1,0 +1,135 @@
+package io.onelog.simulation.cluster;
+
+import io.onelog.core.HostPort;
+import io.onelog.metadata.NodeRole;
+import io.onelog.server.config.NodeConfig;
+import io.onelog.server.config.NodeConfigReader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * The nodes and settings of a cluster.
+ *
+ * @param nodeRoles by node id; storage nodes come first
+ * @param tuning the {@code tuning} table of each node's configuration
+ */
+public record ClusterShape(
+    List<List<NodeRole>> nodeRoles,
+    int shardCount,
+    int sessionShardCount,
+    SortedMap<String, String> tuning) {
+  public static final String READINGS = "readings";
+  public static final String COMMANDS = "commands";
+  public static final int MQTT_PORT = NodeConfigReader.DEFAULT_MQTT_PORT;
+  public static final int KAFKA_PORT = NodeConfigReader.DEFAULT_KAFKA_PORT;
+
+  private static final int VOTER_COUNT = 3;
+
+  /** Draws 3 to 5 storage nodes, with the controller and the gateways on them or apart. */
+  public static ClusterShape drawShape(RandomGenerator random) {
+    int storageCount = Draws.drawValue(random, 3, 3, 3, 3, 4, 5);
+    int gatewayCount = Draws.drawValue(random, 0, 1, 1, 2);
+    int controllerCount = Draws.drawChance(random, 20) ? VOTER_COUNT : 0;
+    int storageVoterCount =
+        controllerCount > 0
+            ? 0
+            : storageCount == 5 ? Draws.drawValue(random, VOTER_COUNT, 5) : VOTER_COUNT;
+    boolean hasCombinedGateways = gatewayCount == 0 || Draws.drawChance(random, 60);
+    List<List<NodeRole>> nodeRoles = new ArrayList<>();
+    for (int nodeId = 0; nodeId < storageCount; nodeId++) {
+      List<NodeRole> roles = new ArrayList<>(List.of(NodeRole.STORAGE));
+      if (nodeId < storageVoterCount) {
+        roles.add(NodeRole.CONTROLLER);
+      }
+      if (hasCombinedGateways) {
+        roles.add(NodeRole.GATEWAY);
+      }
+      nodeRoles.add(roles);
+    }
+    nodeRoles.addAll(Collections.nCopies(controllerCount, List.of(NodeRole.CONTROLLER)));
+    nodeRoles.addAll(Collections.nCopies(gatewayCount, List.of(NodeRole.GATEWAY)));
+    return new ClusterShape(
+        nodeRoles, random.nextInt(1, 4), random.nextInt(1, 4), Tuning.drawTuning(random));
+  }
+
+  /** Returns three storage nodes that are also the voters, and two gateways. */
+  public static ClusterShape createFixedShape() {
+    List<NodeRole> storage = List.of(NodeRole.STORAGE, NodeRole.CONTROLLER);
+    List<NodeRole> gateway = List.of(NodeRole.GATEWAY);
+    return new ClusterShape(
+        List.of(storage, storage, storage, gateway, gateway), 1, 1, Tuning.createSmallTuning());
+  }
+
+  /** Returns a copy in which retention may delete all but {@code retentionBytes} of each shard. */
+  public ClusterShape withRetentionBytes(int retentionBytes) {
+    SortedMap<String, String> changed = new TreeMap<>(tuning);
+    changed.put(Tuning.RETENTION_BYTES, Integer.toString(retentionBytes));
+    return new ClusterShape(nodeRoles, shardCount, sessionShardCount, changed);
+  }
+
+  public static String getHostName(int nodeId) {
+    return "node" + nodeId;
+  }
+
+  public List<Integer> getNodeIds(NodeRole role) {
+    return IntStream.range(0, nodeRoles.size())
+        .filter(id -> nodeRoles.get(id).contains(role))
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the partitions that clients use. */
+  public List<TopicPartition> getPartitions() {
+    return Stream.of(READINGS, COMMANDS)
+        .flatMap(
+            topic ->
+                IntStream.range(0, shardCount).mapToObj(index -> new TopicPartition(topic, index)))
+        .toList();
+  }
+
+  /** Returns whether retention deletes records during a run. */
+  public boolean hasRetention() {
+    return tuning.containsKey(Tuning.RETENTION_BYTES) || tuning.containsKey(Tuning.RETENTION_MS);
+  }
+
+  NodeConfig createNodeConfig(int nodeId) {
+    String host = getHostName(nodeId);
+    Map<String, Object> settings = new LinkedHashMap<>();
+    settings.put("node_id", nodeId);
+    settings.put(
+        "roles",
+        nodeRoles.get(nodeId).stream()
+            .map(role -> role.name().toLowerCase(Locale.ROOT))
+            .collect(Collectors.joining(",")));
+    settings.put("data_dir", "data");
+    settings.put(
+        "cluster.controllers",
+        getNodeIds(NodeRole.CONTROLLER).stream()
+            .map(
+                id ->
+                    id + "@" + new HostPort(getHostName(id), NodeConfigReader.DEFAULT_CLUSTER_PORT))
+            .collect(Collectors.joining(",")));
+    settings.put("cluster.advertise", new HostPort(host, NodeConfigReader.DEFAULT_CLUSTER_PORT));
+    settings.put("mqtt.advertise", new HostPort(host, MQTT_PORT));
+    settings.put("kafka.advertise", new HostPort(host, KAFKA_PORT));
+    settings.put("cluster.initial_storage_nodes", getNodeIds(NodeRole.STORAGE).size());
+    settings.put("cluster.shards", shardCount);
+    settings.put("cluster.session_shards", sessionShardCount);
+    tuning.forEach((key, value) -> settings.put("tuning." + key, value));
+    StringBuilder toml = new StringBuilder();
+    settings.forEach((key, value) -> toml.append(key).append(" = '").append(value).append("'\n"));
+    return NodeConfigReader.parseConfig(toml.toString(), Map.of(), Path.of("/"));
+  }
+}

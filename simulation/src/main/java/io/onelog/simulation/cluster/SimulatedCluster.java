@@ -1,0 +1,153 @@
+package io.onelog.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.testing.SimulatedConsensus;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicaManager;
+import io.onelog.server.Node;
+import io.onelog.simulation.history.Coverage;
+import io.onelog.simulation.history.History;
+import io.onelog.simulation.history.Records;
+import io.onelog.testkit.SimulatedHost;
+import io.onelog.testkit.Simulator;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes of one run. Every record that a replica commits goes into the history. */
+public final class SimulatedCluster {
+  private final ClusterShape shape;
+  private final History history;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+
+  /** Creates the nodes, stopped. */
+  public SimulatedCluster(
+      Simulator simulator, ClusterShape shape, History history, Coverage coverage) {
+    this.shape = shape;
+    this.history = history;
+    SimulatedConsensus consensus = new SimulatedConsensus();
+    for (int nodeId = 0; nodeId < shape.nodeRoles().size(); nodeId++) {
+      SimulatedHost host = simulator.getHost(ClusterShape.getHostName(nodeId));
+      nodes.add(
+          new SimulatedNode(
+              shape.createNodeConfig(nodeId), host, consensus, coverage, this::watchCommits));
+    }
+  }
+
+  public ClusterShape getShape() {
+    return shape;
+  }
+
+  /** Returns the nodes by id. */
+  public List<SimulatedNode> getNodes() {
+    return nodes;
+  }
+
+  public List<SimulatedNode> getNodes(NodeRole role) {
+    return nodes.stream().filter(node -> node.hasRole(role)).toList();
+  }
+
+  /** Returns the newest image that a running node has. */
+  public ClusterMetadata getMetadata() {
+    return nodes.stream()
+        .map(SimulatedNode::getMetadata)
+        .max(Comparator.comparingLong(ClusterMetadata::getVersion))
+        .orElseThrow();
+  }
+
+  /** Returns the shard behind {@code partition}. The cluster must have formed and be running. */
+  public ShardId getShardId(TopicPartition partition) {
+    return new ShardId(
+        requireNonNull(getMetadata().getStreamByName(partition.topic())).id(),
+        partition.partition());
+  }
+
+  /** Returns what keeps the cluster from full health, or null if every replica is in sync. */
+  public @Nullable String findHealthProblem() {
+    for (SimulatedNode node : nodes) {
+      Node running = node.getNode();
+      if (running == null || node.isStopping() || !running.isReady()) {
+        return "node " + node.getId() + " is not ready; " + describeShards();
+      }
+      ClusterMetadata metadata = node.getMetadata();
+      List<ShardId> lagging = new ArrayList<>();
+      metadata.forEachShard(
+          (shardId, shard) -> {
+            Replica replica = node.getReplica(shardId);
+            if (!shard.replicas().stream().allMatch(shard::isIntactIsrMember)
+                || (replica != null && !replica.canServeReads())) {
+              lagging.add(shardId);
+            }
+          });
+      if (!lagging.isEmpty()) {
+        return "node "
+            + node.getId()
+            + " sees a replica of shard "
+            + lagging.getFirst()
+            + " out of sync: "
+            + metadata.getShard(lagging.getFirst());
+      }
+    }
+    return null;
+  }
+
+  /** Adds the counters of the running processes to the coverage. */
+  public void collectCounters() {
+    nodes.forEach(SimulatedNode::collectCounters);
+  }
+
+  private String describeShards() {
+    ClusterMetadata metadata = getMetadata();
+    StringJoiner leaderless = new StringJoiner(", ", "shards without a live leader: [", "]");
+    metadata.forEachShard(
+        (shardId, shard) -> {
+          if (!metadata.isAlive(shard.leaderId())) {
+            leaderless.add(shardId + " " + shard);
+          }
+        });
+    return leaderless.toString();
+  }
+
+  private void watchCommits(SimulatedNode node) {
+    ReplicaManager replicas = requireNonNull(node.getNode()).getReplicaManager();
+    if (replicas != null) {
+      Map<ShardId, Long> readOffsets = new HashMap<>();
+      replicas.addCommitListener(
+          committed -> committed.forEach(replica -> readCommitted(node, replica, readOffsets)));
+    }
+  }
+
+  /** Reads from memory only, so that watching causes no disk access. */
+  private void readCommitted(SimulatedNode node, Replica replica, Map<ShardId, Long> readOffsets) {
+    Long offset = readOffsets.put(replica.getShardId(), replica.getCommitOffset());
+    StreamInfo stream = node.getMetadata().getStream(replica.getShardId().streamId());
+    if (offset != null
+        && offset < replica.getCommitOffset()
+        && offset >= replica.getLogStartOffset()
+        && stream != null) {
+      TopicPartition partition = new TopicPartition(stream.name(), replica.getShardId().index());
+      replica.readCachedRecords(
+          offset,
+          Integer.MAX_VALUE,
+          entry -> {
+            Records.readRecords(
+                history,
+                node.getHost().getName(),
+                partition,
+                MemoryRecords.readableRecords(entry.sliceRecords()));
+            return true;
+          });
+    }
+  }
+}

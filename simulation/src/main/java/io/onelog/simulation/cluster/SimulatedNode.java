@@ -1,0 +1,187 @@
+package io.onelog.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
+import io.onelog.core.disk.DiskFullException;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.testing.SimulatedConsensus;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicaManager;
+import io.onelog.server.GatewayRole;
+import io.onelog.server.Node;
+import io.onelog.server.config.NodeConfig;
+import io.onelog.simulation.history.Coverage;
+import io.onelog.testkit.SimulatedHost;
+import io.onelog.testkit.SimulatedProcess;
+import java.io.IOException;
+import java.io.SyncFailedException;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's host, and the production {@link Node} that runs on it from time to time. */
+public final class SimulatedNode {
+  private static final Logger LOG = LoggerFactory.getLogger(SimulatedNode.class);
+
+  private final NodeConfig config;
+  private final SimulatedHost host;
+  private final SimulatedConsensus consensus;
+  private final Coverage coverage;
+  private final Consumer<SimulatedNode> startListener;
+  private SimulatedProcess process;
+  private @Nullable Node node;
+  private @Nullable GatewayRole gateway;
+  private long lastDataLossNanos;
+  private boolean isStopping;
+
+  SimulatedNode(
+      NodeConfig config,
+      SimulatedHost host,
+      SimulatedConsensus consensus,
+      Coverage coverage,
+      Consumer<SimulatedNode> startListener) {
+    this.config = config;
+    this.host = host;
+    this.consensus = consensus;
+    this.coverage = coverage;
+    this.startListener = startListener;
+    this.process = host.startProcess();
+    process.crash();
+  }
+
+  public int getId() {
+    return config.nodeId();
+  }
+
+  public boolean hasRole(NodeRole role) {
+    return config.hasRole(role);
+  }
+
+  public SimulatedHost getHost() {
+    return host;
+  }
+
+  /** Returns the latest process, which may be dead. */
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  /** Returns the node, or null unless it has started and is alive. */
+  public @Nullable Node getNode() {
+    return process.isAlive() ? node : null;
+  }
+
+  /** Returns the running node's replica, or null. */
+  public @Nullable Replica getReplica(ShardId shardId) {
+    Node running = getNode();
+    ReplicaManager replicas = running == null ? null : running.getReplicaManager();
+    return replicas == null ? null : replicas.getReplica(shardId);
+  }
+
+  /** Returns the running node's image of the cluster, or an empty one. */
+  public ClusterMetadata getMetadata() {
+    Node running = getNode();
+    return running == null
+        ? ClusterMetadata.EMPTY
+        : running.getMetadataService().getClient().getMetadata();
+  }
+
+  /** Returns when a fault last destroyed synced data here, or 0. */
+  public long getLastDataLossNanos() {
+    return lastDataLossNanos;
+  }
+
+  public void recordDataLoss() {
+    lastDataLossNanos = process.getMonotonicNanos();
+  }
+
+  /** Starts a process unless one is alive. A disk fault may end it during recovery. */
+  public void start() {
+    if (!process.isAlive()) {
+      collectCounters();
+      node = null;
+      gateway = null;
+      isStopping = false;
+      process = host.startProcess();
+      process.setTaskRunner(this::runTask);
+      process.execute(this::assembleNode);
+    }
+  }
+
+  /** Stops as on SIGTERM. */
+  public void stopGracefully() {
+    isStopping = true;
+    SimulatedProcess stopping = process;
+    stopping.execute(
+        () -> {
+          if (gateway != null) {
+            gateway.close();
+          }
+          requireNonNull(node).drain(stopping::crash);
+        });
+  }
+
+  /** Returns whether {@link #stopGracefully} has been called on the latest process. */
+  public boolean isStopping() {
+    return isStopping;
+  }
+
+  @Override
+  public String toString() {
+    return host.getName();
+  }
+
+  /** Moves the counters of the latest process to the coverage. */
+  void collectCounters() {
+    MeterRegistry metrics = process.getEnvironment().metrics();
+    coverage.addCounters(metrics);
+    metrics.clear();
+  }
+
+  private void assembleNode() {
+    Environment environment = process.getEnvironment();
+    boolean hasDisk = hasRole(NodeRole.STORAGE) || hasRole(NodeRole.CONTROLLER);
+    try {
+      node =
+          new Node(
+              config,
+              environment,
+              process.getNetwork(),
+              hasDisk ? process.getFileSystem() : null,
+              messenger -> consensus.createLog(process, messenger));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    if (hasRole(NodeRole.GATEWAY)) {
+      gateway = new GatewayRole(node, 1, environment, process.getNetwork());
+    }
+    startListener.accept(this);
+  }
+
+  private void runTask(Runnable task) {
+    LogContext.setLabel(process.getMonotonicNanos(), host.getName());
+    try {
+      task.run();
+    } catch (UncheckedIOException failure) {
+      if (!isExpectedStop(failure)) {
+        throw failure;
+      }
+      LOG.info("The node stops: {}", failure.toString());
+      coverage.increment("node.stopped_by_disk_error");
+      process.crash();
+    }
+  }
+
+  /** A failed sync stops a node. A full disk may only keep it from starting. */
+  private boolean isExpectedStop(UncheckedIOException failure) {
+    return failure.getCause() instanceof SyncFailedException
+        || (failure.getCause() instanceof DiskFullException
+            && getMetadata().getIncarnation(getId()) == 0);
+  }
+}

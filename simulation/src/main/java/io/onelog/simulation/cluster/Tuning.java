@@ -1,0 +1,82 @@
+package io.onelog.simulation.cluster;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * Sizes so small that a few hundred messages reach every limit. Failure timeouts keep their
+ * defaults.
+ */
+final class Tuning {
+  static final String RETENTION_BYTES = "metadata.cluster_settings.retention_bytes";
+  static final String RETENTION_MS = "metadata.cluster_settings.retention_ms";
+
+  /** The values of one setting. The first is that of {@link #createSmallTuning}. */
+  private record Choice(String key, List<String> values) {
+    Choice(String key, String... values) {
+      this(key, List.of(values));
+    }
+  }
+
+  private static final List<Choice> CHOICES =
+      List.of(
+          new Choice("metadata.cluster_settings.commit_quorum", "2", "2", "3"),
+          new Choice("storage.wal_bytes", "128KiB", "64KiB", "256KiB"),
+          new Choice("storage.segment_bytes", "8KiB", "2KiB", "32KiB"),
+          new Choice("storage.index_interval_bytes", "1KiB", "512"),
+          new Choice("storage.max_index_bytes", "4KiB", "256"),
+          new Choice("storage.io_buffer_bytes", "8KiB", "2KiB"),
+          new Choice("storage.writer_count", "3", "1"),
+          new Choice("storage.min_free_bytes", "64KiB", "4KiB"),
+          new Choice("replication.group_commit_interval", "2ms", "100us", "10ms"),
+          new Choice("replication.limits.frame_bytes", "8KiB", "512"),
+          new Choice("replication.limits.peer_window_bytes", "32KiB", "4KiB"),
+          new Choice("replication.limits.uncommitted_bytes", "16KiB", "2KiB"),
+          new Choice("replication.limits.live_lag_entries", "8", "2", "256"),
+          new Choice("replication.limits.chunk_bytes", "8KiB", "1KiB", "256"),
+          new Choice("replication.limits.bulk_write_bytes", "2KiB", "256"),
+          new Choice("replication.limits.transfers_per_peer", "2", "1"),
+          new Choice("replication.limits.snapshot_interval_bytes", "8KiB", "1KiB", "1MiB"),
+          new Choice("replication.timeouts.admission_delay", "500ms", "2s"),
+          new Choice("replication.timeouts.retention_interval", "500ms", "2s"),
+          new Choice("stream.shards.entry_bytes", "4KiB", "256"),
+          new Choice("publish.frame_bytes", "8KiB", "256"),
+          new Choice("publish.max_shard_buffer_bytes", "16KiB", "1KiB"),
+          new Choice("publish.max_buffer_bytes", "32KiB", "4KiB"),
+          new Choice("session.limits.inbox_capacity", "4096", "2", "8", "32"),
+          new Choice("session.limits.max_shard_references", "200000", "24"),
+          new Choice("session.limits.max_connects_in_flight", "128", "1"),
+          new Choice("session.limits.channel_window_bytes", "64KiB", "1KiB"),
+          new Choice("session.limits.message_cache_bytes", "64KiB", "512"),
+          new Choice("session.routing.key_bucket_count", "1024", "64"),
+          new Choice("session.routing.max_reply_bytes", "32KiB", "512"),
+          new Choice("session.routing.max_reads_in_flight", "64", "1"),
+          new Choice("mqtt.client.receive_maximum", "1024", "4"),
+          new Choice("mqtt.capacity.max_queued_output_bytes", "256KiB", "512"),
+          new Choice("kafka.produce.producer_id_block_size", "1000", "1"),
+          new Choice("kafka.fetch.max_response_bytes", "64KiB", "2KiB"),
+          new Choice("kafka.fetch.max_cold_fetches", "4", "1"),
+          new Choice("kafka.groups.initial_rebalance_delay", "100ms"));
+
+  private Tuning() {}
+
+  static SortedMap<String, String> createSmallTuning() {
+    SortedMap<String, String> tuning = new TreeMap<>();
+    CHOICES.forEach(choice -> tuning.put(choice.key(), choice.values().getFirst()));
+    return tuning;
+  }
+
+  static SortedMap<String, String> drawTuning(RandomGenerator random) {
+    SortedMap<String, String> tuning = new TreeMap<>();
+    CHOICES.forEach(choice -> tuning.put(choice.key(), Draws.drawElement(random, choice.values())));
+    if (Draws.drawChance(random, 40)) {
+      tuning.put(RETENTION_BYTES, Draws.drawElement(random, List.of("1", "4KiB", "16KiB")));
+    }
+    if (Draws.drawChance(random, 20)) {
+      tuning.put(RETENTION_MS, Draws.drawElement(random, List.of("100", "5000")));
+    }
+    return tuning;
+  }
+}

@@ -1,0 +1,101 @@
+package io.onelog.simulation.fault;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.simulation.cluster.Draws;
+import io.onelog.simulation.cluster.SimulatedNode;
+import io.onelog.testkit.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The faults that destroy synced data. P1 covers one lost disk, so they all strike one node until
+ * the cluster has fully recovered. A flipped bit may stay unnoticed, so that node then stays the
+ * target.
+ */
+final class DataLossFaults {
+  private static final Logger LOG = LoggerFactory.getLogger(DataLossFaults.class);
+
+  private record Copy(SimulatedNode node, SimulatedDisk.Image image) {}
+
+  private final RandomGenerator random;
+  private final List<SimulatedNode> candidates;
+  private final List<Copy> olderCopies = new ArrayList<>();
+  private @Nullable SimulatedNode target;
+  private @Nullable Copy recentCopy;
+  private boolean hasLatentDamage;
+
+  DataLossFaults(RandomGenerator random, List<SimulatedNode> candidates) {
+    this.random = random;
+    this.candidates = candidates;
+  }
+
+  boolean hasLatentDamage(SimulatedNode node) {
+    return hasLatentDamage && node.equals(target);
+  }
+
+  /** Copies the disk of the next target. The copy is used after {@link #onRecovered}. */
+  void copyDisk() {
+    SimulatedNode next =
+        target != null && hasLatentDamage ? target : Draws.drawElement(random, candidates);
+    recentCopy = new Copy(next, next.getHost().getDisk().copyImage());
+  }
+
+  /**
+   * The cluster has been healthy since {@link #copyDisk}, for long enough to recognize that copy.
+   */
+  void onRecovered() {
+    Copy copy = requireNonNull(recentCopy);
+    olderCopies.add(copy);
+    target = copy.node();
+  }
+
+  /** Returns the node that was struck, or null if the fault is not possible now. */
+  @Nullable SimulatedNode eraseDisk() {
+    if (target != null) {
+      stopTarget(target).erase();
+    }
+    return target;
+  }
+
+  /** Returns the node that was struck, or null if the fault is not possible now. */
+  @Nullable SimulatedNode restoreOlderDisk() {
+    if (target != null) {
+      List<Copy> copies = olderCopies.stream().filter(copy -> copy.node().equals(target)).toList();
+      stopTarget(target).restoreImage(Draws.drawElement(random, copies).image());
+    }
+    return target;
+  }
+
+  /** Returns the node that was struck, or null if the fault is not possible now. */
+  @Nullable SimulatedNode flipBits() {
+    if (target == null) {
+      return null;
+    }
+    SimulatedDisk disk = target.getHost().getDisk();
+    List<String> paths =
+        disk.listFiles().stream().filter(path -> disk.getFileSize(path) > 0).toList();
+    for (int remaining = random.nextInt(1, 4); remaining > 0 && !paths.isEmpty(); remaining--) {
+      String path = Draws.drawElement(random, paths);
+      long bitIndex = random.nextLong((long) Byte.SIZE * disk.getFileSize(path));
+      LOG.info("Flipping bitIndex={} of {}", bitIndex, path);
+      disk.flipBit(path, bitIndex);
+    }
+    hasLatentDamage = true;
+    target.recordDataLoss();
+    return target;
+  }
+
+  private SimulatedDisk stopTarget(SimulatedNode node) {
+    if (random.nextBoolean()) {
+      node.getProcess().crash();
+    }
+    node.getHost().losePower();
+    node.recordDataLoss();
+    return node.getHost().getDisk();
+  }
+}

@@ -1,0 +1,27 @@
+package io.onelog.simulation.fault;
+
+/** The kinds of fault. {@link FaultInjector} gives each its effect. */
+public enum Fault {
+  CRASH,
+  QUICK_RESTART,
+  GRACEFUL_STOP,
+  PAUSE,
+  POWER_LOSS,
+  POWER_LOSS_DURING_WRITE,
+  POWER_LOSS_EVERYWHERE,
+  NETWORK_DELAY,
+  CONNECTION_RESET,
+  FULL_PARTITION,
+  NODE_ISOLATION,
+  PARTIAL_PARTITION,
+  ONE_WAY_PARTITION,
+  SLOW_DISK,
+  SYNC_ERROR,
+  FULL_DISK,
+  BIT_FLIP,
+  ERASED_DISK,
+  OLDER_DISK,
+  CLOCK_JUMP,
+  CLIENT_RECONNECT,
+  CLIENT_STALL
+}

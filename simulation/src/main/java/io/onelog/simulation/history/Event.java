@@ -1,0 +1,77 @@
+package io.onelog.simulation.history;
+
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Something that a client saw, or a change of the test's phase. */
+public sealed interface Event {
+  /** A client has sent or resent {@code message}. */
+  record Sent(Message message) implements Event {}
+
+  /** PUBACK, PUBREC or a successful Produce response has arrived. */
+  record Acknowledged(Message message) implements Event {}
+
+  /** A replica, a Fetch response or a Produce response has shown a committed record. */
+  record RecordSeen(String witness, TopicPartition partition, long offset, Message message)
+      implements Event {}
+
+  /** A consumer at {@code position} has been given the record at {@code offset}. */
+  record Consumed(String consumer, TopicPartition partition, long position, long offset)
+      implements Event {}
+
+  /** A consumer has been told that {@code position} is not in the log. */
+  record ConsumerReset(String consumer, TopicPartition partition, long position, String reason)
+      implements Event {}
+
+  /**
+   * ListOffsets has answered. The log ended at {@code knownEndOffset} or later when it was sent.
+   */
+  record LatestOffsetListed(TopicPartition partition, long offset, long knownEndOffset)
+      implements Event {}
+
+  /** A group member has sent OffsetCommit. */
+  record CommitSent(String group, Map<TopicPartition, Long> offsets) implements Event {}
+
+  /** The commit of one partition, sent at {@code sentNanos}, has succeeded. */
+  record CommitAcknowledged(String group, TopicPartition partition, long offset, long sentNanos)
+      implements Event {}
+
+  /** OffsetFetch, sent at {@code sentNanos}, has returned {@code offset}, or -1 for none. */
+  record OffsetFetched(String group, TopicPartition partition, long offset, long sentNanos)
+      implements Event {}
+
+  /** A group member has been told to join again. */
+  record RebalanceStarted(String member, Errors cause) implements Event {}
+
+  /** A successful CONNACK has arrived. */
+  record Connected(String device, int nodeId, boolean isPersistent, boolean isSessionPresent)
+      implements Event {}
+
+  /** An established MQTT connection has ended, and not by the device's own decision. */
+  record Disconnected(String device, int nodeId, String reason) implements Event {}
+
+  /** A PUBLISH has reached the application. A repeated QoS 2 packet id does not. */
+  record Delivered(Subscription subscription, Message message, int qos, long connectionId)
+      implements Event {}
+
+  /** A response breaks the protocol, or refuses a valid request with an error that is final. */
+  record InvalidResponse(String client, String description) implements Event {}
+
+  /** From here until {@link FaultsRepaired}, the loss of {@code nodeId} is the only fault. */
+  record NodeLost(int nodeId) implements Event {}
+
+  /** From here until {@link FaultsRepaired}, only one storage node runs. */
+  record QuorumLost(int survivorId) implements Event {}
+
+  /** How far a new consumer got without a quorum, and what was committed before the outage. */
+  record SurvivorRead(TopicPartition partition, long position, long committedOffset)
+      implements Event {
+    public boolean isComplete() {
+      return position >= committedOffset;
+    }
+  }
+
+  /** Repairs begin. */
+  record FaultsRepaired() implements Event {}
+}

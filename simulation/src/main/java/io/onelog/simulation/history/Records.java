@@ -1,0 +1,35 @@
+package io.onelog.simulation.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/** Decodes record batches with the Kafka client's own codec. */
+public final class Records {
+  private Records() {}
+
+  /** One record, with the leader epoch of its batch. */
+  public record Item(long offset, int leaderEpoch, Message message) {}
+
+  /** Verifies the checksums of {@code records}, and records each as seen by {@code witness}. */
+  public static List<Item> readRecords(
+      History history, String witness, TopicPartition partition, MemoryRecords records) {
+    List<Item> items = new ArrayList<>();
+    for (RecordBatch batch : records.batches()) {
+      if (!batch.isValid()) {
+        throw new Violation(
+            "P2",
+            witness + " read a damaged batch at offset=" + batch.baseOffset() + " of " + partition);
+      }
+      for (Record record : batch) {
+        Message message = history.findMessage(witness, record.value());
+        history.recordEvent(new Event.RecordSeen(witness, partition, record.offset(), message));
+        items.add(new Item(record.offset(), batch.partitionLeaderEpoch(), message));
+      }
+    }
+    return items;
+  }
+}

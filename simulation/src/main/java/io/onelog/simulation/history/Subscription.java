@@ -1,0 +1,72 @@
+package io.onelog.simulation.history;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** One topic filter of one MQTT session, with what the application received through it. */
+public final class Subscription {
+  private final String device;
+  private final Filter filter;
+  private final long requestedNanos;
+  private final Map<Message, Integer> deliveryCounts = new LinkedHashMap<>();
+  private long confirmedNanos = Message.NEVER;
+  private boolean ended;
+
+  /** The records of {@code topic} with {@code key}, or with any key if that is {@code "+"}. */
+  public record Filter(String topic, String key, int qos) {
+    public static final String ANY_KEY = "+";
+  }
+
+  Subscription(String device, Filter filter, long requestedNanos) {
+    this.device = device;
+    this.filter = filter;
+    this.requestedNanos = requestedNanos;
+  }
+
+  public boolean matches(Message message) {
+    Message.Origin origin = message.getOrigin();
+    return origin.partition().topic().equals(filter.topic())
+        && (filter.key().equals(Filter.ANY_KEY) || filter.key().equals(origin.key()));
+  }
+
+  public int getDeliveryQos(Message message) {
+    return Math.min(filter.qos(), message.getOrigin().qos());
+  }
+
+  /** Returns when SUBSCRIBE was first sent. */
+  public long getRequestedNanos() {
+    return requestedNanos;
+  }
+
+  /** Returns when SUBACK first arrived, or {@link Message#NEVER}. */
+  public long getConfirmedNanos() {
+    return confirmedNanos;
+  }
+
+  public boolean isConfirmed() {
+    return confirmedNanos != Message.NEVER;
+  }
+
+  public void markConfirmed(long nowNanos) {
+    confirmedNanos = Math.min(confirmedNanos, nowNanos);
+  }
+
+  /** Returns whether the session is over, so that nothing more is due. */
+  public boolean isEnded() {
+    return ended;
+  }
+
+  public void markEnded() {
+    ended = true;
+  }
+
+  /** Returns how often each message was delivered, in the order of first delivery. */
+  public Map<Message, Integer> getDeliveryCounts() {
+    return deliveryCounts;
+  }
+
+  @Override
+  public String toString() {
+    return device + " on " + filter;
+  }
+}

@@ -1,0 +1,155 @@
+package io.onelog.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.NodeRole;
+import io.onelog.simulation.client.kafka.LatestOffsetProbe;
+import io.onelog.simulation.client.kafka.StandaloneConsumer;
+import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.simulation.cluster.SimulatedNode;
+import io.onelog.simulation.fault.Fault;
+import io.onelog.simulation.history.Event;
+import io.onelog.storage.Entry;
+import io.onelog.testkit.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One fault at a time on whole nodes. Every checker runs throughout each test. */
+class FaultScenariosTest {
+  private static final Duration ONE_SECOND = Duration.ofSeconds(1);
+  private static final int PACKET_ID_COUNT = 65_535;
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "POWER_LOSS",
+        "POWER_LOSS_EVERYWHERE",
+        "PAUSE",
+        "NODE_ISOLATION",
+        "SYNC_ERROR",
+        "ERASED_DISK",
+        "OLDER_DISK"
+      })
+  void shouldLoseNothingAcknowledged(Fault fault) {
+    FixedScenario scenario = new FixedScenario();
+    scenario.addGroupMember();
+    scenario.simulation.getWorkload().addClient("probe", LatestOffsetProbe::new);
+    scenario.simulation.getWorkload().setLoadEnabled(true);
+    scenario.runLoad(ONE_SECOND);
+
+    scenario.faults.injectFault(
+        fault, scenario.getLeader(scenario.cluster.getShardId(FixedScenario.READINGS)));
+    scenario.runLoad(Duration.ofSeconds(4));
+
+    scenario.finishExactlyOnce();
+  }
+
+  @Test
+  void shouldServeReadsAndRefuseWritesWithoutQuorum() {
+    FixedScenario scenario = new FixedScenario();
+    scenario.addGroupMember();
+    scenario.runLoad(ONE_SECOND);
+    scenario.simulation.getWorkload().setLoadEnabled(true);
+
+    new RandomScenario(scenario.simulation).runQuorumLoss();
+
+    scenario.finishExactlyOnce();
+    assertThat(scenario.getCount("check.read_without_quorum")).isEqualTo(2);
+  }
+
+  @Test
+  void shouldKeepGroupAndSessionWhenControllerLeaderIsLost() {
+    FixedScenario scenario = new FixedScenario();
+    scenario.addGroupMember();
+    scenario.runLoad(ONE_SECOND);
+    int controllerId = scenario.cluster.getMetadata().getControllerId();
+
+    scenario.history.recordEvent(new Event.NodeLost(controllerId));
+    scenario.faults.injectFault(Fault.POWER_LOSS, scenario.cluster.getNodes().get(controllerId));
+    scenario.runLoad(Duration.ofSeconds(15));
+
+    scenario.finishExactlyOnce();
+    assertThat(scenario.getCount("onelog.kafka.group.rebalances")).isEqualTo(1);
+    assertThat(scenario.getCount("onelog.session.started")).isEqualTo(1);
+  }
+
+  @Test
+  void shouldRepairDamagedColdSegmentAndNeverServeIt() {
+    FixedScenario scenario = new FixedScenario();
+    scenario.runLoad(Duration.ofSeconds(10));
+    ShardId shardId = scenario.cluster.getShardId(FixedScenario.READINGS);
+    SimulatedDisk disk = scenario.getLeader(shardId).getHost().getDisk();
+    String path =
+        disk.listFiles().stream()
+            .filter(file -> file.contains("/" + shardId + "-") && file.endsWith(".segment"))
+            .skip(2)
+            .findFirst()
+            .orElseThrow();
+
+    disk.flipBit(path, Byte.SIZE * (long) Entry.HEADER_BYTES);
+    scenario.addGroupMember();
+
+    scenario.finishExactlyOnce();
+    assertThat(scenario.getCount("onelog.replication.repairs")).isPositive();
+  }
+
+  @Test
+  void shouldRefuseWritesAndServeReadsWhileDisksAreFull() {
+    FixedScenario scenario = new FixedScenario();
+    scenario.runLoad(ONE_SECOND);
+    for (SimulatedNode node : scenario.cluster.getNodes(NodeRole.STORAGE)) {
+      node.getHost().getDisk().setCapacityBytes(node.getHost().getDisk().getUsedBytes());
+    }
+    scenario.runLoad(Duration.ofSeconds(3));
+    long acknowledgedCount = scenario.countAcknowledged();
+
+    StandaloneConsumer consumer =
+        new StandaloneConsumer(
+            scenario.simulation.getWorkload().createContext("reader"),
+            List.of(FixedScenario.READINGS));
+    scenario.runLoad(Duration.ofSeconds(5));
+
+    assertThat(scenario.countAcknowledged())
+        .isEqualTo(acknowledgedCount)
+        .isLessThan(scenario.history.getMessages().size());
+    assertThat(consumer.getPositions())
+        .containsEntry(
+            FixedScenario.READINGS, scenario.history.getEndOffset(FixedScenario.READINGS));
+    scenario.finishExactlyOnce();
+  }
+
+  @Test
+  void shouldHoldRetentionForStalledGroup() {
+    FixedScenario scenario =
+        new FixedScenario(ClusterShape.createFixedShape().withRetentionBytes(1), true);
+    scenario.addGroupMember().getContext().process().pause();
+    ShardId shardId = scenario.cluster.getShardId(FixedScenario.READINGS);
+
+    scenario.runLoad(Duration.ofSeconds(20));
+
+    assertThat(scenario.getLeader(shardId).getReplica(shardId).getLogStartOffset()).isZero();
+    scenario.finishExactlyOnce();
+    scenario.simulator.runFor(Duration.ofSeconds(3));
+    assertThat(scenario.getLeader(shardId).getReplica(shardId).getLogStartOffset()).isPositive();
+  }
+
+  @Test
+  void shouldSkipNothingWhenPacketIdsWrapInBothDirections() {
+    FixedScenario scenario =
+        new FixedScenario(ClusterShape.createFixedShape().withRetentionBytes(1), false);
+    scenario.addGroupMember();
+    scenario.runLoad(ONE_SECOND);
+
+    while (scenario.history.getEndOffset(FixedScenario.COMMANDS) < PACKET_ID_COUNT + 100) {
+      IntStream.range(0, 10).forEach(_ -> scenario.producer.generateLoad());
+      scenario.simulator.runFor(Duration.ofMillis(5));
+    }
+
+    scenario.finishExactlyOnce();
+  }
+}
