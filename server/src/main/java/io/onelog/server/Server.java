@@ -48,7 +48,8 @@ public final class Server implements AutoCloseable {
    * @param failureHandler gets whatever escapes a state machine, and must stop the process
    */
   public Server(NodeConfig config, Consumer<Throwable> failureHandler) throws IOException {
-    mainLoop = new NettyEventLoop("main", failureHandler);
+    mainLoop =
+        new NettyEventLoop("main", config.modules().transport().mainPollInterval(), failureHandler);
     Environment environment = new Environment(mainLoop, metrics);
     Path dataDirectory = config.dataDirectory();
     FileSystem fileSystem =
@@ -74,7 +75,12 @@ public final class Server implements AutoCloseable {
         startGateway(
             config,
             instance,
-            sharesMainLoop ? mainLoop : new NettyEventLoop("gateway-" + instance, failureHandler));
+            sharesMainLoop
+                ? mainLoop
+                : new NettyEventLoop(
+                    "gateway-" + instance,
+                    config.modules().transport().gatewayPollInterval(),
+                    failureHandler));
       }
     }
     new JvmMemoryMetrics().bindTo(metrics);

@@ -3,16 +3,28 @@ package io.onelog.transport;
 import java.time.Duration;
 
 /**
- * Limits of a {@link NetworkMessenger}.
+ * Limits of a {@link NetworkMessenger} and of the event loops.
  *
  * @param pingInterval how long a connection may be idle before a ping is sent
  * @param silenceTimeout how long a peer may be silent before its connection is closed
  * @param reconnectBackoff the delay before another attempt after a failed connect
  * @param maxQueuedBytes unsent bytes for one peer and lane beyond which the connection is closed
+ * @param mainPollInterval the least time between two polls of a busy main loop
+ * @param gatewayPollInterval the same for a gateway's own loop
  */
 public record TransportConfig(
-    Duration pingInterval, Duration silenceTimeout, Duration reconnectBackoff, int maxQueuedBytes) {
+    Duration pingInterval,
+    Duration silenceTimeout,
+    Duration reconnectBackoff,
+    int maxQueuedBytes,
+    Duration mainPollInterval,
+    Duration gatewayPollInterval) {
   public static final TransportConfig DEFAULT =
       new TransportConfig(
-          Duration.ofMillis(500), Duration.ofSeconds(3), Duration.ofMillis(50), 128 << 20);
+          Duration.ofMillis(500),
+          Duration.ofSeconds(3),
+          Duration.ofMillis(50),
+          128 << 20,
+          Duration.ofMillis(1),
+          Duration.ofMillis(1));
 }

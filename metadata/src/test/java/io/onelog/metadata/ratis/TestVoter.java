@@ -40,7 +40,7 @@ final class TestVoter implements ConsensusLog.Listener {
   TestVoter(
       int nodeId, List<HostPort> addresses, Path directory, ConsensusLog.Membership membership) {
     voterId = membership.voterId();
-    loop = new NettyEventLoop("voter-" + nodeId, failures::add);
+    loop = new NettyEventLoop("voter-" + nodeId, Duration.ZERO, failures::add);
     log =
         loop.call(
             () -> {

@@ -29,6 +29,7 @@ public final class NodeConfigReader {
 
   private static final int MAX_NODE_ID = 65_535;
   private static final int MAX_GATEWAY_THREADS = 256;
+  private static final int MAX_DEFAULT_GATEWAY_THREADS = 4;
 
   private final Settings settings;
   private final Path baseDirectory;
@@ -80,7 +81,7 @@ public final class NodeConfigReader {
     int gatewayThreadCount =
         settings
             .take("mqtt.threads", ValueParsers.createIntParser(1, MAX_GATEWAY_THREADS))
-            .orElse(1);
+            .orElse(getDefaultGatewayThreadCount(roles));
     NodeConfig config =
         new NodeConfig(
             nodeId.orElse(0),
@@ -108,6 +109,13 @@ public final class NodeConfigReader {
             + config.nodeId()
             + " must be in cluster.controllers exactly if roles includes controller");
     return config;
+  }
+
+  /** Gateway-only nodes scale by processes. Sharing a port between threads needs Linux. */
+  private static int getDefaultGatewayThreadCount(List<NodeRole> roles) {
+    return roles.contains(NodeRole.STORAGE) && System.getProperty("os.name").equals("Linux")
+        ? Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_GATEWAY_THREADS)
+        : 1;
   }
 
   private ModuleConfigs readModuleConfigs(int gatewayThreadCount) {

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -27,10 +28,21 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /**
    * {@code failureHandler} gets whatever escapes a task or a handler, and should stop the process.
    */
-  public NettyEventLoop(String threadName, Consumer<Throwable> failureHandler) {
+  public NettyEventLoop(
+      String threadName, Duration busyPollInterval, Consumer<Throwable> failureHandler) {
+    PollPacer pacer = new PollPacer(busyPollInterval);
     this.nettyLoop =
         new SingleThreadIoEventLoop(
-            null, new DefaultThreadFactory(threadName), transport.ioHandlers());
+            null, new DefaultThreadFactory(threadName), transport.ioHandlers()) {
+          @Override
+          protected int runIo() {
+            LockSupport.parkNanos(pacer.getDelayNanos(getMonotonicNanos()));
+            long startNanos = getMonotonicNanos();
+            int eventCount = super.runIo();
+            pacer.recordPoll(startNanos, eventCount);
+            return eventCount;
+          }
+        };
     this.failureHandler = failureHandler;
   }
 

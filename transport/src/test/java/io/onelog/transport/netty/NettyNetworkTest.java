@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -29,7 +30,7 @@ class NettyNetworkTest {
   private static final int TIMEOUT_SECONDS = 30;
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-  private final NettyEventLoop loop = new NettyEventLoop("test", failures::add);
+  private final NettyEventLoop loop = new NettyEventLoop("test", Duration.ZERO, failures::add);
   private final NettyNetwork network = new NettyNetwork(loop, false);
   private HostPort address;
 
