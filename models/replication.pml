@@ -1,0 +1,388 @@
+/*
+ * One shard with three replicas and its controller. See docs/internals/models.md.
+ * Node sets are bit masks. Every step is optional, so any node may be slow, paused or partitioned.
+ */
+#include "common.pml"
+
+#define FOLLOWER_SYNC 1        /* A follower acknowledges only durable entries. */
+#define LEADER_SYNC 2          /* The leader counts only its durable entries. */
+#define EPOCH_START_COMMIT 3   /* Entries of earlier epochs commit only with the epoch start. */
+#define PROPOSED_QUORUM 4      /* A commit needs a quorum of every open proposal. */
+#define RECORDED_QUORUM 5      /* It still needs one of the recorded ISR. */
+#define PROPOSAL_COMMIT 6      /* A quorum of a proposed ISR holds the commit index. */
+#define PROPOSAL_EPOCH_START 7 /* It also holds the epoch start. */
+#define PROPOSAL_EPOCH 8       /* The controller refuses a proposal of an earlier epoch. */
+#define VOTE_COUNT 9           /* An election needs |ISR| - Q + 1 votes. */
+#define LOG_ORDER 10           /* Only votes that do not exceed the winner's log count. */
+#define VOTE_FENCE 11          /* A voter refuses earlier epochs. */
+#define BOOT_EPOCH 12          /* A boot learns the epoch from the controller. */
+#define BOOT_ELECTION 13       /* A boot voids the node's leadership or vote. */
+#define DISK_ID 14             /* An erased disk is marked damaged. */
+#define DISK_GENERATION 15     /* An older copy of a disk is marked damaged. */
+#define DAMAGE_VERSION 16      /* Damage raises the ISR version, even outside the ISR. */
+#define PROGRESS_RESET 17      /* A new ISR version voids the progress of non-voters. */
+
+/* Bounds, from models/checks.txt: QUORUM (3 means all), MAX_EPOCH and MAX_LENGTH (each at most 4),
+ * MAX_ISR_CHANGES and MAX_DISK_LOSSES. */
+
+#define NODE_COUNT 3
+#define NO_NODE 3
+#define ALL_NODES 7
+#define SIZE(set) (CONTAINS(set, 0) + CONTAINS(set, 1) + CONTAINS(set, 2))
+
+/* A log is an integer with the epoch of each entry in 3 bits. Indexes start at 1. */
+#define PREFIX(log, length) ((log) & (BIT(3 * (length)) - 1))
+#define LENGTH(log) (((log) > 0) + ((log) > 7) + ((log) > 63) + ((log) > 511))
+#define EXTENDS(log, prefix) (PREFIX(log, LENGTH(prefix)) == (prefix))
+#define AGREES(a, b, index) ((a) >> (3 * (index) - 3) > 0 && PREFIX(a, index) == PREFIX(b, index))
+#define COMMON_LENGTH(a, b) (AGREES(a, b, 1) + AGREES(a, b, 2) + AGREES(a, b, 3) + AGREES(a, b, 4))
+/* Orders logs by last epoch, then by last index. */
+#define LOG_RANK(log) ((log) == 0 -> 0 : ((log) >> (3 * LENGTH(log) - 3)) * 8 + LENGTH(log))
+
+/* The controller: ShardInfo and Election. */
+byte epoch = 1;
+byte leader = 0;
+byte isr = ALL_NODES;
+byte damaged;
+byte voters;
+byte vote_rank[NODE_COUNT];
+
+typedef Replica {
+  short log;  /* in memory */
+  short disk; /* what a power loss leaves */
+  byte known_epoch = 1;
+  /* Leadership and InSyncSet; zero on a follower. */
+  bool is_leading;
+  bool is_isr_version_stale;
+  byte known_isr;
+  byte open_proposals; /* a set of node sets */
+  byte epoch_start_index;
+  byte commit_index;
+  byte progress[NODE_COUNT];
+}
+Replica replicas[NODE_COUNT];
+
+/* The network: every entry that the leader of an epoch has sent can arrive at any later time. */
+short sent_log[MAX_EPOCH + 1];
+
+/* History, for the bounds and the assertions. */
+short committed_log;
+byte isr_change_count;
+byte disk_loss_count;
+
+hidden byte i, count, held_index, leader_index, first_index, second_index, quorum_index, proposal;
+
+#define IS_INTACT_MEMBER(node) CONTAINS(isr & ~damaged, node)
+#define DURABLE_INDEX(node) COMMON_LENGTH(replicas[node].log, replicas[node].disk)
+#define HOLDS_COMMITTED(node) EXTENDS(replicas[node].disk, committed_log)
+
+inline check_promises() {
+  /* P1: what is committed is on two disks, less those that were lost. */
+  assert(HOLDS_COMMITTED(0) + HOLDS_COMMITTED(1) + HOLDS_COMMITTED(2) + disk_loss_count >= 2);
+  /* P1, P2: the elected leader has everything that is committed. */
+  assert(leader == NO_NODE || EXTENDS(replicas[leader].log, committed_log))
+}
+
+inline end_leadership(node) {
+  replicas[node].is_leading = false;
+  replicas[node].is_isr_version_stale = false;
+  replicas[node].known_isr = 0;
+  replicas[node].open_proposals = 0;
+  replicas[node].epoch_start_index = 0;
+  replicas[node].commit_index = 0;
+  FOR_EACH(i, NODE_COUNT, replicas[node].progress[i] = 0)
+}
+
+/* ReplicaRole.enterEpoch */
+inline enter_epoch(node, new_epoch) {
+  if
+  :: new_epoch > replicas[node].known_epoch ->
+    end_leadership(node);
+    replicas[node].known_epoch = new_epoch
+  :: else
+  fi
+}
+
+inline clear_votes() {
+  voters = 0;
+  FOR_EACH(i, NODE_COUNT, vote_rank[i] = 0)
+}
+
+/* ShardInfo.withElection */
+inline start_election() {
+  epoch++;
+  printf("controller: election in epoch %d\n", epoch);
+  leader = NO_NODE;
+  clear_votes()
+}
+
+/* The leader of an earlier epoch sees the new epoch with the version, so it needs no flag. */
+inline raise_isr_version() {
+  if
+  :: leader != NO_NODE && replicas[leader].is_leading && replicas[leader].known_epoch == epoch ->
+    replicas[leader].is_isr_version_stale = true
+  :: else
+  fi
+}
+
+inline append_entry(node) {
+  replicas[node].log =
+    replicas[node].log | (replicas[node].known_epoch << (3 * LENGTH(replicas[node].log)));
+  printf("node %d: appends index %d in epoch %d\n",
+    node, LENGTH(replicas[node].log), replicas[node].known_epoch);
+  sent_log[replicas[node].known_epoch] = replicas[node].log
+}
+
+/* InSyncSet.findQuorumValue: sets held_index to the greatest index that Q of `members` hold. */
+inline find_held_index(node, members) {
+  leader_index = (HAS_RULE(LEADER_SYNC) -> DURABLE_INDEX(node) : LENGTH(replicas[node].log));
+  first_index = replicas[node].progress[(node + 1) % NODE_COUNT];
+  second_index = replicas[node].progress[(node + 2) % NODE_COUNT];
+  if
+  :: !CONTAINS(members, (node + 1) % NODE_COUNT) -> held_index = MIN(leader_index, second_index)
+  :: !CONTAINS(members, (node + 2) % NODE_COUNT) -> held_index = MIN(leader_index, first_index)
+  :: members == ALL_NODES && QUORUM == 2 ->
+    held_index = MAX(MIN(first_index, second_index), MIN(leader_index, MAX(first_index,
+      second_index)))
+  :: else -> held_index = MIN(leader_index, MIN(first_index, second_index))
+  fi
+}
+
+/* Leadership.advanceCommit */
+inline advance_commit(node) {
+  find_held_index(node, replicas[node].known_isr);
+  quorum_index = (HAS_RULE(RECORDED_QUORUM) || replicas[node].open_proposals == 0 ->
+    held_index : MAX_LENGTH);
+  for (proposal : 3 .. 7) {
+    if
+    :: HAS_RULE(PROPOSED_QUORUM) && CONTAINS(replicas[node].open_proposals, proposal) ->
+      find_held_index(node, proposal);
+      quorum_index = MIN(quorum_index, held_index)
+    :: else
+    fi
+  }
+  if
+  :: quorum_index > replicas[node].commit_index &&
+     (quorum_index >= replicas[node].epoch_start_index || !HAS_RULE(EPOCH_START_COMMIT)) ->
+    printf("node %d: commits index %d\n", node, quorum_index);
+    replicas[node].commit_index = quorum_index;
+    /* P2: all leaders commit prefixes of one log. */
+    assert(EXTENDS(replicas[node].log, committed_log) ||
+           EXTENDS(committed_log, PREFIX(replicas[node].log, quorum_index)));
+    committed_log = MAX(committed_log, PREFIX(replicas[node].log, quorum_index));
+    check_promises()
+  :: else
+  fi
+}
+
+/* InSyncSet.proposeChange. The proposal stays open until the leader sees a new version. */
+inline propose_isr(node, members) {
+  d_step {
+    replicas[node].is_leading && CONTAINS(members, node) && isr_change_count < MAX_ISR_CHANGES &&
+    !CONTAINS(replicas[node].open_proposals, members) &&
+    (members != replicas[node].known_isr || (members & damaged) != 0) ->
+    find_held_index(node, members);
+    if
+    :: (held_index >= replicas[node].commit_index || !HAS_RULE(PROPOSAL_COMMIT)) &&
+       (held_index >= replicas[node].epoch_start_index || !HAS_RULE(PROPOSAL_EPOCH_START)) ->
+      replicas[node].open_proposals = replicas[node].open_proposals | BIT(members);
+      printf("node %d: proposes ISR mask %d\n", node, members);
+      isr_change_count++
+    :: else
+    fi
+  }
+}
+
+/* ShardRules.changeIsrs. Every damaged member of a proposal is named as repaired. */
+inline accept_isr(node, members) {
+  d_step {
+    CONTAINS(replicas[node].open_proposals, members) && !replicas[node].is_isr_version_stale &&
+    (replicas[node].known_epoch == epoch || !HAS_RULE(PROPOSAL_EPOCH)) ->
+    printf("controller: records ISR mask %d\n", members);
+    isr = members;
+    damaged = 0;
+    replicas[node].is_isr_version_stale = true
+  }
+}
+
+/* Followership.onAppend: the log is cut only where an entry of the leader differs. */
+inline receive_entry(node, sender_epoch) {
+  d_step {
+    sender_epoch >= replicas[node].known_epoch &&
+      !EXTENDS(replicas[node].log, sent_log[sender_epoch]) ->
+    enter_epoch(node, sender_epoch);
+    count = COMMON_LENGTH(replicas[node].log, sent_log[sender_epoch]);
+    printf("node %d: receives index %d from the leader of epoch %d\n",
+      node, count + 1, sender_epoch);
+    replicas[node].log = PREFIX(sent_log[sender_epoch], count + 1)
+  }
+}
+
+/* Followership.sendMatchedAck and FollowerLink.onMatched. An ack arrives at once or never. */
+inline acknowledge_entries(node, leading_node) {
+  d_step {
+    replicas[leading_node].is_leading &&
+      replicas[node].known_epoch <= replicas[leading_node].known_epoch ->
+    enter_epoch(node, replicas[leading_node].known_epoch);
+    count = COMMON_LENGTH(replicas[node].log, replicas[leading_node].log);
+    replicas[leading_node].progress[node] =
+      (HAS_RULE(FOLLOWER_SYNC) -> MIN(count, DURABLE_INDEX(node)) : count);
+    printf("node %d: acknowledges index %d to node %d\n",
+      node, replicas[leading_node].progress[node], leading_node);
+    advance_commit(leading_node)
+  }
+}
+
+#define HAS_AUTHORITY(node) (leader == NO_NODE -> IS_INTACT_MEMBER(node) : leader == node)
+#define CAN_RESTART(node) (epoch < MAX_EPOCH || !HAS_AUTHORITY(node))
+
+/* A power loss, then NodeRules.registerNode. The node does nothing in between. */
+inline restart_node(node, is_damage_detected) {
+  printf("node %d: boots with %d entries, %d disks lost so far\n",
+    node, LENGTH(replicas[node].disk), disk_loss_count);
+  replicas[node].log = replicas[node].disk;
+  end_leadership(node);
+  if
+  :: HAS_AUTHORITY(node) && HAS_RULE(BOOT_ELECTION) -> start_election()
+  :: else
+  fi;
+  if
+  :: is_damage_detected && (CONTAINS(isr, node) || HAS_RULE(DAMAGE_VERSION)) ->
+    damaged = (damaged | BIT(node)) & isr;
+    raise_isr_version()
+  :: else
+  fi;
+  replicas[node].known_epoch = (HAS_RULE(BOOT_EPOCH) -> epoch : 1);
+  check_promises()
+}
+
+/* Every earlier content of a disk is a prefix of what some leader sent. */
+inline roll_back_disk(node) {
+  atomic {
+    disk_loss_count < MAX_DISK_LOSSES && CAN_RESTART(node) ->
+    select (copy_epoch : 1 .. epoch);
+    select (copy_length : 1 .. MAX_LENGTH);
+    d_step {
+      disk_loss_count++;
+      replicas[node].disk = PREFIX(sent_log[copy_epoch], copy_length);
+      restart_node(node, replicas[node].disk == 0 || HAS_RULE(DISK_GENERATION));
+      copy_epoch = 0;
+      copy_length = 0
+    }
+  }
+}
+
+#define SUPPORTS(voter, node) \
+  (CONTAINS(voters, voter) && (vote_rank[voter] <= vote_rank[node] || !HAS_RULE(LOG_ORDER)))
+#define REQUIRED_VOTES (HAS_RULE(VOTE_COUNT) -> MAX(1, SIZE(isr) - QUORUM + 1) : 1)
+
+proctype run_node(byte self) {
+  byte copy_epoch, copy_length;
+end:
+  do
+  /* Disk */
+  :: d_step {
+      replicas[self].disk != replicas[self].log ->
+      printf("node %d: syncs\n", self);
+      replicas[self].disk = replicas[self].log;
+      check_promises();
+      if
+      :: replicas[self].is_leading -> advance_commit(self)
+      :: else
+      fi
+    }
+  :: d_step { CAN_RESTART(self) -> restart_node(self, false) }
+  :: d_step {
+      disk_loss_count < MAX_DISK_LOSSES && CAN_RESTART(self) ->
+      disk_loss_count++;
+      replicas[self].disk = 0;
+      restart_node(self, HAS_RULE(DISK_ID))
+    }
+  :: roll_back_disk(self)
+
+  /* Follower */
+  :: receive_entry(self, 1)
+  :: receive_entry(self, 2)
+#if MAX_EPOCH >= 3
+  :: receive_entry(self, 3)
+#endif
+#if MAX_EPOCH >= 4
+  :: receive_entry(self, 4)
+#endif
+  :: acknowledge_entries(self, (self + 1) % NODE_COUNT)
+  :: acknowledge_entries(self, (self + 2) % NODE_COUNT)
+
+  /* ReplicaRole.voteIfDue */
+  :: d_step {
+      leader == NO_NODE && IS_INTACT_MEMBER(self) && !CONTAINS(voters, self) &&
+      replicas[self].disk == replicas[self].log ->
+      if
+      :: HAS_RULE(VOTE_FENCE) -> enter_epoch(self, epoch)
+      :: else
+      fi;
+      printf("node %d: votes\n", self);
+      voters = voters | BIT(self);
+      vote_rank[self] = LOG_RANK(replicas[self].log)
+    }
+  /* Election.chooseLeader: any eligible voter, as a handover may name any. */
+  :: d_step {
+      CONTAINS(voters, self) &&
+        SUPPORTS(0, self) + SUPPORTS(1, self) + SUPPORTS(2, self) >= REQUIRED_VOTES ->
+      printf("controller: elects node %d\n", self);
+      leader = self;
+      clear_votes();
+      check_promises()
+    }
+  /* ReplicaRole.beginLeadership */
+  :: d_step {
+      leader == self && LOG_RANK(replicas[self].log) / 8 < epoch &&
+        LENGTH(replicas[self].log) < MAX_LENGTH &&
+      !(replicas[self].is_leading && replicas[self].known_epoch == epoch) ->
+      enter_epoch(self, epoch);
+      replicas[self].is_leading = true;
+      replicas[self].known_isr = isr;
+      append_entry(self);
+      replicas[self].epoch_start_index = LENGTH(replicas[self].log)
+    }
+
+  /* Leader */
+  :: d_step {
+      replicas[self].is_leading &&
+        replicas[self].commit_index >= replicas[self].epoch_start_index &&
+      LENGTH(replicas[self].log) < MAX_LENGTH ->
+      append_entry(self)
+    }
+  :: propose_isr(self, 3)
+  :: propose_isr(self, 5)
+  :: propose_isr(self, 6)
+  :: propose_isr(self, 7)
+  :: accept_isr(self, 3)
+  :: accept_isr(self, 5)
+  :: accept_isr(self, 6)
+  :: accept_isr(self, 7)
+  /* InSyncSet.update */
+  :: d_step {
+      replicas[self].is_isr_version_stale && replicas[self].known_epoch == epoch ->
+      printf("node %d: sees the new ISR version\n", self);
+      replicas[self].is_isr_version_stale = false;
+      replicas[self].known_isr = isr;
+      replicas[self].open_proposals = 0;
+      FOR_EACH(i, NODE_COUNT, replicas[self].progress[i] =
+          (IS_INTACT_MEMBER(i) || !HAS_RULE(PROGRESS_RESET) -> replicas[self].progress[i] : 0));
+      advance_commit(self)
+    }
+  /* The failure detector may suspect the leader at any time, and the leader may resign. */
+  :: d_step { leader == self && epoch < MAX_EPOCH -> start_election() }
+  od
+}
+
+/* Node 0 leads epoch 1, whose start is committed everywhere and is left out of the logs. */
+init {
+  atomic {
+    replicas[0].is_leading = true;
+    replicas[0].known_isr = isr;
+    run run_node(0);
+    run run_node(1);
+    run run_node(2)
+  }
+}
