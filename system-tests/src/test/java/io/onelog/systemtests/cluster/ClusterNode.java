@@ -16,20 +16,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** One node of {@code cluster.json} and its current process. */
 public final class ClusterNode {
   private static final HttpClient HTTP_CLIENT = HttpClient.newHttpClient();
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final int CLUSTER_PORT_MINUS_MQTT_PORT = 7070 - 1883;
 
   private final JsonNode description;
+  private final LocalCluster cluster;
   private final Path logFile;
+  private List<String> commandPrefix = List.of();
   private ProcessHandle process;
   private boolean isKilled;
 
-  ClusterNode(JsonNode description, Path clusterDirectory) throws IOException {
+  ClusterNode(JsonNode description, LocalCluster cluster) throws IOException {
+    this.cluster = cluster;
     this.description = description;
-    this.logFile = clusterDirectory.resolve("node-" + getId() + ".log");
+    this.logFile = cluster.getDirectory().resolve("node-" + getId() + ".log");
     long pid = Long.parseLong(Files.readString(getPath("pid_file")).strip());
     this.process = ProcessHandle.of(pid).orElseThrow();
   }
@@ -50,6 +56,19 @@ public final class ClusterNode {
     return HostPort.parse(description.get("kafka").asText());
   }
 
+  public int getClusterPort() {
+    return getMqttAddress().port() + CLUSTER_PORT_MINUS_MQTT_PORT;
+  }
+
+  public Path getDataDirectory() {
+    return getPath("data_dir");
+  }
+
+  /** Makes {@link #restart} run the node through {@code prefix}, a program that calls exec. */
+  public void setCommandPrefix(List<String> prefix) {
+    commandPrefix = prefix;
+  }
+
   /** Sends SIGKILL and waits until the process has exited. */
   public void kill() {
     isKilled = true;
@@ -66,17 +85,25 @@ public final class ClusterNode {
     sendSignal("CONT");
   }
 
-  /** Deletes the data directory of the killed node. */
+  /** Empties the data directory of the killed node, which may be a mount point. */
   public void eraseData() throws IOException {
     assertThat(isKilled).as("%s is killed", this).isTrue();
-    LocalCluster.deleteRecursively(getPath("data_dir"));
+    if (Files.exists(getDataDirectory())) {
+      try (Stream<Path> children = Files.list(getDataDirectory())) {
+        for (Path child : children.toList()) {
+          LocalCluster.deleteRecursively(child);
+        }
+      }
+    }
   }
 
   /** Starts the killed node again. It does not wait, because readiness may need other nodes. */
   public void restart() throws IOException {
     assertThat(isKilled).as("%s is killed", this).isTrue();
     process =
-        LocalCluster.launch(logFile, "server", "--config", getPath("config").toString()).toHandle();
+        cluster
+            .launch(logFile, commandPrefix, "server", "--config", getPath("config").toString())
+            .toHandle();
     isKilled = false;
   }
 
@@ -90,6 +117,18 @@ public final class ClusterNode {
         .filter(line -> Arrays.stream(labels).allMatch(line::contains))
         .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
         .sum();
+  }
+
+  /** Returns the id of the controller's leader in this node's view. */
+  public int fetchControllerId() throws IOException, InterruptedException {
+    return fetchStatus().get("controllerId").asInt();
+  }
+
+  /** Returns whether this node leads every shard whose first replica it is. */
+  public boolean isLeadingPreferredShards() throws IOException, InterruptedException {
+    return fetchStatus().findParents("isr").stream()
+        .filter(shard -> shard.get("replicas").get(0).asInt() == getId())
+        .allMatch(shard -> shard.get("leader").asInt() == getId());
   }
 
   @Override
@@ -112,12 +151,11 @@ public final class ClusterNode {
 
   /** Returns whether, in this node's view, every shard has a leader and all replicas in sync. */
   boolean isFullyReplicated() throws IOException, InterruptedException {
-    return new ObjectMapper()
-        .readTree(fetchPath("/v1/cluster").body()).findParents("isr").stream()
-            .allMatch(
-                shard ->
-                    shard.get("leader").asInt() >= 0
-                        && shard.get("isr").size() == shard.get("replicas").size());
+    return fetchStatus().findParents("isr").stream()
+        .allMatch(
+            shard ->
+                shard.get("leader").asInt() >= 0
+                    && shard.get("isr").size() == shard.get("replicas").size());
   }
 
   /** Fails if the node has exited without having been killed. */
@@ -125,6 +163,10 @@ public final class ClusterNode {
     if (!isKilled && !process.isAlive()) {
       throw new IllegalStateException(this + " has exited; see " + logFile);
     }
+  }
+
+  private JsonNode fetchStatus() throws IOException, InterruptedException {
+    return new ObjectMapper().readTree(fetchPath("/v1/cluster").body());
   }
 
   private HttpResponse<String> fetchPath(String path) throws IOException, InterruptedException {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -35,6 +36,7 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
   private final int gatewayCount;
+  private final Map<String, String> environment;
   private final List<ClusterNode> nodes = new ArrayList<>();
   private PortReservation ports;
   private Path directory;
@@ -42,7 +44,17 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
 
   /** Adds {@code gatewayCount} gateway-only nodes, whose ids follow those of the storage nodes. */
   public LocalCluster(int gatewayCount) {
+    this(gatewayCount, Map.of());
+  }
+
+  /** Also passes the variables of {@code environment} to every node. */
+  public LocalCluster(int gatewayCount, Map<String, String> environment) {
     this.gatewayCount = gatewayCount;
+    this.environment = environment;
+  }
+
+  public Path getDirectory() {
+    return directory;
   }
 
   public ClusterNode getNode(int nodeId) {
@@ -81,10 +93,15 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
 
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {
-    directory =
+    create(
         Path.of(
             System.getProperty("onelog.clusters.directory"),
-            context.getRequiredTestClass().getSimpleName());
+            context.getRequiredTestClass().getSimpleName()));
+  }
+
+  /** Starts a new cluster in {@code newDirectory}, whose previous contents are deleted. */
+  public void create(Path newDirectory) throws IOException {
+    directory = newDirectory;
     deleteRecursively(directory);
     Files.createDirectories(directory);
     ports = PortReservation.acquire(STORAGE_NODE_COUNT + gatewayCount);
@@ -105,6 +122,11 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
 
   @Override
   public void afterAll(ExtensionContext context) throws IOException {
+    destroy();
+  }
+
+  /** Kills the nodes and deletes their data. */
+  public void destroy() throws IOException {
     nodes.forEach(ClusterNode::kill);
     if (launcher != null) {
       stop();
@@ -118,16 +140,19 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
   }
 
   /** Starts {@code bin/onelog} with {@code arguments}, appending its output to {@code logFile}. */
-  static Process launch(Path logFile, String... arguments) throws IOException {
-    List<String> command = new ArrayList<>(List.of(System.getProperty("onelog.launcher")));
+  Process launch(Path logFile, List<String> commandPrefix, String... arguments) throws IOException {
+    List<String> command = new ArrayList<>(commandPrefix);
+    command.add(System.getProperty("onelog.launcher"));
     command.addAll(List.of(arguments));
-    return new ProcessBuilder(command)
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().putAll(environment);
+    return builder
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
         .start();
   }
 
-  static void deleteRecursively(Path root) throws IOException {
+  public static void deleteRecursively(Path root) throws IOException {
     if (Files.exists(root)) {
       try (Stream<Path> paths = Files.walk(root)) {
         for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
@@ -144,6 +169,7 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
     launcher =
         launch(
             logFile,
+            List.of(),
             "local",
             "--data-dir=" + directory,
             "--nodes=" + STORAGE_NODE_COUNT,
@@ -156,7 +182,7 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
         .until(() -> Files.exists(clusterFile));
     nodes.clear();
     for (JsonNode description : new ObjectMapper().readTree(clusterFile.toFile()).get("nodes")) {
-      nodes.add(new ClusterNode(description, directory));
+      nodes.add(new ClusterNode(description, this));
     }
   }
 

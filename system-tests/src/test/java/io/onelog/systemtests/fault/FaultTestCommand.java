@@ -1,0 +1,136 @@
+package io.onelog.systemtests.fault;
+
+import io.onelog.core.HostPort;
+import io.onelog.systemtests.cluster.LocalCluster;
+import io.onelog.systemtests.fault.check.Violations;
+import io.onelog.systemtests.fault.history.Event.FaultStarted;
+import io.onelog.systemtests.fault.injection.FaultInjector;
+import io.onelog.systemtests.fault.injection.FaultKind;
+import io.onelog.systemtests.fault.injection.Sandbox;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The entry point of {@code scripts/fault-test}. */
+@Command(
+    name = "scripts/fault-test",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    description = "Runs stock clients under faults and checks their history against the promises.")
+public final class FaultTestCommand implements Callable<Integer> {
+  static final class ExistingCluster {
+    @Option(names = "--kafka", required = true, description = "Bootstrap servers.")
+    String bootstrapServers;
+
+    @Option(
+        names = "--mqtt",
+        required = true,
+        split = ",",
+        description = "The gateways, in the order of their node ids from 0.")
+    List<HostPort> gateways;
+
+    @Option(
+        names = "--faulty-nodes",
+        required = true,
+        split = ",",
+        description = "The nodes whose devices may be disconnected by your faults.")
+    Set<Integer> faultyNodeIds;
+
+    @Option(
+        names = "--seconds",
+        required = true,
+        description = "The duration of the load. Remove your faults before it ends.")
+    int durationSeconds;
+  }
+
+  @Option(names = "--output-dir", description = "Receives the history and the nodes' logs.")
+  private Path outputDirectory = Path.of("target", "fault-test");
+
+  @Option(names = "--seed", description = "Determines the faults, though not their exact timing.")
+  private long seed = 1;
+
+  @Option(
+      names = "--devices",
+      description = "Each sends 40 readings and gets 10 commands a second.")
+  private int deviceCount = 16;
+
+  @Option(names = "--faults", description = "The number of faults for the local cluster.")
+  private int faultCount = FaultKind.values().length;
+
+  @Option(
+      names = "--kinds",
+      split = ",",
+      description = "Limits the faults to: ${COMPLETION-CANDIDATES}.")
+  private List<FaultKind> kinds;
+
+  @ArgGroup(
+      exclusive = false,
+      heading = "%nTo use an existing cluster with empty streams, and inject faults yourself:%n")
+  private ExistingCluster existing;
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new FaultTestCommand())
+            .registerConverter(HostPort.class, HostPort::parse)
+            .execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    Files.createDirectories(outputDirectory);
+    Violations violations = existing == null ? testLocalCluster() : testExistingCluster();
+    boolean isClean = violations.getViolatedRules().isEmpty();
+    System.out.println(violations + (isClean ? "No violations" : "FAILED") + " with seed=" + seed);
+    return isClean ? 0 : 1;
+  }
+
+  private Violations testExistingCluster() throws Exception {
+    return new FaultRun(existing.bootstrapServers, existing.gateways, deviceCount, seed)
+        .execute(
+            (load, history) -> {
+              history.record(new FaultStarted("EXTERNAL", existing.faultyNodeIds));
+              Thread.sleep(Duration.ofSeconds(existing.durationSeconds));
+              load.awaitProgress();
+            },
+            outputDirectory);
+  }
+
+  private Violations testLocalCluster() throws Exception {
+    List<FaultKind> selected =
+        kinds != null
+            ? kinds
+            : Stream.of(FaultKind.values())
+                .filter(kind -> Sandbox.isAvailable() || !kind.needsSandbox())
+                .toList();
+    boolean needsSandbox = selected.stream().anyMatch(FaultKind::needsSandbox);
+    if (needsSandbox && !Sandbox.isAvailable()) {
+      throw new IllegalArgumentException(
+          "partitions and full disks need root, unshare, ip and nft");
+    }
+    System.out.println("Fault kinds: " + selected);
+    LocalCluster cluster = new LocalCluster(1, FaultRun.SMALL_FILES);
+    try {
+      cluster.create(outputDirectory.resolve("cluster").toAbsolutePath());
+      if (needsSandbox) {
+        Sandbox.adoptCluster(cluster);
+      }
+      return FaultRun.createLocal(cluster, deviceCount, seed)
+          .execute(
+              (load, history) ->
+                  new FaultInjector(cluster, load, history, seed)
+                      .injectFaults(selected, faultCount),
+              outputDirectory);
+    } finally {
+      cluster.destroy();
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.onelog.systemtests.fault.check;
+
+import io.onelog.systemtests.fault.history.Event;
+import io.onelog.systemtests.fault.history.Event.Read;
+import io.onelog.systemtests.fault.history.History.Entry;
+import io.onelog.systemtests.fault.history.Message;
+import io.onelog.systemtests.fault.history.Message.Series;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+
+/** The log as {@link Event#FINAL_READER} saw it. */
+final class FinalLog {
+  private final Map<TopicPartition, List<Message>> shards = new HashMap<>();
+  private final Map<Series, List<Message>> series = new HashMap<>();
+  private final Set<Message> messages = new HashSet<>();
+
+  FinalLog(List<Entry> entries) {
+    for (Entry entry : entries) {
+      if (entry.event() instanceof Read read && read.reader().equals(Event.FINAL_READER)) {
+        shards.computeIfAbsent(read.shard(), _ -> new ArrayList<>()).add(read.message());
+        if (messages.add(read.message())) {
+          series
+              .computeIfAbsent(read.message().series(), _ -> new ArrayList<>())
+              .add(read.message());
+        }
+      }
+    }
+  }
+
+  boolean contains(Message message) {
+    return messages.contains(message);
+  }
+
+  long getEndOffset(TopicPartition shard) {
+    return shards.getOrDefault(shard, List.of()).size();
+  }
+
+  /** Returns null beyond the end of {@code shard}. */
+  Message getMessage(TopicPartition shard, long offset) {
+    return offset >= 0 && offset < getEndOffset(shard) ? shards.get(shard).get((int) offset) : null;
+  }
+
+  /** Returns the distinct message at {@code index} of {@code source}, or null beyond its end. */
+  Message getMessage(Series source, int index) {
+    List<Message> distinct = series.getOrDefault(source, List.of());
+    return index < distinct.size() ? distinct.get(index) : null;
+  }
+}

@@ -1,0 +1,24 @@
+package io.onelog.systemtests.fault.check;
+
+import io.onelog.systemtests.fault.history.History.Entry;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Checks every {@link Rule}. Each part sees the entries in order, and knows the final log. */
+public final class HistoryChecker {
+  private HistoryChecker() {}
+
+  public static Violations checkHistory(List<Entry> entries) {
+    FinalLog log = new FinalLog(entries);
+    Violations violations = new Violations();
+    List<Consumer<Entry>> checkers =
+        List.of(
+            new WriteChecker(log, violations)::checkEntry,
+            new ReadChecker(log, violations)::checkEntry,
+            new DeliveryChecker(log, violations)::checkEntry,
+            new CompletenessChecker(entries, violations)::checkEntry,
+            new AvailabilityChecker(violations)::checkEntry);
+    checkers.forEach(entries::forEach);
+    return violations;
+  }
+}

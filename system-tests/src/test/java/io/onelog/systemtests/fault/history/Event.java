@@ -1,0 +1,84 @@
+package io.onelog.systemtests.fault.history;
+
+import io.onelog.systemtests.fault.history.Message.Series;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * One observation. A request is recorded before it is sent and a reply after it is received, so a
+ * reply that precedes a request in the history also preceded it in real time.
+ */
+public sealed interface Event {
+  /** The reader of the whole log after the last fault. Its view is the reference. */
+  String FINAL_READER = "final";
+
+  /** The subject of queries for the end of a shard. Any other subject is a consumer group. */
+  String LATEST_OFFSET = "latest";
+
+  /** A transmission. If {@code isDeduplicated}, it repeats an open QoS 2 exchange. */
+  record Sent(Message message, boolean isDeduplicated) implements Event {}
+
+  /** A PUBACK or PUBREC. */
+  record Acknowledged(Message message) implements Event {}
+
+  /** A successful Produce reply. */
+  record Produced(Message message, TopicPartition shard, long offset) implements Event {}
+
+  /** An error that reached a client, which treats it as final unless {@code isRetriable}. */
+  record Refused(String client, boolean isRetriable, String error) implements Event {}
+
+  /** A Kafka record that reached {@code reader}. A reader without a group is its own group. */
+  record Read(String reader, String group, TopicPartition shard, long offset, Message message)
+      implements Event {}
+
+  /** A member of {@code group} received an assignment, and resumes from the committed offsets. */
+  record Assigned(String reader, String group) implements Event {}
+
+  /** A group whose members never change went through a rebalance. */
+  record Rebalanced(String group) implements Event {}
+
+  /** A successful offset commit. */
+  record Committed(String group, TopicPartition shard, long offset) implements Event {}
+
+  /** The start of a query for the offsets of {@code subject}. Its queries do not overlap. */
+  record OffsetsRequested(String subject) implements Event {}
+
+  /** One shard's result of the last query for {@code subject}; -1 for no offset. */
+  record OffsetReported(String subject, TopicPartition shard, long offset) implements Event {}
+
+  /** A successful CONNACK. */
+  record Connected(String device, int nodeId, boolean isSessionPresent) implements Event {}
+
+  /** The end of an established connection, which the test itself cut if {@code isInjected}. */
+  record Disconnected(String device, int nodeId, boolean isInjected, String cause)
+      implements Event {}
+
+  /** A SUBACK that precedes every message of {@code series}. */
+  record Subscribed(String device, Series series) implements Event {}
+
+  /** A PUBLISH that a conforming receiver passes to its application. */
+  record Delivered(String device, Message message, int qos) implements Event {}
+
+  /** An MQTT packet, for diagnosis. */
+  record Packet(String device, boolean isFromDevice, String type, int packetId) implements Event {}
+
+  /** A fault that affects {@code nodeIds} is about to be injected. */
+  record FaultStarted(String kind, Set<Integer> nodeIds) implements Event {}
+
+  /** The fault is removed and the cluster has recovered. */
+  record FaultEnded() implements Event {}
+
+  /** From here until {@link OutageEnded}, fewer than two replicas can store a message. */
+  record OutageStarted() implements Event {}
+
+  record OutageEnded() implements Event {}
+
+  /** {@code reader} has read {@code stream} from its beginning to the end that it was told. */
+  record ScanEnded(String reader, String stream) implements Event {}
+
+  /** The cluster did not make progress or recover within the timeout, or a node exited. */
+  record Stalled(String description) implements Event {}
+
+  /** The writers have stopped. Everything acknowledged so far must reach every reader. */
+  record LoadStopped() implements Event {}
+}

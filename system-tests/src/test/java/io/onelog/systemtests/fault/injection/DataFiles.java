@@ -1,0 +1,85 @@
+package io.onelog.systemtests.fault.injection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.systemtests.client.Program;
+import io.onelog.systemtests.cluster.ClusterNode;
+import io.onelog.systemtests.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Copies, restores and corrupts the files of a node that is not running. */
+final class DataFiles {
+  private static final int CORRUPTED_RANGES_PER_FILE = 3;
+  private static final int MAX_CORRUPTED_BYTES = 64;
+
+  private DataFiles() {}
+
+  /** Returns a new copy of the data directory. */
+  static Path copyDirectory(ClusterNode node) throws IOException, InterruptedException {
+    Path copy = Path.of(node.getDataDirectory() + ".copy");
+    Program.run("cp -R %s %s".formatted(node.getDataDirectory(), copy));
+    return copy;
+  }
+
+  /**
+   * Replaces the contents of the data directory with those of {@code copy}, and deletes the copy.
+   */
+  static void restoreDirectory(ClusterNode node, Path copy)
+      throws IOException, InterruptedException {
+    node.eraseData();
+    Program.run("cp -R %s/. %s".formatted(copy, node.getDataDirectory()));
+    LocalCluster.deleteRecursively(copy);
+  }
+
+  /**
+   * Corrupts up to {@code fileCount} random files whose relative path matches {@code pattern}, and
+   * returns their names.
+   */
+  static List<Path> corruptFiles(ClusterNode node, String pattern, int fileCount, Random random)
+      throws IOException {
+    Path root = node.getDataDirectory();
+    List<Path> files;
+    try (Stream<Path> paths = Files.walk(root)) {
+      files =
+          paths
+              .filter(
+                  path ->
+                      Files.isRegularFile(path)
+                          && root.relativize(path).toString().matches(pattern))
+              .sorted()
+              .collect(Collectors.toCollection(ArrayList::new));
+    }
+    assertThat(files).as("files of %s that match %s", node, pattern).isNotEmpty();
+    Collections.shuffle(files, random);
+    List<Path> chosen = files.subList(0, Math.min(fileCount, files.size()));
+    for (Path file : chosen) {
+      corruptFile(file, random);
+    }
+    return chosen.stream().map(Path::getFileName).toList();
+  }
+
+  /** Changes random ranges before the trailing zeros, which are preallocated space. */
+  private static void corruptFile(Path file, Random random) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int usedLength = bytes.length;
+    while (usedLength > 0 && bytes[usedLength - 1] == 0) {
+      usedLength--;
+    }
+    for (int range = 0; usedLength > 0 && range < CORRUPTED_RANGES_PER_FILE; range++) {
+      int start = random.nextInt(usedLength);
+      int end = Math.min(usedLength, start + random.nextInt(1, MAX_CORRUPTED_BYTES));
+      for (int index = start; index < end; index++) {
+        bytes[index] ^= (byte) random.nextInt(1, 256);
+      }
+    }
+    Files.write(file, bytes);
+  }
+}

@@ -1,0 +1,224 @@
+package io.onelog.systemtests.fault.injection;
+
+import static org.awaitility.Awaitility.await;
+
+import io.onelog.systemtests.cluster.ClusterNode;
+import io.onelog.systemtests.cluster.LocalCluster;
+import io.onelog.systemtests.fault.history.Event.FaultEnded;
+import io.onelog.systemtests.fault.history.Event.FaultStarted;
+import io.onelog.systemtests.fault.history.Event.OutageEnded;
+import io.onelog.systemtests.fault.history.Event.OutageStarted;
+import io.onelog.systemtests.fault.history.History;
+import io.onelog.systemtests.fault.load.Load;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Injects one fault at a time. After each, every replica must return to its in-sync set and every
+ * client must make progress, within {@link LocalCluster#TIMEOUT} each.
+ */
+public final class FaultInjector {
+  private static final int MAX_DELAY_MILLIS = 3000;
+
+  /** Exceeds the time after which the voters recognize a copy of a disk as older. */
+  private static final Duration COPY_AGE = Duration.ofSeconds(2);
+
+  /** Exceeds the interval at which a node measures its free space. */
+  private static final Duration FULL_DISK_DETECTION_TIME = Duration.ofSeconds(3);
+
+  private static final Duration MIN_OUTAGE_DURATION = Duration.ofSeconds(2);
+  private static final int CORRUPTED_FILE_COUNT = 8;
+
+  private final LocalCluster cluster;
+  private final Load load;
+  private final History history;
+  private final Random random;
+  private int scanCount;
+
+  public FaultInjector(LocalCluster cluster, Load load, History history, long seed) {
+    this.cluster = cluster;
+    this.load = load;
+    this.history = history;
+    this.random = new Random(seed);
+  }
+
+  /** Injects {@code faultCount} faults, in rounds that contain each of {@code kinds} once. */
+  public void injectFaults(List<FaultKind> kinds, int faultCount) throws Exception {
+    List<FaultKind> round = new ArrayList<>(kinds);
+    for (int index = 0; index < faultCount; index++) {
+      if (index % round.size() == 0) {
+        Collections.shuffle(round, random);
+      }
+      sleepRandomly();
+      injectFault(round.get(index % round.size()));
+      cluster.awaitRecovery();
+      load.awaitProgress();
+      history.record(new FaultEnded());
+    }
+  }
+
+  private void injectFault(FaultKind kind) throws Exception {
+    List<ClusterNode> storage = new ArrayList<>(cluster.getStorageNodes());
+    Collections.shuffle(storage, random);
+    ClusterNode anyNode = cluster.getNode(random.nextInt(cluster.getNodes().size()));
+    List<ClusterNode> affected =
+        switch (kind) {
+          case KILL, FREEZE, ISOLATE -> List.of(anyNode);
+          case KILL_CONTROLLER_LEADER, FREEZE_CONTROLLER_LEADER ->
+              List.of(cluster.getNode(anyNode.fetchControllerId()));
+          case KILL_IN_SUCCESSION, KILL_TWO, KILL_ALL, FILL_ALL_DISKS -> cluster.getNodes();
+          case CUT_LINK -> storage.subList(0, 2);
+          default -> storage.subList(0, 1);
+        };
+    history.record(
+        new FaultStarted(
+            kind.name(),
+            affected.stream()
+                .map(ClusterNode::getId)
+                .collect(Collectors.toCollection(TreeSet::new))));
+    ClusterNode node = affected.getFirst();
+    switch (kind) {
+      case KILL, KILL_CONTROLLER_LEADER -> restartNode(node, this::holdFault);
+      case KILL_IN_SUCCESSION -> killInSuccession(storage);
+      case KILL_TWO -> killTwoNodes(storage);
+      case KILL_ALL -> killAllNodes();
+      case FREEZE, FREEZE_CONTROLLER_LEADER -> freezeNode(node, this::holdFault);
+      case ERASE_DISK -> restartNode(node, node::eraseData);
+      case RESTORE_OLDER_DISK -> restoreOlderDisk(node);
+      case CORRUPT_WAL -> corruptFiles(node, "log/wal");
+      case CORRUPT_SEGMENTS -> corruptSegments(node);
+      case CORRUPT_LOG_METADATA ->
+          corruptFiles(
+              node, random.nextBoolean() ? "log/manifest" : ".*\\.(index|snapshot)|log/manifest");
+      case CORRUPT_CONTROLLER ->
+          corruptFiles(
+              node, random.nextBoolean() ? "controller/.*/log_.*" : "controller/.*|identity-.");
+      case FILL_DISK -> fillDisk(node);
+      case FILL_ALL_DISKS -> fillAllDisks(storage);
+      case ISOLATE -> cutLinks(node, cluster.getNodes(), this::holdFault);
+      case CUT_LINK -> cutLinks(node, affected, this::sleepRandomly);
+    }
+  }
+
+  private interface Action {
+    void run() throws Exception;
+  }
+
+  private static void restartNode(ClusterNode node, Action whileDown) throws Exception {
+    node.kill();
+    whileDown.run();
+    node.restart();
+  }
+
+  private static void freezeNode(ClusterNode node, Action whileFrozen) throws Exception {
+    node.freeze();
+    whileFrozen.run();
+    node.resume();
+  }
+
+  private void killInSuccession(List<ClusterNode> nodes) throws Exception {
+    for (ClusterNode node : nodes) {
+      restartNode(node, () -> {});
+      sleepRandomly();
+    }
+  }
+
+  private void killTwoNodes(List<ClusterNode> nodes) throws Exception {
+    nodes.get(0).kill();
+    nodes.get(1).kill();
+    scanDuringOutage(nodes.get(2));
+    nodes.get(0).restart();
+    load.awaitProgress();
+    nodes.get(1).restart();
+  }
+
+  private void killAllNodes() throws Exception {
+    cluster.getNodes().parallelStream().forEach(ClusterNode::kill);
+    for (ClusterNode node : cluster.getNodes()) {
+      node.restart();
+    }
+  }
+
+  private void restoreOlderDisk(ClusterNode node) throws Exception {
+    node.freeze();
+    Path copy = DataFiles.copyDirectory(node);
+    node.resume();
+    cluster.awaitRecovery();
+    Thread.sleep(COPY_AGE);
+    restartNode(node, () -> DataFiles.restoreDirectory(node, copy));
+  }
+
+  private void corruptFiles(ClusterNode node, String pattern) throws Exception {
+    restartNode(
+        node,
+        () ->
+            System.out.println(
+                "Corrupted "
+                    + DataFiles.corruptFiles(node, pattern, CORRUPTED_FILE_COUNT, random)));
+  }
+
+  /** Damage is found only by reads, so the whole log is read once the node leads shards again. */
+  private void corruptSegments(ClusterNode node) throws Exception {
+    corruptFiles(node, "log/shards/[12]-.*\\.segment");
+    cluster.awaitRecovery();
+    await("leadership of " + node)
+        .atMost(LocalCluster.TIMEOUT)
+        .until(node::isLeadingPreferredShards);
+    load.scanLog("scan-" + scanCount++);
+  }
+
+  private void fillDisk(ClusterNode node) throws Exception {
+    Sandbox.fillDisk(node);
+    Thread.sleep(FULL_DISK_DETECTION_TIME);
+    load.awaitProgress();
+    Sandbox.freeDisk(node);
+  }
+
+  private void fillAllDisks(List<ClusterNode> nodes) throws Exception {
+    for (ClusterNode node : nodes) {
+      Sandbox.fillDisk(node);
+    }
+    Thread.sleep(FULL_DISK_DETECTION_TIME);
+    scanDuringOutage(nodes.getFirst());
+    for (ClusterNode node : nodes) {
+      Sandbox.freeDisk(node);
+    }
+  }
+
+  private static void cutLinks(ClusterNode node, List<ClusterNode> peers, Action whileCut)
+      throws Exception {
+    for (ClusterNode peer : peers) {
+      if (peer != node) {
+        Sandbox.cutLink(node, peer);
+      }
+    }
+    whileCut.run();
+    Sandbox.restoreLinks();
+  }
+
+  private void scanDuringOutage(ClusterNode survivor) throws Exception {
+    history.record(new OutageStarted());
+    Thread.sleep(MIN_OUTAGE_DURATION);
+    load.scanWithKcat("kcat-" + scanCount++, survivor.getKafkaAddress());
+    history.record(new OutageEnded());
+  }
+
+  /** Keeps a fault for a random time, or until every client has made progress in spite of it. */
+  private void holdFault() throws InterruptedException {
+    if (random.nextBoolean()) {
+      sleepRandomly();
+    } else {
+      load.awaitProgress();
+    }
+  }
+
+  private void sleepRandomly() throws InterruptedException {
+    Thread.sleep(random.nextInt(MAX_DELAY_MILLIS));
+  }
+}

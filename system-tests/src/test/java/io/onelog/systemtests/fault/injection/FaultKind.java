@@ -1,0 +1,43 @@
+package io.onelog.systemtests.fault.injection;
+
+import java.util.EnumSet;
+import java.util.Set;
+
+/** The faults of a local schedule. */
+public enum FaultKind {
+  /** SIGKILL of any node, the gateway-only one included. */
+  KILL,
+  KILL_CONTROLLER_LEADER,
+  /**
+   * Three kills, each of which may hit the cluster before it has recovered from the previous one.
+   */
+  KILL_IN_SUCCESSION,
+  /** Two of the three storage nodes are down, and one of them returns first. */
+  KILL_TWO,
+  KILL_ALL,
+  /** SIGSTOP of any node. */
+  FREEZE,
+  FREEZE_CONTROLLER_LEADER,
+  ERASE_DISK,
+  /** A node returns with a copy of its disk that was taken some seconds before it was killed. */
+  RESTORE_OLDER_DISK,
+  CORRUPT_WAL,
+  CORRUPT_SEGMENTS,
+  /** Damage to the manifest, or to snapshots and indexes. */
+  CORRUPT_LOG_METADATA,
+  CORRUPT_CONTROLLER,
+  FILL_DISK,
+  FILL_ALL_DISKS,
+  /** A node is cut off from the other nodes, while clients still reach it. */
+  ISOLATE,
+  /** Two storage nodes cannot reach each other, while both reach the third. */
+  CUT_LINK;
+
+  private static final Set<FaultKind> SANDBOX_KINDS =
+      EnumSet.of(FILL_DISK, FILL_ALL_DISKS, ISOLATE, CUT_LINK);
+
+  /** Returns whether the fault needs a {@link Sandbox}. */
+  public boolean needsSandbox() {
+    return SANDBOX_KINDS.contains(this);
+  }
+}

@@ -1,0 +1,277 @@
+package io.onelog.systemtests.fault.load;
+
+import static org.awaitility.Awaitility.await;
+
+import io.onelog.core.HostPort;
+import io.onelog.systemtests.client.Program;
+import io.onelog.systemtests.cluster.LocalCluster;
+import io.onelog.systemtests.fault.history.Event;
+import io.onelog.systemtests.fault.history.Event.LoadStopped;
+import io.onelog.systemtests.fault.history.Event.Read;
+import io.onelog.systemtests.fault.history.Event.ScanEnded;
+import io.onelog.systemtests.fault.history.Event.Stalled;
+import io.onelog.systemtests.fault.history.History;
+import io.onelog.systemtests.fault.history.Message;
+import io.onelog.systemtests.fault.history.Message.Series;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * The clients of a fault test: devices, an idempotent producer of their commands, a consumer group
+ * with fixed members, a group whose member keeps restarting, and queries for the latest and the
+ * committed offsets. The streams must be empty at the start.
+ */
+public final class Load implements AutoCloseable {
+  public static final String READINGS = "readings";
+  public static final String COMMANDS = "commands";
+  static final List<String> STREAMS = List.of(READINGS, COMMANDS);
+
+  private static final String STABLE_GROUP = "stable";
+  private static final String RESTARTING_GROUP = "restarting";
+  private static final Duration STABLE_SESSION_TIMEOUT = Duration.ofSeconds(45);
+  private static final Duration RESTARTING_SESSION_TIMEOUT = Duration.ofSeconds(6);
+  private static final Duration RESTART_INTERVAL = Duration.ofSeconds(4);
+  private static final Duration READING_INTERVAL = Duration.ofMillis(25);
+  private static final Duration COMMAND_INTERVAL = Duration.ofMillis(100);
+  private static final Duration QUERY_INTERVAL = Duration.ofMillis(100);
+
+  private interface Cycle {
+    void run() throws InterruptedException;
+  }
+
+  private final History history;
+  private final KafkaSettings settings;
+  private final KafkaRecorder recorder;
+  private final Progress progress = new Progress(List.of(STABLE_GROUP, RESTARTING_GROUP));
+  private final List<LoadDevice> devices = new ArrayList<>();
+  private final List<TopicPartition> shards = new ArrayList<>();
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile boolean isWriting = true;
+  private volatile boolean isRunning = true;
+
+  public Load(String bootstrapServers, History history) {
+    this.history = history;
+    settings = new KafkaSettings(bootstrapServers);
+    recorder = new KafkaRecorder(history);
+    history.addListener(progress::applyEvent);
+  }
+
+  /** Starts the clients and waits for their progress. A gateway's index is its node id. */
+  public void start(List<HostPort> gateways, int deviceCount, long seed) throws Exception {
+    createGroups();
+    startStableGroup();
+    startRestartingGroup();
+    startQueries();
+    Random random = new Random(seed);
+    for (int index = 0; index < deviceCount; index++) {
+      LoadDevice device = new LoadDevice(index, gateways, history, random.nextLong());
+      devices.add(device);
+      device.start();
+      startLoop(READING_INTERVAL, () -> device.runCycle(isWriting), () -> {});
+    }
+    startCommands();
+    awaitProgress();
+  }
+
+  /**
+   * Waits until a new message of every series is acknowledged and has reached all of its readers.
+   */
+  public void awaitProgress() {
+    progress.awaitObservers(1);
+  }
+
+  /** Stops the writers and waits until every reader has received what they sent. */
+  public void drain() {
+    isWriting = false;
+    history.record(new LoadStopped());
+    progress.awaitObservers(0);
+  }
+
+  /** Reads both streams from offset 0 to their current end. */
+  public void scanLog(String reader) {
+    try (KafkaConsumer<String, byte[]> consumer =
+        settings.createConsumer(Map.of("max.poll.records", 100_000))) {
+      consumer.assign(shards);
+      shards.forEach(shard -> consumer.seek(shard, 0));
+      Map<TopicPartition, Long> endOffsets = consumer.endOffsets(shards);
+      await("the end of the log for " + reader)
+          .atMost(LocalCluster.TIMEOUT)
+          .pollInSameThread()
+          .pollInterval(Duration.ofMillis(1))
+          .until(
+              () -> {
+                recorder.pollRecords(consumer, reader, reader);
+                return shards.stream()
+                    .allMatch(shard -> consumer.position(shard) >= endOffsets.get(shard));
+              });
+    }
+  }
+
+  /** Reads the commands with a new {@code kcat} process that knows only {@code broker}. */
+  public void scanWithKcat(String reader, HostPort broker)
+      throws IOException, InterruptedException {
+    for (String line :
+        Program.run(
+            "kcat -C -b %s -t %s -o beginning -e -f %%p,%%o,%%k,%%s\\n"
+                .formatted(broker, COMMANDS))) {
+      String[] fields = line.split(",", 4);
+      Message message =
+          Message.decode(
+              new Series(COMMANDS, fields[2]), fields[3].getBytes(StandardCharsets.UTF_8));
+      history.record(
+          new Read(
+              reader,
+              reader,
+              new TopicPartition(COMMANDS, Integer.parseInt(fields[0])),
+              Long.parseLong(fields[1]),
+              message));
+    }
+    history.record(new ScanEnded(reader, COMMANDS));
+  }
+
+  /** Stops every client. Scans remain possible. */
+  @Override
+  public void close() throws IOException {
+    isRunning = false;
+    for (LoadDevice device : devices) {
+      device.close();
+    }
+    await("exit of the client threads")
+        .atMost(LocalCluster.TIMEOUT)
+        .until(() -> threads.stream().noneMatch(Thread::isAlive));
+  }
+
+  /** Commits offset 0 for both groups, so that a missing offset is always an error. */
+  private void createGroups() throws InterruptedException, ExecutionException {
+    try (Admin admin = settings.createAdmin()) {
+      admin
+          .describeTopics(STREAMS)
+          .allTopicNames()
+          .get()
+          .forEach(
+              (name, topic) ->
+                  topic
+                      .partitions()
+                      .forEach(shard -> shards.add(new TopicPartition(name, shard.partition()))));
+      Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+      shards.forEach(shard -> offsets.put(shard, new OffsetAndMetadata(0)));
+      admin.alterConsumerGroupOffsets(STABLE_GROUP, offsets).all().get();
+      admin.alterConsumerGroupOffsets(RESTARTING_GROUP, offsets).all().get();
+    }
+  }
+
+  private void startStableGroup() {
+    List<GroupMember> members =
+        Stream.of("stable-0", "stable-1")
+            .map(
+                name ->
+                    new GroupMember(name, STABLE_GROUP, STABLE_SESSION_TIMEOUT, settings, recorder))
+            .toList();
+    members.forEach(member -> startLoop(Duration.ZERO, member::runCycle, member::close));
+    await("an assignment for each member of " + STABLE_GROUP)
+        .atMost(LocalCluster.TIMEOUT)
+        .until(
+            () ->
+                members.stream().allMatch(member -> member.getAssignedShardCount() > 0)
+                    && members.stream().mapToInt(GroupMember::getAssignedShardCount).sum()
+                        == shards.size());
+    members.forEach(GroupMember::forbidRebalances);
+  }
+
+  private void startRestartingGroup() {
+    AtomicInteger memberCount = new AtomicInteger();
+    startLoop(
+        Duration.ZERO,
+        () -> runRestartingMember("restarting-" + memberCount.getAndIncrement()),
+        () -> {});
+  }
+
+  private void runRestartingMember(String name) {
+    try (GroupMember member =
+        new GroupMember(name, RESTARTING_GROUP, RESTARTING_SESSION_TIMEOUT, settings, recorder)) {
+      while (isRunning && member.getAssignedShardCount() == 0) {
+        member.runCycle();
+      }
+      long startNanos = System.nanoTime();
+      while (isRunning && System.nanoTime() - startNanos < RESTART_INTERVAL.toNanos()) {
+        member.runCycle();
+      }
+    }
+  }
+
+  private void startQueries() {
+    KafkaConsumer<String, byte[]> latest = settings.createConsumer(Map.of());
+    startLoop(
+        QUERY_INTERVAL,
+        () ->
+            recorder.queryOffsets(
+                Event.LATEST_OFFSET,
+                shards,
+                () -> latest.endOffsets(shards, KafkaSettings.REQUEST_TIMEOUT)),
+        latest::close);
+    KafkaConsumer<String, byte[]> committed =
+        settings.createConsumer(Map.of("group.id", STABLE_GROUP));
+    startLoop(
+        QUERY_INTERVAL,
+        () -> recorder.queryOffsets(STABLE_GROUP, shards, () -> fetchCommittedOffsets(committed)),
+        committed::close);
+  }
+
+  private Map<TopicPartition, Long> fetchCommittedOffsets(KafkaConsumer<String, byte[]> consumer) {
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    consumer
+        .committed(Set.copyOf(shards), KafkaSettings.REQUEST_TIMEOUT)
+        .forEach((shard, offset) -> offsets.put(shard, offset == null ? -1 : offset.offset()));
+    return offsets;
+  }
+
+  private void startCommands() {
+    KafkaProducer<String, byte[]> producer = settings.createProducer();
+    AtomicLong nextSequence = new AtomicLong();
+    Cycle sendCommands =
+        () -> {
+          if (isWriting) {
+            long sequence = nextSequence.getAndIncrement();
+            devices.forEach(
+                device ->
+                    recorder.sendMessage(
+                        producer, new Message(new Series(COMMANDS, device.getId()), sequence)));
+          }
+        };
+    startLoop(COMMAND_INTERVAL, sendCommands, () -> producer.close(KafkaSettings.REQUEST_TIMEOUT));
+  }
+
+  private void startLoop(Duration interval, Cycle cycle, Runnable onStop) {
+    threads.add(
+        Thread.ofPlatform()
+            .daemon()
+            .start(
+                () -> {
+                  try {
+                    while (isRunning) {
+                      cycle.run();
+                      Thread.sleep(interval);
+                    }
+                    onStop.run();
+                  } catch (InterruptedException | RuntimeException e) {
+                    history.record(new Stalled("a client thread failed with " + e));
+                  }
+                }));
+  }
+}
