@@ -19,7 +19,10 @@ public record MqttConfig(ClientLimits client, Capacity capacity, Timeouts timeou
    * @param maxTopicLevels the most levels in a topic name or topic filter
    * @param receiveMaximum the most unfinished QoS 1 and 2 publishes of a connection; an MQTT 3.1.1
    *     client, which cannot be told, is slowed down instead of disconnected
-   * @param topicAliasMaximum the highest topic alias
+   * @param topicAliasMaximum the highest topic alias. An alias saves the topic's bytes in each
+   *     PUBLISH. It is 0 by default, because Paho Java 1.2.5 resends a PUBLISH with the alias of an
+   *     earlier connection and can then never resume its session. Raise it if no client does that;
+   *     see journal/12-fault-audit.md.
    * @param maxKeepAliveSeconds replaces an MQTT 5 client's keep-alive if that is longer or 0
    */
   public record ClientLimits(
@@ -32,7 +35,7 @@ public record MqttConfig(ClientLimits client, Capacity capacity, Timeouts timeou
       int topicAliasMaximum,
       int maxKeepAliveSeconds) {
     public static final ClientLimits DEFAULT =
-        new ClientLimits((1 << 20) + (64 << 10), 128 << 10, 256, 4096, 64, 1024, 16, 1800);
+        new ClientLimits((1 << 20) + (64 << 10), 128 << 10, 256, 4096, 64, 1024, 0, 1800);
 
     public ClientLimits {
       requireRange("receiveMaximum", receiveMaximum, 1, MAX_UNSIGNED_SHORT);
