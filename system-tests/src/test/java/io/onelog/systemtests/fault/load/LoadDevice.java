@@ -1,5 +1,7 @@
 package io.onelog.systemtests.fault.load;
 
+import io.onelog.systemtests.cluster.LocalCluster;
+import static org.awaitility.Awaitility.await;
 import io.onelog.core.HostPort;
 import io.onelog.systemtests.client.MqttLibrary;
 import io.onelog.systemtests.fault.history.Event.Subscribed;
@@ -45,7 +47,7 @@ final class LoadDevice implements AutoCloseable {
 
   /** Connects and subscribes, and from then on has its connections cut. */
   void start() throws Exception {
-    client.ensureConnected();
+    await("the first connection of " + id).atMost(LocalCluster.TIMEOUT).ignoreExceptions().untilAsserted(client::ensureConnected);
     for (String stream : qos == 2 ? Load.STREAMS : List.of(Load.COMMANDS)) {
       Series series = new Series(stream, id);
       client.subscribe(series.getTopic(), qos);

@@ -24,7 +24,7 @@ final class Paho3Client implements ResumingClient {
   @Override
   public void ensureConnected() throws MqttException {
     if (!client.isConnected()) {
-      client.connect(options).waitForCompletion(LocalCluster.TIMEOUT.toMillis());
+      client.connect(options).waitForCompletion(CONNECT_WAIT_MILLIS);
     }
   }
 

@@ -28,7 +28,7 @@ final class Paho5Client implements ResumingClient, MqttCallback {
   @Override
   public void ensureConnected() throws MqttException {
     if (!client.isConnected()) {
-      client.connect(options).waitForCompletion(LocalCluster.TIMEOUT.toMillis());
+      client.connect(options).waitForCompletion(CONNECT_WAIT_MILLIS);
     }
   }
 

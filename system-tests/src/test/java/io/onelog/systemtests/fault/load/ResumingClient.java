@@ -11,6 +11,9 @@ interface ResumingClient {
   int RECONNECT_DELAY_MILLIS = 100;
   long SESSION_EXPIRY_SECONDS = 3600;
 
+  /** Paho may never complete the token of a connection that is cut just after CONNACK. */
+  long CONNECT_WAIT_MILLIS = 1000;
+
   static ResumingClient create(MqttLibrary library, String id, HostPort address) throws Exception {
     return switch (library) {
       case PAHO_3 -> new Paho3Client(id, address);
