@@ -121,7 +121,7 @@ public final class ClusterNode {
 
   /** Returns the id of the controller's leader in this node's view. */
   public int fetchControllerId() throws IOException, InterruptedException {
-    return fetchStatus().get("controllerId").asInt();
+    return fetchStatus().get("controller_id").asInt();
   }
 
   /** Returns whether this node leads every shard whose first replica it is. */
