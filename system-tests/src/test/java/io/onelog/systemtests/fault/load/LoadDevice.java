@@ -1,9 +1,10 @@
 package io.onelog.systemtests.fault.load;
 
-import io.onelog.systemtests.cluster.LocalCluster;
 import static org.awaitility.Awaitility.await;
+
 import io.onelog.core.HostPort;
 import io.onelog.systemtests.client.MqttLibrary;
+import io.onelog.systemtests.cluster.LocalCluster;
 import io.onelog.systemtests.fault.history.Event.Subscribed;
 import io.onelog.systemtests.fault.history.History;
 import io.onelog.systemtests.fault.history.Message;
@@ -47,7 +48,10 @@ final class LoadDevice implements AutoCloseable {
 
   /** Connects and subscribes, and from then on has its connections cut. */
   void start() throws Exception {
-    await("the first connection of " + id).atMost(LocalCluster.TIMEOUT).ignoreExceptions().untilAsserted(client::ensureConnected);
+    await("the first connection of " + id)
+        .atMost(LocalCluster.TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(client::ensureConnected);
     for (String stream : qos == 2 ? Load.STREAMS : List.of(Load.COMMANDS)) {
       Series series = new Series(stream, id);
       client.subscribe(series.getTopic(), qos);
