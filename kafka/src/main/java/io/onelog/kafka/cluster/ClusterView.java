@@ -74,6 +74,18 @@ public final class ClusterView {
         .toList();
   }
 
+  /**
+   * Picks the node that an isolated node names in its own stead. A client that can reach that node
+   * learns the majority's metadata there; a client that cannot asks again and comes back.
+   */
+  public int pickOtherBrokerId() {
+    List<Broker> others =
+        getBrokers().stream().filter(broker -> broker.id() != getNodeId()).toList();
+    return others.isEmpty()
+        ? getNodeId()
+        : others.get(loop.getRandom().nextInt(others.size())).id();
+  }
+
   public @Nullable Broker findBroker(int nodeId) {
     NodeInfo node = getMetadata().getNode(nodeId);
     return node == null ? null : Broker.fromNode(node);

@@ -9,7 +9,6 @@ import io.onelog.metadata.StreamInfo;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.random.RandomGenerator;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
@@ -30,12 +29,10 @@ public final class MetadataHandler {
 
   private final ClusterView cluster;
   private final ShardResolver shards;
-  private final RandomGenerator random;
 
-  public MetadataHandler(ClusterView cluster, ShardResolver shards, RandomGenerator random) {
+  public MetadataHandler(ClusterView cluster, ShardResolver shards) {
     this.cluster = cluster;
     this.shards = shards;
-    this.random = random;
   }
 
   public void registerApis(ApiRegistry registry) {
@@ -47,7 +44,7 @@ public final class MetadataHandler {
   private void handleMetadata(Request request, MetadataRequestData body) {
     List<Broker> brokers = cluster.getBrokers();
     // Any broker forwards administrative requests, so each names itself unless it is isolated.
-    int controllerId = cluster.isIsolated() ? pickOtherBrokerId(brokers) : cluster.getNodeId();
+    int controllerId = cluster.isIsolated() ? cluster.pickOtherBrokerId() : cluster.getNodeId();
     MetadataResponseData response =
         new MetadataResponseData()
             .setClusterId(cluster.getMetadata().getClusterId())
@@ -84,16 +81,6 @@ public final class MetadataHandler {
     }
     streamsById.values().forEach(stream -> response.topics().add(describeTopic(stream, aliasId)));
     request.respond(response);
-  }
-
-  /**
-   * Picks the node that an isolated node names in its own stead. A client that can reach that node
-   * learns the majority's metadata there; a client that cannot asks again and comes back.
-   */
-  private int pickOtherBrokerId(List<Broker> brokers) {
-    List<Broker> others =
-        brokers.stream().filter(broker -> broker.id() != cluster.getNodeId()).toList();
-    return others.isEmpty() ? cluster.getNodeId() : others.get(random.nextInt(others.size())).id();
   }
 
   private MetadataResponseTopic describeUnknownTopic(

@@ -30,6 +30,8 @@ import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssi
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The state machine of one classic group. Protocols, subscriptions and assignments are opaque, so
@@ -49,6 +51,8 @@ final class Group {
   private static final int TAKEOVER_TIMEOUT_COUNT = 2;
 
   private static final int MAX_MEMBER_ID_PREFIX_LENGTH = 128;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Group.class);
 
   private final Environment environment;
   private final GroupConfig config;
@@ -269,6 +273,13 @@ final class Group {
     // The leader of a stable group rejoins to request a rebalance, such as for a new topic.
     boolean isLeader = member.getId().equals(leaderId);
     if (changed || state == PREPARING_REBALANCE || (state == STABLE && isLeader)) {
+      if (state == STABLE) {
+        LOG.info(
+            "memberId={} rebalances groupId={}: {}",
+            member.getId(),
+            attempt.body().groupId(),
+            attempt.body().reason());
+      }
       rebalance();
     } else {
       sendGeneration(member, describeGeneration(member));

@@ -7,6 +7,7 @@ import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.metadata.GroupInfo;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A group belongs to the live broker with the greatest hash of (group id, node id), so a node
  * that fails or returns moves only its own groups. Two nodes may briefly both act for a group; the
  * controller's compare-and-set lets only one of them save a generation. An isolated node acts for
- * every group, but only confirms the last saved generation.
+ * every group, but only confirms the last saved generation. After refusing anything else it names
+ * another coordinator once, because a client asks the node that it is already connected to and
+ * would otherwise never find the majority.
  */
 public final class GroupCoordinator {
   /** A longer gap between timeout checks means that this process was paused. */
@@ -34,6 +37,7 @@ public final class GroupCoordinator {
   private final GroupConfig config;
   private final ClusterView cluster;
   private final Map<String, Group> groupsById = new LinkedHashMap<>();
+  private final Set<String> refusedGroupIds = new HashSet<>();
   private List<Broker> candidates = List.of();
   private boolean isolated;
   private long lastCheckNanos;
@@ -52,7 +56,7 @@ public final class GroupCoordinator {
   public void registerApis(ApiRegistry registry, ErrorCounter errors) {
     new MembershipHandler(this, config, errors).registerApis(registry);
     new OffsetCommitHandler(this, config, cluster, errors).registerApis(registry);
-    new OffsetFetchHandler(cluster, errors).registerApis(registry);
+    new OffsetFetchHandler(this, cluster, errors).registerApis(registry);
     new GroupAdminHandler(this, cluster, errors).registerApis(registry);
   }
 
@@ -75,7 +79,24 @@ public final class GroupCoordinator {
     }
   }
 
-  @Nullable Broker findCoordinator(String groupId) {
+  /** Returns the answer to FindCoordinator. */
+  @Nullable Broker advertiseCoordinator(String groupId) {
+    return refusedGroupIds.remove(groupId)
+        ? cluster.findBroker(cluster.pickOtherBrokerId())
+        : findCoordinator(groupId);
+  }
+
+  /** Notes that a request for the group was refused for lack of the controller. */
+  void recordRefusal(String groupId) {
+    if (isolated && groupId.length() <= MembershipHandler.MAX_GROUP_ID_LENGTH) {
+      if (refusedGroupIds.size() >= config.maxGroups()) {
+        refusedGroupIds.clear();
+      }
+      refusedGroupIds.add(groupId);
+    }
+  }
+
+  private @Nullable Broker findCoordinator(String groupId) {
     Broker best = null;
     int bestScore = 0;
     for (Broker broker : candidates) {
@@ -100,7 +121,11 @@ public final class GroupCoordinator {
 
   /** Checks that this node may change the group. */
   Errors checkWritable(String groupId) {
-    return isolated ? Errors.COORDINATOR_NOT_AVAILABLE : checkReadable(groupId);
+    if (isolated) {
+      recordRefusal(groupId);
+      return Errors.COORDINATOR_NOT_AVAILABLE;
+    }
+    return checkReadable(groupId);
   }
 
   /**
@@ -164,6 +189,7 @@ public final class GroupCoordinator {
             .filter(broker -> !isolated || broker.id() == cluster.getNodeId())
             .toList();
     if (isolated != wasIsolated || !candidates.equals(previous)) {
+      refusedGroupIds.clear();
       unloadGroups((groupId, _) -> isolated != wasIsolated || !isCoordinator(groupId));
     }
   }

@@ -25,7 +25,7 @@ final class MembershipHandler {
   private static final byte GROUP_KEY_TYPE = 0;
   private static final int FIRST_VERSION_WITH_KEY_LIST = 4;
   private static final int FIRST_VERSION_WITH_MEMBER_LIST = 3;
-  private static final int MAX_GROUP_ID_LENGTH = 1_024;
+  static final int MAX_GROUP_ID_LENGTH = 1_024;
 
   private final GroupCoordinator coordinator;
   private final GroupConfig config;
@@ -72,7 +72,7 @@ final class MembershipHandler {
           .setErrorCode(errors.recordError(Errors.CLUSTER_AUTHORIZATION_FAILED))
           .setErrorMessage("Onelog does not support transactions; remove transactional.id");
     }
-    Broker broker = coordinator.findCoordinator(key);
+    Broker broker = coordinator.advertiseCoordinator(key);
     return broker == null
         ? result.setErrorCode(errors.recordError(Errors.COORDINATOR_NOT_AVAILABLE))
         : result.setNodeId(broker.id()).setHost(broker.host()).setPort(broker.port());

@@ -31,17 +31,19 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Serves OffsetFetch on any node. A barrier first brings the local copy up to date. An isolated
- * node answers with the offsets that it has, but never claims that an offset is absent, because the
- * consumer would then reset its position and could skip records.
+ * node refuses, because a majority may have committed later offsets, and the consumer would then
+ * process records again.
  */
 final class OffsetFetchHandler {
   private static final int FIRST_VERSION_WITH_GROUP_LIST = 8;
   private static final CommittedOffset NO_OFFSET = new CommittedOffset(-1, -1, "");
 
+  private final GroupCoordinator coordinator;
   private final ClusterView cluster;
   private final ErrorCounter errors;
 
-  OffsetFetchHandler(ClusterView cluster, ErrorCounter errors) {
+  OffsetFetchHandler(GroupCoordinator coordinator, ClusterView cluster, ErrorCounter errors) {
+    this.coordinator = coordinator;
     this.cluster = cluster;
     this.errors = errors;
   }
@@ -78,7 +80,6 @@ final class OffsetFetchHandler {
     GroupInfo group = cluster.getClient().getGroups().getGroup(query.groupId());
     Map<ShardId, CommittedOffset> offsets = group == null ? Map.of() : group.offsets();
     OffsetFetchResponseGroup result = new OffsetFetchResponseGroup().setGroupId(query.groupId());
-    boolean areAllPresent = group != null;
     for (Map.Entry<String, Set<Integer>> topic : listPartitions(query, offsets).entrySet()) {
       OffsetFetchResponseTopics topicResult =
           new OffsetFetchResponseTopics().setName(topic.getKey());
@@ -86,11 +87,11 @@ final class OffsetFetchHandler {
       for (int index : topic.getValue()) {
         ShardId shardId = cluster.findShardId(topic.getKey(), index);
         CommittedOffset offset = shardId == null ? null : offsets.get(shardId);
-        areAllPresent &= offset != null;
         topicResult.partitions().add(describeOffset(index, requireNonNullElse(offset, NO_OFFSET)));
       }
     }
-    if (!isCurrent && !(areAllPresent && cluster.isIsolated())) {
+    if (!isCurrent) {
+      coordinator.recordRefusal(query.groupId());
       short errorCode = errors.recordError(Errors.COORDINATOR_NOT_AVAILABLE);
       result.setErrorCode(errorCode);
       for (OffsetFetchResponseTopics topic : result.topics()) {

@@ -107,8 +107,7 @@ class ReadsWithoutQuorumTest {
 
     assertThat(member.heartbeatFor(GroupClient.SESSION_TIMEOUT.multipliedBy(3)))
         .isEqualTo(Errors.NONE);
-    assertThat(member.fetchOffset(0).committedOffset()).isEqualTo(1);
-    assertError(member.fetchOffset(1).errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
+    assertError(member.fetchOffset(0).errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
     assertThat(member.commitOffset(2)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
     assertError(member.join().errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
     member.setGeneration(member.getGeneration() + 1);
@@ -140,6 +139,23 @@ class ReadsWithoutQuorumTest {
     MetadataResponseTopic topic = describeTopic(cluster.connect(shard.replicas().get(2)), TOPIC);
 
     assertError(topic.partitions().getFirst().errorCode(), Errors.LEADER_NOT_AVAILABLE);
+  }
+
+  @Test
+  void shouldNameAnotherCoordinatorOnceAfterEachRefusal() {
+    keepOnlyReplica(0);
+    member.connectVia(survivorId);
+
+    for (Runnable request :
+        List.<Runnable>of(
+            member::join, () -> member.commitOffset(2), () -> member.fetchOffset(0))) {
+      request.run();
+
+      assertThat(GroupClient.findCoordinator(cluster, survivorId))
+          .isNotEqualTo(survivorId)
+          .isNotNegative();
+      assertThat(GroupClient.findCoordinator(cluster, survivorId)).isEqualTo(survivorId);
+    }
   }
 
   @Test
