@@ -43,6 +43,9 @@ final class GroupMember implements ConsumerRebalanceListener, AutoCloseable {
                 group,
                 "session.timeout.ms",
                 (int) sessionTimeout.toMillis(),
+                // This is also the timeout of a JoinGroup whose coordinator has lost power.
+                "max.poll.interval.ms",
+                (int) sessionTimeout.multipliedBy(2).toMillis(),
                 "heartbeat.interval.ms",
                 500));
     consumer.subscribe(Load.STREAMS, this);

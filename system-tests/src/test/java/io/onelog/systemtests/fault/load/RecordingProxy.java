@@ -95,6 +95,10 @@ final class RecordingProxy implements AutoCloseable {
       while (recordPacket(link, isFromDevice, packet)) {
         destination.getOutputStream().write(packet.bytes());
         packet = MqttPacket.readFrom(input);
+        if (isFromDevice && packet.getType() == MqttPacket.Type.CONNECT) {
+          // Paho may send the CONNECT of an abandoned attempt, which a broker must refuse.
+          closeLink(link, true, "the device sent a second CONNECT");
+        }
       }
     } catch (IOException e) {
       closeLink(link, false, e + (isFromDevice ? " from the device" : " from the broker"));
