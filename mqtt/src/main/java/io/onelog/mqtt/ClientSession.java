@@ -5,7 +5,6 @@ import static io.onelog.mqtt.codec.ProtocolViolationException.createProtocolErro
 import io.onelog.mqtt.codec.DisconnectPacket;
 import io.onelog.mqtt.codec.PacketType;
 import io.onelog.mqtt.codec.ProtocolVersion;
-import io.onelog.mqtt.codec.ProtocolViolationException;
 import io.onelog.mqtt.codec.ReasonCode;
 import io.onelog.mqtt.codec.SubscribePacket;
 import io.onelog.mqtt.codec.UnsubscribePacket;
@@ -15,7 +14,6 @@ import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionInfo;
 import io.onelog.session.SessionListener;
 import io.onelog.session.SubscribeResult;
-import io.onelog.session.Subscription;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates between one connection's packets and its session, from admission to the close. */
 final class ClientSession implements SessionListener {
-  private static final String SHARED_FILTER_PREFIX = "$share/";
 
   private final GatewayContext context;
   private final ClientConnection connection;
@@ -158,14 +155,7 @@ final class ClientSession implements SessionListener {
 
   /** Later publishes wait for SUBACK, so a client that does not wait still gets its responses. */
   private void subscribe(SubscribePacket packet) {
-    for (Subscription subscription : packet.subscriptions()) {
-      if (output.getVersion() == ProtocolVersion.MQTT_5
-          && subscription.filter().startsWith(SHARED_FILTER_PREFIX)) {
-        throw new ProtocolViolationException(
-            ReasonCode.SHARED_SUBSCRIPTIONS_NOT_SUPPORTED,
-            "shared subscriptions are not supported");
-      }
-    }
+
     connection.suspend();
     handle.subscribe(packet.subscriptions(), results -> sendSubAck(packet, results));
   }
@@ -177,7 +167,6 @@ final class ClientSession implements SessionListener {
           switch (results.get(i)) {
             case GRANTED -> ReasonCode.fromGrantedQos(packet.subscriptions().get(i).qos());
             case QUOTA_EXCEEDED -> ReasonCode.QUOTA_EXCEEDED;
-            case SHARED_NOT_SUPPORTED -> ReasonCode.SHARED_SUBSCRIPTIONS_NOT_SUPPORTED;
           });
     }
     output.sendReply(context.encoder.encodeSubAck(output.getVersion(), packet.packetId(), reasons));

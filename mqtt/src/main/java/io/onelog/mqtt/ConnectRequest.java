@@ -9,7 +9,6 @@ import io.onelog.mqtt.codec.ProtocolViolationException;
 import io.onelog.mqtt.codec.ReasonCode;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.SessionInfo;
-import io.onelog.session.Will;
 import java.util.HexFormat;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -32,11 +31,7 @@ record ConnectRequest(ConnectPacket packet, String clientId, int keepAliveSecond
       throw new ProtocolViolationException(
           ReasonCode.BAD_AUTHENTICATION_METHOD, "enhanced authentication is not supported");
     }
-    Will will = packet.will();
-    if (isVersion5 && will != null && will.message().retain()) {
-      throw new ProtocolViolationException(
-          ReasonCode.RETAIN_NOT_SUPPORTED, "retained messages are not supported");
-    }
+
     if (packet.clientId().isEmpty() && !isVersion5 && !packet.cleanStart()) {
       throw new ProtocolViolationException(
           ReasonCode.CLIENT_IDENTIFIER_NOT_VALID, "a persistent session needs a client id");

@@ -166,10 +166,7 @@ final class InboundPublisher implements PublishListener {
   private Publication decodePublication(ByteBuffer packet, int packetBytes) {
     PublishDecoder decoder = context.publishDecoder;
     Publication publication = decoder.decode(output.getVersion(), packet, packetBytes);
-    if (publication.isRetain() && isVersion5()) {
-      throw new ProtocolViolationException(
-          ReasonCode.RETAIN_NOT_SUPPORTED, "retained messages are not supported");
-    }
+
     if (decoder.getTopicAlias() != PublishDecoder.NO_TOPIC_ALIAS) {
       if (topicAliases == null) {
         topicAliases = new TopicAliases(context.config.client().topicAliasMaximum());

@@ -3,10 +3,8 @@ package io.onelog.mqtt;
 import static io.netty.handler.codec.mqtt.MqttProperties.ASSIGNED_CLIENT_IDENTIFIER;
 import static io.netty.handler.codec.mqtt.MqttProperties.MAXIMUM_PACKET_SIZE;
 import static io.netty.handler.codec.mqtt.MqttProperties.RECEIVE_MAXIMUM;
-import static io.netty.handler.codec.mqtt.MqttProperties.RETAIN_AVAILABLE;
 import static io.netty.handler.codec.mqtt.MqttProperties.SERVER_KEEP_ALIVE;
 import static io.netty.handler.codec.mqtt.MqttProperties.SESSION_EXPIRY_INTERVAL;
-import static io.netty.handler.codec.mqtt.MqttProperties.SHARED_SUBSCRIPTION_AVAILABLE;
 import static io.netty.handler.codec.mqtt.MqttProperties.TOPIC_ALIAS_MAXIMUM;
 import static io.onelog.mqtt.codec.NettyCodec.createConnect;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_3_1_1;
@@ -49,8 +47,6 @@ class ConnectTest {
             tuple(RECEIVE_MAXIMUM, GatewayFixture.RECEIVE_MAXIMUM),
             tuple(MAXIMUM_PACKET_SIZE, 2000),
             tuple(TOPIC_ALIAS_MAXIMUM, 2),
-            tuple(RETAIN_AVAILABLE, 0),
-            tuple(SHARED_SUBSCRIPTION_AVAILABLE, 0),
             tuple(ASSIGNED_CLIENT_IDENTIFIER, clientId),
             tuple(SERVER_KEEP_ALIVE, 600),
             tuple(SESSION_EXPIRY_INTERVAL, 3600));

@@ -30,7 +30,6 @@ class InvalidInputTest {
           too many levels,            30 08 0005 2f2f2f2f2f 00,               90
           empty topic,                30 03 0000 00,                          82
           packet id 0,                32 06 0001 61 0000 00,                  82
-          retain,                     31 04 0001 61 00,                       9A
           unknown property,           30 06 0001 61 02 7f00,                  81
           property of another packet, 30 07 0001 61 03 210001,                81
           repeated property,          30 08 0001 61 04 0100 0100,             82
@@ -47,7 +46,10 @@ class InvalidInputTest {
           reserved option bits,       82 07 0001 00 0001 61 40,               81
           retain handling 3,          82 07 0001 00 0001 61 30,               82
           subscription id 0,          82 09 0001 02 0b00 0001 61 00,          82
-          shared subscription,        82 10 0001 00 000a 2473686172652f672f61 00, 9E
+          shared and no-local,        82 10 0001 00 000a 2473686172652f672f61 04, 82
+          shared without a filter,    82 0e 0001 00 0008 2473686172652f67 00, 8F
+          shared without a name,      82 0f 0001 00 0009 2473686172652f2f61 00, 8F
+          wildcard in share name,     82 10 0001 00 000a 2473686172652f2b2f61 00, 8F
           UNSUBSCRIBE without filter, a2 03 0001 00,                          82
           PINGREQ with body,          c0 01 00,                               81
           packet of a server,         d0 00,                                  82
@@ -102,7 +104,6 @@ class InvalidInputTest {
           trailing byte,         MQTT_5, 10 0e 0004 4d515454 05 02 0000 00 0000 00, 81
           receive maximum 0,     MQTT_5, 10 10 0004 4d515454 05 02 0000 03 210000 0000, 82
           authentication method, MQTT_5, 10 11 0004 4d515454 05 02 0000 04 15000161 0000, 8C
-          retained will,         MQTT_5, 10 13 0004 4d515454 05 26 0000 00 0000 00 000161 0000, 9A
           wildcard in will,      MQTT_5, 10 13 0004 4d515454 05 06 0000 00 0000 00 000123 0000, 90
           """)
   void shouldRefuseInvalidConnect(

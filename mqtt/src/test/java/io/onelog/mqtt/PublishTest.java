@@ -221,9 +221,10 @@ class PublishTest {
     assertThat(fixture.publisher.getTopics()).containsExactly("a/1", "a/1", "a/2", "a/2");
   }
 
-  @Test
-  void shouldStoreRetainFlagOfVersion3() {
-    fixture.connect(MQTT_3_1_1).send(createPublish("a", 0, 0).retained(true).build());
+  @ParameterizedTest
+  @EnumSource
+  void shouldStoreRetainFlag(ProtocolVersion version) {
+    fixture.connect(version).send(createPublish("a", 0, 0).retained(true).build());
 
     assertThat(writes.getFirst().message().retain()).isTrue();
   }

@@ -52,7 +52,6 @@ final class StorageRole {
             messenger,
             metadata,
             replication,
-            streams.getPublishClient(),
             streams::createFenceClient,
             decompressor);
     kafka = new KafkaService(environment, modules.kafka(), metadata, replication, streams);

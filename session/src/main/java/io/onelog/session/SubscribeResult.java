@@ -6,8 +6,5 @@ public enum SubscribeResult {
   GRANTED,
 
   /** The session already has the maximum number of subscriptions. */
-  QUOTA_EXCEEDED,
-
-  /** The filter starts with {@code $share/}. */
-  SHARED_NOT_SUPPORTED
+  QUOTA_EXCEEDED
 }

@@ -174,4 +174,19 @@ class DeliveryTest {
     assertThat(device.deliveries.stream().map(Delivery::packetId).toList())
         .isEqualTo(IntStream.range(0, messageCount).mapToObj(n -> n % 65_535 + 1).toList());
   }
+
+  @Test
+  void shouldCountUnsentQos0EntriesAtDisconnect() {
+    device.subscribe("news", 0);
+    device.handle.setWritable(false);
+    cluster.settle();
+    cluster.publish("news", 0, "unsent");
+    cluster.settle();
+
+    device.disconnect();
+
+    assertThat(device.payloads).isEmpty();
+    assertThat(cluster.getCount("onelog.session.messages.dropped", "reason", "offline-qos0"))
+        .isOne();
+  }
 }

@@ -162,7 +162,7 @@ class SubscribeTest {
   }
 
   @Test
-  void shouldRefuseSharedSubscriptionsAndThoseBeyondLimit() {
+  void shouldRefuseSubscriptionsBeyondLimit() {
     Device limited = new Device(new SessionCluster(1, SessionCluster.TINY_CONFIG), "d1").connect(0);
     limited.subscribe("a", 1).subscribe("b", 1).subscribe("c", 1);
 
@@ -173,8 +173,8 @@ class SubscribeTest {
                 Subscription.of("e", 1),
                 Subscription.of("a", 2)))
         .containsExactly(
-            SubscribeResult.SHARED_NOT_SUPPORTED,
             SubscribeResult.GRANTED,
+            SubscribeResult.QUOTA_EXCEEDED,
             SubscribeResult.QUOTA_EXCEEDED,
             SubscribeResult.GRANTED);
   }

@@ -116,14 +116,15 @@ class WillTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 5, 15, 23, 25, 40})
-  void shouldPublishWillWheneverLeaderCrashes(int crashDelayMs) {
+  @ValueSource(ints = {0, 1, 2, 5, 15, 22, 23, 24, 25, 26, 40})
+  void shouldPublishWillOnceWheneverLeaderCrashes(int crashDelayMs) {
     connectWithWill(0);
     device.dropConnection();
     cluster.getSimulator().runFor(Duration.ofMillis(crashDelayMs));
     cluster.restartNode(cluster.getSessionShard("d1").getLeaderId());
     cluster.settle();
 
-    assertThat(wills).hasSizeBetween(1, 2);
+    assertThat(wills).hasSize(1);
+    assertThat(cluster.getStreams().getOpenSessions()).isEmpty();
   }
 }

@@ -9,7 +9,6 @@ import io.onelog.replication.ReplicaManager;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.ShardStateMachineFactory;
 import io.onelog.stream.client.FenceClient;
-import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.WriteDispatcher;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.shard.ProduceCallback;
@@ -45,11 +44,6 @@ public final class StreamService implements BatchProducer, ShardStateMachineFact
   @Override
   public void produce(ShardId shard, ByteBuffer batch, ProduceCallback callback) {
     server.produce(shard, batch, callback);
-  }
-
-  /** Returns the main loop's client, which publishes wills. */
-  public PublishClient getPublishClient() {
-    return dispatcher.getPublishClient();
   }
 
   /**

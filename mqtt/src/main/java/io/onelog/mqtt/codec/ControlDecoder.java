@@ -8,6 +8,7 @@ import static io.onelog.mqtt.codec.ProtocolViolationException.createMalformed;
 import static io.onelog.mqtt.codec.ProtocolViolationException.createProtocolError;
 
 import io.onelog.session.SessionHandle;
+import io.onelog.session.SharedFilter;
 import io.onelog.session.Subscription;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -127,6 +128,9 @@ public final class ControlDecoder {
     int retainHandling = options >>> RETAIN_HANDLING_SHIFT;
     if (qos == 3 || retainHandling == 3) {
       throw createProtocolError("qos=" + qos + " or retainHandling=" + retainHandling + " is 3");
+    }
+    if ((options & NO_LOCAL_FLAG) != 0 && SharedFilter.isShared(filter)) {
+      throw createProtocolError("a shared subscription has the no-local option");
     }
     return new Subscription(
         filter,

@@ -40,9 +40,7 @@ public final class PacketEncoder {
           .reset()
           .writeProperty(Property.RECEIVE_MAXIMUM, connAck.receiveMaximum())
           .writeProperty(Property.MAXIMUM_PACKET_SIZE, connAck.maxPacketBytes())
-          .writeProperty(Property.TOPIC_ALIAS_MAXIMUM, connAck.topicAliasMaximum())
-          .writeProperty(Property.RETAIN_AVAILABLE, 0)
-          .writeProperty(Property.SHARED_SUBSCRIPTION_AVAILABLE, 0);
+          .writeProperty(Property.TOPIC_ALIAS_MAXIMUM, connAck.topicAliasMaximum());
       if (connAck.assignedClientId() != null) {
         properties.writeProperty(Property.ASSIGNED_CLIENT_IDENTIFIER, connAck.assignedClientId());
       }

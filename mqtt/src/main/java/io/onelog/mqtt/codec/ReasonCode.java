@@ -22,9 +22,7 @@ public enum ReasonCode {
   RECEIVE_MAXIMUM_EXCEEDED(0x93),
   TOPIC_ALIAS_INVALID(0x94),
   PACKET_TOO_LARGE(0x95),
-  QUOTA_EXCEEDED(0x97),
-  RETAIN_NOT_SUPPORTED(0x9A),
-  SHARED_SUBSCRIPTIONS_NOT_SUPPORTED(0x9E);
+  QUOTA_EXCEEDED(0x97);
 
   /** Every reason code of this value or more reports a failure. */
   public static final int FIRST_FAILURE_VALUE = 0x80;

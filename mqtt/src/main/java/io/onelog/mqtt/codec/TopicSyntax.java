@@ -1,5 +1,6 @@
 package io.onelog.mqtt.codec;
 
+import io.onelog.session.SharedFilter;
 import io.onelog.stream.mapping.TopicFilter;
 import java.nio.ByteBuffer;
 
@@ -34,6 +35,10 @@ public record TopicSyntax(int maxTopicBytes, int maxTopicLevels) {
     if (!TopicFilter.isValid(filter)) {
       throw new ProtocolViolationException(
           ReasonCode.TOPIC_FILTER_INVALID, "topic filter has a misplaced wildcard");
+    }
+    if (SharedFilter.isShared(filter) && !SharedFilter.isValid(filter)) {
+      throw new ProtocolViolationException(
+          ReasonCode.TOPIC_FILTER_INVALID, "shared subscription is not $share/NAME/FILTER");
     }
     return filter;
   }

@@ -40,6 +40,7 @@ final class ClientConnection implements SessionHandle {
   /** Set from {@link #disconnect} on. */
   private Request.@Nullable Disconnect disconnectRequest;
 
+  private int subscribeCount;
   private boolean established;
   private boolean writable = true;
   private boolean hasNoLocalSubscription;
@@ -69,7 +70,7 @@ final class ClientConnection implements SessionHandle {
   public void subscribe(
       List<Subscription> subscriptions, Consumer<List<SubscribeResult>> callback) {
     addCall(
-        new Request.Subscribe(connectionId, List.copyOf(subscriptions)),
+        new Request.Subscribe(connectionId, ++subscribeCount, List.copyOf(subscriptions)),
         reply -> {
           Event.Subscribed subscribed = (Event.Subscribed) reply;
           hasNoLocalSubscription = subscribed.hasNoLocalSubscription();

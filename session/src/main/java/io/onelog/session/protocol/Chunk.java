@@ -1,10 +1,23 @@
 package io.onelog.session.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every requested record of a stream shard from {@code fromOffset} up to, but not including, {@code
  * nextOffset}, in log order.
+ *
+ * @param afterTopic for retained messages, which are in topic order: where the next read continues,
+ *     or null if none remains
  */
 public record Chunk(
-    int shardIndex, long fromOffset, long nextOffset, List<SourceMessage> messages) {}
+    int shardIndex,
+    long fromOffset,
+    long nextOffset,
+    List<SourceMessage> messages,
+    @Nullable String afterTopic) {
+  /** Creates a chunk of the log. */
+  public Chunk(int shardIndex, long fromOffset, long nextOffset, List<SourceMessage> messages) {
+    this(shardIndex, fromOffset, nextOffset, messages, null);
+  }
+}

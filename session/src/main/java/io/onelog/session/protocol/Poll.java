@@ -34,9 +34,16 @@ public record Poll(
    * @param hasFilter false if the node lacks the poll's filter and therefore did nothing
    * @param barrierOffsets for a barrier, an offset per shard of the poll that is above every record
    *     acknowledged before the poll was sent; otherwise empty
+   * @param retainedSlots the indexes in {@code barrierOffsets} of the shards that have retained
+   *     messages
    */
   @TypeId(411)
   public record Reply(
-      long pollId, int streamId, boolean hasFilter, long[] barrierOffsets, List<Chunk> chunks)
+      long pollId,
+      int streamId,
+      boolean hasFilter,
+      long[] barrierOffsets,
+      int[] retainedSlots,
+      List<Chunk> chunks)
       implements Message {}
 }

@@ -38,9 +38,10 @@ public sealed interface Request {
   record Disconnect(long connectionId, String clientId, boolean publishWill, long expirySeconds)
       implements Request {}
 
-  /** Answered by {@link Event.Subscribed}. */
+  /** Answered by {@link Event.Subscribed}. {@code callNumber} rises with each SUBSCRIBE, from 1. */
   @TypeId(4)
-  record Subscribe(long connectionId, List<Subscription> subscriptions) implements Request {}
+  record Subscribe(long connectionId, long callNumber, List<Subscription> subscriptions)
+      implements Request {}
 
   /** Answered by {@link Event.Unsubscribed}. */
   @TypeId(5)

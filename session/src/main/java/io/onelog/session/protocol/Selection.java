@@ -1,23 +1,40 @@
 package io.onelog.session.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Which records of a stream shard a read returns. A read may stop before {@code endOffset}.
  *
  * @param offsets if not empty, the only offsets to return, in ascending order
+ * @param retained if not null, the read returns retained messages below {@code endOffset} in topic
+ *     order, and not records of the log
  */
 public record Selection(
-    long fromOffset, long endOffset, long[] offsets, KeyFilter filter, int maxMessages) {
+    long fromOffset,
+    long endOffset,
+    long[] offsets,
+    KeyFilter filter,
+    int maxMessages,
+    @Nullable Retained retained) {
   private static final long[] ANY_OFFSET = {};
+
+  /** The retained messages that match {@code topicFilter} and sort behind {@code afterTopic}. */
+  public record Retained(String topicFilter, String afterTopic) {}
+
+  /** Selects the next {@code maxMessages} retained messages below {@code endOffset}. */
+  public static Selection ofRetained(Retained retained, long endOffset, int maxMessages) {
+    return new Selection(0, endOffset, ANY_OFFSET, KeyFilter.ALL_KEYS, maxMessages, retained);
+  }
 
   /** Selects the records at the ascending {@code offsets}. */
   public static Selection ofOffsets(long[] offsets) {
     long endOffset = offsets[offsets.length - 1] + 1;
-    return new Selection(offsets[0], endOffset, offsets, KeyFilter.ALL_KEYS, offsets.length);
+    return new Selection(offsets[0], endOffset, offsets, KeyFilter.ALL_KEYS, offsets.length, null);
   }
 
   /** Selects the first {@code maxMessages} records of a range that pass {@code filter}. */
   public static Selection ofRange(
       long fromOffset, long endOffset, KeyFilter filter, int maxMessages) {
-    return new Selection(fromOffset, endOffset, ANY_OFFSET, filter, maxMessages);
+    return new Selection(fromOffset, endOffset, ANY_OFFSET, filter, maxMessages, null);
   }
 }

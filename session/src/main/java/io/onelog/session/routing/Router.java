@@ -1,5 +1,6 @@
 package io.onelog.session.routing;
 
+import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
@@ -91,6 +92,20 @@ public final class Router {
    */
   public void requestBarrier(int streamId, Consumer<long[]> callback) {
     getPoller(streamId).requestBarrier(callback);
+  }
+
+  /**
+   * Returns the shards of a stream in which {@code filter} may match a retained message that
+   * routing has passed. The filter must have been reserved since before the stream's latest
+   * barrier.
+   */
+  public List<ShardId> listRetainedSources(StreamInterest interest, String filter) {
+    StreamPoller poller = getPoller(interest.getStreamId());
+    return interest
+        .streamKeyShards(filter)
+        .filter(poller::mayHaveRetained)
+        .mapToObj(index -> new ShardId(interest.getStreamId(), index))
+        .toList();
   }
 
   /** Repeats the polls that have timed out. */

@@ -3,8 +3,11 @@ package io.onelog.session.routing;
 import io.onelog.session.protocol.KeyFilter;
 import io.onelog.session.protocol.KeyHashes;
 import io.onelog.session.state.ActiveSubscription;
+import io.onelog.stream.mapping.KeyEncoding;
+import io.onelog.stream.mapping.Partitioner;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
@@ -61,6 +64,16 @@ public final class StreamInterest {
       session.countFilter(filter, StreamMatcher.splitLevels(filter), RESERVED, 1);
     }
     return session.getKeyFilter();
+  }
+
+  /** Returns the indexes of the shards that the keys of an overlapping {@code filter} hash to. */
+  IntStream streamKeyShards(String filter) {
+    String keyText = matcher.findKeyText(filter, StreamMatcher.splitLevels(filter));
+    return keyText == null
+        ? IntStream.range(0, shardCount)
+        : IntStream.of(
+            Partitioner.selectShard(
+                KeyEncoding.forTemplate(matcher.getTemplate()).decode(keyText), shardCount));
   }
 
   StreamMatcher getMatcher() {

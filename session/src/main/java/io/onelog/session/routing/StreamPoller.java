@@ -5,10 +5,13 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.Chunk;
 import io.onelog.session.protocol.Poll;
+import io.onelog.session.protocol.SourceMessage;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,6 +58,10 @@ final class StreamPoller {
   private final BarrierQueue barriers;
   private final CoalescingTimer pollTimer;
   private final Map<Endpoint, Source> sources = new TreeMap<>();
+
+  /** The shards that had retained messages at their last barrier, or were routed one since. */
+  private final BitSet retainedShards = new BitSet();
+
   private int[] leaderIds = {};
   private boolean retryScheduled;
 
@@ -71,6 +78,10 @@ final class StreamPoller {
   void requestBarrier(Consumer<long[]> callback) {
     barriers.addRequest(callback);
     pollTimer.request();
+  }
+
+  boolean mayHaveRetained(int shardIndex) {
+    return retainedShards.get(shardIndex);
   }
 
   /** Replaces the outstanding polls. Their replies are ignored from now on. */
@@ -129,6 +140,7 @@ final class StreamPoller {
     }
     source.poll = null;
     source.acknowledgedFilterVersion = reply.hasFilter() ? poll.filterVersion() : null;
+    trackRetainedShards(source, reply);
     context.chunkRouter().routeChunks(streamId, reply.chunks());
     for (int slot = 0; slot < reply.barrierOffsets().length; slot++) {
       barriers.setOffset(source.shardIndexes[slot], reply.barrierOffsets()[slot]);
@@ -141,6 +153,22 @@ final class StreamPoller {
     }
     barriers.completeBatchIfReady();
     context.targets().forEach(target -> target.onPositionsAdvanced(streamId));
+  }
+
+  private void trackRetainedShards(Source source, Poll.Reply reply) {
+    for (int slot = 0; slot < reply.barrierOffsets().length; slot++) {
+      if (reply.barrierOffsets()[slot] != Poll.NO_OFFSET) {
+        retainedShards.set(
+            source.shardIndexes[slot], Arrays.binarySearch(reply.retainedSlots(), slot) >= 0);
+      }
+    }
+    for (Chunk chunk : reply.chunks()) {
+      for (SourceMessage message : chunk.messages()) {
+        if (message.message().retain()) {
+          retainedShards.set(chunk.shardIndex());
+        }
+      }
+    }
   }
 
   private void retryLater(Source source) {

@@ -17,10 +17,10 @@ import io.onelog.session.shard.SessionMetrics;
 import io.onelog.session.shard.SessionShard;
 import io.onelog.session.shard.ShardContext;
 import io.onelog.session.shard.ShardLeader;
+import io.onelog.session.shard.ShareTransport;
 import io.onelog.session.source.SourceService;
 import io.onelog.session.source.UnreadRecordGuard;
 import io.onelog.session.state.SubscriptionIndex;
-import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -44,22 +44,19 @@ public final class SessionService {
   private final AtomicLong sessionCount = new AtomicLong();
   private final AtomicLong referenceCount = new AtomicLong();
 
-  /**
-   * Creates and starts the service.
-   *
-   * @param willClient a client on the main loop, which publishes wills
-   */
+  /** Creates and starts the service. */
   public SessionService(
       Environment environment,
       SessionConfig config,
       Messenger messenger,
       MetadataView metadataView,
       ReplicaManager replicas,
-      PublishClient willClient,
       ShardContext.FenceClientFactory fenceClients,
       Decompressor decompressor) {
     this.messenger = messenger;
     SubscriptionIndex index = new SubscriptionIndex();
+    ShareTransport shareTransport =
+        new ShareTransport(environment.loop(), messenger, metadataView, leaders);
     context =
         new ShardContext(
             environment.loop(),
@@ -69,7 +66,7 @@ public final class SessionService {
             new Router(environment.loop(), config, messenger, metadataView, index),
             new LogReader(environment, config, messenger, metadataView),
             new EventSender(environment.loop(), messenger),
-            willClient,
+            shareTransport,
             fenceClients);
     source =
         new SourceService(

@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What the leader knows, in memory only, about a session's connection on one channel. After a
  * failover it is rebuilt from the gateway's replay.
  */
-final class Attachment {
-  final Session session;
+final class Attachment extends InboxOwner {
   final GatewayChannel channel;
   final long connectionId;
   final int receiveMaximum;
@@ -29,14 +28,14 @@ final class Attachment {
 
   boolean writable = true;
   boolean readingPayloads;
-  boolean readingBacklog;
+
   boolean ended;
 
   /** Messages for unsent entries, by sequence. Owned by {@link MessageCache}; null if empty. */
   @Nullable Long2ObjectHashMap<SourceMessage> messages;
 
   Attachment(Session session, GatewayChannel channel, long connectionId, int receiveMaximum) {
-    this.session = session;
+    super(session);
     this.channel = channel;
     this.connectionId = connectionId;
     this.receiveMaximum = receiveMaximum;
@@ -44,6 +43,7 @@ final class Attachment {
   }
 
   /** Returns whether the connection still owns the session, and its channel is open. */
+  @Override
   boolean isActive() {
     return !ended && channel.isOpen();
   }

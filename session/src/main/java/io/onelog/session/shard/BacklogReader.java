@@ -1,5 +1,7 @@
 package io.onelog.session.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.ShardId;
 import io.onelog.replication.Replica;
 import io.onelog.session.protocol.Chunk;
@@ -12,9 +14,11 @@ import io.onelog.session.state.BacklogCursor;
 import io.onelog.session.state.DeliveryOptions;
 import io.onelog.session.state.InboxEntry;
 import io.onelog.session.state.Operation;
+import io.onelog.session.state.RetainedScan;
 import io.onelog.session.state.Session;
 import io.onelog.stream.mapping.TopicFilter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,24 +29,29 @@ import org.jspecify.annotations.Nullable;
  * Refills the inboxes of connected sessions from their own cursors, one source at a time in
  * rotation, until each cursor reaches the position of the shard and live routing takes over.
  */
-final class BacklogReader {
+final class BacklogReader<T extends InboxOwner> {
+  /** Takes the message of an entry that is about to be added, so that it need not be read again. */
+  interface MessageSink<T> {
+    void offerMessage(T owner, long sequence, SourceMessage message);
+  }
+
   private final ShardContext context;
   private final Replica replica;
   private final OperationLog log;
-  private final MessageCache cache;
+  private final MessageSink<T> cache;
   private final StreamCursors cursors;
   private final InboxPolicy policy;
-  private final Consumer<Attachment> onRefilled;
-  private final Set<Attachment> scheduled = new LinkedHashSet<>();
+  private final Consumer<T> onRefilled;
+  private final Set<T> scheduled = new LinkedHashSet<>();
 
   BacklogReader(
       ShardContext context,
       Replica replica,
       OperationLog log,
-      MessageCache cache,
+      MessageSink<T> cache,
       StreamCursors cursors,
       InboxPolicy policy,
-      Consumer<Attachment> onRefilled) {
+      Consumer<T> onRefilled) {
     this.context = context;
     this.replica = replica;
     this.log = log;
@@ -52,30 +61,39 @@ final class BacklogReader {
     this.onRefilled = onRefilled;
   }
 
-  void scheduleRefill(Attachment attachment) {
-    scheduled.add(attachment);
+  void scheduleRefill(T owner) {
+    scheduled.add(owner);
   }
 
   void resumeRefills() {
-    List<Attachment> due = List.copyOf(scheduled);
+    List<T> due = List.copyOf(scheduled);
     scheduled.clear();
-    due.stream().filter(Attachment::isActive).forEach(this::refillInbox);
+    due.stream().filter(InboxOwner::isActive).forEach(this::refillInbox);
   }
 
   /** Starts a read if the session has a backlog, its inbox has room and no read is running. */
-  void refillInbox(Attachment attachment) {
-    Session session = attachment.session;
-    if (attachment.readingBacklog || !policy.needsRefill(session)) {
+  void refillInbox(T owner) {
+    Session session = owner.session;
+    if (owner.readingBacklog || !policy.needsRefill(session)) {
       return;
     }
     BacklogCursor cursor = session.getBacklog().iterator().next();
     ShardId source = cursor.source();
     StreamInterest interest = context.router().getInterests().findInterest(source.streamId());
     if (interest == null || !replica.isWritable()) {
-      scheduleRefill(attachment);
+      scheduleRefill(owner);
       return;
     }
-    attachment.readingBacklog = true;
+    if (!cursor.retainedScans().isEmpty()) {
+      readRetained(owner, source, cursor.retainedScans().getFirst());
+      return;
+    }
+    if (cursor.offset() >= cursors.getPosition(source)) {
+      appendRefill(session, source, List.of(), cursor.offset());
+      refillInbox(owner);
+      return;
+    }
+    owner.readingBacklog = true;
     List<ActiveSubscription> subscriptions = session.getSubscriptions();
     KeyFilter filter = interest.createKeyFilter(subscriptions);
     // The read has no end offset, because the position moves on while it runs.
@@ -86,22 +104,83 @@ final class BacklogReader {
         .readRecords(
             source,
             selection,
-            attachment::isActive,
+            owner::isActive,
             chunk -> {
-              attachment.readingBacklog = false;
+              owner.readingBacklog = false;
               BacklogCursor current = session.findBacklogCursor(source);
               // A subscription added meanwhile may name keys that the read did not ask for.
               if (current != null
                   && current.offset() == chunk.fromOffset()
+                  && current.retainedScans().isEmpty()
                   && subscriptions.equals(session.getSubscriptions())) {
-                appendChunk(attachment, current, chunk);
+                appendChunk(owner, current, chunk);
               }
-              onRefilled.accept(attachment);
+              onRefilled.accept(owner);
             });
   }
 
-  private void appendChunk(Attachment attachment, BacklogCursor cursor, Chunk chunk) {
-    Session session = attachment.session;
+  private void readRetained(T owner, ShardId source, RetainedScan scan) {
+    owner.readingBacklog = true;
+    Selection selection =
+        Selection.ofRetained(
+            new Selection.Retained(scan.filter(), scan.afterTopic()),
+            scan.endOffset(),
+            policy.getFreeCount(owner.session));
+    context
+        .logReader()
+        .readRecords(
+            source,
+            selection,
+            owner::isActive,
+            chunk -> {
+              owner.readingBacklog = false;
+              BacklogCursor current = owner.session.findBacklogCursor(source);
+              if (current != null && current.retainedScans().indexOf(scan) == 0) {
+                appendRetained(owner, current, chunk);
+              }
+              onRefilled.accept(owner);
+            });
+  }
+
+  private void appendRetained(T owner, BacklogCursor cursor, Chunk chunk) {
+    Session session = owner.session;
+    ShardId source = cursor.source();
+    int count = Math.min(chunk.messages().size(), policy.getFreeCount(session));
+    if (count <= 0 && !chunk.messages().isEmpty()) {
+      return;
+    }
+    List<SourceMessage> messages = new ArrayList<>(chunk.messages().subList(0, Math.max(0, count)));
+    String afterTopic =
+        messages.size() < chunk.messages().size()
+            ? messages.getLast().message().topic()
+            : chunk.afterTopic();
+    // Payloads that the cache does not keep are read again in runs of ascending offsets.
+    messages.sort(Comparator.comparingLong(SourceMessage::offset));
+    List<ActiveSubscription> subscription =
+        List.of(
+            requireNonNull(session.findSubscription(cursor.retainedScans().getFirst().filter())));
+    List<InboxEntry> entries = new ArrayList<>();
+    for (SourceMessage message : messages) {
+      DeliveryOptions options = InboxPolicy.mergeSubscriptions(subscription, message.message());
+      if (options != null) {
+        cache.offerMessage(owner, session.getInbox().getEndSequence() + entries.size(), message);
+        entries.add(
+            new InboxEntry(
+                source,
+                message.offset(),
+                new DeliveryOptions(options.qos(), true, options.subscriptionIds()),
+                false));
+      }
+    }
+    log.appendOperation(
+        new Operation.RefillRetained(session.getSessionId(), source, entries, afterTopic));
+    if (cursor.offset() >= cursors.getPosition(source)) {
+      appendRefill(session, source, List.of(), cursor.offset());
+    }
+  }
+
+  private void appendChunk(T owner, BacklogCursor cursor, Chunk chunk) {
+    Session session = owner.session;
     ShardId source = cursor.source();
     long nextOffset = Math.min(chunk.nextOffset(), cursors.getPosition(source));
     long firstSequence = session.getInbox().getEndSequence();
@@ -114,10 +193,15 @@ final class BacklogReader {
       }
       DeliveryOptions options = matchSubscriptions(session, cursor, message);
       if (options != null) {
-        cache.offerMessage(attachment, firstSequence + entries.size(), message);
+        cache.offerMessage(owner, firstSequence + entries.size(), message);
         entries.add(new InboxEntry(source, message.offset(), options, false));
       }
     }
+    appendRefill(session, source, entries, nextOffset);
+  }
+
+  private void appendRefill(
+      Session session, ShardId source, List<InboxEntry> entries, long nextOffset) {
     // Whether the session has caught up is decided against the logged cursor.
     cursors.checkpointStream(source.streamId());
     log.appendOperation(new Operation.Refill(session.getSessionId(), source, entries, nextOffset));

@@ -21,6 +21,7 @@ final class ConnectHandler {
   private final SessionLifecycle lifecycle;
   private final WillPublisher wills;
   private final Dispatcher dispatcher;
+  private final ShareMembers members;
 
   ConnectHandler(
       ShardContext context,
@@ -29,7 +30,9 @@ final class ConnectHandler {
       AttachmentTable attachments,
       SessionLifecycle lifecycle,
       WillPublisher wills,
-      Dispatcher dispatcher) {
+      Dispatcher dispatcher,
+      ShareMembers members) {
+    this.members = members;
     this.context = context;
     this.state = state;
     this.log = log;
@@ -78,6 +81,7 @@ final class ConnectHandler {
             session, channel, request.connectionId(), request.receiveMaximum());
     attachment.established = true;
     dispatcher.restorePosition(attachment, request.nextSequence(), request.inFlightSequences());
+    members.requestReports(session);
   }
 
   void handleDisconnect(GatewayChannel channel, Request.Disconnect request) {
@@ -145,6 +149,7 @@ final class ConnectHandler {
         new Event.Connected(attachment.connectionId, info, session.hasNoLocalSubscription()));
     attachment.established = true;
     dispatcher.dispatchInbox(attachment);
+    members.requestReports(session);
   }
 
   private void sendClosed(GatewayChannel channel, long connectionId, CloseReason reason) {

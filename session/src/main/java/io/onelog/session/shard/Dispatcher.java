@@ -11,17 +11,20 @@ import io.onelog.session.state.DeliveryOptions;
 import io.onelog.session.state.Inbox;
 import io.onelog.session.state.InboxEntry;
 import io.onelog.session.state.Operation;
+import io.onelog.session.state.Session;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** Sends committed inbox entries to their connections in order, and records acknowledgments. */
 final class Dispatcher {
   private final ShardContext context;
   private final OperationLog log;
   private final MessageCache cache;
+  private final Consumer<Session> onEntryCompleted;
   private final PayloadReader payloads;
-  private final BacklogReader backlogs;
+  private final BacklogReader<Attachment> backlogs;
 
   Dispatcher(
       ShardContext context,
@@ -29,13 +32,16 @@ final class Dispatcher {
       OperationLog log,
       MessageCache cache,
       StreamCursors cursors,
-      InboxPolicy policy) {
+      InboxPolicy policy,
+      Consumer<Session> onEntryCompleted) {
+    this.onEntryCompleted = onEntryCompleted;
     this.context = context;
     this.log = log;
     this.cache = cache;
     payloads = new PayloadReader(context, log, cache, this::dispatchInbox);
     backlogs =
-        new BacklogReader(context, replica, log, cache, cursors, policy, this::dispatchAfterCommit);
+        new BacklogReader<>(
+            context, replica, log, cache::offerMessage, cursors, policy, this::dispatchAfterCommit);
   }
 
   /** Takes the {@code message} of the entry that was just added to the inbox. */
@@ -194,5 +200,6 @@ final class Dispatcher {
   private void completeEntry(Attachment attachment, long sequence) {
     log.appendOperation(
         new Operation.CompleteDelivery(attachment.session.getSessionId(), sequence));
+    onEntryCompleted.accept(attachment.session);
   }
 }

@@ -21,10 +21,12 @@ final class InboxRouter implements RouteTarget {
   private final InboxPolicy policy;
   private final AttachmentTable attachments;
   private final Dispatcher dispatcher;
+  private final ShareGroups groups;
 
   // The outcome of the record being routed.
   private final List<Operation.Recipient> recipients = new ArrayList<>();
   private final List<Long> overflowedSessionIds = new ArrayList<>();
+  private final List<Session> routedGroups = new ArrayList<>();
   private final List<Attachment> recipientAttachments = new ArrayList<>();
   private final List<Attachment> overflowedAttachments = new ArrayList<>();
 
@@ -35,7 +37,9 @@ final class InboxRouter implements RouteTarget {
       StreamCursors cursors,
       InboxPolicy policy,
       AttachmentTable attachments,
-      Dispatcher dispatcher) {
+      Dispatcher dispatcher,
+      ShareGroups groups) {
+    this.groups = groups;
     this.metrics = context.metrics();
     this.replica = replica;
     this.log = log;
@@ -80,6 +84,8 @@ final class InboxRouter implements RouteTarget {
       dispatcher.addRoutedMessage(attachment, message);
     }
     overflowedAttachments.forEach(dispatcher::scheduleRefill);
+    routedGroups.forEach(groups::onRouted);
+    routedGroups.clear();
     recipients.clear();
     overflowedSessionIds.clear();
     recipientAttachments.clear();
@@ -116,6 +122,8 @@ final class InboxRouter implements RouteTarget {
     Attachment attachment = attachments.findActiveAttachment(session);
     if (attachment != null) {
       (hasRoom ? recipientAttachments : overflowedAttachments).add(attachment);
+    } else if (session.isShareGroup()) {
+      routedGroups.add(session);
     }
   }
 }

@@ -9,6 +9,7 @@ import io.onelog.session.state.ShardState;
 import io.onelog.storage.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 
 /**
@@ -56,11 +57,25 @@ final class OperationLog {
    * the next operation that something waits for, or at the next tick.
    */
   void appendOperation(Operation operation) {
+    bufferOperation(operation);
+    flushIfLarge();
+  }
+
+  /** Appends {@code operations} to one entry, so that a failover keeps all of them or none. */
+  void appendOperations(List<Operation> operations) {
+    operations.forEach(this::bufferOperation);
+    flushIfLarge();
+  }
+
+  private void bufferOperation(Operation operation) {
     state.apply(operation);
     if (buffer.getSize() == 0) {
       buffer.writeByte(VERSION);
     }
     CODEC.write(buffer, operation);
+  }
+
+  private void flushIfLarge() {
     if (buffer.getSize() >= TARGET_ENTRY_BYTES) {
       flush();
     }

@@ -45,7 +45,9 @@ final class PayloadReader {
       if (entry != null
           && !entry.received()
           && entry.source().equals(source)
-          && !cache.hasMessage(attachment, sequence)) {
+          && !cache.hasMessage(attachment, sequence)
+          // Retained messages and shared subscriptions put offsets out of order.
+          && (offsets.isEmpty() || entry.offset() > offsets.getLong(offsets.size() - 1))) {
         sequences.addLong(sequence);
         offsets.addLong(entry.offset());
       }

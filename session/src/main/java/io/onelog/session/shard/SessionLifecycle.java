@@ -1,6 +1,8 @@
 package io.onelog.session.shard;
 
 import io.onelog.session.Will;
+import io.onelog.session.state.Inbox;
+import io.onelog.session.state.InboxEntry;
 import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
 import io.onelog.session.state.ShardState;
@@ -12,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What happens to a session without a connection: the grace period of a lost gateway, the will
@@ -33,6 +36,7 @@ final class SessionLifecycle {
   private final AttachmentTable attachments;
   private final WillPublisher wills;
   private final UsedShardManager usedShards;
+  private final ShareMembers members;
   private final long graceTickCount;
   private final NavigableSet<Deadline> deadlines =
       new TreeSet<>(
@@ -50,7 +54,9 @@ final class SessionLifecycle {
       OperationLog log,
       AttachmentTable attachments,
       WillPublisher wills,
-      UsedShardManager usedShards) {
+      UsedShardManager usedShards,
+      ShareMembers members) {
+    this.members = members;
     this.context = context;
     this.state = state;
     this.log = log;
@@ -91,9 +97,11 @@ final class SessionLifecycle {
     long startedSequence =
         attachment == null ? session.getInbox().getEndSequence() : attachment.sendSequence;
     long nowMs = context.loop().getWallClockMillis();
+    countUnsentQos0Entries(session, attachment);
     log.appendOperation(
         new Operation.Disconnect(
             session.getSessionId(), nowMs, expirySeconds, keepWill, startedSequence));
+    members.requestReports(session);
     checkDeadline(session, nowMs);
   }
 
@@ -135,6 +143,21 @@ final class SessionLifecycle {
     }
   }
 
+  /** Without an {@code attachment}, it is unknown what was sent, and every QoS 0 entry counts. */
+  private void countUnsentQos0Entries(Session session, @Nullable Attachment attachment) {
+    Inbox inbox = session.getInbox();
+    long firstSequence = attachment == null ? inbox.getHeadSequence() : attachment.sendSequence;
+    for (long sequence = firstSequence; sequence < inbox.getEndSequence(); sequence++) {
+      InboxEntry entry = inbox.getEntry(sequence);
+      // A shared subscription's entry goes to another member.
+      if (entry != null
+          && entry.options().qos() == 0
+          && (attachment == null || !state.getShares().isLeased(session, sequence))) {
+        context.metrics().offlineQos0Messages.increment();
+      }
+    }
+  }
+
   private boolean hasDueCheck() {
     while (!dueChecks.hasNext()
         && !gracePeriods.isEmpty()
@@ -145,7 +168,7 @@ final class SessionLifecycle {
   }
 
   private void checkInheritedSession(Session session) {
-    if (hasEnded(session)) {
+    if (hasEnded(session) || session.isShareGroup()) {
       return;
     }
     if (!session.isConnected()) {
@@ -196,6 +219,7 @@ final class SessionLifecycle {
     context.metrics().endedSessionMessages.increment(session.getInbox().getSpan());
     log.appendOperation(new Operation.EndSession(session.getSessionId()));
     usedShards.closeEndedSession(session.getSessionId());
+    members.requestReports(session);
   }
 
   private boolean hasEnded(Session session) {

@@ -20,6 +20,7 @@ public final class SessionMetrics {
   final Counter endedSessionMessages;
   final Counter publishedWills;
   final Counter droppedWills;
+  final Counter returnedLeases;
 
   /** Registers the counters in {@code registry}. */
   public SessionMetrics(MeterRegistry registry) {
@@ -36,6 +37,7 @@ public final class SessionMetrics {
     deletedMessages = createDropCounter(registry, "deleted");
     offlineQos0Messages = createDropCounter(registry, "offline-qos0");
     endedSessionMessages = createDropCounter(registry, "session-ended");
+    returnedLeases = registry.counter("onelog.session.shared.returned");
     publishedWills = registry.counter("onelog.session.wills.published");
     droppedWills = registry.counter("onelog.session.wills.dropped");
   }

@@ -6,7 +6,6 @@ import io.onelog.session.routing.LogReader;
 import io.onelog.session.routing.Router;
 import io.onelog.session.state.SubscriptionIndex;
 import io.onelog.stream.client.FenceClient;
-import io.onelog.stream.client.PublishClient;
 
 /** What all session shards of a node share. */
 public record ShardContext(
@@ -17,7 +16,7 @@ public record ShardContext(
     Router router,
     LogReader logReader,
     EventSender eventSender,
-    PublishClient willClient,
+    ShareTransport shareTransport,
     FenceClientFactory fenceClients) {
 
   /** Creates the {@link FenceClient} of one leader epoch of one session shard. */

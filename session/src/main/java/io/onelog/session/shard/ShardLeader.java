@@ -6,7 +6,9 @@ import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.Request;
 import io.onelog.session.protocol.UnreadOffsetsQuery;
+import io.onelog.session.state.Session;
 import io.onelog.session.state.ShardState;
+import io.onelog.stream.client.FenceClient;
 import io.onelog.transport.Endpoint;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,8 @@ public final class ShardLeader {
   private final SessionLifecycle lifecycle;
   private final ConnectHandler connects;
   private final SubscribeHandler subscribes;
+  private final ShareMembers members;
+  private final ShareGroups groups;
   private final Map<Endpoint, GatewayChannel> channels = new TreeMap<>();
 
   ShardLeader(ShardContext context, Replica replica, ShardState state) {
@@ -41,13 +45,22 @@ public final class ShardLeader {
     AttachmentTable attachments = new AttachmentTable(cache);
     cursors = new StreamCursors(context, state, log);
     InboxPolicy policy = new InboxPolicy(context, state);
-    dispatcher = new Dispatcher(context, replica, log, cache, cursors, policy);
-    inboxRouter = new InboxRouter(context, replica, log, cursors, policy, attachments, dispatcher);
-    wills = new WillPublisher(context, state, log);
-    usedShards = new UsedShardManager(context, state, log, leaderEpoch);
-    lifecycle = new SessionLifecycle(context, state, log, attachments, wills, usedShards);
-    connects = new ConnectHandler(context, state, log, attachments, lifecycle, wills, dispatcher);
-    subscribes = new SubscribeHandler(context, log, cursors);
+    dispatcher =
+        new Dispatcher(context, replica, log, cache, cursors, policy, this::reportToGroups);
+    members =
+        new ShareMembers(
+            context, state, log, attachments, policy, dispatcher::dispatchAfterCommit, leaderEpoch);
+    groups = new ShareGroups(context, replica, state, log, cursors, policy);
+    inboxRouter =
+        new InboxRouter(context, replica, log, cursors, policy, attachments, dispatcher, groups);
+    FenceClient fences =
+        context.fenceClients().createFenceClient(state.getShardIndex(), leaderEpoch);
+    usedShards = new UsedShardManager(state, log, fences);
+    wills = new WillPublisher(context, state, log, fences, usedShards);
+    lifecycle = new SessionLifecycle(context, state, log, attachments, wills, usedShards, members);
+    connects =
+        new ConnectHandler(context, state, log, attachments, lifecycle, wills, dispatcher, members);
+    subscribes = new SubscribeHandler(context, state, log, cursors, dispatcher, members);
   }
 
   /** Returns the number of sessions in the shard, connected or not. */
@@ -123,8 +136,18 @@ public final class ShardLeader {
       lifecycle.onTick();
       cursors.onTick();
       dispatcher.resumeRefills();
+      members.onTick();
+      groups.onTick();
     }
     log.requestFlush();
+  }
+
+  ShareMembers getShareMembers() {
+    return members;
+  }
+
+  ShareGroups getShareGroups() {
+    return groups;
   }
 
   void start() {
@@ -156,9 +179,15 @@ public final class ShardLeader {
   void close() {
     channels.values().forEach(GatewayChannel::close);
     context.router().removeTarget(state.getShardIndex());
+    members.close();
+    groups.close();
     cursors.close();
     wills.close();
     usedShards.close();
+  }
+
+  private void reportToGroups(Session session) {
+    members.requestReports(session);
   }
 
   private void admitRequest(GatewayChannel channel, Request request) {
@@ -194,8 +223,7 @@ public final class ShardLeader {
       case Request.MarkReceived received ->
           dispatcher.handleReceived(attachment, received.sequence());
       case Request.SetWritable change -> dispatcher.setWritable(attachment, change.writable());
-      case Request.Subscribe subscribe ->
-          subscribes.handleSubscribe(attachment, subscribe.subscriptions());
+      case Request.Subscribe subscribe -> subscribes.handleSubscribe(attachment, subscribe);
       case Request.Unsubscribe unsubscribe ->
           subscribes.handleUnsubscribe(attachment, unsubscribe.filters());
       case Request.UseShard use -> usedShards.handleUseShard(attachment, use.shard());

@@ -1,45 +1,116 @@
 package io.onelog.session.shard;
 
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.SharedFilter;
 import io.onelog.session.SubscribeResult;
 import io.onelog.session.Subscription;
 import io.onelog.session.protocol.Event;
+import io.onelog.session.protocol.Request;
 import io.onelog.session.routing.StreamInterest;
-import io.onelog.session.routing.StreamInterests;
 import io.onelog.session.state.ActiveSubscription;
 import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
+import io.onelog.session.state.ShardState;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.Set;
 
-/**
- * Adds and removes subscriptions. A subscription starts at the shard's cursors, so it stores no
- * offsets: a new filter waits until routing has passed everything acknowledged before it arrived.
- */
+/** Adds and removes subscriptions, and queues the retained messages that they ask for. */
 final class SubscribeHandler {
+  private static final int SEND_RETAINED_ALWAYS = 0;
+  private static final int SEND_RETAINED_IF_NEW = 1;
+
   private final ShardContext context;
-  private final StreamInterests interests;
+  private final ShardState state;
   private final OperationLog log;
   private final StreamCursors cursors;
+  private final Dispatcher dispatcher;
+  private final ShareMembers members;
 
-  SubscribeHandler(ShardContext context, OperationLog log, StreamCursors cursors) {
+  SubscribeHandler(
+      ShardContext context,
+      ShardState state,
+      OperationLog log,
+      StreamCursors cursors,
+      Dispatcher dispatcher,
+      ShareMembers members) {
     this.context = context;
-    this.interests = context.router().getInterests();
+    this.state = state;
     this.log = log;
     this.cursors = cursors;
+    this.dispatcher = dispatcher;
+    this.members = members;
   }
 
-  void handleSubscribe(Attachment attachment, List<Subscription> subscriptions) {
-    new PendingSubscribe(attachment, subscriptions).start();
+  void handleSubscribe(Attachment attachment, Request.Subscribe request) {
+    Session session = attachment.session;
+    Set<String> newFilters = new HashSet<>();
+    int freeCount =
+        context.config().limits().maxSubscriptions()
+            - session.getSubscriptions().size()
+            - state.getShares().getMemberships(session).size();
+    List<SubscribeResult> results = new ArrayList<>();
+    Map<String, Subscription> granted = new LinkedHashMap<>();
+    for (Subscription subscription : request.subscriptions()) {
+      String filter = subscription.filter();
+      if (!hasSubscription(session, filter) && newFilters.size() < freeCount) {
+        newFilters.add(filter);
+      }
+      if (newFilters.contains(filter) || hasSubscription(session, filter)) {
+        granted.put(filter, subscription);
+        results.add(SubscribeResult.GRANTED);
+      } else {
+        context.metrics().refusedSubscriptions.increment();
+        results.add(SubscribeResult.QUOTA_EXCEEDED);
+      }
+    }
+    // The barrier also tells which stream shards have retained messages.
+    List<String> barrierFilters =
+        granted.values().stream()
+            .filter(subscription -> !SharedFilter.isShared(subscription.filter()))
+            .filter(
+                subscription ->
+                    newFilters.contains(subscription.filter())
+                        || subscription.retainHandling() == SEND_RETAINED_ALWAYS)
+            .map(Subscription::filter)
+            .toList();
+    new SubscribeBarrier(
+            context.router().getInterests(),
+            cursors,
+            barrierFilters,
+            attachment::isActive,
+            streamsByFilter -> {
+              addSubscriptions(session, request.callNumber(), granted.values(), streamsByFilter);
+              members.joinGroups(
+                  session,
+                  granted.values(),
+                  () -> {
+                    replyAfterCommit(
+                        attachment,
+                        new Event.Subscribed(
+                            attachment.connectionId, results, session.hasNoLocalSubscription()));
+                    if (!session.getBacklog().isEmpty()) {
+                      dispatcher.dispatchAfterCommit(attachment);
+                    }
+                  });
+            })
+        .start();
   }
 
   void handleUnsubscribe(Attachment attachment, List<String> filters) {
     Session session = attachment.session;
     List<Boolean> existed = new ArrayList<>();
     for (String filter : filters) {
-      existed.add(session.findSubscription(filter) != null);
-      if (existed.getLast()) {
+      existed.add(hasSubscription(session, filter));
+      if (existed.getLast() && SharedFilter.isShared(filter)) {
+        members.leaveGroup(session, filter);
+      } else if (existed.getLast()) {
         log.appendOperation(new Operation.Unsubscribe(session.getSessionId(), filter));
       }
     }
@@ -48,93 +119,57 @@ final class SubscribeHandler {
         new Event.Unsubscribed(attachment.connectionId, existed, session.hasNoLocalSubscription()));
   }
 
-  private SubscribeResult addSubscription(Session session, Subscription subscription) {
-    ActiveSubscription existing = session.findSubscription(subscription.filter());
-    if (isShared(subscription)) {
-      context.metrics().refusedSubscriptions.increment();
-      return SubscribeResult.SHARED_NOT_SUPPORTED;
+  private boolean hasSubscription(Session session, String filter) {
+    return session.findSubscription(filter) != null
+        || state.getShares().findMembership(session, filter) != null;
+  }
+
+  private void addSubscriptions(
+      Session session,
+      long callNumber,
+      Collection<Subscription> subscriptions,
+      Map<String, List<StreamInterest>> streamsByFilter) {
+    List<Operation> operations = new ArrayList<>();
+    for (Subscription subscription : subscriptions) {
+      String filter = subscription.filter();
+      if (SharedFilter.isShared(filter)) {
+        continue;
+      }
+      ActiveSubscription existing = session.findSubscription(filter);
+      if (existing == null || !existing.getOptions().equals(subscription)) {
+        operations.add(new Operation.Subscribe(session.getSessionId(), subscription));
+      }
+      boolean getsRetained =
+          subscription.retainHandling() == SEND_RETAINED_ALWAYS
+              || (subscription.retainHandling() == SEND_RETAINED_IF_NEW && existing == null);
+      if (getsRetained && callNumber > session.getRetainedCallNumber()) {
+        List<ShardId> sources =
+            listRetainedSources(filter, requireNonNull(streamsByFilter.get(filter)));
+        if (!sources.isEmpty()) {
+          operations.add(
+              new Operation.StartRetainedScan(session.getSessionId(), callNumber, filter, sources));
+        }
+      }
     }
-    if (existing == null
-        && session.getSubscriptions().size() >= context.config().limits().maxSubscriptions()) {
-      context.metrics().refusedSubscriptions.increment();
-      return SubscribeResult.QUOTA_EXCEEDED;
-    }
-    if (existing == null || !existing.getOptions().equals(subscription)) {
+    if (!operations.isEmpty()) {
       // After a failover, routing restarts at the cursors, which must not precede the subscription.
       cursors.checkpointAllStreams();
-      log.appendOperation(new Operation.Subscribe(session.getSessionId(), subscription));
+      log.appendOperations(operations);
     }
-    return SubscribeResult.GRANTED;
+  }
+
+  private List<ShardId> listRetainedSources(String filter, List<StreamInterest> streams) {
+    List<ShardId> sources = new ArrayList<>();
+    for (StreamInterest stream : streams) {
+      // The stream may have been deleted during the barrier.
+      if (context.router().getInterests().findInterest(stream.getStreamId()) != null) {
+        sources.addAll(context.router().listRetainedSources(stream, filter));
+      }
+    }
+    return sources;
   }
 
   private void replyAfterCommit(Attachment attachment, Event reply) {
     log.runAfterCommit(() -> attachment.channel.sendEvent(reply));
-  }
-
-  private static boolean isShared(Subscription subscription) {
-    return subscription.filter().startsWith("$share/");
-  }
-
-  /** One SUBSCRIBE, waiting for a barrier in each stream that its new filters overlap. */
-  private final class PendingSubscribe {
-    private final Attachment attachment;
-    private final List<Subscription> subscriptions;
-    private final List<String> newFilters;
-    private final SortedSet<Integer> streamIds = new TreeSet<>();
-    private final int nextStreamId = interests.getNextStreamId();
-    private int remainingBarrierCount;
-
-    PendingSubscribe(Attachment attachment, List<Subscription> subscriptions) {
-      this.attachment = attachment;
-      this.subscriptions = subscriptions;
-      int freeCount =
-          context.config().limits().maxSubscriptions()
-              - attachment.session.getSubscriptions().size();
-      newFilters =
-          subscriptions.stream()
-              .filter(subscription -> !isShared(subscription))
-              .map(Subscription::filter)
-              .filter(filter -> attachment.session.findSubscription(filter) == null)
-              .distinct()
-              .limit(Math.max(0, freeCount))
-              .toList();
-    }
-
-    void start() {
-      for (String filter : newFilters) {
-        for (StreamInterest interest : interests.reserveFilter(filter)) {
-          streamIds.add(interest.getStreamId());
-        }
-      }
-      remainingBarrierCount = streamIds.size() + 1;
-      for (int streamId : streamIds) {
-        cursors.pinStream(streamId, 1);
-        cursors.awaitBarrier(streamId, this::countBarrier);
-      }
-      countBarrier();
-    }
-
-    private void countBarrier() {
-      if (--remainingBarrierCount > 0) {
-        return;
-      }
-      if (attachment.isActive() && nextStreamId != interests.getNextStreamId()) {
-        // A stream was created meanwhile, and the filters need a barrier there too.
-        handleSubscribe(attachment, subscriptions);
-      } else if (attachment.isActive()) {
-        addSubscriptions();
-      }
-      newFilters.forEach(interests::releaseFilter);
-      streamIds.forEach(streamId -> cursors.pinStream(streamId, -1));
-    }
-
-    private void addSubscriptions() {
-      Session session = attachment.session;
-      List<SubscribeResult> results = new ArrayList<>();
-      subscriptions.forEach(subscription -> results.add(addSubscription(session, subscription)));
-      replyAfterCommit(
-          attachment,
-          new Event.Subscribed(attachment.connectionId, results, session.hasNoLocalSubscription()));
-    }
   }
 }

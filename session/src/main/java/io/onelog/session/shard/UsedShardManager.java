@@ -19,10 +19,10 @@ final class UsedShardManager {
   private final OperationLog log;
   private final FenceClient fences;
 
-  UsedShardManager(ShardContext context, ShardState state, OperationLog log, int leaderEpoch) {
+  UsedShardManager(ShardState state, OperationLog log, FenceClient fences) {
     this.state = state;
     this.log = log;
-    fences = context.fenceClients().createFenceClient(state.getShardIndex(), leaderEpoch);
+    this.fences = fences;
   }
 
   void handleUseShard(Attachment attachment, ShardId shard) {

@@ -4,8 +4,11 @@ import io.onelog.core.ShardId;
 import io.onelog.session.state.DueWill;
 import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
+import io.onelog.session.state.SessionIds;
 import io.onelog.session.state.ShardState;
+import io.onelog.stream.client.FenceClient;
 import io.onelog.stream.client.PublishClient;
+import io.onelog.stream.client.PublishListener;
 import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.Publication;
 import java.util.ArrayList;
@@ -15,10 +18,14 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Publishes due wills. A will is committed as due before it is published and cleared afterwards, so
- * a failover in between publishes it twice rather than never.
+ * Publishes due wills, once each. A will is committed as due, published, and cleared. It is
+ * published as the only QoS 2 message of a session of its own, so the stream shard drops a new
+ * leader's repetition. That repetition also makes the stream shard ignore the deposed leader, whose
+ * copy therefore cannot land after the next connection's messages.
  */
 final class WillPublisher {
+  private static final int WILL_PACKET_ID = 1;
+
   /** The unpublished wills of one client id, and the CONNACKs that wait for them. */
   private static final class PendingWills {
     int count;
@@ -28,11 +35,20 @@ final class WillPublisher {
   private final ShardContext context;
   private final ShardState state;
   private final OperationLog log;
+  private final FenceClient fences;
+  private final UsedShardManager usedShards;
   private final Map<String, PendingWills> pendingByClientId = new HashMap<>();
   private final Publication publication = new Publication();
   private boolean closed;
 
-  WillPublisher(ShardContext context, ShardState state, OperationLog log) {
+  WillPublisher(
+      ShardContext context,
+      ShardState state,
+      OperationLog log,
+      FenceClient fences,
+      UsedShardManager usedShards) {
+    this.fences = fences;
+    this.usedShards = usedShards;
     this.context = context;
     this.state = state;
     this.log = log;
@@ -75,29 +91,33 @@ final class WillPublisher {
     if (closed) {
       return;
     }
-    PublishClient client = context.willClient();
+    PublishClient client = fences.getPublishClient();
     ShardId shard = client.resolve(publication.setMessage(will.message()));
-    if (shard != null && !client.hasCapacity(shard)) {
+    if (shard == null) {
+      completeWill(will, List.of(), false);
+      return;
+    }
+    if (!client.hasCapacity(shard)) {
       client.awaitCapacity(shard, () -> publishWill(will));
-    } else if (shard == null
-        || !client.publish(
-            shard,
-            publication,
-            will.sessionId(),
-            will.connectionEpoch(),
-            PublishClient.NO_PACKET_ID,
-            (_, outcome) -> completeWill(will, outcome == PublishOutcome.COMMITTED),
-            0)) {
-      completeWill(will, false);
+      return;
+    }
+    long epoch = will.connectionEpoch();
+    long willId = SessionIds.getWillId(epoch);
+    fences.openSession(shard, willId, epoch, () -> {});
+    PublishListener listener =
+        (_, outcome) -> completeWill(will, List.of(shard), outcome == PublishOutcome.COMMITTED);
+    if (!client.publish(shard, publication, willId, epoch, WILL_PACKET_ID, listener, 0)) {
+      completeWill(will, List.of(shard), false);
     }
   }
 
-  private void completeWill(DueWill will, boolean published) {
+  private void completeWill(DueWill will, List<ShardId> openedShards, boolean published) {
     if (closed) {
       return;
     }
     (published ? context.metrics().publishedWills : context.metrics().droppedWills).increment();
-    log.appendOperation(new Operation.CompleteWill(will.connectionEpoch()));
+    log.appendOperation(new Operation.CompleteWill(will.connectionEpoch(), openedShards));
+    usedShards.closeEndedSession(SessionIds.getWillId(will.connectionEpoch()));
     log.runAfterCommit(
         () -> {
           PendingWills pending = Objects.requireNonNull(pendingByClientId.get(will.clientId()));

@@ -3,8 +3,8 @@ package io.onelog.session.source;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
 import io.onelog.session.SessionConfig;
@@ -34,6 +34,10 @@ final class LogScanner {
 
     private Budget(long remainingBytes) {
       this.remainingBytes = remainingBytes;
+    }
+
+    void spend(MqttMessage message) {
+      remainingBytes -= MessageSizes.estimateBytes(message);
     }
 
     boolean isSpent() {
@@ -80,7 +84,7 @@ final class LogScanner {
     Scan scan =
         new Scan(
             replica.getShardId().index(),
-            stream.config().template(),
+            stream.config(),
             selection,
             budget,
             startOffset,
@@ -105,7 +109,7 @@ final class LogScanner {
 
   private final class Scan implements ReadListener {
     private final int shardIndex;
-    private final TopicTemplate template;
+    private final StreamConfig config;
     private final Selection selection;
     private final Budget budget;
     private final long startOffset;
@@ -117,13 +121,13 @@ final class LogScanner {
 
     Scan(
         int shardIndex,
-        TopicTemplate template,
+        StreamConfig config,
         Selection selection,
         Budget budget,
         long startOffset,
         Consumer<@Nullable Chunk> callback) {
       this.shardIndex = shardIndex;
-      this.template = template;
+      this.config = config;
       this.selection = selection;
       this.budget = budget;
       this.startOffset = startOffset;
@@ -165,13 +169,13 @@ final class LogScanner {
     }
 
     private void addMessage() {
-      MqttMessage message = RecordDecoder.decodeMessage(template, records);
+      MqttMessage message = RecordDecoder.decodeMessage(config.template(), records);
       if (message == null) {
         unmappableRecords.increment();
         return;
       }
-      budget.remainingBytes -= MessageSizes.estimateBytes(message);
-      messages.add(new SourceMessage(records.getOffset(), records.getTimestamp(), message));
+      budget.spend(message);
+      messages.add(SourceMessage.of(config, records.getOffset(), records.getTimestamp(), message));
     }
   }
 }

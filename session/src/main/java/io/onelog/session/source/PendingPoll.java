@@ -10,6 +10,7 @@ import io.onelog.session.protocol.Selection;
 import io.onelog.session.protocol.SourceMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class PendingPoll {
   private final long deadlineNanos;
   private final long[] positions;
   private final long[] barrierOffsets;
+  private final BitSet retainedSlots = new BitSet();
   private final List<List<SourceMessage>> messagesByShard = new ArrayList<>();
   private final LogScanner.Budget budget;
 
@@ -108,6 +110,7 @@ final class PendingPoll {
         confirmed -> {
           if (confirmed) {
             barrierOffsets[slot] = replica.getCommitOffset();
+            retainedSlots.set(slot, RetainedReader.getTable(replica).getCount() > 0);
           }
           outstandingCount--;
           scanShards();
@@ -155,7 +158,13 @@ final class PendingPoll {
       }
     }
     replySender.accept(
-        new Poll.Reply(poll.pollId(), poll.streamId(), true, barrierOffsets, chunks));
+        new Poll.Reply(
+            poll.pollId(),
+            poll.streamId(),
+            true,
+            barrierOffsets,
+            retainedSlots.stream().toArray(),
+            chunks));
   }
 
   /** Returns the replica of {@code slot} if it has committed records beyond the position. */

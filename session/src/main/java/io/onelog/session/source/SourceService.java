@@ -36,6 +36,7 @@ public final class SourceService {
   private final Messenger messenger;
   private final ReplicaManager replicas;
   private final LogScanner scanner;
+  private final RetainedReader retainedReader;
   private final FrameBatcher<ReadFrame.Result> results;
   private final CoalescingTimer resultTimer;
   private final Int2ObjectHashMap<Map<Endpoint, Reader>> readersByStreamId =
@@ -54,6 +55,7 @@ public final class SourceService {
     this.messenger = messenger;
     this.replicas = replicas;
     scanner = new LogScanner(environment.metrics(), config, metadataView, decompressor);
+    retainedReader = new RetainedReader(metadataView);
     results = new FrameBatcher<>(messenger, ReadFrame.Reply::new);
     resultTimer = new CoalescingTimer(loop, Duration.ZERO, results::sendFrames);
     messenger.register(Poll.class, this::handlePoll);
@@ -85,7 +87,9 @@ public final class SourceService {
     }
     if (filter == null) {
       messenger.send(
-          peer, new Poll.Reply(poll.pollId(), poll.streamId(), false, new long[0], List.of()));
+          peer,
+          new Poll.Reply(
+              poll.pollId(), poll.streamId(), false, new long[0], new int[0], List.of()));
       return;
     }
     long deadlineNanos = loop.getMonotonicNanos() + config.maxPollWait().toNanos();
@@ -110,7 +114,12 @@ public final class SourceService {
 
   private void handleRead(Endpoint peer, ReadFrame.Read read) {
     Replica replica = replicas.getReplica(read.source());
-    if (replica == null
+    if (replica != null && retainedReader.isResponsible(replica, read.selection())) {
+      sendResult(
+          peer,
+          read,
+          retainedReader.readMessages(replica, read.selection(), scanner.createBudget()));
+    } else if (replica == null
         || !replica.canServeReads()
         || replica.getCommitOffset() <= read.selection().fromOffset()) {
       sendResult(peer, read, null);

@@ -1,35 +1,68 @@
 package io.onelog.session.state;
 
 import io.onelog.core.ShardId;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A session's own position in a stream shard, which exists while the session is behind the cursor
- * of its session shard because its inbox was full.
+ * A session's own position in a stream shard. It exists while the session is behind the cursor of
+ * its session shard because its inbox was full, or has retained messages to get. Live routing skips
+ * the session meanwhile, so a retained message never follows a newer one.
  *
  * @param offset the first record that has not been matched against the session's subscriptions
  * @param startOffsets by filter, the first offset of each subscription that was added meanwhile
+ * @param retainedScans what precedes the record at {@code offset}, in order
  */
-public record BacklogCursor(ShardId source, long offset, Map<String, Long> startOffsets) {
+public record BacklogCursor(
+    ShardId source, long offset, Map<String, Long> startOffsets, List<RetainedScan> retainedScans) {
+  static BacklogCursor of(ShardId source, long offset) {
+    return new BacklogCursor(source, offset, Map.of(), List.of());
+  }
+
   /** Returns whether the subscription to {@code filter} had started at {@code recordOffset}. */
   public boolean hasStarted(String filter, long recordOffset) {
     return recordOffset >= startOffsets.getOrDefault(filter, 0L);
   }
 
   BacklogCursor withOffset(long newOffset) {
-    return new BacklogCursor(source, newOffset, startOffsets);
+    return new BacklogCursor(source, newOffset, startOffsets, retainedScans);
   }
 
   BacklogCursor withStartOffset(String filter, long startOffset) {
     Map<String, Long> updated = new LinkedHashMap<>(startOffsets);
     updated.put(filter, startOffset);
-    return new BacklogCursor(source, offset, updated);
+    return new BacklogCursor(source, offset, updated, retainedScans);
   }
 
-  BacklogCursor withoutStartOffset(String filter) {
+  BacklogCursor withoutFilter(String filter) {
     Map<String, Long> updated = new LinkedHashMap<>(startOffsets);
     updated.remove(filter);
-    return new BacklogCursor(source, offset, updated);
+    return new BacklogCursor(source, offset, updated, copyScansExcept(filter));
+  }
+
+  /** Adds {@code scan} as the last, in place of an unfinished scan of its filter. */
+  BacklogCursor withScan(RetainedScan scan) {
+    List<RetainedScan> updated = copyScansExcept(scan.filter());
+    updated.add(scan);
+    return new BacklogCursor(source, offset, startOffsets, updated);
+  }
+
+  /** Moves the first scan past {@code afterTopic}, or removes it if that is null. */
+  BacklogCursor withScanProgress(@Nullable String afterTopic) {
+    List<RetainedScan> updated = new ArrayList<>(retainedScans);
+    RetainedScan first = updated.removeFirst();
+    if (afterTopic != null) {
+      updated.addFirst(new RetainedScan(first.filter(), afterTopic, first.endOffset()));
+    }
+    return new BacklogCursor(source, offset, startOffsets, updated);
+  }
+
+  private List<RetainedScan> copyScansExcept(String filter) {
+    List<RetainedScan> copy = new ArrayList<>(retainedScans);
+    copy.removeIf(scan -> scan.filter().equals(filter));
+    return copy;
   }
 }

@@ -39,9 +39,12 @@ public sealed interface Operation {
   @TypeId(4)
   record TriggerWill(long sessionId) implements Operation {}
 
-  /** Records that the due will of connection {@code connectionEpoch} has been published. */
+  /**
+   * Records that the due will of connection {@code connectionEpoch} has been published. Its
+   * deduplication state in {@code openedShards} stays on record until {@link CompleteClose}.
+   */
   @TypeId(5)
-  record CompleteWill(long connectionEpoch) implements Operation {}
+  record CompleteWill(long connectionEpoch, List<ShardId> openedShards) implements Operation {}
 
   /** Adds a subscription that starts at the shard's cursors, or replaces its options. */
   @TypeId(6)
@@ -97,4 +100,27 @@ public sealed interface Operation {
   /** Removes an inbox entry that was acknowledged or dropped. */
   @TypeId(15)
   record CompleteDelivery(long sessionId, long sequence) implements Operation {}
+
+  /**
+   * Queues the retained messages of a subscription, as of the shard's cursors in {@code sources}.
+   *
+   * @param callNumber identifies the SUBSCRIBE within its connection, so that a replay queues
+   *     nothing
+   */
+  @TypeId(16)
+  record StartRetainedScan(long sessionId, long callNumber, String filter, List<ShardId> sources)
+      implements Operation {}
+
+  /**
+   * Adds {@code entries} from the first retained scan in {@code source}. A null {@code afterTopic}
+   * ends it.
+   */
+  @TypeId(17)
+  record RefillRetained(
+      long sessionId, ShardId source, List<InboxEntry> entries, @Nullable String afterTopic)
+      implements Operation {}
+
+  /** A change to a shared subscription, on the side of its group or of a member. */
+  @TypeId(18)
+  record Share(ShareChange change) implements Operation {}
 }

@@ -1,6 +1,7 @@
 package io.onelog.session.state;
 
 import io.onelog.core.ShardId;
+import io.onelog.session.SharedFilter;
 import io.onelog.session.Subscription;
 import io.onelog.session.Will;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ public final class Session {
 
   private long expirySeconds;
   private long startedSequence;
+  private long retainedCallNumber;
   private @Nullable Will will;
   private List<ActiveSubscription> subscriptions = List.of();
   private long[] usedShards = UsedShards.NONE;
@@ -87,6 +89,24 @@ public final class Session {
     return startedSequence;
   }
 
+  /**
+   * Returns the number of the connection's latest SUBSCRIBE that queued retained messages, or 0.
+   */
+  public long getRetainedCallNumber() {
+    return retainedCallNumber;
+  }
+
+  void setRetainedCallNumber(long callNumber) {
+    retainedCallNumber = callNumber;
+  }
+
+  /**
+   * Returns whether this is the queue of a shared subscription, and not the session of a client.
+   */
+  public boolean isShareGroup() {
+    return clientId.startsWith(SharedFilter.GROUP_ID_PREFIX);
+  }
+
   public @Nullable Will getWill() {
     return will;
   }
@@ -140,6 +160,7 @@ public final class Session {
     requestedAtMs = connect.requestedAtMs();
     expirySeconds = connect.expirySeconds();
     will = connect.will();
+    retainedCallNumber = 0;
     disconnectedAtMs = CONNECTED;
   }
 
@@ -207,6 +228,7 @@ public final class Session {
             will),
         disconnectedAtMs,
         startedSequence,
+        retainedCallNumber,
         subscriptions.stream().map(ActiveSubscription::getOptions).toList(),
         usedShards,
         inbox.takeImage(),
@@ -218,6 +240,7 @@ public final class Session {
     session.connect(image.connect());
     session.disconnectedAtMs = image.disconnectedAtMs();
     session.startedSequence = image.startedSequence();
+    session.retainedCallNumber = image.retainedCallNumber();
     image.subscriptions().forEach(session::addSubscription);
     session.usedShards = image.usedShards().length == 0 ? UsedShards.NONE : image.usedShards();
     session.inbox.restoreImage(image.inbox());
@@ -230,6 +253,7 @@ public final class Session {
       Operation.Connect connect,
       long disconnectedAtMs,
       long startedSequence,
+      long retainedCallNumber,
       List<Subscription> subscriptions,
       long[] usedShards,
       Inbox.Image inbox,

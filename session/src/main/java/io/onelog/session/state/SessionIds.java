@@ -21,6 +21,11 @@ public final class SessionIds {
     return (((lastId >>> SHARD_INDEX_BITS) + 1) << SHARD_INDEX_BITS) | shardIndex;
   }
 
+  /** Returns the session id under which a connection's will is deduplicated. Bit 62 is set. */
+  public static long getWillId(long connectionEpoch) {
+    return connectionEpoch | 1L << 62;
+  }
+
   /** Returns the index of the session shard that issued {@code id}. */
   public static int getShardIndex(long id) {
     return (int) (id & ((1 << SHARD_INDEX_BITS) - 1));

@@ -9,13 +9,13 @@ import java.util.List;
  * The snapshot format of a session shard. Records are in {@link RecordCodec} encoding.
  *
  * <pre>
- * int8           version, 1
+ * int8           version, 2
  * Header
  * Session.Image  repeated to the end
  * </pre>
  */
 public final class ShardSnapshot {
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
   private static final int TYPICAL_SESSION_BYTES = 96;
   private static final RecordCodec<Header> HEADER_CODEC = RecordCodec.of(Header.class);
   private static final RecordCodec<Session.Image> SESSION_CODEC =
@@ -25,7 +25,8 @@ public final class ShardSnapshot {
       long lastConnectionEpoch,
       List<Operation.SetCursors> cursors,
       List<DueWill> dueWills,
-      List<EndedSession> endedSessions) {}
+      List<EndedSession> endedSessions,
+      ShareState.Image shares) {}
 
   private ShardSnapshot() {}
 
@@ -41,7 +42,8 @@ public final class ShardSnapshot {
                 .map(cursors -> new Operation.SetCursors(cursors.getKey(), cursors.getValue()))
                 .toList(),
             List.copyOf(state.getDueWills().values()),
-            List.copyOf(state.getEndedSessions().values())));
+            List.copyOf(state.getEndedSessions().values()),
+            state.getShares().takeImage()));
     for (Session session : state.getSessions()) {
       SESSION_CODEC.write(writer, session.takeImage());
     }

@@ -28,6 +28,7 @@ public final class ShardState {
   private final SortedMap<Integer, long[]> cursorsByStreamId = new TreeMap<>();
   private final SortedMap<Long, DueWill> dueWills = new TreeMap<>();
   private final SortedMap<Long, EndedSession> endedSessions = new TreeMap<>();
+  private final ShareState shares = new ShareState(this);
   private long lastConnectionEpoch;
   private long referenceCount;
 
@@ -54,6 +55,10 @@ public final class ShardState {
   /** Returns the session with {@code sessionId}, unless it has ended. */
   public @Nullable Session findSession(long sessionId) {
     return sessionsById.get(sessionId);
+  }
+
+  public ShareState getShares() {
+    return shares;
   }
 
   public Collection<Session> getSessions() {
@@ -88,6 +93,7 @@ public final class ShardState {
             visitor.accept(new ShardId(streamId, sourceIndex), offsets[sourceIndex]);
           }
         });
+    shares.forEachLeasedOffset(visitor);
     for (Session session : sessionsWithUnreadMessages.values()) {
       session.getBacklog().forEach(cursor -> visitor.accept(cursor.source(), cursor.offset()));
       Inbox inbox = session.getInbox();
@@ -104,15 +110,19 @@ public final class ShardState {
   public void apply(Operation operation) {
     switch (operation) {
       case Operation.Route route -> applyRoute(route);
-      case Operation.CompleteDelivery complete -> applyCompleteDelivery(complete);
+      case Operation.CompleteDelivery complete ->
+          completeEntry(getSession(complete.sessionId()), complete.sequence());
       case Operation.MarkReceived received ->
           getSession(received.sessionId()).getInbox().markReceived(received.sequence());
       case Operation.Refill refill -> applyRefill(refill);
+      case Operation.StartRetainedScan start -> startRetainedScan(start);
+      case Operation.RefillRetained refill -> refillRetained(refill);
+      case Operation.Share share -> shares.apply(share.change());
       case Operation.Connect connect -> applyConnect(connect);
       case Operation.Disconnect disconnect -> applyDisconnect(disconnect);
       case Operation.EndSession end -> endSession(getSession(end.sessionId()));
       case Operation.TriggerWill trigger -> triggerWill(getSession(trigger.sessionId()));
-      case Operation.CompleteWill complete -> dueWills.remove(complete.connectionEpoch());
+      case Operation.CompleteWill complete -> completeWill(complete);
       case Operation.Subscribe subscribe ->
           subscribe(getSession(subscribe.sessionId()), subscribe.subscription());
       case Operation.Unsubscribe unsubscribe ->
@@ -139,6 +149,7 @@ public final class ShardState {
   void restoreHeader(ShardSnapshot.Header header) {
     lastConnectionEpoch = header.lastConnectionEpoch();
     header.cursors().forEach(this::apply);
+    shares.restoreImage(header.shares());
     header.dueWills().forEach(will -> dueWills.put(will.connectionEpoch(), will));
     header.endedSessions().forEach(ended -> endedSessions.put(ended.sessionId(), ended));
   }
@@ -148,6 +159,23 @@ public final class ShardState {
     sessionsById.put(session.getSessionId(), session);
     session.getSubscriptions().forEach(index::addSubscription);
     trackUnreadMessages(session, 0);
+  }
+
+  /** Takes an id that no session or connection has. */
+  void consumeId(long id) {
+    lastConnectionEpoch = id;
+  }
+
+  void addEntry(Session session, InboxEntry entry) {
+    int previousSpan = session.getInbox().getSpan();
+    session.getInbox().addEntry(entry);
+    trackUnreadMessages(session, previousSpan);
+  }
+
+  void completeEntry(Session session, long sequence) {
+    int previousSpan = session.getInbox().getSpan();
+    session.getInbox().completeEntry(sequence);
+    trackUnreadMessages(session, previousSpan);
   }
 
   private void applyConnect(Operation.Connect connect) {
@@ -162,12 +190,15 @@ public final class ShardState {
 
   private void applyDisconnect(Operation.Disconnect disconnect) {
     Session session = getSession(disconnect.sessionId());
+    shares.returnLeases(
+        session, Math.max(session.getStartedSequence(), disconnect.startedSequence()));
     int previousSpan = session.getInbox().getSpan();
     session.disconnect(disconnect);
     trackUnreadMessages(session, previousSpan);
   }
 
   private void endSession(Session session) {
+    shares.endMemberships(session);
     sessionsByClientId.remove(session.getClientId());
     sessionsById.remove(session.getSessionId());
     sessionsWithUnreadMessages.remove(session.getSessionId());
@@ -188,6 +219,32 @@ public final class ShardState {
     session.clearWill();
   }
 
+  private void completeWill(Operation.CompleteWill complete) {
+    dueWills.remove(complete.connectionEpoch());
+    long willId = SessionIds.getWillId(complete.connectionEpoch());
+    endedSessions.put(willId, new EndedSession(willId, complete.openedShards()));
+  }
+
+  private void startRetainedScan(Operation.StartRetainedScan start) {
+    Session session = getSession(start.sessionId());
+    session.setRetainedCallNumber(start.callNumber());
+    for (ShardId source : start.sources()) {
+      long offset = getStreamCursors(source)[source.index()];
+      BacklogCursor cursor =
+          Objects.requireNonNullElse(
+              session.findBacklogCursor(source), BacklogCursor.of(source, offset));
+      session.putBacklogCursor(cursor.withScan(new RetainedScan(start.filter(), "", offset)));
+    }
+    trackUnreadMessages(session, session.getInbox().getSpan());
+  }
+
+  private void refillRetained(Operation.RefillRetained refill) {
+    Session session = getSession(refill.sessionId());
+    BacklogCursor cursor = Objects.requireNonNull(session.findBacklogCursor(refill.source()));
+    session.putBacklogCursor(cursor.withScanProgress(refill.afterTopic()));
+    refill.entries().forEach(entry -> addEntry(session, entry));
+  }
+
   private void subscribe(Session session, Subscription options) {
     ActiveSubscription existing = session.findSubscription(options.filter());
     if (existing != null) {
@@ -206,7 +263,7 @@ public final class ShardState {
     session.removeSubscription(subscription);
     index.removeSubscription(subscription);
     for (BacklogCursor cursor : List.copyOf(session.getBacklog())) {
-      session.putBacklogCursor(cursor.withoutStartOffset(filter));
+      session.putBacklogCursor(cursor.withoutFilter(filter));
     }
   }
 
@@ -225,16 +282,13 @@ public final class ShardState {
   private void applyRoute(Operation.Route route) {
     getStreamCursors(route.source())[route.source().index()] = route.offset() + 1;
     for (Operation.Recipient recipient : route.recipients()) {
-      Session session = getSession(recipient.sessionId());
-      int previousSpan = session.getInbox().getSpan();
-      session
-          .getInbox()
-          .addEntry(new InboxEntry(route.source(), route.offset(), recipient.options(), false));
-      trackUnreadMessages(session, previousSpan);
+      addEntry(
+          getSession(recipient.sessionId()),
+          new InboxEntry(route.source(), route.offset(), recipient.options(), false));
     }
     for (long sessionId : route.overflowedSessionIds()) {
       Session session = getSession(sessionId);
-      session.putBacklogCursor(new BacklogCursor(route.source(), route.offset(), Map.of()));
+      session.putBacklogCursor(BacklogCursor.of(route.source(), route.offset()));
       trackUnreadMessages(session, session.getInbox().getSpan());
     }
   }
@@ -244,19 +298,13 @@ public final class ShardState {
     ShardId source = refill.source();
     int previousSpan = session.getInbox().getSpan();
     refill.entries().forEach(session.getInbox()::addEntry);
-    if (refill.nextOffset() >= getStreamCursors(source)[source.index()]) {
+    BacklogCursor cursor = Objects.requireNonNull(session.findBacklogCursor(source));
+    if (cursor.retainedScans().isEmpty()
+        && refill.nextOffset() >= getStreamCursors(source)[source.index()]) {
       session.removeBacklogCursor(source);
     } else {
-      BacklogCursor cursor = Objects.requireNonNull(session.findBacklogCursor(source));
       session.putBacklogCursor(cursor.withOffset(refill.nextOffset()));
     }
-    trackUnreadMessages(session, previousSpan);
-  }
-
-  private void applyCompleteDelivery(Operation.CompleteDelivery complete) {
-    Session session = getSession(complete.sessionId());
-    int previousSpan = session.getInbox().getSpan();
-    session.getInbox().completeEntry(complete.sequence());
     trackUnreadMessages(session, previousSpan);
   }
 
@@ -270,7 +318,7 @@ public final class ShardState {
     }
   }
 
-  private Session getSession(long sessionId) {
+  Session getSession(long sessionId) {
     Session session = sessionsById.get(sessionId);
     if (session == null) {
       throw new IllegalStateException(

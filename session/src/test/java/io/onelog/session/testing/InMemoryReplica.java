@@ -12,19 +12,21 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.LongConsumer;
 
-/** One node's view of an {@link InMemoryShard}. Only session shards have a state machine. */
+/** One node's view of an {@link InMemoryShard}. */
 final class InMemoryReplica implements Replica {
   private static final Duration IO_DELAY = Duration.ofMillis(1);
 
   private final InMemoryShard shard;
   private final StorageNode node;
   private final ShardStateMachine stateMachine;
+  private final InMemoryRetainedShard retainedShard;
   private int appliedIndex;
   private boolean leader;
 
   InMemoryReplica(InMemoryShard shard, StorageNode node) {
     this.shard = shard;
     this.node = node;
+    retainedShard = new InMemoryRetainedShard(shard);
     stateMachine = shard.shardId.streamId() == 0 ? node.service.createStateMachine(this) : null;
     if (stateMachine != null) {
       stateMachine.restoreSnapshot(null);
@@ -81,7 +83,7 @@ final class InMemoryReplica implements Replica {
 
   @Override
   public ShardStateMachine getStateMachine() {
-    return stateMachine;
+    return stateMachine == null ? retainedShard : stateMachine;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.onelog.session.testing;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
 import io.onelog.testkit.Simulator;
@@ -19,6 +20,7 @@ public final class InMemoryShard {
   private static final Duration COMMIT_DELAY = Duration.ofMillis(2);
 
   final ShardId shardId;
+  final TopicTemplate template;
   final List<Entry> entries = new ArrayList<>();
   final Map<Integer, InMemoryReplica> replicas = new TreeMap<>();
   int leaderId;
@@ -31,7 +33,8 @@ public final class InMemoryShard {
   private final Simulator simulator;
   private boolean commitsHeld;
 
-  InMemoryShard(Simulator simulator, ShardId shardId, int leaderId) {
+  InMemoryShard(Simulator simulator, ShardId shardId, TopicTemplate template, int leaderId) {
+    this.template = template;
     this.simulator = simulator;
     this.shardId = shardId;
     this.leaderId = leaderId;
@@ -114,7 +117,7 @@ public final class InMemoryShard {
     commitIndex = entries.size();
     InMemoryReplica successor = replicas.get(newLeaderId);
     successor.applyCommittedEntries();
-    if (deposed != null && deposed.getStateMachine() != null) {
+    if (deposed != null && shardId.streamId() == 0) {
       deposed.restoreSnapshot(successor.getStateMachine().takeSnapshot());
     }
     successor.acquireLeadership();

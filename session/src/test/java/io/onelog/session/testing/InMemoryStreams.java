@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** Stands in for the stream module: it appends records, and records wills and open sessions. */
 public final class InMemoryStreams {
@@ -36,6 +37,7 @@ public final class InMemoryStreams {
   private final TopicResolver resolver;
   private final List<String> publishedWills = new ArrayList<>();
   private final Set<OpenSession> openSessions = new HashSet<>();
+  private final Set<OpenSession> sessionsHoldingPacketId = new HashSet<>();
 
   InMemoryStreams(Map<ShardId, InMemoryShard> shards, MetadataView metadataView) {
     this.shards = shards;
@@ -82,7 +84,18 @@ public final class InMemoryStreams {
 
       @Override
       public void closeSession(ShardId shard, long sessionId, Runnable onDone) {
-        submit(() -> openSessions.remove(new OpenSession(shard, sessionId)), onDone);
+        OpenSession session = new OpenSession(shard, sessionId);
+        submit(
+            () -> {
+              openSessions.remove(session);
+              sessionsHoldingPacketId.remove(session);
+            },
+            onDone);
+      }
+
+      @Override
+      public PublishClient getPublishClient() {
+        return createPublishClient(loop, () -> cancelled);
       }
 
       @Override
@@ -103,7 +116,7 @@ public final class InMemoryStreams {
     };
   }
 
-  PublishClient createPublishClient(EventLoop loop) {
+  private PublishClient createPublishClient(EventLoop loop, BooleanSupplier isCancelled) {
     return new PublishClient() {
       @Override
       public ShardId resolve(Publication publication) {
@@ -133,8 +146,13 @@ public final class InMemoryStreams {
         loop.schedule(
             WRITE_DELAY,
             () -> {
-              appendMessages(shard, loop.getWallClockMillis(), List.of(message));
-              publishedWills.add(new String(message.payload(), UTF_8));
+              if (isCancelled.getAsBoolean()) {
+                return;
+              }
+              if (sessionsHoldingPacketId.add(new OpenSession(shard, sessionId))) {
+                appendMessages(shard, loop.getWallClockMillis(), List.of(message));
+                publishedWills.add(new String(message.payload(), UTF_8));
+              }
               listener.onComplete(token, PublishOutcome.COMMITTED);
             });
         return true;
@@ -148,7 +166,7 @@ public final class InMemoryStreams {
           int packetId,
           PublishListener listener,
           int token) {
-        throw new UnsupportedOperationException("wills hold no packet id");
+        throw new UnsupportedOperationException("a will is released by closing its session");
       }
     };
   }

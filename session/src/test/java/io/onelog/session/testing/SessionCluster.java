@@ -116,6 +116,10 @@ public final class SessionCluster {
     publish(createMessage(topic, qos, payload));
   }
 
+  public void publishRetained(String topic, int qos, String payload) {
+    publish(new MqttMessage(topic, qos, true, payload.getBytes(UTF_8), MessageProperties.NONE));
+  }
+
   public void publish(MqttMessage message) {
     produce(streams.resolveShard(message), List.of(message));
   }
@@ -175,7 +179,11 @@ public final class SessionCluster {
     for (int index = 0; index < stream.getShardCount(); index++) {
       ShardId shardId = new ShardId(stream.id(), index);
       InMemoryShard shard =
-          new InMemoryShard(simulator, shardId, stream.shards().get(index).leaderId());
+          new InMemoryShard(
+              simulator,
+              shardId,
+              stream.config().template(),
+              stream.shards().get(index).leaderId());
       shards.put(shardId, shard);
       nodes.forEach(node -> node.addReplica(shard));
     }

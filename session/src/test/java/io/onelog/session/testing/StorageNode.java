@@ -32,7 +32,6 @@ final class StorageNode extends ClusterMember implements ReplicaManager {
             messenger,
             metadataView,
             this,
-            streams.createPublishClient(process),
             (shardIndex, leaderEpoch) -> streams.createFenceClient(process),
             (compression, input) -> {
               throw new UnsupportedOperationException("test batches are not compressed");

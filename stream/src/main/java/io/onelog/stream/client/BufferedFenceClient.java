@@ -7,8 +7,10 @@ import io.onelog.stream.protocol.OperationType;
 /** Encodes a session shard's requests into the channels of its writer. */
 final class BufferedFenceClient implements FenceClient {
   private final Writer writer;
+  private final PublishClient publishClient;
 
-  BufferedFenceClient(Writer writer) {
+  BufferedFenceClient(Writer writer, PublishClient publishClient) {
+    this.publishClient = publishClient;
     this.writer = writer;
   }
 
@@ -20,6 +22,11 @@ final class BufferedFenceClient implements FenceClient {
   @Override
   public void closeSession(ShardId shard, long sessionId, Runnable onDone) {
     submit(shard, OperationType.CLOSE_SESSION, sessionId, 0, onDone);
+  }
+
+  @Override
+  public PublishClient getPublishClient() {
+    return publishClient;
   }
 
   @Override

@@ -66,7 +66,9 @@ final class BufferedPublishClient implements PublishClient {
     Channel channel = writer.getOrCreateChannel(shard);
     WireWriter output = channel.startOperation();
     int operationStart = output.getSize();
-    Operation.writeHeader(output, OperationType.PUBLISH, sessionId, connectionEpoch, packetId);
+    OperationType type =
+        publication.isRetain() ? OperationType.PUBLISH_RETAINED : OperationType.PUBLISH;
+    Operation.writeHeader(output, type, sessionId, connectionEpoch, packetId);
     int bodyStart = Operation.startBody(output, loop.getWallClockMillis());
     encoder.writeBody(publication, output);
     if (Operation.finishBody(output, bodyStart) > maxRecordBytes) {

@@ -22,6 +22,12 @@ public interface FenceClient {
   void closeSession(ShardId shard, long sessionId, Runnable onDone);
 
   /**
+   * Returns a client whose publishes are ordered with this client's requests, and are ignored under
+   * the same condition. It must not be used after {@link #cancel}.
+   */
+  PublishClient getPublishClient();
+
+  /**
    * Stops retrying, drops all callbacks and ignores later requests. Requests that were already sent
    * may still commit.
    */

@@ -24,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -42,6 +43,7 @@ public final class WriteDispatcher {
   private final ArrayDeque<Channel> sendQueue = new ArrayDeque<>();
   private final Writer publishWriter;
   private final PublishClient publishClient;
+  private final Function<Writer, PublishClient> publishClientFactory;
   private final Counter deletedStreamOperations;
   private boolean isProgressCheckScheduled;
 
@@ -59,7 +61,8 @@ public final class WriteDispatcher {
     long incarnation = view.getMetadata().getIncarnation(nodeId);
     publishWriter = new Writer(this, ChannelId.getEndpointWriterId(endpoint), incarnation);
     writers.put(publishWriter.getId(), publishWriter);
-    publishClient = new BufferedPublishClient(environment, config, view, publishWriter);
+    publishClientFactory = writer -> new BufferedPublishClient(environment, config, view, writer);
+    publishClient = publishClientFactory.apply(publishWriter);
     deletedStreamOperations = metrics.counter("onelog.stream.client.dropped.stream.deleted");
     Gauge.builder("onelog.stream.client.buffered.bytes", publishWriter, Writer::getBufferedBytes)
         .tag("instance", Integer.toString(endpoint.instance()))
@@ -95,7 +98,7 @@ public final class WriteDispatcher {
           sessionShardIndex);
       previous.cancel();
     }
-    return new BufferedFenceClient(writer);
+    return new BufferedFenceClient(writer, publishClientFactory.apply(writer));
   }
 
   EventLoop getLoop() {

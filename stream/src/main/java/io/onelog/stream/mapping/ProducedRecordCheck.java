@@ -14,6 +14,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   private final TopicTemplate template;
   private final int shardCount;
   private final int shardIndex;
+  private boolean hasRetainedRecord;
 
   public ProducedRecordCheck(TopicResolver resolver, StreamInfo stream, int shardIndex) {
     this.resolver = resolver;
@@ -36,6 +37,13 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     }
   }
 
+  /** Returns whether a record had the RETAIN flag since the last call. */
+  public boolean takeRetainedFlag() {
+    boolean flag = hasRetainedRecord;
+    hasRetainedRecord = false;
+    return flag;
+  }
+
   private void checkHeader(MqttHeader header, RecordReader record) {
     if (!header.isValidValue(record.getHeaderValue())) {
       throw createError("header " + record.getHeaderName() + " has an invalid value");
@@ -44,6 +52,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
       throw createError("template '" + template + "' has no levels for header mqtt.topic");
     }
     if (header == MqttHeader.RETAIN && MqttHeader.parseNumber(record.getHeaderValue()) == 1) {
+      hasRetainedRecord = true;
       int keyShardIndex = Partitioner.selectShard(record.getKey(), shardCount);
       if (keyShardIndex != shardIndex) {
         throw createError(

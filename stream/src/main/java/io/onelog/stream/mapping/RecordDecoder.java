@@ -53,6 +53,18 @@ public final class RecordDecoder {
         topic, values.qos, values.retain, record.getValue().toByteArray(), values.toProperties());
   }
 
+  /** Returns whether the record has the RETAIN flag. It allocates nothing. */
+  public static boolean isRetained(RecordReader record) {
+    boolean retain = false;
+    record.rewindHeaders();
+    while (record.nextHeader()) {
+      if (MqttHeader.findByName(record.getHeaderName()) == MqttHeader.RETAIN) {
+        retain = MqttHeader.parseNumber(record.getHeaderValue()) == 1;
+      }
+    }
+    return retain;
+  }
+
   private static final class HeaderValues {
     private final List<UserProperty> userProperties = new ArrayList<>();
     private int qos = MqttHeader.DEFAULT_QOS;

@@ -47,6 +47,16 @@ public final class TopicFilter {
     return topicStart > topic.length();
   }
 
+  /** Returns the text with which every topic that matches the valid {@code filter} starts. */
+  public static String getLiteralPrefix(String filter) {
+    int singleLevelIndex = filter.indexOf('+');
+    if (singleLevelIndex >= 0) {
+      return filter.substring(0, singleLevelIndex);
+    }
+    // "a/#" also matches "a".
+    return filter.endsWith("#") ? filter.substring(0, Math.max(0, filter.length() - 2)) : filter;
+  }
+
   private static int findLevelEnd(String text, int start) {
     int separator = text.indexOf('/', start);
     return separator < 0 ? text.length() : separator;

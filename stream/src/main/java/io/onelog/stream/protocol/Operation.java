@@ -9,7 +9,7 @@ import io.onelog.stream.record.Slice;
  *
  * <pre>
  * int8 type, unsigned varints: sessionId, connectionEpoch, packetId
- * PUBLISH only: int64 timestamp, int32 bodyLength, Kafka record body (key, value, headers)
+ * publishes only: int64 timestamp, int32 bodyLength, Kafka record body (key, value, headers)
  * </pre>
  *
  * <p>The body is already in its stored form, so the leader copies it without parsing it.
@@ -50,7 +50,7 @@ public final class Operation {
     sessionId = input.readUnsignedVarint();
     connectionEpoch = input.readUnsignedVarint();
     packetId = (int) input.readUnsignedVarint();
-    if (type == OperationType.PUBLISH) {
+    if (type.isPublish()) {
       timestamp = input.readLong();
       int bodyLength = input.readInt();
       body.wrap(input.getBuffer(), input.skip(bodyLength), bodyLength);

@@ -7,7 +7,9 @@ public enum OperationType {
   PUBLISH(0),
   RELEASE(1),
   OPEN_SESSION(2),
-  CLOSE_SESSION(3);
+  CLOSE_SESSION(3),
+  /** A publish with the RETAIN flag, which the leader thus knows without parsing the record. */
+  PUBLISH_RETAINED(4);
 
   private static final OperationType[] BY_CODE = values();
 
@@ -15,6 +17,10 @@ public enum OperationType {
 
   OperationType(int code) {
     this.code = code;
+  }
+
+  public boolean isPublish() {
+    return this == PUBLISH || this == PUBLISH_RETAINED;
   }
 
   int getCode() {

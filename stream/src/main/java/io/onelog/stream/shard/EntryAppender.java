@@ -2,9 +2,11 @@ package io.onelog.stream.shard;
 
 import io.onelog.replication.Replica;
 import io.onelog.stream.record.BatchWriter;
+import io.onelog.stream.retained.RetainedTable;
 import io.onelog.stream.shard.EntryBufferPool.EntryBuffer;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +14,19 @@ import org.jspecify.annotations.Nullable;
 final class EntryAppender {
   private final ShardContext context;
   private final Replica replica;
+  private final ShardState state;
+  private final Consumer<ByteBuffer> onRecordsAppended;
   private final ArrayDeque<CommitWaiter> waiters = new ArrayDeque<>();
   private final LongArrayQueue waiterIndexes = new LongArrayQueue(-1);
   private @Nullable EntryBuffer openEntry;
 
-  EntryAppender(ShardContext context, Replica replica) {
+  EntryAppender(
+      ShardContext context,
+      Replica replica,
+      ShardState state,
+      Consumer<ByteBuffer> onRecordsAppended) {
+    this.state = state;
+    this.onRecordsAppended = onRecordsAppended;
     this.context = context;
     this.replica = replica;
   }
@@ -28,6 +38,15 @@ final class EntryAppender {
       replica.requestFlush();
     }
     return openEntry;
+  }
+
+  /** Announces that the next record of the open entry, or a later one, may be retained. */
+  void markRetainedRecord() {
+    EntryBuffer entry = getOpenEntry();
+    RetainedTable.Policy policy =
+        new RetainedTable.Policy(
+            context.loop().getWallClockMillis(), context.config().maxRetainedBytes());
+    state.markRetainedRecords(entry.batches().getEndOffset(), policy, entry.changes());
   }
 
   boolean isFull() {
@@ -58,6 +77,7 @@ final class EntryAppender {
       // Retention would take records without timestamps for very old ones.
       maxTimestamp = context.loop().getWallClockMillis();
     }
+    onRecordsAppended.accept(records);
     replica.append(entry.changes().getView(), records, batches.getRecordCount(), maxTimestamp);
     context.metrics().appendedEntries.increment();
     context.metrics().appendedRecords.increment(batches.getRecordCount());

@@ -95,6 +95,9 @@ final class ProduceHandler {
   private void appendBatch(ByteBuffer source, long maxTimestamp, ProduceCallback callback) {
     EntryBuffer entry = appender.getOpenEntry();
     long baseOffset = entry.batches().getEndOffset();
+    if (recordCheck.takeRetainedFlag()) {
+      appender.markRetainedRecord();
+    }
     entry.batches().appendBatch(source, maxTimestamp);
     if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID) {
       long ledNanos = context.loop().getMonotonicNanos() - epochStartNanos;

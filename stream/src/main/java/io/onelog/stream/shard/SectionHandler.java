@@ -111,11 +111,15 @@ final class SectionHandler {
   private boolean executeOperation(EntryBuffer entry) {
     long sessionId = operation.getSessionId();
     OperationType type = operation.getType();
-    if ((type == OperationType.PUBLISH || type == OperationType.RELEASE) && !passFence(entry)) {
+    if ((type.isPublish() || type == OperationType.RELEASE) && !passFence(entry)) {
       return false;
     }
     switch (type) {
       case PUBLISH -> appendUnlessHeld(entry);
+      case PUBLISH_RETAINED -> {
+        appender.markRetainedRecord();
+        appendUnlessHeld(entry);
+      }
       case RELEASE -> state.releasePacketId(sessionId, operation.getPacketId(), entry.changes());
       case OPEN_SESSION ->
           state.raiseSessionEpoch(sessionId, operation.getConnectionEpoch(), entry.changes());
@@ -128,7 +132,7 @@ final class SectionHandler {
   private boolean passFence(EntryBuffer entry) {
     SessionFence session = state.findSession(operation.getSessionId());
     if (session == null) {
-      return operation.getType() == OperationType.PUBLISH && operation.getPacketId() == 0;
+      return operation.getType().isPublish() && operation.getPacketId() == 0;
     }
     long epoch = operation.getConnectionEpoch();
     if (epoch > session.getConnectionEpoch()) {

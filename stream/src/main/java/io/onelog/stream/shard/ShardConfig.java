@@ -12,6 +12,7 @@ import java.time.Duration;
  *     back retention
  * @param producerExpiry how long a shard remembers a Kafka producer that has stopped writing
  * @param maxProducerCount the producers per shard above which the least recent one expires early
+ * @param maxRetainedBytes the heap per shard above which a message is published but not retained
  */
 public record ShardConfig(
     int entryBytes,
@@ -19,10 +20,11 @@ public record ShardConfig(
     int maxDecompressedBytes,
     Duration maxTimestampLead,
     Duration producerExpiry,
-    int maxProducerCount) {
+    int maxProducerCount,
+    long maxRetainedBytes) {
   public static final ShardConfig DEFAULT =
       new ShardConfig(
-          512 << 10, 2 << 20, 16 << 20, Duration.ofHours(1), Duration.ofDays(1), 100_000);
+          512 << 10, 2 << 20, 16 << 20, Duration.ofHours(1), Duration.ofDays(1), 100_000, 16 << 20);
 
   public ShardConfig withEntryBytes(int newEntryBytes) {
     return new ShardConfig(
@@ -31,6 +33,7 @@ public record ShardConfig(
         maxDecompressedBytes,
         maxTimestampLead,
         producerExpiry,
-        maxProducerCount);
+        maxProducerCount,
+        maxRetainedBytes);
   }
 }

@@ -7,6 +7,7 @@ import io.onelog.stream.protocol.Section;
 import io.onelog.stream.protocol.SectionResult;
 import io.onelog.stream.record.BatchValidator;
 import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.shard.ShardMetrics.SectionRefusal;
 import io.onelog.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ record ShardContext(
     ShardMetrics metrics,
     EntryBufferPool bufferPool,
     BatchValidator validator,
+    RecordReader recordReader,
     TopicResolver resolver,
     FrameBatcher responses) {
 

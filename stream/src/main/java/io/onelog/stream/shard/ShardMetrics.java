@@ -14,6 +14,7 @@ final class ShardMetrics {
   final Counter duplicateBatches;
   final Counter fencedOperations;
   final Counter expiredProducers;
+  final Counter refusedRetainedMessages;
   private final MeterRegistry registry;
 
   /** Why a section was not accepted. */
@@ -26,6 +27,7 @@ final class ShardMetrics {
 
   ShardMetrics(MeterRegistry registry) {
     this.registry = registry;
+    refusedRetainedMessages = registry.counter("onelog.stream.refused.retained");
     appendedEntries = registry.counter("onelog.stream.appended.entries");
     appendedRecords = registry.counter("onelog.stream.appended.records");
     duplicateOperations = registry.counter("onelog.stream.duplicates", "kind", "operation");

@@ -16,6 +16,7 @@ import io.onelog.stream.protocol.WriteResponse;
 import io.onelog.stream.record.BatchValidator;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.shard.ShardMetrics.SectionRefusal;
 import io.onelog.stream.shard.StreamShard.Leadership;
 import io.onelog.transport.Endpoint;
@@ -48,6 +49,7 @@ public final class ShardServer {
             new ShardMetrics(environment.metrics()),
             new EntryBufferPool(),
             new BatchValidator(decompressor, config.maxBatchBytes(), config.maxDecompressedBytes()),
+            new RecordReader(decompressor),
             new TopicResolver(view),
             responses);
     this.replicas = replicas;

@@ -3,7 +3,10 @@ package io.onelog.stream.shard;
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.retained.RetainedTable;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -24,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * 5 ID_RELEASED       sessionId, packetId
  * 6 PRODUCER_BATCH    producerId, epoch, baseSequence, recordCount, baseOffset, loggedTimeMs
  * 7 PRODUCER_EXPIRED  producerId
+ * 8 RETAINED_RECORDS  firstOffset, nowMs, maxBytes (the entry has retained records from there on)
+ * 9 RETAINED_TABLE    0, the table's own encoding (only in snapshots)
  * </pre>
  */
 final class ShardState {
@@ -35,10 +40,46 @@ final class ShardState {
   private static final byte ID_RELEASED = 5;
   private static final byte PRODUCER_BATCH = 6;
   private static final byte PRODUCER_EXPIRED = 7;
+  private static final byte RETAINED_RECORDS = 8;
+  private static final byte RETAINED_TABLE = 9;
 
   private final Long2ObjectHashMap<WriterState> writers = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<SessionFence> sessions = new Long2ObjectHashMap<>();
   private final ProducerTable producers = new ProducerTable();
+  private final RetainedTable retained = new RetainedTable();
+
+  /** Set from the current entry's RETAINED_RECORDS change until its records have been read. */
+  private RetainedTable.@Nullable Policy retainedPolicy;
+
+  private long firstRetainedOffset;
+
+  RetainedTable getRetainedTable() {
+    return retained;
+  }
+
+  /** Does nothing if the entry has been marked. The payloads stay in its records alone. */
+  void markRetainedRecords(long firstOffset, RetainedTable.Policy policy, WireWriter log) {
+    if (retainedPolicy == null) {
+      retainedPolicy = policy;
+      firstRetainedOffset = firstOffset;
+      startChange(RETAINED_RECORDS, firstOffset, log)
+          .writeUnsignedVarint(policy.nowMs())
+          .writeUnsignedVarint(policy.maxBytes());
+    }
+  }
+
+  /** Returns whether the current entry needs {@link #applyRetainedRecords}. */
+  boolean hasRetainedRecords() {
+    return retainedPolicy != null;
+  }
+
+  void applyRetainedRecords(TopicTemplate template, RecordReader reader, ByteBuffer records) {
+    retained.addRecords(
+        template,
+        reader.wrap(records, firstRetainedOffset),
+        Objects.requireNonNull(retainedPolicy));
+    retainedPolicy = null;
+  }
 
   @Nullable WriterState findWriter(long writerId) {
     return writers.get(writerId);
@@ -130,6 +171,12 @@ final class ShardState {
                   input.readUnsignedVarint(),
                   input.readUnsignedVarint()));
       case PRODUCER_EXPIRED -> producers.expireProducer(id);
+      case RETAINED_RECORDS -> {
+        firstRetainedOffset = id;
+        retainedPolicy =
+            new RetainedTable.Policy(input.readUnsignedVarint(), input.readUnsignedVarint());
+      }
+      case RETAINED_TABLE -> retained.readSnapshot(input);
       default -> throw new DecodeException("shard state change type=" + type + " is unknown");
     }
   }
@@ -154,6 +201,9 @@ final class ShardState {
       startChange(PRODUCER_EXPIRED, producers.getMaxExpiredProducerId(), log);
     }
     producers.forEachBatch(batch -> logProducerBatch(batch, log));
+    if (!retained.isUnused()) {
+      retained.writeSnapshot(startChange(RETAINED_TABLE, 0, log));
+    }
     return log.toByteArray();
   }
 

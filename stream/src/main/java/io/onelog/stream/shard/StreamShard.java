@@ -1,17 +1,24 @@
 package io.onelog.stream.shard;
 
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
 import io.onelog.stream.mapping.ProducedRecordCheck;
+import io.onelog.stream.retained.RetainedSource;
+import io.onelog.stream.retained.RetainedTable;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The state machine of one replica of a stream's shard. Followers never read the records. */
-final class StreamShard implements ShardStateMachine {
+/**
+ * The state machine of one replica of a stream's shard. Followers read only the records of entries
+ * that have retained messages.
+ */
+final class StreamShard implements ShardStateMachine, RetainedSource {
   private final ShardContext context;
   private final Replica replica;
+  private final TopicTemplate template;
   private final ProducedRecordCheck recordCheck;
   private ShardState state = new ShardState();
   private @Nullable Leadership leadership;
@@ -22,6 +29,7 @@ final class StreamShard implements ShardStateMachine {
   StreamShard(ShardContext context, Replica replica, StreamInfo stream) {
     this.context = context;
     this.replica = replica;
+    template = stream.config().template();
     recordCheck = new ProducedRecordCheck(context.resolver(), stream, replica.getShardId().index());
   }
 
@@ -30,8 +38,17 @@ final class StreamShard implements ShardStateMachine {
   }
 
   @Override
+  public RetainedTable getRetainedTable() {
+    commitRetainedChanges();
+    return state.getRetainedTable();
+  }
+
+  @Override
   public void apply(Entry entry) {
     state.apply(entry.sliceState());
+    if (state.hasRetainedRecords()) {
+      applyRetainedRecords(entry.sliceRecords());
+    }
   }
 
   @Override
@@ -56,7 +73,7 @@ final class StreamShard implements ShardStateMachine {
 
   @Override
   public void onLeadershipAcquired() {
-    EntryAppender appender = new EntryAppender(context, replica);
+    EntryAppender appender = new EntryAppender(context, replica, state, this::applyRetainedRecords);
     leadership =
         new Leadership(
             appender,
@@ -75,6 +92,7 @@ final class StreamShard implements ShardStateMachine {
 
   @Override
   public void onCommit(long commitIndex) {
+    commitRetainedChanges();
     if (leadership != null) {
       leadership.appender().onCommit(commitIndex);
     }
@@ -83,4 +101,17 @@ final class StreamShard implements ShardStateMachine {
   /** The shard holds nothing but memory. */
   @Override
   public void close() {}
+
+  private void applyRetainedRecords(ByteBuffer records) {
+    if (state.hasRetainedRecords()) {
+      state.applyRetainedRecords(template, context.recordReader(), records);
+    }
+  }
+
+  private void commitRetainedChanges() {
+    int refusedCount = state.getRetainedTable().commitChanges(replica.getCommitOffset());
+    if (refusedCount > 0 && leadership != null) {
+      context.metrics().refusedRetainedMessages.increment(refusedCount);
+    }
+  }
 }

@@ -1,0 +1,284 @@
+package io.onelog.session.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.replication.Replica;
+import io.onelog.session.SharedFilter;
+import io.onelog.session.Subscription;
+import io.onelog.session.protocol.ShareFrame;
+import io.onelog.session.state.GroupMember;
+import io.onelog.session.state.Operation;
+import io.onelog.session.state.Session;
+import io.onelog.session.state.SessionIds;
+import io.onelog.session.state.ShardState;
+import io.onelog.session.state.ShareChange;
+import io.onelog.transport.Endpoint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The groups' side of shared subscriptions: it leases each queue's entries to members in rotation.
+ */
+final class ShareGroups {
+  /** A member's latest report, and the node that sent it. */
+  private record Reporter(Endpoint peer, ShareFrame.Report report) {}
+
+  private final class Group extends InboxOwner {
+    final Map<Long, Reporter> reporters = new HashMap<>();
+
+    /** The members that have room, the one that has waited longest first. */
+    final SequencedSet<Long> readyMemberIds = new LinkedHashSet<>();
+
+    Group(Session session) {
+      super(session);
+    }
+
+    @Override
+    boolean isActive() {
+      return !closed && groups.containsKey(session.getSessionId());
+    }
+  }
+
+  private final ShardContext context;
+  private final Replica replica;
+  private final ShardState state;
+  private final OperationLog log;
+  private final StreamCursors cursors;
+  private final BacklogReader<Group> backlogs;
+  private final CoalescingTimer leaseTimer;
+  private final Map<Long, Group> groups = new HashMap<>();
+  private final SequencedSet<Group> dueGroups = new LinkedHashSet<>();
+
+  /** By group id, the latest report of each member that waits for the group's barrier. */
+  private final Map<String, Map<Long, Reporter>> pendingGroups = new HashMap<>();
+
+  private boolean closed;
+
+  ShareGroups(
+      ShardContext context,
+      Replica replica,
+      ShardState state,
+      OperationLog log,
+      StreamCursors cursors,
+      InboxPolicy policy) {
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.cursors = cursors;
+    backlogs =
+        new BacklogReader<>(
+            context, replica, log, (_, _, _) -> {}, cursors, policy, this::scheduleLeases);
+    leaseTimer = new CoalescingTimer(context.loop(), Duration.ZERO, this::leaseDueGroups);
+  }
+
+  /** A report that cannot be handled now is ignored, since the member repeats it. */
+  void handleReport(Endpoint peer, ShareFrame.Report report) {
+    int memberShardIndex = SessionIds.getShardIndex(report.memberId());
+    int knownEpoch = state.getShares().getMemberShardEpoch(memberShardIndex);
+    if (!replica.isWritable() || report.leaderEpoch() < knownEpoch) {
+      return;
+    }
+    if (report.leaderEpoch() > knownEpoch) {
+      appendChange(new ShareChange.RaiseEpoch(memberShardIndex, report.leaderEpoch()));
+    }
+    String groupId = SharedFilter.getGroupId(report.sharedFilter());
+    Session session = state.findSession(groupId);
+    Reporter reporter = new Reporter(peer, report);
+    if (session != null) {
+      updateMember(
+          groups.computeIfAbsent(session.getSessionId(), _ -> new Group(session)), reporter);
+    } else if (report.leaving()) {
+      pendingGroups.getOrDefault(groupId, new HashMap<>()).remove(report.memberId());
+      sendGrant(reporter, List.of());
+    } else {
+      awaitGroup(groupId, reporter);
+    }
+  }
+
+  /** A record was routed to {@code session}, which is the queue of a group. */
+  void onRouted(Session session) {
+    Group group = groups.get(session.getSessionId());
+    if (group != null) {
+      scheduleLeases(group);
+    }
+  }
+
+  /** Must be called only while the shard is writable. */
+  void onTick() {
+    backlogs.resumeRefills();
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void awaitGroup(String groupId, Reporter reporter) {
+    boolean isFirst = !pendingGroups.containsKey(groupId);
+    pendingGroups
+        .computeIfAbsent(groupId, _ -> new TreeMap<>())
+        .put(reporter.report().memberId(), reporter);
+    if (isFirst) {
+      String filter = SharedFilter.getTopicFilter(reporter.report().sharedFilter());
+      new SubscribeBarrier(
+              context.router().getInterests(),
+              cursors,
+              List.of(filter),
+              () -> !closed,
+              _ -> createGroup(groupId, filter))
+          .start();
+    }
+  }
+
+  private void createGroup(String groupId, String filter) {
+    Map<Long, Reporter> reporters = requireNonNull(pendingGroups.remove(groupId));
+    if (reporters.isEmpty()) {
+      return;
+    }
+    long sessionId = state.getNextConnectionEpoch();
+    List<Operation> operations = new ArrayList<>();
+    operations.add(new Operation.Connect(groupId, sessionId, sessionId, 0, 0, 0, 0, null));
+    // These options leave each message's own QoS and RETAIN flag in its entry.
+    operations.add(
+        new Operation.Subscribe(sessionId, new Subscription(filter, 2, false, true, 2, 0)));
+    reporters
+        .keySet()
+        .forEach(
+            memberId ->
+                operations.add(
+                    new Operation.Share(new ShareChange.AddMember(sessionId, memberId))));
+    cursors.checkpointAllStreams();
+    log.appendOperations(operations);
+    reporters.values().forEach(reporter -> handleReport(reporter.peer(), reporter.report()));
+  }
+
+  private void updateMember(Group group, Reporter reporter) {
+    ShareFrame.Report report = reporter.report();
+    long memberId = report.memberId();
+    boolean isMember = state.getShares().getMembers(group.session).containsKey(memberId);
+    if (!isMember && report.leaving()) {
+      sendGrant(reporter, List.of());
+      return;
+    }
+    if (!isMember) {
+      appendChange(new ShareChange.AddMember(group.session.getSessionId(), memberId));
+    }
+    endLeases(group, report);
+    if (report.leaving()) {
+      removeMember(group, memberId);
+      sendGrant(reporter, List.of());
+    } else {
+      group.reporters.put(memberId, reporter);
+      if (hasRoom(group, memberId)) {
+        group.readyMemberIds.add(memberId);
+      } else {
+        group.readyMemberIds.remove(memberId);
+      }
+      sendLeases(group, memberId);
+    }
+    scheduleLeases(group);
+  }
+
+  private void endLeases(Group group, ShareFrame.Report report) {
+    List<Long> finished = new ArrayList<>();
+    List<Long> returned = new ArrayList<>();
+    for (long number : getMember(group, report.memberId()).getLeases().keySet()) {
+      boolean isAccepted = number <= report.acceptedLease();
+      if (isAccepted ? report.returnedLeases().contains(number) : report.leaving()) {
+        returned.add(number);
+      } else if (isAccepted && Collections.binarySearch(report.heldLeases(), number) < 0) {
+        finished.add(number);
+      }
+    }
+    if (!finished.isEmpty() || !returned.isEmpty()) {
+      context.metrics().returnedLeases.increment(returned.size());
+      appendChange(
+          new ShareChange.EndLeases(
+              group.session.getSessionId(), report.memberId(), finished, returned));
+    }
+  }
+
+  /** The group ends with its last member, as a session does. */
+  private void removeMember(Group group, long memberId) {
+    long sessionId = group.session.getSessionId();
+    group.reporters.remove(memberId);
+    group.readyMemberIds.remove(memberId);
+    Operation removal = new Operation.Share(new ShareChange.RemoveMember(sessionId, memberId));
+    if (state.getShares().getMembers(group.session).size() > 1) {
+      log.appendOperation(removal);
+      return;
+    }
+    context.metrics().endedSessionMessages.increment(group.session.getInbox().getSpan());
+    groups.remove(sessionId);
+    log.appendOperations(List.of(removal, new Operation.EndSession(sessionId)));
+  }
+
+  private void scheduleLeases(Group group) {
+    dueGroups.add(group);
+    leaseTimer.request();
+  }
+
+  private void leaseDueGroups() {
+    while (!dueGroups.isEmpty()) {
+      Group group = dueGroups.removeFirst();
+      if (group.isActive()) {
+        leaseEntries(group);
+        backlogs.refillInbox(group);
+      }
+    }
+  }
+
+  private void leaseEntries(Group group) {
+    SortedSet<Long> servedMemberIds = new TreeSet<>();
+    while (group.session.getInbox().getSpan() > 0 && !group.readyMemberIds.isEmpty()) {
+      long memberId = group.readyMemberIds.removeFirst();
+      appendChange(new ShareChange.GrantLease(group.session.getSessionId(), memberId));
+      servedMemberIds.add(memberId);
+      if (hasRoom(group, memberId)) {
+        group.readyMemberIds.add(memberId);
+      }
+    }
+    servedMemberIds.forEach(memberId -> sendLeases(group, memberId));
+  }
+
+  private boolean hasRoom(Group group, long memberId) {
+    return getMember(group, memberId).getLastLease()
+        < requireNonNull(group.reporters.get(memberId)).report().maxLease();
+  }
+
+  private void sendLeases(Group group, long memberId) {
+    Reporter reporter = requireNonNull(group.reporters.get(memberId));
+    sendGrant(
+        reporter,
+        List.copyOf(
+            getMember(group, memberId)
+                .getLeases()
+                .tailMap(reporter.report().acceptedLease(), false)
+                .values()));
+  }
+
+  private void sendGrant(Reporter reporter, List<ShareFrame.Lease> leases) {
+    ShareFrame.Report report = reporter.report();
+    ShareFrame.Grant grant =
+        new ShareFrame.Grant(report.memberId(), leases, report.returnedLeases(), report.leaving());
+    log.runAfterCommit(() -> context.shareTransport().sendGrant(reporter.peer(), grant));
+  }
+
+  private GroupMember getMember(Group group, long memberId) {
+    return requireNonNull(state.getShares().getMembers(group.session).get(memberId));
+  }
+
+  private void appendChange(ShareChange change) {
+    log.appendOperation(new Operation.Share(change));
+  }
+}

@@ -1,0 +1,246 @@
+package io.onelog.session.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.session.SharedFilter;
+import io.onelog.session.Subscription;
+import io.onelog.session.protocol.ShareFrame;
+import io.onelog.session.state.Membership;
+import io.onelog.session.state.Operation;
+import io.onelog.session.state.Session;
+import io.onelog.session.state.ShardState;
+import io.onelog.session.state.ShareChange;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members' side of shared subscriptions: it reports their state, and puts leases in their
+ * inboxes.
+ */
+final class ShareMembers {
+  /** The most leases that one member holds, and so the most that a stalled member delays. */
+  private static final int MAX_HELD_LEASES = 256;
+
+  private final ShardContext context;
+  private final ShardState state;
+  private final OperationLog log;
+  private final AttachmentTable attachments;
+  private final InboxPolicy policy;
+  private final Consumer<Attachment> onEntriesAdded;
+  private final int leaderEpoch;
+  private final CoalescingTimer reportTimer;
+  private final SortedSet<Long> dueMemberIds = new TreeSet<>();
+
+  /** The members that have had no answer since their last report. */
+  private final SortedSet<Long> unansweredMemberIds = new TreeSet<>();
+
+  /** By member id, the SUBACK that waits until the group knows the member. */
+  private final Map<Long, Runnable> joinWaiters = new HashMap<>();
+
+  private long nextHeartbeatNanos;
+  private boolean closed;
+
+  ShareMembers(
+      ShardContext context,
+      ShardState state,
+      OperationLog log,
+      AttachmentTable attachments,
+      InboxPolicy policy,
+      Consumer<Attachment> onEntriesAdded,
+      int leaderEpoch) {
+    this.context = context;
+    this.state = state;
+    this.log = log;
+    this.attachments = attachments;
+    this.policy = policy;
+    this.onEntriesAdded = onEntriesAdded;
+    this.leaderEpoch = leaderEpoch;
+    reportTimer =
+        new CoalescingTimer(
+            context.loop(), context.config().timeouts().batchInterval(), this::sendReports);
+    state
+        .getShares()
+        .getMemberships()
+        .forEach(membership -> unansweredMemberIds.add(membership.getMemberId()));
+  }
+
+  /**
+   * Adds the shared ones of {@code subscriptions}, and runs {@code onJoined} once their groups
+   * exist.
+   */
+  void joinGroups(Session session, Collection<Subscription> subscriptions, Runnable onJoined) {
+    Set<Long> waitingIds = new HashSet<>();
+    for (Subscription subscription : subscriptions) {
+      if (!SharedFilter.isShared(subscription.filter())) {
+        continue;
+      }
+      Membership existing = state.getShares().findMembership(session, subscription.filter());
+      long memberId = existing == null ? state.getNextConnectionEpoch() : existing.getMemberId();
+      if (existing == null || !existing.getSubscription().equals(subscription)) {
+        appendChange(new ShareChange.Join(memberId, session.getSessionId(), subscription));
+      }
+      waitingIds.add(memberId);
+      joinWaiters.put(
+          memberId,
+          () -> {
+            waitingIds.remove(memberId);
+            if (waitingIds.isEmpty()) {
+              onJoined.run();
+            }
+          });
+      requestReport(memberId);
+    }
+    if (waitingIds.isEmpty()) {
+      onJoined.run();
+    }
+  }
+
+  void leaveGroup(Session session, String filter) {
+    long memberId = requireNonNull(state.getShares().findMembership(session, filter)).getMemberId();
+    appendChange(new ShareChange.Leave(memberId));
+    requestReport(memberId);
+  }
+
+  /** Tells the groups of {@code session} that its inbox or its connection has changed. */
+  void requestReports(Session session) {
+    for (Membership membership : state.getShares().getMemberships(session)) {
+      requestReport(membership.getMemberId());
+    }
+  }
+
+  void handleGrant(ShareFrame.Grant grant) {
+    long memberId = grant.memberId();
+    Membership membership = state.getShares().findMembership(memberId);
+    if (membership == null) {
+      return;
+    }
+    Runnable joinWaiter = joinWaiters.remove(memberId);
+    if (grant.left()) {
+      unansweredMemberIds.remove(memberId);
+      appendChange(new ShareChange.RemoveMembership(memberId));
+      return;
+    }
+    if (joinWaiter != null) {
+      joinWaiter.run();
+    }
+    if (!Collections.disjoint(membership.getReturnedLeases(), grant.returnedLeases())) {
+      appendChange(new ShareChange.ConfirmReturns(memberId, grant.returnedLeases()));
+    }
+    // Once a member may have reported that it leaves, the group takes its open leases back.
+    if (membership.isSubscribed() || !listHeldLeases(membership).isEmpty()) {
+      if (membership.getReturnedLeases().isEmpty()) {
+        unansweredMemberIds.remove(memberId);
+      }
+      acceptLeases(
+          membership,
+          grant.leases().stream()
+              .filter(lease -> lease.number() > membership.getAcceptedLease())
+              .toList());
+    }
+  }
+
+  /**
+   * Repeats unanswered reports. Connected members also report at intervals, since a group's new
+   * leader does not know how much room they have.
+   */
+  void onTick() {
+    long nowNanos = context.loop().getMonotonicNanos();
+    if (nowNanos >= nextHeartbeatNanos) {
+      nextHeartbeatNanos = nowNanos + context.config().timeouts().heartbeatInterval().toNanos();
+      for (Membership membership : state.getShares().getMemberships()) {
+        if (unansweredMemberIds.contains(membership.getMemberId())
+            || findAttachment(membership) != null) {
+          requestReport(membership.getMemberId());
+        }
+      }
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void acceptLeases(Membership membership, List<ShareFrame.Lease> leases) {
+    if (leases.isEmpty()) {
+      return;
+    }
+    Attachment attachment = findAttachment(membership);
+    int keptCount =
+        attachment == null
+            ? 0
+            : Math.clamp(policy.getFreeCount(attachment.session), 0, leases.size());
+    appendChange(new ShareChange.Accept(membership.getMemberId(), leases, keptCount));
+    if (attachment != null) {
+      onEntriesAdded.accept(attachment);
+    }
+    requestReport(membership.getMemberId());
+  }
+
+  private void requestReport(long memberId) {
+    dueMemberIds.add(memberId);
+    unansweredMemberIds.add(memberId);
+    reportTimer.request();
+  }
+
+  private void sendReports() {
+    if (closed) {
+      return;
+    }
+    List<ShareFrame.Report> reports =
+        dueMemberIds.stream()
+            .map(memberId -> state.getShares().findMembership(memberId))
+            .filter(Objects::nonNull)
+            .map(this::createReport)
+            .toList();
+    dueMemberIds.clear();
+    log.runAfterCommit(() -> reports.forEach(context.shareTransport()::sendReport));
+  }
+
+  private ShareFrame.Report createReport(Membership membership) {
+    List<Long> held = listHeldLeases(membership);
+    Attachment attachment = findAttachment(membership);
+    int freeCount =
+        attachment == null
+            ? 0
+            : Math.min(
+                policy.getFreeCount(attachment.session),
+                Math.min(attachment.receiveMaximum, MAX_HELD_LEASES) - held.size());
+    return new ShareFrame.Report(
+        membership.getSubscription().filter(),
+        membership.getMemberId(),
+        leaderEpoch,
+        membership.getAcceptedLease(),
+        held,
+        membership.getReturnedLeases(),
+        membership.getAcceptedLease() + Math.max(0, freeCount),
+        !membership.isSubscribed() && held.isEmpty());
+  }
+
+  private List<Long> listHeldLeases(Membership membership) {
+    Session session = state.findSession(membership.getSessionId());
+    return session == null ? List.of() : membership.listHeldLeases(session.getInbox());
+  }
+
+  /** Returns the connection that takes the member's new leases, if there is one. */
+  private @Nullable Attachment findAttachment(Membership membership) {
+    Session session = state.findSession(membership.getSessionId());
+    return session == null || !membership.isSubscribed()
+        ? null
+        : attachments.findActiveAttachment(session);
+  }
+
+  private void appendChange(ShareChange change) {
+    log.appendOperation(new Operation.Share(change));
+  }
+}

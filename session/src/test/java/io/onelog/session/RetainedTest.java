@@ -1,0 +1,156 @@
+package io.onelog.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.session.testing.Device;
+import io.onelog.session.testing.SessionCluster;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RetainedTest {
+  private SessionCluster cluster = new SessionCluster();
+  private Device device = new Device(cluster, "d1").connect(0);
+
+  private List<String> subscribe(Subscription subscription) {
+    cluster.settle();
+    device.payloads.clear();
+    device.subscribe(subscription);
+    cluster.runForSeconds(2);
+    return device.payloads;
+  }
+
+  @Test
+  void shouldDeliverLatestRetainedMessageOfEachMatchingTopic() {
+    cluster.publishRetained("devices/k1/commands", 2, "replaced");
+    cluster.publishRetained("devices/k1/commands", 2, "k1");
+    cluster.publish("devices/k1/commands", 2, "not retained");
+    cluster.publishRetained("devices/k2/commands/limit", 0, "k2");
+    cluster.publishRetained("devices/k3/readings", 1, "k3");
+    cluster.publishRetained("devices", 1, "parent");
+    cluster.publishRetained("devices2", 1, "sibling");
+
+    assertThat(subscribe(Subscription.of("devices/k1/commands", 1))).containsExactly("k1");
+    assertThat(subscribe(Subscription.of("devices/+/commands/#", 1)))
+        .containsExactlyInAnyOrder("k1", "k2");
+    assertThat(subscribe(Subscription.of("devices/#", 1)))
+        .containsExactlyInAnyOrder("k1", "k2", "k3", "parent");
+    assertThat(device.deliveries).allMatch(delivery -> delivery.retain() && delivery.qos() <= 1);
+  }
+
+  @Test
+  void shouldDeleteRetainedMessageAndForwardEmptyPayload() {
+    cluster.publishRetained("a", 1, "value");
+    subscribe(Subscription.of("a", 1));
+    cluster.publishRetained("a", 1, "");
+    cluster.settle();
+
+    assertThat(device.payloads).containsExactly("value", "");
+    assertThat(device.deliveries).extracting(Delivery::retain).containsExactly(true, false);
+    assertThat(subscribe(Subscription.of("a", 1))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, 1", "1, 1, 0", "2, 0, 0"})
+  void shouldFollowRetainHandling(int retainHandling, int firstCount, int secondCount) {
+    cluster.publishRetained("a", 1, "value");
+    Subscription subscription = new Subscription("a", 1, false, false, retainHandling, 7);
+
+    assertThat(subscribe(subscription)).hasSize(firstCount);
+    assertThat(subscribe(subscription)).hasSize(secondCount);
+    assertThat(device.deliveries)
+        .allMatch(delivery -> delivery.subscriptionIds().equals(List.of(7)));
+  }
+
+  @Test
+  void shouldNotDeliverExpiredRetainedMessage() {
+    cluster.publish(
+        new MqttMessage("a", 1, true, new byte[1], MessageProperties.NONE.withExpirySeconds(5)));
+
+    assertThat(subscribe(Subscription.of("a", 1))).hasSize(1);
+    cluster.runForSeconds(5);
+    assertThat(subscribe(Subscription.of("a", 1))).isEmpty();
+  }
+
+  @Test
+  void shouldRedeliverRetainedMessageWhoseRecordRetentionHasDeleted() {
+    cluster.publishRetained("a", 1, "value");
+    cluster.settle();
+    cluster
+        .getShard(cluster.getStreams().resolveShard(SessionCluster.createMessage("a", 1, "")))
+        .deleteRecords();
+    device.acknowledging = false;
+    subscribe(Subscription.of("a", 1));
+
+    device.connect(1);
+    cluster.settle();
+
+    assertThat(device.payloads).containsExactly("value", "value");
+  }
+
+  @Test
+  void shouldStopScanOnUnsubscribe() {
+    cluster = new SessionCluster(1, SessionCluster.TINY_CONFIG);
+    device = new Device(cluster, "d1").connect(0).subscribe("live", 1);
+    IntStream.range(0, 50).forEach(index -> cluster.publishRetained("t/" + index, 1, "retained"));
+    device.acknowledging = false;
+    subscribe(Subscription.of("t/#", 1));
+
+    device.handle.unsubscribe(List.of("t/#"), _ -> {});
+    cluster.settle();
+    device.acknowledging = true;
+    List.copyOf(device.deliveries)
+        .forEach(delivery -> device.handle.acknowledge(delivery.packetId()));
+    cluster.publish("live", 1, "live");
+    cluster.runForSeconds(2);
+
+    assertThat(device.payloads).hasSize(5).endsWith("live");
+  }
+
+  /**
+   * Each topic's values must arrive once each, in order, without a gap, and end with the latest.
+   */
+  @ParameterizedTest
+  @MethodSource("io.onelog.session.RandomFaultTest#listSeeds")
+  void shouldJoinRetainedAndLiveMessagesUnderFailovers(long seed) {
+    cluster = new SessionCluster(seed, SessionCluster.TINY_CONFIG);
+    device = new Device(cluster, "d1").connect(0);
+    SplittableRandom random = new SplittableRandom(seed);
+    int[] versions = new int[30];
+    for (int step = 0; step < 200; step++) {
+      int topic = step < versions.length ? step : random.nextInt(versions.length);
+      cluster.publishRetained("t/" + topic, 2, Integer.toString(++versions[topic]));
+      if (step == 40) {
+        device.handle.subscribe(List.of(Subscription.of("t/+", 2)), _ -> {});
+      } else if (step > 40 && random.nextInt(12) == 0) {
+        cluster.failOver(cluster.getSessionShard("d1"), random.nextInt(3));
+      } else if (random.nextInt(40) == 0) {
+        cluster.restartNode(random.nextInt(SessionCluster.STORAGE_NODE_COUNT));
+      }
+      cluster.getSimulator().runFor(Duration.ofNanos(random.nextLong(4_000_000)));
+    }
+    cluster.runForSeconds(10);
+
+    for (int topic = 0; topic < versions.length; topic++) {
+      String name = "t/" + topic;
+      List<Integer> received =
+          device.deliveries.stream()
+              .map(Delivery::message)
+              .filter(message -> message.topic().equals(name))
+              .map(message -> Integer.valueOf(new String(message.payload(), UTF_8)))
+              .toList();
+      assertThat(received)
+          .as(name)
+          .isNotEmpty()
+          .isEqualTo(IntStream.rangeClosed(received.getFirst(), versions[topic]).boxed().toList());
+    }
+  }
+}

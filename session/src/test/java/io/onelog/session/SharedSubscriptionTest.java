@@ -1,0 +1,196 @@
+package io.onelog.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.testing.Device;
+import io.onelog.session.testing.SessionCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SharedSubscriptionTest {
+  private static final String FILTER = "$share/workers/jobs/#";
+
+  private SessionCluster cluster = new SessionCluster();
+  private final List<String> published = new ArrayList<>();
+
+  private Device joinGroup(String clientId, int qos) {
+    return new Device(cluster, clientId).connect(0).subscribe(FILTER, qos);
+  }
+
+  private void publishJob() {
+    published.add("job" + published.size());
+    cluster.publish("jobs/" + published.size(), 2, published.getLast());
+  }
+
+  private void publishJobs(int count) {
+    IntStream.range(0, count).forEach(_ -> publishJob());
+    cluster.runForSeconds(3);
+  }
+
+  private static List<String> listPayloads(List<Device> devices) {
+    return devices.stream().flatMap(device -> device.payloads.stream()).toList();
+  }
+
+  @Test
+  void shouldGiveEachMessageToOneMemberOfEachGroupAtItsQos() {
+    Device first = joinGroup("a", 0);
+    Device second = joinGroup("b", 2);
+    Device otherGroup = new Device(cluster, "c").connect(1).subscribe("$share/audit/jobs/#", 1);
+
+    publishJobs(20);
+
+    assertThat(listPayloads(List.of(first, second))).containsExactlyInAnyOrderElementsOf(published);
+    assertThat(first.deliveries).hasSize(10).allMatch(delivery -> delivery.qos() == 0);
+    assertThat(second.deliveries).allMatch(delivery -> delivery.qos() == 2);
+    assertThat(otherGroup.payloads).containsExactlyInAnyOrderElementsOf(published);
+  }
+
+  @Test
+  void shouldSendNoRetainedMessage() {
+    cluster.publishRetained("jobs/old", 1, "old");
+    cluster.settle();
+    Device member = joinGroup("a", 1);
+
+    publishJobs(1);
+
+    assertThat(member.payloads).isEqualTo(published);
+  }
+
+  @Test
+  void shouldPassUnacknowledgedQos1MessagesOfLostMemberOn() {
+    Device lost = joinGroup("a", 1);
+    Device survivor = joinGroup("b", 1);
+    lost.acknowledging = false;
+    publishJobs(10);
+    assertThat(lost.payloads).hasSize(5);
+
+    lost.dropConnection();
+    cluster.settle();
+
+    assertThat(survivor.payloads).containsExactlyInAnyOrderElementsOf(published);
+  }
+
+  @Test
+  void shouldKeepStartedQos2MessageWithItsMemberEvenIfSessionEnds() {
+    Device lost = joinGroup("a", 2);
+    lost.acknowledging = false;
+    publishJobs(1);
+    Device survivor = joinGroup("b", 2);
+
+    lost.dropConnection();
+    cluster.settle();
+    lost.connect(1);
+    cluster.settle();
+    assertThat(lost.deliveries).extracting(Delivery::duplicate).containsExactly(false, true);
+    lost.cleanStart = true;
+    lost.connect(1);
+    cluster.runForSeconds(3);
+
+    assertThat(survivor.payloads).isEmpty();
+  }
+
+  @Test
+  void shouldDiscardMessageThatMemberRefuses() {
+    Device refusing = joinGroup("a", 2);
+    refusing.acknowledging = false;
+    publishJobs(1);
+    Device other = joinGroup("b", 2);
+
+    refusing.handle.markReceived(refusing.deliveries.getFirst().packetId(), false);
+    refusing.disconnect();
+
+    assertThat(other.payloads).isEmpty();
+  }
+
+  @Test
+  void shouldQueueBeyondInboxCapacityWhileEveryMemberIsOffline() {
+    cluster = new SessionCluster(1, SessionCluster.TINY_CONFIG);
+    Device member = joinGroup("a", 1);
+    member.disconnect();
+    publishJobs(40);
+
+    member.connect(1);
+    cluster.runForSeconds(3);
+
+    assertThat(member.payloads).containsExactlyInAnyOrderElementsOf(published);
+  }
+
+  @Test
+  void shouldNotBlockGroupBehindStalledMember() {
+    cluster = new SessionCluster(1, SessionCluster.TINY_CONFIG);
+    Device stalled = joinGroup("a", 1);
+    stalled.acknowledging = false;
+    Device working = joinGroup("b", 1);
+
+    publishJobs(40);
+
+    assertThat(working.payloads).hasSize(40 - SessionCluster.TINY_CONFIG.limits().inboxCapacity());
+  }
+
+  @Test
+  void shouldEndGroupWithItsLastMember() {
+    List<Boolean> existed = new ArrayList<>();
+    Device member = joinGroup("a", 1);
+    member.handle.unsubscribe(List.of(FILTER, "jobs/#"), existed::addAll);
+    cluster.settle();
+    publishJobs(1);
+
+    member.subscribe(FILTER, 1);
+    publishJobs(1);
+
+    assertThat(existed).containsExactly(true, false);
+    assertThat(member.payloads).containsExactly("job1");
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.onelog.session.RandomFaultTest#listSeeds")
+  void shouldDeliverEachQos2MessageOnceUnderFaults(long seed) {
+    cluster =
+        new SessionCluster(
+            seed, seed % 2 == 0 ? SessionConfig.DEFAULT : SessionCluster.TINY_CONFIG);
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Device> members = List.of(joinGroup("a", 2), joinGroup("b", 2), joinGroup("c", 2));
+    for (int step = 0; step < 300; step++) {
+      publishJob();
+      injectFault(random, members);
+      cluster.getSimulator().runFor(Duration.ofNanos(random.nextLong(12_000_000)));
+    }
+    cluster.runForSeconds(6);
+    members.forEach(member -> member.connect(0));
+    cluster.runForSeconds(30);
+
+    assertThat(listPayloads(members)).containsExactlyInAnyOrderElementsOf(published);
+  }
+
+  private void injectFault(SplittableRandom random, List<Device> members) {
+    Device member = members.get(random.nextInt(members.size()));
+    boolean canLeave = !member.equals(members.getFirst()) && member.session != null;
+    switch (random.nextInt(50)) {
+      case 0, 1 ->
+          cluster.failOver(
+              cluster.getShard(new ShardId(0, random.nextInt(SessionCluster.SHARD_COUNT))),
+              random.nextInt(3));
+      case 2 -> cluster.restartNode(random.nextInt(SessionCluster.STORAGE_NODE_COUNT));
+      case 3 -> member.dropConnection();
+      case 4, 5 -> member.startConnect(random.nextInt(2));
+      case 6 -> {
+        if (canLeave) {
+          member.handle.unsubscribe(List.of(FILTER), _ -> {});
+        }
+      }
+      case 7, 8 -> {
+        if (canLeave) {
+          member.handle.subscribe(List.of(Subscription.of(FILTER, 2)), _ -> {});
+        }
+      }
+      default -> {}
+    }
+  }
+}

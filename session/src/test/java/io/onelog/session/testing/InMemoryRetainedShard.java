@@ -1,0 +1,61 @@
+package io.onelog.session.testing;
+
+import io.onelog.replication.ShardStateMachine;
+import io.onelog.storage.Entry;
+import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.retained.RetainedSource;
+import io.onelog.stream.retained.RetainedTable;
+import java.io.InputStream;
+
+/** The state machine of an in-memory stream shard: it keeps only the retained messages. */
+final class InMemoryRetainedShard implements ShardStateMachine, RetainedSource {
+  private final RetainedTable table = new RetainedTable();
+  private final RecordReader reader = new RecordReader((_, _) -> InputStream.nullInputStream());
+  private final InMemoryShard shard;
+  private int appliedIndex;
+
+  InMemoryRetainedShard(InMemoryShard shard) {
+    this.shard = shard;
+  }
+
+  @Override
+  public RetainedTable getRetainedTable() {
+    shard.entries.subList(appliedIndex, shard.commitIndex).forEach(this::apply);
+    table.commitChanges(Long.MAX_VALUE);
+    return table;
+  }
+
+  @Override
+  public void apply(Entry entry) {
+    table.addRecords(
+        shard.template,
+        reader.wrap(entry.sliceRecords()),
+        new RetainedTable.Policy(0, Long.MAX_VALUE));
+    appliedIndex++;
+  }
+
+  @Override
+  public byte[] takeSnapshot() {
+    throw new UnsupportedOperationException("the table is rebuilt from the whole log");
+  }
+
+  @Override
+  public void restoreSnapshot(byte[] snapshot) {
+    throw new UnsupportedOperationException("the table is rebuilt from the whole log");
+  }
+
+  @Override
+  public void flush() {}
+
+  @Override
+  public void onLeadershipAcquired() {}
+
+  @Override
+  public void onLeadershipLost() {}
+
+  @Override
+  public void onCommit(long commitIndex) {}
+
+  @Override
+  public void close() {}
+}
