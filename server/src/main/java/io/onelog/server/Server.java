@@ -15,6 +15,7 @@ import io.onelog.server.config.NodeConfig;
 import io.onelog.server.http.ClusterStatus;
 import io.onelog.server.http.HttpApi;
 import io.onelog.storage.disk.LocalFileSystem;
+import io.onelog.transport.TransportConfig;
 import io.onelog.transport.netty.NettyEventLoop;
 import io.onelog.transport.netty.NettyNetwork;
 import java.io.IOException;
@@ -83,6 +84,9 @@ public final class Server implements AutoCloseable {
                     failureHandler));
       }
     }
+    if (config.roles().equals(List.of(NodeRole.GATEWAY))) {
+      gateways.forEach(gateway -> scalePollInterval(gateway.loop(), config.modules().transport()));
+    }
     new JvmMemoryMetrics().bindTo(metrics);
     Gauge.builder("onelog.mqtt.connections", this::countConnections).register(metrics);
     httpApi =
@@ -104,6 +108,14 @@ public final class Server implements AutoCloseable {
             loop,
             loop.call(
                 () -> new GatewayRole(node, instance, new Environment(loop, metrics), network))));
+  }
+
+  private void scalePollInterval(NettyEventLoop loop, TransportConfig transport) {
+    node.forwardMetadata(
+        loop,
+        image ->
+            loop.setBusyPollInterval(
+                transport.computeGatewayPollInterval(image.getLiveNodes(NodeRole.GATEWAY).size())));
   }
 
   private int countConnections() {

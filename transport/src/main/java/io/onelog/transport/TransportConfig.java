@@ -11,6 +11,7 @@ import java.time.Duration;
  * @param maxQueuedBytes unsent bytes for one peer and lane beyond which the connection is closed
  * @param mainPollInterval the least time between two polls of a busy main loop
  * @param gatewayPollInterval the same for a gateway's own loop
+ * @param maxGatewayPollInterval the limit of {@link #computeGatewayPollInterval}
  */
 public record TransportConfig(
     Duration pingInterval,
@@ -18,7 +19,10 @@ public record TransportConfig(
     Duration reconnectBackoff,
     int maxQueuedBytes,
     Duration mainPollInterval,
-    Duration gatewayPollInterval) {
+    Duration gatewayPollInterval,
+    Duration maxGatewayPollInterval) {
+  private static final int GATEWAYS_PER_POLL_INTERVAL = 16;
+
   public static final TransportConfig DEFAULT =
       new TransportConfig(
           Duration.ofMillis(500),
@@ -26,5 +30,17 @@ public record TransportConfig(
           Duration.ofMillis(50),
           128 << 20,
           Duration.ofMillis(1),
-          Duration.ofMillis(1));
+          Duration.ofMillis(1),
+          Duration.ofMillis(8));
+
+  /**
+   * Returns the poll interval of a gateway-only node in a cluster of {@code gatewayCount} gateways.
+   * Each poll sends a frame to every storage node, so the interval grows with the count and keeps
+   * the frame rate of a storage node constant. See journal/18-fleet-scale.md.
+   */
+  public Duration computeGatewayPollInterval(int gatewayCount) {
+    Duration scaled =
+        gatewayPollInterval.multipliedBy(Math.ceilDiv(gatewayCount, GATEWAYS_PER_POLL_INTERVAL));
+    return scaled.compareTo(maxGatewayPollInterval) < 0 ? scaled : maxGatewayPollInterval;
+  }
 }

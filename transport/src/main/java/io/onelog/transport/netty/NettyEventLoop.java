@@ -22,6 +22,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private final SocketTransport transport = SocketTransport.detect();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final PollPacer pacer;
   private final IoEventLoop nettyLoop;
   private final Consumer<Throwable> failureHandler;
 
@@ -30,7 +31,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   public NettyEventLoop(
       String threadName, Duration busyPollInterval, Consumer<Throwable> failureHandler) {
-    PollPacer pacer = new PollPacer(busyPollInterval);
+    this.pacer = new PollPacer(busyPollInterval);
     this.nettyLoop =
         new SingleThreadIoEventLoop(
             null, new DefaultThreadFactory(threadName), transport.ioHandlers()) {
@@ -51,6 +52,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   public <T> T call(Callable<T> task) {
     return nettyLoop.submit(task).syncUninterruptibly().getNow();
+  }
+
+  /** Replaces the constructor's {@code busyPollInterval}. Call it on this loop. */
+  public void setBusyPollInterval(Duration interval) {
+    pacer.setInterval(interval);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.onelog.core.HostPort;
 import io.onelog.core.net.Listener;
 import java.io.IOException;
@@ -20,6 +21,12 @@ import org.slf4j.LoggerFactory;
 final class NettyListener extends ChannelInboundHandlerAdapter implements Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyListener.class);
   private static final int BACKLOG = 65_535;
+
+  /**
+   * By default Netty's epoll transport accepts once per poll, which is too few for a paced loop.
+   */
+  private static final int MAX_ACCEPTS_PER_POLL = 128;
+
   private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(1);
   private static final Duration ACCEPT_FAILURE_BACKOFF = Duration.ofSeconds(1);
 
@@ -39,6 +46,12 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Listen
   void bind(HostPort address) {
     channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
     channel.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL));
     channel.pipeline().addLast(this);
     loop.getNettyLoop().register(channel);
     ChannelFuture bound = channel.bind(new InetSocketAddress(address.host(), address.port()));

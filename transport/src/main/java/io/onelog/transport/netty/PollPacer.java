@@ -14,7 +14,7 @@ final class PollPacer {
   private static final int INTERVALS_PER_WINDOW = 64;
   private static final int MIN_EVENTS_PER_INTERVAL = 2;
 
-  private final long intervalNanos;
+  private long intervalNanos;
   private long pollStartNanos;
   private long windowStartNanos;
   private long windowEventCount;
@@ -22,6 +22,10 @@ final class PollPacer {
 
   /** A zero {@code interval} disables pacing. */
   PollPacer(Duration interval) {
+    setInterval(interval);
+  }
+
+  void setInterval(Duration interval) {
     intervalNanos = interval.toNanos();
   }
 
