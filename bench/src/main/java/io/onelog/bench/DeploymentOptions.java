@@ -93,7 +93,7 @@ public final class DeploymentOptions {
     if (workload.hasDevices()) {
       checkAddresses("--mqtt", mqtt);
     }
-    if (!workload.hasDevices() || workload.groupCount() > 0 || workload.commandRate() > 0) {
+    if (!workload.hasDevices() || workload.hasReaders() || workload.commandRate() > 0) {
       checkAddresses("--kafka", kafka);
     }
     return new RunPlan(runId, workload, List.copyOf(mqtt), List.copyOf(kafka));

@@ -59,7 +59,8 @@ public final class WorkerCommand implements Callable<Integer> {
           Addresses.resolve(coordinatorAddress),
           role,
           monitorOptions.createMonitor(List.of()),
-          Duration.ofSeconds(timeoutSeconds));
+          Duration.ofSeconds(timeoutSeconds),
+          () -> spec.commandLine().getOut().println("Measuring"));
       return BenchCommand.EXIT_OK;
     } catch (IllegalArgumentException e) {
       spec.commandLine().getErr().println("onelog bench worker: " + e.getMessage());

@@ -87,6 +87,12 @@ public final class WorkloadOptions {
   private int reconnectWindowMs = 1_000;
 
   @Option(
+      names = "--reconnect-storm",
+      description =
+          "Devices set wills, and those that lose a connection are timed apart from the others.")
+  private boolean reconnectStorm;
+
+  @Option(
       names = "--command-rate",
       paramLabel = "N",
       description = "Commands per second in total. Default: 2,000; stream: 0.")
@@ -115,6 +121,20 @@ public final class WorkloadOptions {
       paramLabel = "N",
       description = "The fetch.min.bytes of consumers. Default: ${DEFAULT-VALUE}.")
   private int fetchMinBytes = 1;
+
+  @Option(
+      names = "--scanners",
+      paramLabel = "N",
+      description =
+          "Consumers that read the records of earlier runs repeatedly, as fast as they can, during the measurement. Default: ${DEFAULT-VALUE}.")
+  private int scannerCount;
+
+  @Option(
+      names = "--retention-bytes",
+      paramLabel = "N",
+      description =
+          "If positive, set as retention.bytes of the readings topic. Default: ${DEFAULT-VALUE}.")
+  private long retentionBytes;
 
   @Option(
       names = "--producers",
@@ -201,11 +221,14 @@ public final class WorkloadOptions {
         requireNonNullElse(maxInFlight, defaults.maxInFlight()),
         keepAliveSeconds,
         reconnectWindowMs,
+        reconnectStorm,
         requireNonNullElse(commandRate, defaults.commandRate()),
         commandBytes,
         groupCount,
         consumersPerGroup,
         fetchMinBytes,
+        scannerCount,
+        retentionBytes,
         producerCount,
         lingerMs,
         batchBytes);

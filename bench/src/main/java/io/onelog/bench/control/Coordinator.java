@@ -88,6 +88,9 @@ public final class Coordinator {
 
   private Timeline prepareWorkers(WorkerPool pool) throws IOException, InterruptedException {
     long[] startOffsets = fetchEndOffsets();
+    if (workload.retentionBytes() > 0) {
+      KafkaClients.setRetentionBytes(plan, deployment.timeout());
+    }
     startWorkers(pool);
     List<Assignment> assignments =
         Placement.assignWork(plan, getRoles(), deployment.maxDevicesPerWorker(), startOffsets);
@@ -178,7 +181,7 @@ public final class Coordinator {
   }
 
   private long[] fetchEndOffsets() throws IOException {
-    if (workload.groupCount() == 0) {
+    if (!workload.hasReaders()) {
       return new long[0];
     }
     try {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Messages {
-  static final int PROTOCOL_VERSION = 1;
+  static final int PROTOCOL_VERSION = 2;
 
   private Messages() {}
 
@@ -55,6 +55,7 @@ final class Messages {
       DeviceRange devices,
       int producerCount,
       List<Integer> groups,
+      List<Integer> scanners,
       long[] startOffsets,
       boolean dispatchesCommands) {}
 

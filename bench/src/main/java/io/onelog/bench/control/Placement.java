@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /**
  * Divides a run among workers. Worker 0 runs in the coordinator's process. It dispatches the
- * commands, and takes the devices or groups if no other worker offers that role.
+ * commands, and takes the devices, groups or scanners if no other worker offers that role.
  */
 final class Placement {
   // Below both limits a run needs no child process.
@@ -37,6 +37,9 @@ final class Placement {
     if (!remoteRoles.contains(WorkerRole.CONSUMERS) && workload.groupCount() > 0) {
       roles.add(WorkerRole.CONSUMERS);
     }
+    if (!remoteRoles.contains(WorkerRole.SCANNERS) && workload.scannerCount() > 0) {
+      roles.add(WorkerRole.SCANNERS);
+    }
     return roles;
   }
 
@@ -50,6 +53,7 @@ final class Placement {
     Workload workload = plan.workload();
     List<Integer> senders = findWorkers(roles, WorkerRole.DEVICES);
     List<Integer> readers = findWorkers(roles, WorkerRole.CONSUMERS);
+    List<Integer> scanners = findWorkers(roles, WorkerRole.SCANNERS);
     if (workload.hasDevices()
         && Math.ceilDiv(workload.deviceCount(), senders.size()) > maxDevicesPerWorker) {
       throw new IllegalArgumentException(
@@ -60,22 +64,28 @@ final class Placement {
     List<Assignment> assignments = new ArrayList<>();
     for (int worker = 0; worker < roles.size(); worker++) {
       int senderIndex = senders.indexOf(worker);
-      int readerIndex = readers.indexOf(worker);
-      List<Integer> groups =
-          IntStream.range(0, workload.groupCount())
-              .filter(group -> group % readers.size() == readerIndex)
-              .boxed()
-              .toList();
       assignments.add(
           new Assignment(
               plan,
               senderIndex < 0 ? DeviceRange.EMPTY : ranges.get(senderIndex),
               Math.ceilDiv(workload.producerCount(), senders.size()),
-              groups,
+              selectShare(workload.groupCount(), readers, worker),
+              selectShare(workload.scannerCount(), scanners, worker),
               startOffsets,
               worker == 0 && workload.commandRate() > 0));
     }
     return assignments;
+  }
+
+  /**
+   * Returns the indexes below {@code count} that {@code worker} gets in a round-robin over {@code
+   * workers}.
+   */
+  private static List<Integer> selectShare(int count, List<Integer> workers, int worker) {
+    return IntStream.range(0, count)
+        .filter(index -> workers.get(index % workers.size()) == worker)
+        .boxed()
+        .toList();
   }
 
   private static List<Integer> findWorkers(List<WorkerRole> roles, WorkerRole role) {

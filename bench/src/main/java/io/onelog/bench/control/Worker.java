@@ -10,6 +10,7 @@ import io.onelog.bench.control.Messages.Status;
 import io.onelog.bench.device.DeviceTask;
 import io.onelog.bench.kafka.ConsumerGroupTask;
 import io.onelog.bench.kafka.ProducerTask;
+import io.onelog.bench.kafka.ScanTask;
 import io.onelog.bench.metrics.Metrics;
 import io.onelog.bench.metrics.ProcessMonitor;
 import io.onelog.bench.metrics.RunClock;
@@ -42,6 +43,7 @@ public final class Worker {
 
   private final ControlChannel channel;
   private final ProcessMonitor monitor;
+  private final Runnable onMeasurementStart;
   private final RunClock clock = new RunClock();
   private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
   private final List<LoadTask> tasks = new ArrayList<>();
@@ -51,7 +53,12 @@ public final class Worker {
   /** The next second to sample. Second -1 is the time before the start, and is not reported. */
   private int nextSecond = -1;
 
-  private Worker(ControlChannel channel, ProcessMonitor monitor, Assignment assignment) {
+  private Worker(
+      ControlChannel channel,
+      ProcessMonitor monitor,
+      Assignment assignment,
+      Runnable onMeasurementStart) {
+    this.onMeasurementStart = onMeasurementStart;
     this.channel = channel;
     this.monitor = monitor;
     this.context = TaskContext.create(assignment.plan(), clock, this::recordFailure);
@@ -61,17 +68,22 @@ public final class Worker {
    * Takes part in one run, and returns when it is complete.
    *
    * @param timeout how long to wait for the coordinator to listen, and then for an assignment
+   * @param onMeasurementStart called on this thread when the warm-up ends
    * @throws IOException if the coordinator is unreachable or aborts the run
    */
   public static void run(
-      InetSocketAddress coordinator, WorkerRole role, ProcessMonitor monitor, Duration timeout)
+      InetSocketAddress coordinator,
+      WorkerRole role,
+      ProcessMonitor monitor,
+      Duration timeout,
+      Runnable onMeasurementStart)
       throws IOException, InterruptedException {
     try (ControlChannel channel = new ControlChannel(connect(coordinator, timeout))) {
       channel.send(new Hello(Messages.PROTOCOL_VERSION, role));
       channel.setReadTimeout(timeout);
       Assignment assignment = channel.receive(Assignment.class);
       channel.setReadTimeout(EXCHANGE_TIMEOUT);
-      new Worker(channel, monitor, assignment).runAssignment(assignment);
+      new Worker(channel, monitor, assignment, onMeasurementStart).runAssignment(assignment);
     }
   }
 
@@ -119,6 +131,9 @@ public final class Worker {
     for (int group : assignment.groups()) {
       tasks.add(new ConsumerGroupTask(context, group, assignment.startOffsets()));
     }
+    for (int scanner : assignment.scanners()) {
+      tasks.add(new ScanTask(context, scanner, assignment.startOffsets()));
+    }
     if (assignment.dispatchesCommands()) {
       tasks.add(ProducerTask.createDispatcher(context));
     }
@@ -155,6 +170,9 @@ public final class Worker {
     while (directive.phase() != Phase.PREPARE
         && clock.getElapsedNanos() >= (nextSecond + 1) * SECOND_NANOS) {
       Sample sample = context.metrics().takeSample(nextSecond++, monitor.takeSample());
+      if (nextSecond == context.plan().workload().warmupSeconds()) {
+        onMeasurementStart.run();
+      }
       if (sample.second() >= 0) {
         samples.add(sample);
       }

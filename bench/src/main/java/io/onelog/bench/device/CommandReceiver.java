@@ -74,7 +74,9 @@ final class CommandReceiver {
     int sequence = PayloadCodec.getSequence(payload);
     if (context.commands().recordMessage(device, sequence)) {
       long dueNanos = task.commandSchedule().getDueNanos(device, sequence);
-      context.commandLatency().recordLatency(dueNanos, task.clock().getElapsedNanos());
+      long nowNanos = task.clock().getElapsedNanos();
+      context.commandLatency().recordLatency(dueNanos, nowNanos);
+      context.storm().recordCommand(device, dueNanos, nowNanos);
       task.metrics().increment(Counter.COMMANDS_RECEIVED);
     }
   }

@@ -82,6 +82,7 @@ final class Device implements Connection.Listener {
   @Override
   public void onConnected(Connection established, MqttConnAckVariableHeader connAck) {
     metrics.increment(Counter.CONNECTS);
+    context.storm().recordConnect(index);
     retryWindowMs = MIN_RETRY_WINDOW_MS;
     // Before the first CONNACK either flag is right: an interrupted attempt may have succeeded.
     if (hasSession && connAck.isSessionPresent()) {
@@ -125,6 +126,9 @@ final class Device implements Connection.Listener {
 
   @Override
   public void onClosed(boolean wasEstablished) {
+    if (connection != null && !wasEstablished) {
+      context.balancer().recordFailure(connection.getAddress());
+    }
     connection = null;
     if (stopped) {
       return;
@@ -132,6 +136,7 @@ final class Device implements Connection.Listener {
     long windowMs;
     if (wasEstablished) {
       disconnectCount++;
+      context.storm().recordDisconnect(index);
       metrics.increment(Counter.DISCONNECTS);
       windowMs = context.task().plan().workload().reconnectWindowMs();
     } else {

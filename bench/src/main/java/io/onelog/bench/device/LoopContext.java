@@ -8,17 +8,17 @@ import io.onelog.bench.metrics.LatencyRecorder;
 import io.onelog.bench.task.TaskContext;
 import io.onelog.bench.workload.DeviceRange;
 import io.onelog.bench.workload.PayloadCodec;
-import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** What the devices of one event loop share. */
 record LoopContext(
     TaskContext task,
     Connector connector,
+    LoadBalancer balancer,
     PayloadCodec readingCodec,
     PayloadCodec commandCodec,
     LatencyRecorder acknowledgmentLatency,
     LatencyRecorder commandLatency,
+    StormRecorder storm,
     SendLedger readings,
     SequenceTracker commands) {
 
@@ -26,21 +26,22 @@ record LoopContext(
     return new LoopContext(
         task,
         connector,
+        new LoadBalancer(task.plan().mqttAddresses()),
         task.plan().createReadingCodec(),
         task.plan().createCommandCodec(),
         task.metrics().createRecorder(Latency.ACKNOWLEDGMENT),
         task.metrics().createRecorder(Latency.COMMAND),
+        new StormRecorder(task, devices),
         SendLedger.createEmpty(devices),
         new SequenceTracker(Findings.COMMANDS, devices, task.findings()));
   }
 
-  /** Starts to connect {@code device} to a random address, as a load balancer would choose it. */
+  /** Starts to connect {@code device} to the address that the load balancer chooses. */
   Connection openConnection(int device, boolean persistent, Connection.Listener listener) {
-    List<String> addresses = task.plan().mqttAddresses();
     Connection connection =
         new Connection(
             task,
-            addresses.get(ThreadLocalRandom.current().nextInt(addresses.size())),
+            balancer.chooseAddress(),
             MqttPackets.createConnect(task.plan(), device, persistent),
             listener);
     connector.connect(device, connection);

@@ -13,6 +13,7 @@ import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.onelog.bench.workload.RunPlan;
+import java.nio.charset.StandardCharsets;
 
 /** Creates and inspects packets in the object model of Netty's MQTT codec. */
 final class MqttPackets {
@@ -33,7 +34,15 @@ final class MqttPackets {
           new MqttProperties.IntegerProperty(
               MqttProperties.SESSION_EXPIRY_INTERVAL, SESSION_EXPIRY_SECONDS));
     }
-    return MqttMessageBuilders.connect()
+    MqttMessageBuilders.ConnectBuilder builder = MqttMessageBuilders.connect();
+    if (persistent && plan.workload().reconnectStorm()) {
+      builder
+          .willFlag(true)
+          .willQoS(MqttQoS.AT_LEAST_ONCE)
+          .willTopic("devices/" + plan.getDeviceId(device) + "/status")
+          .willMessage("offline".getBytes(StandardCharsets.US_ASCII));
+    }
+    return builder
         .protocolVersion(mqtt5 ? MqttVersion.MQTT_5 : MqttVersion.MQTT_3_1_1)
         .clientId(plan.getDeviceId(device))
         .cleanSession(!persistent)

@@ -148,6 +148,7 @@ final class ReadingPublisher {
     long dueNanos = task.readingSchedule().getDueNanos(device, sequence);
     String path = sequence < dueCountAtConnect ? RECONNECT_PATH : connection.getAddress();
     context.acknowledgmentLatency().recordLatency(dueNanos, nowNanos);
+    context.storm().recordAcknowledgment(device, dueNanos, nowNanos);
     task.metrics().recordStall(path, dueNanos, lastAcknowledgmentNanos, nowNanos);
     task.metrics().increment(Counter.READINGS_ACKNOWLEDGED);
     lastAcknowledgmentNanos = nowNanos;

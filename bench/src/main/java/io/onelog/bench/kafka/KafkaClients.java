@@ -1,13 +1,19 @@
 package io.onelog.bench.kafka;
 
 import io.onelog.bench.workload.RunPlan;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -16,6 +22,8 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -47,6 +55,31 @@ public final class KafkaClients {
           .forEach((partition, offset) -> endOffsets[partition.partition()] = offset);
       return endOffsets;
     }
+  }
+
+  /** Sets the workload's {@code retentionBytes} on each partition of the readings topic. */
+  public static void setRetentionBytes(RunPlan plan, Duration timeout)
+      throws IOException, InterruptedException {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, RunPlan.READINGS_TOPIC);
+    var entry =
+        new ConfigEntry(
+            TopicConfig.RETENTION_BYTES_CONFIG, Long.toString(plan.workload().retentionBytes()));
+    try (Admin admin = createAdmin(plan, "retention")) {
+      admin
+          .incrementalAlterConfigs(
+              Map.of(topic, List.of(new AlterConfigOp(entry, AlterConfigOp.OpType.SET))))
+          .all()
+          .get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException("cannot set " + entry.name() + "=" + entry.value() + ": " + e, e);
+    }
+  }
+
+  static Consumer<byte[], byte[]> createScanner(RunPlan plan, int scanner) {
+    Map<String, Object> config = createConfig(plan, "scanner-" + scanner);
+    config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MAX_POLL_RECORDS);
+    return createConsumer(config);
   }
 
   static Consumer<byte[], byte[]> createGroupMember(RunPlan plan, int group, int member) {

@@ -18,6 +18,8 @@ public enum Counter {
   READINGS_ACKNOWLEDGED,
   /** Distinct readings consumed, summed over the groups. */
   READINGS_CONSUMED,
+  /** Bytes of the keys and values that scanners read. */
+  BYTES_SCANNED,
   /** Commands acknowledged to the dispatcher. */
   COMMANDS_ACKNOWLEDGED,
   /** Distinct commands received by devices. */

@@ -12,7 +12,16 @@ public enum Latency {
    * Ends when a device's event loop handles a due reading. It is included in the reading's other
    * latencies, and shows whether the load generator itself is overloaded.
    */
-  GENERATOR_LAG("generator lag", 50);
+  GENERATOR_LAG("generator lag", 50),
+  /** In a reconnect storm, {@link #ACKNOWLEDGMENT} on devices that never lost a connection. */
+  CONNECTED_ACKNOWLEDGMENT("connected ack", 50),
+  /** In a reconnect storm, {@link #COMMAND} on devices that never lost a connection. */
+  CONNECTED_COMMAND("connected command", 200),
+  /**
+   * In a reconnect storm, begins at the loss of a connection instead. It is recorded at the next
+   * CONNACK, and at the end of each reading and command that was due before that CONNACK.
+   */
+  RECOVERY("recovery", 10_000);
 
   private final String label;
   private final int gateMs;

@@ -119,6 +119,11 @@ public final class SummaryFormatter {
 
   private void appendThroughput() {
     Throughput throughput = report.throughput();
+    if (report.plan().workload().scannerCount() > 0) {
+      output.format(
+          "Scanners:      %,.0f MB/s of keys and values%n",
+          throughput.scannedBytesPerSecond() / 1e6);
+    }
     if (throughput.brokerCores() > 0) {
       output.format(
           "Broker:        %.2f cores (%.2f user, %.2f system), %.2f GiB resident, %.1f%% steal"

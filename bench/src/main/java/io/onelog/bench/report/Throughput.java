@@ -17,6 +17,7 @@ import java.util.List;
 public record Throughput(
     double readingsPerSecond,
     double commandsPerSecond,
+    double scannedBytesPerSecond,
     double readingsPerCpuSecond,
     double brokerCores,
     double brokerUserCores,
@@ -33,6 +34,7 @@ public record Throughput(
     return new Throughput(
         readingsPerSecond,
         computeRate(entries, Counter.COMMANDS_RECEIVED),
+        computeRate(entries, Counter.BYTES_SCANNED),
         brokerCores == 0 ? 0 : readingsPerSecond / brokerCores,
         brokerCores,
         divide(usage.userTicks(), ticksPerCore),

@@ -20,11 +20,14 @@ public record Workload(
     int maxInFlight,
     int keepAliveSeconds,
     int reconnectWindowMs,
+    boolean reconnectStorm,
     int commandRate,
     int commandBytes,
     int groupCount,
     int consumersPerGroup,
     int fetchMinBytes,
+    int scannerCount,
+    long retentionBytes,
     int producerCount,
     int lingerMs,
     int batchBytes) {
@@ -52,6 +55,10 @@ public record Workload(
     checkRange("--groups", groupCount, 0, 1_000);
     checkRange("--consumers-per-group", consumersPerGroup, 1, 1_000);
     checkRange("--fetch-min-bytes", fetchMinBytes, 1, Integer.MAX_VALUE);
+    checkRange("--scanners", scannerCount, 0, 1_000);
+    if (retentionBytes < 0) {
+      throw new IllegalArgumentException("--retention-bytes=" + retentionBytes + " is negative");
+    }
     checkRange("--producers", producerCount, 1, 1_000);
     checkRange("--linger-ms", lingerMs, 0, 60_000);
     checkRange("--batch-bytes", batchBytes, 0, MAX_PAYLOAD_BYTES);
@@ -66,6 +73,11 @@ public record Workload(
 
   public boolean hasDevices() {
     return kind != WorkloadKind.STREAM;
+  }
+
+  /** Returns whether any client reads the readings topic. */
+  public boolean hasReaders() {
+    return groupCount > 0 || scannerCount > 0;
   }
 
   /** Returns the elapsed time at which the warm-up ends. */

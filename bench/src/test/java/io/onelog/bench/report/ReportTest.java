@@ -29,7 +29,7 @@ class ReportTest {
     }
 
     assertThat(createReport().throughput())
-        .isEqualTo(new Throughput(4_000, 0, 2_000, 2, 0.5, 1.5, 2, 1, 1));
+        .isEqualTo(new Throughput(4_000, 0, 0, 2_000, 2, 0.5, 1.5, 2, 1, 1));
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.Locale;
 
 /** The counters that all stream shards of a node share. */
 final class ShardMetrics {
+  final Counter receivedFrames;
   final Counter appendedEntries;
   final Counter appendedRecords;
   final Counter duplicateOperations;
@@ -28,6 +29,7 @@ final class ShardMetrics {
   ShardMetrics(MeterRegistry registry) {
     this.registry = registry;
     refusedRetainedMessages = registry.counter("onelog.stream.refused.retained");
+    receivedFrames = registry.counter("onelog.stream.received.frames");
     appendedEntries = registry.counter("onelog.stream.appended.entries");
     appendedRecords = registry.counter("onelog.stream.appended.records");
     duplicateOperations = registry.counter("onelog.stream.duplicates", "kind", "operation");

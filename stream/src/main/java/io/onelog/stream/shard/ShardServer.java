@@ -73,6 +73,7 @@ public final class ShardServer {
   }
 
   private void onRequest(Endpoint sender, WriteRequest request) {
+    context.metrics().receivedFrames.increment();
     WireReader input = new WireReader(request.sections());
     while (input.hasRemaining()) {
       Section section = Section.read(input);

@@ -10,7 +10,7 @@ import java.util.List;
  * A {@code --port-offset} that no other test uses. It is held by listening on the port of the
  * offset itself, so it excludes other JVMs and ends with this one.
  */
-record PortReservation(int offset, ServerSocket lock) implements AutoCloseable {
+public record PortReservation(int offset, ServerSocket lock) implements AutoCloseable {
   private static final List<Integer> BASE_PORTS = List.of(1883, 7070, 8080, 9092);
 
   // Offsets in this range give disjoint ports, all below Linux's ephemeral range.
@@ -18,7 +18,8 @@ record PortReservation(int offset, ServerSocket lock) implements AutoCloseable {
   private static final int LAST_OFFSET = 20_000;
   private static final int OFFSET_STEP = 100;
 
-  static PortReservation acquire(int nodeCount) throws IOException {
+  /** Reserves the ports of {@code nodeCount} nodes. */
+  public static PortReservation acquire(int nodeCount) throws IOException {
     for (int offset = FIRST_OFFSET; offset <= LAST_OFFSET; offset += OFFSET_STEP) {
       ServerSocket lock = tryListen(offset);
       if (lock != null && arePortsFree(offset, nodeCount)) {

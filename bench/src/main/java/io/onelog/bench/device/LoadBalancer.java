@@ -1,0 +1,37 @@
+package io.onelog.bench.device;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses MQTT addresses for the devices of one event loop, as a TCP load balancer with passive
+ * health checks does: at random, but avoiding an address for a second after a failed attempt.
+ */
+final class LoadBalancer {
+  private static final long EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_DRAWS = 8;
+
+  private final List<String> addresses;
+  private final Map<String, Long> failureNanos = new HashMap<>();
+
+  LoadBalancer(List<String> addresses) {
+    this.addresses = addresses;
+  }
+
+  String chooseAddress() {
+    for (int draw = 1; ; draw++) {
+      String address = addresses.get(ThreadLocalRandom.current().nextInt(addresses.size()));
+      Long failedAt = failureNanos.get(address);
+      if (failedAt == null || System.nanoTime() - failedAt > EXCLUSION_NANOS || draw == MAX_DRAWS) {
+        return address;
+      }
+    }
+  }
+
+  void recordFailure(String address) {
+    failureNanos.put(address, System.nanoTime());
+  }
+}
