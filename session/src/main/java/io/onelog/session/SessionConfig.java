@@ -19,6 +19,8 @@ public record SessionConfig(Limits limits, Timeouts timeouts, Routing routing) {
    * @param channelWindowBytes delivery bytes on their way from one session shard to one gateway
    * @param messageCacheBytes bytes of routed messages that one session shard holds until they are
    *     sent; a message that does not fit is read from the log again
+   * @param requestsPerCycle gateway requests that a storage node handles before it polls its
+   *     sockets again
    */
   public record Limits(
       int inboxCapacity,
@@ -27,9 +29,10 @@ public record SessionConfig(Limits limits, Timeouts timeouts, Routing routing) {
       int maxConnectsInFlight,
       int maxWaitingConnects,
       int channelWindowBytes,
-      int messageCacheBytes) {
+      int messageCacheBytes,
+      int requestsPerCycle) {
     public static final Limits DEFAULT =
-        new Limits(4096, 200_000, 1024, 128, 65_536, 1 << 20, 4 << 20);
+        new Limits(4096, 200_000, 1024, 128, 65_536, 1 << 20, 4 << 20, 1024);
 
     /** Rejects an {@code inboxCapacity} that would repeat a packet id. */
     public Limits {

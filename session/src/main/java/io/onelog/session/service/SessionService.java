@@ -75,12 +75,16 @@ public final class SessionService {
     Gauge.builder("onelog.session.stored", sessionCount::get).register(environment.metrics());
     Gauge.builder("onelog.session.inbox.references", referenceCount::get)
         .register(environment.metrics());
-    messenger.register(GatewayFrame.class, this::handleFrame);
+    SectionQueue sections =
+        new SectionQueue(
+            environment.loop(), config.limits().requestsPerCycle(), this::handleSection);
+    messenger.register(GatewayFrame.class, sections::addFrame);
     messenger.register(UnreadOffsetsQuery.class, this::handleQuery);
     messenger.addListener(
         new PeerListener() {
           @Override
           public void onDisconnected(Endpoint peer) {
+            sections.removeSections(peer);
             leaders.values().forEach(leader -> leader.closeChannel(peer));
           }
         });
@@ -97,14 +101,12 @@ public final class SessionService {
     return retentionGuard;
   }
 
-  private void handleFrame(Endpoint gateway, GatewayFrame frame) {
-    for (GatewayFrame.Section section : frame.sections()) {
-      ShardLeader leader = leaders.get(section.shardIndex());
-      if (leader == null) {
-        context.eventSender().sendReset(gateway, section.shardIndex(), section.channelId());
-      } else {
-        leader.handleSection(gateway, frame.gatewayId(), section);
-      }
+  private void handleSection(Endpoint gateway, long gatewayId, GatewayFrame.Section section) {
+    ShardLeader leader = leaders.get(section.shardIndex());
+    if (leader == null) {
+      context.eventSender().sendReset(gateway, section.shardIndex(), section.channelId());
+    } else {
+      leader.handleSection(gateway, gatewayId, section);
     }
   }
 

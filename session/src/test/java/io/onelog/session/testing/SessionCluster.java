@@ -34,7 +34,7 @@ public final class SessionCluster {
   /** Limits so small that a few messages reach every one of them. */
   public static final SessionConfig TINY_CONFIG =
       new SessionConfig(
-          new SessionConfig.Limits(4, 1000, 4, 2, 100, 256, 512),
+          new SessionConfig.Limits(4, 1000, 4, 2, 100, 256, 512, 2),
           SessionConfig.Timeouts.DEFAULT,
           new SessionConfig.Routing(64, 300, 2, Duration.ofSeconds(1), Duration.ofSeconds(1)));
 

@@ -48,6 +48,7 @@ final class Tuning {
           new Choice("session.limits.inbox_capacity", "4096", "2", "8", "32"),
           new Choice("session.limits.max_shard_references", "200000", "24"),
           new Choice("session.limits.max_connects_in_flight", "128", "1"),
+          new Choice("session.limits.requests_per_cycle", "1024", "1"),
           new Choice("session.limits.channel_window_bytes", "64KiB", "1KiB"),
           new Choice("session.limits.message_cache_bytes", "64KiB", "512"),
           new Choice("session.routing.key_bucket_count", "1024", "64"),

@@ -1,0 +1,77 @@
+package io.onelog.session.service;
+
+import io.onelog.core.loop.EventLoop;
+import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.transport.Endpoint;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Handles the gateways' sections in order of arrival, but only a limited number of requests per
+ * loop cycle. After a failover every gateway replays its connections at once, and publishes share
+ * the loop with that work. To the protocol this queue is part of the network.
+ */
+final class SectionQueue {
+  /** Receives each section once, unless its gateway disconnects first. */
+  interface Handler {
+    void handleSection(Endpoint gateway, long gatewayId, GatewayFrame.Section section);
+  }
+
+  private record Item(Endpoint gateway, long gatewayId, GatewayFrame.Section section) {
+    int getCost() {
+      return 1 + section.requests().size();
+    }
+  }
+
+  /** A timer, unlike {@link EventLoop#execute}, lets the loop poll its sockets first. */
+  private static final Duration YIELD_DELAY = Duration.ofNanos(1);
+
+  /** The bound of the queue, in cycles. Beyond it, sections are handled without yielding. */
+  private static final int MAX_QUEUED_CYCLES = 2048;
+
+  private final EventLoop loop;
+  private final int requestsPerCycle;
+  private final Handler handler;
+  private final Queue<Item> items = new ArrayDeque<>();
+  private long queuedCost;
+  private boolean scheduled;
+
+  SectionQueue(EventLoop loop, int requestsPerCycle, Handler handler) {
+    this.loop = loop;
+    this.requestsPerCycle = requestsPerCycle;
+    this.handler = handler;
+  }
+
+  void addFrame(Endpoint gateway, GatewayFrame frame) {
+    for (GatewayFrame.Section section : frame.sections()) {
+      Item item = new Item(gateway, frame.gatewayId(), section);
+      items.add(item);
+      queuedCost += item.getCost();
+    }
+    if (!scheduled) {
+      scheduled = true;
+      loop.execute(this::handleSections);
+    }
+  }
+
+  /** Discards the sections of {@code gateway}, whose connection has broken. */
+  void removeSections(Endpoint gateway) {
+    items.removeIf(item -> item.gateway().equals(gateway));
+    queuedCost = items.stream().mapToLong(Item::getCost).sum();
+  }
+
+  private void handleSections() {
+    long targetCost =
+        Math.min(queuedCost - requestsPerCycle, (long) MAX_QUEUED_CYCLES * requestsPerCycle);
+    while (!items.isEmpty() && queuedCost > targetCost) {
+      Item item = items.remove();
+      queuedCost -= item.getCost();
+      handler.handleSection(item.gateway(), item.gatewayId(), item.section());
+    }
+    scheduled = !items.isEmpty();
+    if (scheduled) {
+      loop.schedule(YIELD_DELAY, this::handleSections);
+    }
+  }
+}
