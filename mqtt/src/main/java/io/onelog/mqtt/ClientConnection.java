@@ -67,6 +67,10 @@ final class ClientConnection implements ConnectionHandler {
     this.tableIndex = tableIndex;
   }
 
+  long getQueuedBytes() {
+    return socket.getQueuedBytes();
+  }
+
   boolean isEstablished() {
     return state == State.ESTABLISHED;
   }
@@ -243,6 +247,7 @@ final class ClientConnection implements ConnectionHandler {
     output.setVersion(version);
     ConnectPacket packet = context.connectDecoder.decodeRemainder(version);
     output.setMaxPacketBytes(packet.maxPacketBytes());
+    output.setTopicAliasMaximum(packet.topicAliasMaximum());
     queuedRequest =
         ConnectRequest.negotiate(
             version, packet, context.config.client(), context.loop.getRandom());
@@ -293,7 +298,8 @@ final class ClientConnection implements ConnectionHandler {
     if (reason != null) {
       output.sendCloseReason(previousState == State.ESTABLISHED, reason, description);
     }
-    if (cause == CloseCause.WRITE_TIMEOUT) {
+    // A closed connection is outside the output budget, so it must not keep a long queue.
+    if (cause == CloseCause.OUTPUT_OVERLOAD || output.isCongested()) {
       socket.abort();
     } else {
       socket.close();

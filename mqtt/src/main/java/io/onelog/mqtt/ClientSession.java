@@ -13,9 +13,12 @@ import io.onelog.session.Delivery;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionInfo;
 import io.onelog.session.SessionListener;
+import io.onelog.session.SharedFilter;
 import io.onelog.session.SubscribeResult;
+import io.onelog.session.Subscription;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +138,7 @@ final class ClientSession implements SessionListener {
         handle.discard(delivery.packetId());
       }
     }
+    context.outputBudget.enforceLimit();
     connection.updateFlowControl();
   }
 
@@ -157,15 +161,31 @@ final class ClientSession implements SessionListener {
   private void subscribe(SubscribePacket packet) {
 
     connection.suspend();
-    handle.subscribe(packet.subscriptions(), results -> sendSubAck(packet, results));
+    handle.subscribe(
+        packet.subscriptions().stream().filter(this::isAllowed).toList(),
+        results -> sendSubAck(packet, results));
+  }
+
+  private boolean isAllowed(Subscription subscription) {
+    return !context
+        .config
+        .features()
+        .refusedFilters()
+        .contains(SharedFilter.getTopicFilter(subscription.filter()));
   }
 
   private void sendSubAck(SubscribePacket packet, List<SubscribeResult> results) {
     List<ReasonCode> reasons = new ArrayList<>(results.size());
-    for (int i = 0; i < results.size(); i++) {
+    Iterator<SubscribeResult> remainingResults = results.iterator();
+    for (Subscription subscription : packet.subscriptions()) {
+      if (!isAllowed(subscription)) {
+        context.metrics.refusedFilters.increment();
+        reasons.add(ReasonCode.NOT_AUTHORIZED);
+        continue;
+      }
       reasons.add(
-          switch (results.get(i)) {
-            case GRANTED -> ReasonCode.fromGrantedQos(packet.subscriptions().get(i).qos());
+          switch (remainingResults.next()) {
+            case GRANTED -> ReasonCode.fromGrantedQos(subscription.qos());
             case QUOTA_EXCEEDED -> ReasonCode.QUOTA_EXCEEDED;
           });
     }

@@ -18,6 +18,7 @@ final class GatewayMetrics {
   final Counter sentPublishes;
   final Counter deferredPackets;
   final Counter discardedPackets;
+  final Counter refusedFilters;
   final Counter pauses;
 
   private final MeterRegistry registry;
@@ -33,6 +34,7 @@ final class GatewayMetrics {
     sentPublishes = registry.counter(PREFIX + "publishes.sent");
     deferredPackets = registry.counter(PREFIX + "packets.deferred");
     discardedPackets = registry.counter(PREFIX + "packets.discarded");
+    refusedFilters = registry.counter(PREFIX + "filters.refused");
     pauses = registry.counter(PREFIX + "pauses");
   }
 

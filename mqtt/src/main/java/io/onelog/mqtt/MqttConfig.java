@@ -1,11 +1,13 @@
 package io.onelog.mqtt;
 
 import java.time.Duration;
+import java.util.List;
 
 /** The settings of one gateway instance. */
-public record MqttConfig(ClientLimits client, Capacity capacity, Timeouts timeouts) {
+public record MqttConfig(
+    ClientLimits client, Capacity capacity, Timeouts timeouts, Features features) {
   public static final MqttConfig DEFAULT =
-      new MqttConfig(ClientLimits.DEFAULT, Capacity.DEFAULT, Timeouts.DEFAULT);
+      new MqttConfig(ClientLimits.DEFAULT, Capacity.DEFAULT, Timeouts.DEFAULT, Features.DEFAULT);
 
   private static final int MAX_UNSIGNED_SHORT = 65_535;
 
@@ -55,6 +57,8 @@ public record MqttConfig(ClientLimits client, Capacity capacity, Timeouts timeou
    *     packets wait for their turn
    * @param maxDeferredBytes above this total, no connection with a waiting packet is read
    * @param maxQueuedOutputBytes deliveries to a connection pause at this many unsent bytes
+   * @param maxTotalOutputBytes above this many unsent bytes in all, the connections with the most
+   *     are closed
    */
   public record Capacity(
       int maxConnections,
@@ -62,9 +66,10 @@ public record MqttConfig(ClientLimits client, Capacity capacity, Timeouts timeou
       int maxQueuedConnects,
       int maxDeferredBytesPerConnection,
       long maxDeferredBytes,
-      int maxQueuedOutputBytes) {
+      int maxQueuedOutputBytes,
+      long maxTotalOutputBytes) {
     public static final Capacity DEFAULT =
-        new Capacity(18_500, 4096, 65_536, 64 << 10, 32 << 20, 256 << 10);
+        new Capacity(18_500, 4096, 65_536, 64 << 10, 32 << 20, 256 << 10, 128 << 20);
 
     public Capacity {
       requireRange("maxConnections", maxConnections, 1, Integer.MAX_VALUE);
@@ -97,6 +102,19 @@ public record MqttConfig(ClientLimits client, Capacity capacity, Timeouts timeou
             Duration.ofSeconds(2));
   }
 
+  /**
+   * What an operator switches on.
+   *
+   * @param websocket whether the port also serves MQTT over WebSocket. It is off by default,
+   *     because any web page can open a WebSocket to an address that its browser reaches
+   *     (journal/15-mqtt-completeness.md).
+   * @param proxyProtocol whether every connection must start with a PROXY protocol header
+   * @param refusedFilters the topic filters that no client may subscribe to, compared literally
+   */
+  public record Features(boolean websocket, boolean proxyProtocol, List<String> refusedFilters) {
+    public static final Features DEFAULT = new Features(false, false, List.of());
+  }
+
   /** Returns a copy for an instance that may hold {@code maxConnections} connections. */
   public MqttConfig withMaxConnections(int maxConnections) {
     return new MqttConfig(
@@ -107,8 +125,14 @@ public record MqttConfig(ClientLimits client, Capacity capacity, Timeouts timeou
             capacity.maxQueuedConnects(),
             capacity.maxDeferredBytesPerConnection(),
             capacity.maxDeferredBytes(),
-            capacity.maxQueuedOutputBytes()),
-        timeouts);
+            capacity.maxQueuedOutputBytes(),
+            capacity.maxTotalOutputBytes()),
+        timeouts,
+        features);
+  }
+
+  public MqttConfig withFeatures(Features newFeatures) {
+    return new MqttConfig(client, capacity, timeouts, newFeatures);
   }
 
   private static void requireRange(String name, int value, int minimum, int maximum) {

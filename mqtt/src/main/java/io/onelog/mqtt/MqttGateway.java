@@ -9,10 +9,13 @@ import io.onelog.core.net.Listener;
 import io.onelog.core.net.Network;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
+import io.onelog.mqtt.adapter.ProxyAdapter;
+import io.onelog.mqtt.adapter.WebSocketAdapter;
 import io.onelog.session.SessionClient;
 import io.onelog.stream.client.PublishClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +31,7 @@ public final class MqttGateway {
   private static final Logger LOG = LoggerFactory.getLogger(MqttGateway.class);
 
   private final GatewayContext context;
+  private final Environment environment;
   private final int nodeId;
   private final Cancellable sweepTimer;
   private final List<Listener> listeners = new ArrayList<>();
@@ -42,6 +46,7 @@ public final class MqttGateway {
       SessionClient sessionClient) {
     this.context =
         new GatewayContext(environment, config, publishClient, sessionClient, this::handlePause);
+    this.environment = environment;
     this.nodeId = nodeId;
     this.isNodeAlive = metadataView.getMetadata().isAlive(nodeId);
     this.sweepTimer = context.loop.schedulePeriodic(config.timeouts().sweepInterval(), this::sweep);
@@ -50,7 +55,14 @@ public final class MqttGateway {
 
   /** Starts to accept MQTT connections on {@code address}. */
   public void listen(Network network, HostPort address) {
-    listeners.add(network.listen(address, this::accept));
+    Function<Connection, ConnectionHandler> acceptor = this::accept;
+    if (context.config.features().websocket()) {
+      acceptor = WebSocketAdapter.wrapAcceptor(environment, acceptor);
+    }
+    if (context.config.features().proxyProtocol()) {
+      acceptor = ProxyAdapter.wrapAcceptor(environment, acceptor);
+    }
+    listeners.add(network.listen(address, acceptor));
   }
 
   public int getConnectionCount() {
@@ -83,6 +95,7 @@ public final class MqttGateway {
   private void sweep() {
     context.pauseDetector.check();
     context.connections.sweep(context.loop.getMonotonicNanos());
+    context.outputBudget.enforceLimit();
   }
 
   private void handlePause() {

@@ -6,6 +6,8 @@ import io.onelog.mqtt.codec.ProtocolVersion;
 import io.onelog.mqtt.codec.ReasonCode;
 import io.onelog.session.Delivery;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +18,21 @@ final class PacketOutput {
   /** The replies that a congested socket may queue before the client's packets are not read. */
   private static final int MAX_CONGESTED_REPLY_BYTES = 16 << 10;
 
+  /** Bounds the memory of a connection's aliases. The first topics that it is sent get them. */
+  private static final int MAX_TOPIC_ALIASES = 16;
+
+  private static final int MAX_ALIASED_TOPIC_LENGTH = 256;
+  private static final int TOPIC_ALIAS_PROPERTY_BYTES = 3;
+
   private final GatewayContext context;
   private final Connection socket;
   private ProtocolVersion version = ProtocolVersion.MQTT_3_1_1;
   private int maxPacketBytes = Integer.MAX_VALUE;
   private @Nullable Congestion congestion;
+  private int topicAliasMaximum;
+
+  /** The topic of alias {@code index + 1}. */
+  private List<String> aliasedTopics = List.of();
 
   private static final class Congestion {
     int replyBytes;
@@ -48,6 +60,10 @@ final class PacketOutput {
     this.maxPacketBytes = maxPacketBytes;
   }
 
+  void setTopicAliasMaximum(int clientMaximum) {
+    topicAliasMaximum = Math.min(clientMaximum, MAX_TOPIC_ALIASES);
+  }
+
   void sendAcknowledgment(PacketType type, int packetId, ReasonCode reason) {
     sendReply(context.encoder.encodeAcknowledgment(version, type, packetId, reason));
   }
@@ -66,7 +82,7 @@ final class PacketOutput {
 
   /** Sends a PUBLISH, or returns false if it exceeds the client's maximum packet size. */
   boolean sendPublish(Delivery delivery) {
-    ByteBuffer header = context.encoder.encodePublishHeader(version, delivery);
+    ByteBuffer header = encodePublishHeader(delivery);
     byte[] payload = delivery.message().payload();
     int packetBytes = header.remaining() + payload.length;
     if (!checkSize(packetBytes)) {
@@ -126,6 +142,26 @@ final class PacketOutput {
     return congestion.lastReadNanos;
   }
 
+  /** An alias is assigned only by a packet that is small enough to be sent. */
+  private ByteBuffer encodePublishHeader(Delivery delivery) {
+    String topic = delivery.message().topic();
+    int alias = aliasedTopics.indexOf(topic) + 1;
+    if (alias > 0) {
+      return context.encoder.encodePublishHeader(version, delivery, "", alias);
+    }
+    if (aliasedTopics.size() < topicAliasMaximum
+        && topic.length() > TOPIC_ALIAS_PROPERTY_BYTES
+        && topic.length() <= MAX_ALIASED_TOPIC_LENGTH) {
+      ByteBuffer header =
+          context.encoder.encodePublishHeader(version, delivery, topic, aliasedTopics.size() + 1);
+      if (header.remaining() + delivery.message().payload().length <= maxPacketBytes) {
+        aliasedTopics = Stream.concat(aliasedTopics.stream(), Stream.of(topic)).toList();
+        return header;
+      }
+    }
+    return context.encoder.encodePublishHeader(version, delivery);
+  }
+
   private boolean checkSize(int packetBytes) {
     if (packetBytes > maxPacketBytes) {
       context.metrics.discardedPackets.increment();
@@ -135,6 +171,7 @@ final class PacketOutput {
   }
 
   private void accountWrite(int packetBytes) {
+    context.outputBudget.addBytes(packetBytes);
     if (congestion != null) {
       congestion.unreadBytes += packetBytes;
     } else if (socket.getQueuedBytes() >= context.config.capacity().maxQueuedOutputBytes()) {

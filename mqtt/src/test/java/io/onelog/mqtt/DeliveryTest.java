@@ -6,10 +6,14 @@ import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.onelog.mqtt.codec.NettyCodec;
 import io.onelog.mqtt.codec.PacketType;
 import io.onelog.mqtt.codec.ProtocolVersion;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,5 +128,54 @@ class DeliveryTest {
         NettyCodec.createConnect(MQTT_5, "d42")
             .properties(TestClient.createProperties(MAXIMUM_PACKET_SIZE, sizeBytes))
             .build());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MQTT_5, 'SUBACK [135, 1, 135]'", "MQTT_3_1_1, 'SUBACK [128, 1, 128]'"})
+  void shouldRefuseConfiguredFilters(ProtocolVersion version, String subAck) {
+    TestClient client = fixture.connect(version);
+
+    client.send(
+        MqttMessageBuilders.subscribe()
+            .messageId(1)
+            .addSubscription(MqttQoS.EXACTLY_ONCE, "forbidden")
+            .addSubscription(MqttQoS.AT_LEAST_ONCE, "allowed")
+            .addSubscription(MqttQoS.AT_MOST_ONCE, "$share/g/forbidden")
+            .build());
+    fixture.getSession().completeRequest();
+
+    assertThat(client.takeEvents()).containsExactly(subAck);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, first second first second",
+    "1, first=1 second =1 second",
+    "9, first=1 second=2 =1 =2"
+  })
+  void shouldUseTopicAliasesUpToClientMaximum(int aliasMaximum, String expected) {
+    TestClient client =
+        fixture.connect(
+            MQTT_5,
+            NettyCodec.createConnect(MQTT_5, "d42")
+                .properties(
+                    TestClient.createProperties(
+                        MqttProperties.TOPIC_ALIAS_MAXIMUM, aliasMaximum, MAXIMUM_PACKET_SIZE, 100))
+                .build());
+
+    fixture.getSession().deliver("oversized", 100);
+    List.of("first", "second", "first", "second")
+        .forEach(topic -> fixture.getSession().deliver(topic, 1));
+    client.takeEvents();
+
+    assertThat(client.packets.stream().skip(1).map(DeliveryTest::describeTopic))
+        .containsExactly(expected.split(" ", -1));
+  }
+
+  private static String describeTopic(Object packet) {
+    MqttPublishVariableHeader header = ((MqttPublishMessage) packet).variableHeader();
+    MqttProperties.MqttProperty<?> alias =
+        header.properties().getProperty(MqttProperties.TOPIC_ALIAS);
+    return header.topicName() + (alias == null ? "" : "=" + alias.value());
   }
 }

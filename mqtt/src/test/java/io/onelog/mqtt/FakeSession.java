@@ -55,6 +55,17 @@ final class FakeSession implements SessionHandle {
     listener.onDeliver(new Delivery(packetId, qos, isDuplicate, false, List.of(), message));
   }
 
+  void deliver(String topic, int payloadBytes) {
+    listener.onDeliver(
+        new Delivery(
+            0,
+            0,
+            false,
+            false,
+            List.of(),
+            new MqttMessage(topic, 0, false, new byte[payloadBytes], MessageProperties.NONE)));
+  }
+
   void completeRequest() {
     pendingRequests.remove().run();
   }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.onelog.mqtt.codec.NettyCodec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -150,5 +151,35 @@ class FlowControlTest {
 
     assertThat(fixture.getSession().isWritable).isFalse();
     assertThat(fixture.gateway.getConnectionCount()).isOne();
+  }
+
+  @Test
+  void shouldCloseLongestQueueWhenTotalOutputExceedsLimit() {
+    MqttConfig config = GatewayFixture.CONFIG;
+    GatewayFixture limited =
+        new GatewayFixture(
+            new MqttConfig(
+                config.client(),
+                new MqttConfig.Capacity(6, 2, 2, 2000, 3000, 10_000, 100_000),
+                config.timeouts(),
+                config.features()));
+    List<TestClient> stalled = new ArrayList<>();
+    for (int payloadBytes : new int[] {30_000, 50_000, 25_000}) {
+      stalled.add(limited.connect(MQTT_5));
+      stalled.getLast().socket.setReadEnabled(false);
+      limited.getSession().deliver(1, 1, payloadBytes);
+    }
+    TestClient reading = limited.connect(MQTT_5);
+
+    for (int packetId = 1; packetId <= 30; packetId++) {
+      limited.getSession().deliver(packetId, 1, 10_000);
+      assertThat(reading.takeEvents()).containsExactly("PUBLISH " + packetId);
+    }
+
+    stalled.forEach(client -> client.socket.setReadEnabled(true));
+    assertThat(stalled)
+        .map(TestClient::takeEvents)
+        .containsExactly(List.of("PUBLISH 1"), List.of("closed"), List.of("PUBLISH 1"));
+    assertThat(limited.getCount("connections.closed", "cause", "output_overload")).isOne();
   }
 }

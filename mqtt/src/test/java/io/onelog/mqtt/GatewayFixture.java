@@ -24,8 +24,9 @@ final class GatewayFixture {
   static final MqttConfig CONFIG =
       new MqttConfig(
           new MqttConfig.ClientLimits(2000, 500, 20, 40, 5, RECEIVE_MAXIMUM, 2, 600),
-          new MqttConfig.Capacity(MAX_CONNECTIONS, 2, 2, 2000, 3000, 10_000),
-          MqttConfig.Timeouts.DEFAULT);
+          new MqttConfig.Capacity(MAX_CONNECTIONS, 2, 2, 2000, 3000, 10_000, 10_000_000),
+          MqttConfig.Timeouts.DEFAULT,
+          new MqttConfig.Features(false, false, List.of("forbidden")));
 
   final Simulator simulator = new Simulator(1);
   final SimulatedProcess process = simulator.getHost("gateway").startProcess();
@@ -38,12 +39,16 @@ final class GatewayFixture {
   private final HostPort address = process.getHost().getAddress(1883);
 
   GatewayFixture() {
+    this(CONFIG);
+  }
+
+  GatewayFixture(MqttConfig config) {
     simulator.getNetwork().setWindowBytes(4096);
     metadata.publish(new ClusterMetadataBuilder().addNodes(1).build());
     gateway =
         new MqttGateway(
             process.getEnvironment(),
-            CONFIG,
+            config,
             0,
             metadata,
             publisher,

@@ -83,6 +83,7 @@ public final class ConnectDecoder {
             SESSION_EXPIRY_INTERVAL, isPersistent311 ? ConnectOptions.NEVER_EXPIRES : 0);
     int receiveMaximum = (int) properties.getNumber(RECEIVE_MAXIMUM, DEFAULT_RECEIVE_MAXIMUM);
     long maxPacketBytes = properties.getNumber(MAXIMUM_PACKET_SIZE, FixedHeader.MAX_VARINT);
+    int topicAliasMaximum = (int) properties.getNumber(Property.TOPIC_ALIAS_MAXIMUM, 0);
     String authenticationMethod = properties.getString(AUTHENTICATION_METHOD);
     if (authenticationMethod == null && properties.contains(AUTHENTICATION_DATA)) {
       throw ProtocolViolationException.createProtocolError("authentication data has no method");
@@ -100,6 +101,7 @@ public final class ConnectDecoder {
         expirySeconds,
         receiveMaximum,
         (int) Math.min(maxPacketBytes, FixedHeader.MAX_VARINT),
+        topicAliasMaximum,
         will,
         authenticationMethod,
         userName,

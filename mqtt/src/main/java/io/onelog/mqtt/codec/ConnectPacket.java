@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clientId may be empty
  * @param maxPacketBytes the largest packet that the client accepts
+ * @param topicAliasMaximum the highest topic alias that the client accepts
  * @param authenticationMethod the method of enhanced authentication that the client asks for
  */
 public record ConnectPacket(
@@ -17,6 +18,7 @@ public record ConnectPacket(
     long sessionExpirySeconds,
     int receiveMaximum,
     int maxPacketBytes,
+    int topicAliasMaximum,
     @Nullable Will will,
     @Nullable String authenticationMethod,
     @Nullable String userName,

@@ -111,12 +111,24 @@ public final class PacketEncoder {
 
   /** Encodes a PUBLISH up to its payload, which the caller writes directly behind it. */
   public ByteBuffer encodePublishHeader(ProtocolVersion version, Delivery delivery) {
-    body.reset().writeString(delivery.message().topic());
+    return encodePublishHeader(version, delivery, delivery.message().topic(), 0);
+  }
+
+  /**
+   * Encodes a PUBLISH header with {@code topicAlias} unless that is 0. {@code topic} is empty once
+   * the alias is set.
+   */
+  public ByteBuffer encodePublishHeader(
+      ProtocolVersion version, Delivery delivery, String topic, int topicAlias) {
+    body.reset().writeString(topic);
     if (delivery.qos() > 0) {
       body.writeShort(delivery.packetId());
     }
     if (version == MQTT_5) {
       MessagePropertiesCodec.encode(delivery.message().properties(), properties.reset());
+      if (topicAlias != 0) {
+        properties.writeProperty(Property.TOPIC_ALIAS, topicAlias);
+      }
       for (int identifier : delivery.subscriptionIds()) {
         properties.writeProperty(Property.SUBSCRIPTION_IDENTIFIER, identifier);
       }

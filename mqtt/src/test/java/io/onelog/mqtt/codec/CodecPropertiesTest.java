@@ -116,6 +116,7 @@ class CodecPropertiesTest {
                 isVersion5 ? number : 0xFFFF_FFFFL,
                 isVersion5 ? number : 65_535,
                 isVersion5 ? number : FixedHeader.MAX_VARINT,
+                0,
                 new Will(restrict(version, will), isVersion5 ? number : 0),
                 null,
                 userName,

@@ -27,8 +27,7 @@ public record ModuleConfigs(
     MqttConfig mqtt,
     KafkaConfig kafka) {
 
-  static ModuleConfigs createDefault(
-      ClusterSettings clusterSettings, int maxConnectionsPerGateway) {
+  static ModuleConfigs createDefault(ClusterSettings clusterSettings, MqttConfig mqtt) {
     return new ModuleConfigs(
         TransportConfig.DEFAULT,
         MetadataConfig.DEFAULT.withClusterSettings(clusterSettings),
@@ -38,7 +37,7 @@ public record ModuleConfigs(
         StreamServiceConfig.DEFAULT,
         PublishConfig.DEFAULT,
         SessionConfig.DEFAULT,
-        MqttConfig.DEFAULT.withMaxConnections(maxConnectionsPerGateway),
+        mqtt,
         KafkaConfig.DEFAULT);
   }
 }

@@ -142,8 +142,20 @@ public final class NodeConfigReader {
             .orElse(MqttConfig.DEFAULT.capacity().maxConnections());
     ModuleConfigs configured =
         ModuleConfigs.createDefault(
-            clusterSettings, Math.ceilDiv(maxConnections, gatewayThreadCount));
+            clusterSettings,
+            MqttConfig.DEFAULT
+                .withMaxConnections(Math.ceilDiv(maxConnections, gatewayThreadCount))
+                .withFeatures(readMqttFeatures()));
     return (ModuleConfigs) RecordBinder.bindRecord(settings, "tuning", configured);
+  }
+
+  private MqttConfig.Features readMqttFeatures() {
+    return new MqttConfig.Features(
+        settings.take("mqtt.websocket", ValueParsers::parseBoolean).orElse(false),
+        settings.take("mqtt.proxy_protocol", ValueParsers::parseBoolean).orElse(false),
+        settings
+            .take("mqtt.refused_filters", text -> ValueParsers.parseList(text, filter -> filter))
+            .orElse(List.of()));
   }
 
   private ListenerAddress readListener(String table, int defaultPort) {

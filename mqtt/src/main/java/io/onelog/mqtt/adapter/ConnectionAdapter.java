@@ -1,0 +1,70 @@
+package io.onelog.mqtt.adapter;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.HostPort;
+import io.onelog.core.net.Connection;
+import io.onelog.core.net.ConnectionHandler;
+import java.nio.ByteBuffer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An adapter that passes everything through, except what a subclass overrides. */
+abstract class ConnectionAdapter implements Connection, ConnectionHandler {
+  final Connection socket;
+  private @Nullable ConnectionHandler handler;
+
+  ConnectionAdapter(Connection socket) {
+    this.socket = socket;
+  }
+
+  /** Creates the handler above this adapter, and returns the handler for the socket. */
+  final ConnectionHandler attach(Function<Connection, ConnectionHandler> acceptor) {
+    handler = acceptor.apply(this);
+    return this;
+  }
+
+  final ConnectionHandler getHandler() {
+    return requireNonNull(handler);
+  }
+
+  @Override
+  public void write(ByteBuffer data) {
+    socket.write(data);
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return socket.getQueuedBytes();
+  }
+
+  @Override
+  public void setReadEnabled(boolean enabled) {
+    socket.setReadEnabled(enabled);
+  }
+
+  @Override
+  public void close() {
+    socket.close();
+  }
+
+  @Override
+  public void abort() {
+    socket.abort();
+  }
+
+  @Override
+  public HostPort getRemoteAddress() {
+    return socket.getRemoteAddress();
+  }
+
+  @Override
+  public void onDrained() {
+    getHandler().onDrained();
+  }
+
+  @Override
+  public void onClosed() {
+    getHandler().onClosed();
+  }
+}
