@@ -1,5 +1,6 @@
 package io.onelog.simulation;
 
+import io.onelog.testkit.SimulatedDisk;
 import io.onelog.metadata.NodeRole;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.client.Workload;
@@ -65,7 +66,7 @@ final class RandomScenario {
     simulation.recover();
     workload.setLoadEnabled(true);
     for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
-      switch (random.nextInt(8)) {
+      switch (random.nextInt(6)) {
         case 0 -> runNodeLoss();
         case 1 -> runQuorumLoss();
         default -> runOverlappingFaults();
@@ -78,16 +79,15 @@ final class RandomScenario {
   private void runOverlappingFaults() {
     simulation.getCoverage().increment("phase.overlapping_faults");
     int repairPercent = Draws.drawValue(random, 40, 55, 70);
-    Duration maxGap = Duration.ofMillis(Draws.drawValue(random, 300, 2_000, 2_000, 5_000));
-    for (int remaining = random.nextInt(5, 40); remaining > 0; remaining--) {
-      runIntoBurst();
-      if (Draws.drawChance(random, repairPercent)) {
+    int triggerPercent = Draws.drawValue(random, 0, 30, 70);
+Duration maxGap = Duration.ofMillis(Draws.drawValue(random, 300, 2_000, 2_000, 5_000));
+    for (int remaining = random.nextInt(10, 70); remaining > 0; remaining--) {
+      if (Draws.drawChance(random, triggerPercent)) { runUntilMetadataChanges(maxGap); } else { simulator.runFor(Draws.drawDuration(random, MIN_GAP, maxGap)); runIntoBurst(); }
+if (Draws.drawChance(random, repairPercent)) {
         faults.repairRandomFault();
       } else {
-        faults.injectRandomFault();
-      }
-      simulator.runFor(Draws.drawDuration(random, MIN_GAP, maxGap));
-    }
+        faults.injectRandomFault(); } }
+simulator.runFor(Draws.drawDuration(random, MIN_GAP, maxGap));
     if (Draws.drawChance(random, 5)) {
       // Longer than a gateway's grace period and a group's session timeout.
       simulator.runFor(Duration.ofSeconds(20));
@@ -98,15 +98,29 @@ final class RandomScenario {
     simulation.getCoverage().increment("phase.node_loss");
     SimulatedNode node = Draws.drawElement(random, cluster.getNodes(NodeRole.STORAGE));
     runIntoBurst();
-    history.recordEvent(new Event.NodeLost(node.getId()));
-    faults.injectFault(Draws.drawElement(random, NODE_LOSSES), node);
+if (Draws.drawChance(random, 25)) { rollBackDisk(); } else {
+history.recordEvent(new Event.NodeLost(node.getId())); faults.injectFault(Draws.drawElement(random, NODE_LOSSES), node); }
     for (int remaining = random.nextInt(1, 8); remaining > 0; remaining--) {
       workload.startBurst();
       simulator.runFor(Duration.ofSeconds(1));
     }
   }
 
-  /** Stops all storage nodes but one, reads from it, and restarts one of the others. */
+  /** Restores a copy so recent that no voter can recognize it. Only the other replicas protect its writes. */
+private void rollBackDisk() {
+simulation.getCoverage().increment("fault.recent_disk_copy");
+SimulatedNode node = faults.getDataLossTarget();
+SimulatedDisk.Image image = node.getHost().getDisk().copyImage();
+runIntoBurst();
+history.recordEvent(new Event.NodeLost(node.getId()));
+faults.injectFault(Draws.drawElement(random, STOPS), node);
+node.getHost().getDisk().restoreImage(image);
+node.recordDataLoss();
+simulator.runFor(Draws.drawDuration(random, MIN_GAP, Duration.ofSeconds(2)));
+faults.runNode(node);
+}
+
+/** Stops all storage nodes but one, reads from it, and restarts one of the others. */
   void runQuorumLoss() {
     simulation.getCoverage().increment("phase.quorum_loss");
     List<SimulatedNode> victims = new ArrayList<>(cluster.getNodes(NodeRole.STORAGE));
@@ -159,7 +173,16 @@ final class RandomScenario {
     context.process().crash();
   }
 
-  private void runIntoBurst() {
+  /** Stops amid an election, an ISR change or a registration, which a random time rarely meets. */
+private void runUntilMetadataChanges(Duration timeout) {
+workload.startBurst();
+SimulatedNode observer = Draws.drawElement(random, cluster.getNodes());
+long version = observer.getMetadata().getVersion();
+simulator.tryRunUntil(() -> observer.getMetadata().getVersion() != version, timeout);
+simulator.runFor(Draws.drawDuration(random, MIN_GAP.dividedBy(100), MIN_GAP));
+}
+
+private void runIntoBurst() {
     simulator.runFor(Duration.ofNanos(random.nextLong(workload.startBurst().toNanos())));
   }
 }

@@ -48,9 +48,7 @@ final class FixedScenario {
     history = simulation.getHistory();
     faults = simulation.getFaults();
     DeviceProfile profile =
-        new DeviceProfile(
-            true,
-            true,
+        new DeviceProfile(true, true, DeviceProfile.ONE_DAY_SECONDS, false,
             List.of(2),
             List.of(KEY),
             100,

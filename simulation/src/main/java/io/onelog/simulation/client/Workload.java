@@ -44,8 +44,8 @@ public final class Workload {
     this.history = history;
     this.coverage = coverage;
     this.random = simulator.getRandom().split();
-    this.maxLoadInterval = Duration.ofMillis(Draws.drawValue(random, 100, 300, 600));
-    this.maxBurstSize = Draws.drawValue(random, 6, 12, 30);
+    this.maxLoadInterval = Duration.ofMillis(Draws.drawValue(random, 30, 100, 100, 300, 300, 600));
+    this.maxBurstSize = Draws.drawValue(random, 6, 12, 30, 60);
     generateBackgroundLoad();
   }
 

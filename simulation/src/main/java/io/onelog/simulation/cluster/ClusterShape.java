@@ -32,7 +32,8 @@ public record ClusterShape(
     SortedMap<String, String> tuning) {
   public static final String READINGS = "readings";
   public static final String COMMANDS = "commands";
-  public static final int MQTT_PORT = NodeConfigReader.DEFAULT_MQTT_PORT;
+  public static final List<String> TOPICS = List.of(READINGS, COMMANDS);
+public static final int MQTT_PORT = NodeConfigReader.DEFAULT_MQTT_PORT;
   public static final int KAFKA_PORT = NodeConfigReader.DEFAULT_KAFKA_PORT;
 
   private static final int VOTER_COUNT = 3;
@@ -92,7 +93,7 @@ public record ClusterShape(
 
   /** Returns the partitions that clients use. */
   public List<TopicPartition> getPartitions() {
-    return Stream.of(READINGS, COMMANDS)
+    return TOPICS.stream()
         .flatMap(
             topic ->
                 IntStream.range(0, shardCount).mapToObj(index -> new TopicPartition(topic, index)))

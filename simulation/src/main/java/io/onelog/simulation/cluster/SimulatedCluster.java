@@ -135,8 +135,7 @@ public final class SimulatedCluster {
     if (offset != null
         && offset < replica.getCommitOffset()
         && offset >= replica.getLogStartOffset()
-        && stream != null) {
-      TopicPartition partition = new TopicPartition(stream.name(), replica.getShardId().index());
+        && stream != null && ClusterShape.TOPICS.contains(stream.name())) { TopicPartition partition = new TopicPartition(stream.name(), replica.getShardId().index());
       replica.readCachedRecords(
           offset,
           Integer.MAX_VALUE,

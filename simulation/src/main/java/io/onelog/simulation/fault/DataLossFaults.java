@@ -38,7 +38,9 @@ final class DataLossFaults {
     return hasLatentDamage && node.equals(target);
   }
 
-  /** Copies the disk of the next target. The copy is used after {@link #onRecovered}. */
+  SimulatedNode getTarget() { return requireNonNull(target); }
+
+/** Copies the disk of the next target. The copy is used after {@link #onRecovered}. */
   void copyDisk() {
     SimulatedNode next =
         target != null && hasLatentDamage ? target : Draws.drawElement(random, candidates);

@@ -1,5 +1,9 @@
 package io.onelog.simulation.fault;
 
+import io.onelog.metadata.Command;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
+import static java.util.Objects.requireNonNull;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.simulation.client.Client;
@@ -26,7 +30,8 @@ import org.slf4j.LoggerFactory;
 /** Injects and repairs faults. Each seed uses a random subset of the kinds, with random weights. */
 public final class FaultInjector {
   private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
-  private static final int MAX_CLOCK_JUMP_SECONDS = 30;
+  private static final String SCRATCH_STREAM = "scratch";
+private static final int MAX_CLOCK_JUMP_SECONDS = 30;
   private static final int MAX_SPARE_BYTES = 80 << 10;
 
   private final Simulator simulator;
@@ -123,7 +128,10 @@ public final class FaultInjector {
     return dataLoss.hasLatentDamage(node);
   }
 
-  /** Starts or resumes {@code node}. */
+  /** Returns the one node that may lose synced data. The cluster must have recovered once. */
+public SimulatedNode getDataLossTarget() { return dataLoss.getTarget(); }
+
+/** Starts or resumes {@code node}. */
   public void runNode(SimulatedNode node) {
     if (!node.getProcess().isAlive()) {
       LOG.info("Starting {}", node);
@@ -146,7 +154,11 @@ public final class FaultInjector {
       }
       case GRACEFUL_STOP -> node.stopGracefully();
       case PAUSE -> node.getProcess().pause();
-      case POWER_LOSS -> host.losePower();
+      case BRIEF_PAUSE -> {
+node.getProcess().pause();
+simulator.schedule(Draws.drawDuration(random, Duration.ofMillis(10), Duration.ofSeconds(1)), node.getProcess()::resume);
+}
+case POWER_LOSS -> host.losePower();
       case POWER_LOSS_DURING_WRITE -> disk.losePowerAfter(random.nextInt(40));
       case POWER_LOSS_EVERYWHERE -> cluster.getNodes().forEach(each -> each.getHost().losePower());
       case NETWORK_DELAY ->
@@ -178,7 +190,8 @@ public final class FaultInjector {
           host.adjustClock(
               Duration.ofSeconds(
                   random.nextInt(-MAX_CLOCK_JUMP_SECONDS, MAX_CLOCK_JUMP_SECONDS + 1)));
-      case CLIENT_RECONNECT, CLIENT_STALL -> {
+      case STREAM_CHURN -> node.getProcess().execute(() -> createOrDeleteStream(node));
+case CLIENT_RECONNECT, CLIENT_STALL -> {
         return disturbClient(fault);
       }
     }
@@ -212,7 +225,15 @@ public final class FaultInjector {
     return isOutbound ? side + " to " + others : others + " to " + side;
   }
 
-  private String disturbClient(Fault fault) {
+  /** Makes replicas of a stream that no client uses come and go. */
+private static void createOrDeleteStream(SimulatedNode node) {
+if (node.getMetadata().getSessionStream() != null) {
+StreamInfo stream = node.getMetadata().getStreamByName(SCRATCH_STREAM);
+Command command = stream == null ? new Command.CreateStream(SCRATCH_STREAM, 2, StreamConfig.createDefault(SCRATCH_STREAM), false) : new Command.DeleteStream(stream.id());
+requireNonNull(node.getNode()).getMetadataService().getClient().submit(command, result -> LOG.info("{}: {}", command, result));
+} }
+
+private String disturbClient(Fault fault) {
     Client client = Draws.drawElement(random, workload.getClients());
     if (fault == Fault.CLIENT_STALL) {
       client.getContext().process().pause();

@@ -27,7 +27,7 @@ record GroupRequests(String groupId) {
   JoinGroupRequestData createJoin(String memberId) {
     var subscription =
         new ConsumerPartitionAssignor.Subscription(
-            List.of(ClusterShape.READINGS, ClusterShape.COMMANDS));
+            ClusterShape.TOPICS);
     JoinGroupRequestData request =
         new JoinGroupRequestData()
             .setGroupId(groupId)

@@ -63,9 +63,10 @@ public final class Device implements Client {
     }
   }
 
-  /** Publishes one reading. */
+  /** Publishes one reading, and sometimes changes a subscription. */
   @Override
   public void generateLoad() {
+if (profile.usesStatus() && connection != null && isEstablished && Draws.drawChance(context.getRandom(), 10)) { subscriber.toggleStatusSubscription(connection); }
     if (publisher.getBacklogSize() < MAX_BACKLOG_SIZE) {
       RandomGenerator random = context.getRandom();
       String key = Draws.drawElement(random, profile.publishKeys());
@@ -117,7 +118,7 @@ public final class Device implements Client {
       case Packets.CONNACK -> onConnectAcknowledgment(source, body);
       case Packets.PUBLISH -> subscriber.onPublish(source, flags, body);
       case Packets.PUBREL -> subscriber.onRelease(source, Packets.readUnsignedShort(body));
-      case Packets.SUBACK -> subscriber.onSubscribeAcknowledgment(body);
+      case Packets.SUBACK, Packets.UNSUBACK -> subscriber.onSubscribeAcknowledgment(body);
       case Packets.PUBACK, Packets.PUBREC, Packets.PUBCOMP -> {
         int packetId = Packets.readUnsignedShort(body);
         // PUBCOMP may say that the id is unknown, which is normal after a reconnect.

@@ -12,6 +12,8 @@ import java.util.random.RandomGenerator;
  * How a device behaves.
  *
  * @param isPersistent whether its session, on both sides, outlives its connections
+ * @param expirySeconds the session expiry that it asks for over MQTT 5
+ * @param usesStatus whether it has a will, and now and then subscribes to those of the others
  * @param publishQos the QoS values from which each publish draws
  * @param publishKeys the keys from which each publish draws
  * @param maxInFlight its own limit on unfinished publishes
@@ -22,15 +24,16 @@ import java.util.random.RandomGenerator;
  */
 public record DeviceProfile(
     boolean isVersion5,
-    boolean isPersistent,
-    List<Integer> publishQos,
+    boolean isPersistent, int expirySeconds, boolean usesStatus, List<Integer> publishQos,
     List<String> publishKeys,
     int maxInFlight,
     boolean reusesPacketIds,
     int receiveMaximum,
     List<Subscription.Filter> filters,
     Duration responseTimeout) {
-  /** Draws a device that owns {@code key}, or that is a concentrator for all {@code keys}. */
+  public static final int ONE_DAY_SECONDS = 86_400;
+
+/** Draws a device that owns {@code key}, or that is a concentrator for all {@code keys}. */
   public static DeviceProfile drawProfile(RandomGenerator random, String key, List<String> keys) {
     List<Subscription.Filter> filters = new ArrayList<>();
     if (Draws.drawChance(random, 80)) {
@@ -46,9 +49,8 @@ public record DeviceProfile(
           new Subscription.Filter(
               ClusterShape.READINGS, filterKey, Draws.drawValue(random, 0, 1, 1, 2, 2, 2)));
     }
-    return new DeviceProfile(
-        random.nextBoolean(),
-        Draws.drawChance(random, 80),
+    boolean isPersistent = Draws.drawChance(random, 80);
+return new DeviceProfile(random.nextBoolean(), isPersistent, isPersistent ? ONE_DAY_SECONDS : Draws.drawValue(random, 0, 1, ONE_DAY_SECONDS), Draws.drawChance(random, 40),
         Draws.drawElement(random, List.of(List.of(2), List.of(2), List.of(1), List.of(0, 1, 2))),
         Draws.drawChance(random, 30) ? keys : List.of(key),
         Draws.drawValue(random, 1, 3, 20),

@@ -18,14 +18,20 @@ final class Packets {
   static final int PUBCOMP = 7;
   static final int SUBSCRIBE = 8;
   static final int SUBACK = 9;
-  static final int PINGREQ = 12;
+  static final int UNSUBSCRIBE = 10;
+static final int UNSUBACK = 11;
+static final int PINGREQ = 12;
   static final int PINGRESP = 13;
   static final int DISCONNECT = 14;
 
   static final int SESSION_EXPIRY_PROPERTY = 0x11;
   static final int RECEIVE_MAXIMUM_PROPERTY = 0x21;
 
-  private static final int SESSION_EXPIRY_SECONDS = 86_400;
+  /** The topics of wills. Their deliveries are acknowledged and not checked. */
+static final String STATUS_PREFIX = "status/";
+
+private static final int CLEAN_START_FLAG = 0b10;
+private static final int QOS_1_WILL_FLAGS = 0b1100;
   private static final int KEEP_ALIVE_SECONDS = 10;
 
   private Packets() {}
@@ -33,17 +39,19 @@ final class Packets {
   static ByteBuffer encodeConnect(String clientId, DeviceProfile profile) {
     WireWriter body = writeString(new WireWriter(), "MQTT");
     body.writeByte(profile.isVersion5() ? 5 : 4)
-        .writeByte(profile.isPersistent() ? 0 : 0b10)
+        .writeByte((profile.isPersistent() ? 0 : CLEAN_START_FLAG) | (profile.usesStatus() ? QOS_1_WILL_FLAGS : 0))
         .writeShort(KEEP_ALIVE_SECONDS);
     if (profile.isVersion5()) {
       WireWriter properties = new WireWriter();
       properties
           .writeByte(SESSION_EXPIRY_PROPERTY)
-          .writeInt(profile.isPersistent() ? SESSION_EXPIRY_SECONDS : 0);
+          .writeInt(profile.expirySeconds());
       properties.writeByte(RECEIVE_MAXIMUM_PROPERTY).writeShort(profile.receiveMaximum());
       body.writeBytes(properties.getView());
     }
-    return encodePacket(CONNECT, 0, writeString(body, clientId));
+    writeString(body, clientId);
+if (profile.usesStatus()) { writeString(writeString(writeEmptyProperties(body, profile.isVersion5()), STATUS_PREFIX + clientId), "offline"); }
+return encodePacket(CONNECT, 0, body);
   }
 
   static ByteBuffer encodePublish(boolean isVersion5, Message message, int packetId) {
@@ -58,11 +66,13 @@ final class Packets {
         PUBLISH, (message.getTransmissionCount() > 0 ? 0b1000 : 0) | origin.qos() << 1, body);
   }
 
-  static ByteBuffer encodeSubscribe(boolean isVersion5, Subscription.Filter filter, int packetId) {
+  static ByteBuffer encodeSubscribe(boolean isVersion5, String filter, int qos, int packetId) {
     WireWriter body = writeEmptyProperties(new WireWriter().writeShort(packetId), isVersion5);
-    writeString(body, formatTopic(filter.topic(), filter.key()) + "/#").writeByte(filter.qos());
-    return encodePacket(SUBSCRIBE, 0b10, body);
-  }
+    return encodePacket(SUBSCRIBE, 0b10, writeString(body, filter).writeByte(qos)); }
+
+static ByteBuffer encodeUnsubscribe(boolean isVersion5, String filter, int packetId) {
+WireWriter body = writeEmptyProperties(new WireWriter().writeShort(packetId), isVersion5);
+return encodePacket(UNSUBSCRIBE, 0b10, writeString(body, filter)); }
 
   /** Encodes PUBACK, PUBREC, PUBREL or PUBCOMP. */
   static ByteBuffer encodeAcknowledgment(int type, int packetId) {

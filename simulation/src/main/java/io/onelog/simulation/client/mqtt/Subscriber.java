@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * The receiver's half of a device's session. A QoS 2 message is handed over when PUBLISH arrives.
  */
 final class Subscriber {
-  private final ClientContext context;
+  private static final int STATUS_PACKET_ID = Publisher.FIRST_SUBSCRIBE_ID + 9;
+private static final String STATUS_FILTER = Packets.STATUS_PREFIX + "#";
+
+private final ClientContext context;
   private final DeviceProfile profile;
 
   /** By the index of the filter in the profile. */
@@ -27,7 +30,8 @@ final class Subscriber {
   /** The QoS 2 messages that await PUBREL, by packet id. */
   private final Map<Integer, Message> unreleased = new TreeMap<>();
 
-  private final Set<Integer> unansweredIds = new TreeSet<>();
+  /** When each unanswered SUBSCRIBE or UNSUBSCRIBE was sent, by packet id. */
+private final Map<Integer, Long> unansweredCalls = new TreeMap<>();
 
   Subscriber(ClientContext context, DeviceProfile profile) {
     this.context = context;
@@ -44,14 +48,20 @@ final class Subscriber {
       int packetId = Publisher.FIRST_SUBSCRIBE_ID + index;
       boolean isDue =
           !subscriptions.get(index).isConfirmed() || Draws.drawChance(context.getRandom(), 30);
-      if (isDue && unansweredIds.add(packetId)) {
-        connection.sendPacket(Packets.encodeSubscribe(profile.isVersion5(), filter, packetId));
+      if (isDue && startCall(packetId)) {
+        connection.sendPacket(Packets.encodeSubscribe(profile.isVersion5(), Packets.formatTopic(filter.topic(), filter.key()) + "/#", filter.qos(), packetId));
       }
     }
   }
 
-  void onDisconnected() {
-    unansweredIds.clear();
+  /** Subscribes to the wills or unsubscribes from them, which must not disturb the other filters. */
+void toggleStatusSubscription(DeviceConnection connection) {
+if (startCall(STATUS_PACKET_ID)) {
+connection.sendPacket(context.getRandom().nextBoolean() ? Packets.encodeSubscribe(profile.isVersion5(), STATUS_FILTER, 1, STATUS_PACKET_ID) : Packets.encodeUnsubscribe(profile.isVersion5(), STATUS_FILTER, STATUS_PACKET_ID));
+} }
+
+void onDisconnected() {
+    unansweredCalls.clear();
     if (!profile.isPersistent()) {
       subscriptions.forEach(Subscription::markEnded);
       subscriptions.clear();
@@ -59,11 +69,12 @@ final class Subscriber {
     }
   }
 
-  void onSubscribeAcknowledgment(ByteBuffer body) {
-    int packetId = Packets.readUnsignedShort(body);
+  /** Handles SUBACK or UNSUBACK. */
+void onSubscribeAcknowledgment(ByteBuffer body) { int packetId = Packets.readUnsignedShort(body);
+if (packetId == STATUS_PACKET_ID && unansweredCalls.remove(packetId) != null) { return; }
     int index = packetId - Publisher.FIRST_SUBSCRIBE_ID;
     int grantedQos = body.get(body.limit() - 1);
-    if (!unansweredIds.remove(packetId) || grantedQos != profile.filters().get(index).qos()) {
+    if (unansweredCalls.remove(packetId) == null || grantedQos != profile.filters().get(index).qos()) {
       context.reportInvalidResponse(
           "unexpected SUBACK with packetId=" + packetId + ", code=" + grantedQos);
     }
@@ -74,7 +85,8 @@ final class Subscriber {
     int qos = (flags >> 1) & 0b11;
     String topic = Packets.readString(body);
     int packetId = qos == 0 ? 0 : Packets.readUnsignedShort(body);
-    int propertiesLength = profile.isVersion5() ? Packets.readVariableInteger(body) : 0;
+    if (topic.startsWith(Packets.STATUS_PREFIX)) { connection.sendPacket(Packets.encodeAcknowledgment(Packets.PUBACK, packetId)); return; }
+int propertiesLength = profile.isVersion5() ? Packets.readVariableInteger(body) : 0;
     Message message =
         context
             .history()
@@ -109,7 +121,7 @@ final class Subscriber {
   }
 
   @Nullable String findPendingWork(long sinceNanos) {
-    if (!unansweredIds.isEmpty()) {
+    if (unansweredCalls.values().stream().anyMatch(sentNanos -> sentNanos < sinceNanos)) {
       return "awaits SUBACK";
     }
     for (Message message : unreleased.values()) {
@@ -120,7 +132,9 @@ final class Subscriber {
     return null;
   }
 
-  private void deliverMessage(DeviceConnection connection, String topic, Message message, int qos) {
+  private boolean startCall(int packetId) { return unansweredCalls.putIfAbsent(packetId, context.getNowNanos()) == null; }
+
+private void deliverMessage(DeviceConnection connection, String topic, Message message, int qos) {
     Message.Origin origin = message.getOrigin();
     for (Subscription subscription : subscriptions) {
       if (subscription.matches(message)
