@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
+import io.onelog.storage.Entry;
+import io.onelog.storage.SegmentSummary;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -145,6 +147,57 @@ class RecoveryTest {
 
     assertThat(values).isEqualTo(cluster.getHistory(SHARD).getAcknowledgedValues());
     assertThat(cluster.getEventCount(leaderId, ReplicationEvent.REPAIRS)).isGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void shouldRepairSegmentWhoseStartPeersHaveDeleted() {
+    damageObsoleteStartOfLeaderSegment();
+    cluster
+        .getHost(leaderId)
+        .getDisk()
+        .flipBit(cluster.listFiles(leaderId, ".index").getFirst(), 0);
+    cluster.crashNode(leaderId);
+    cluster.getCluster().startNode(leaderId);
+
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void shouldCatchUpFromLeaderWhoseObsoleteEntriesAreDamaged() {
+    damageObsoleteStartOfLeaderSegment();
+
+    cluster.crashNode(followerId);
+    followerDisk.erase();
+    cluster.getCluster().startNode(followerId);
+
+    cluster.verifyConvergence();
+  }
+
+  /**
+   * A restart begins a new segment, so the followers' logs can start inside a segment of the
+   * leader.
+   */
+  private void damageObsoleteStartOfLeaderSegment() {
+    cluster.writeBatches(COLD_BATCH_COUNT);
+    for (int nodeId : cluster.getFollowerIds()) {
+      cluster.runFor(Duration.ofSeconds(1));
+      cluster.crashNode(nodeId);
+      cluster.getCluster().startNode(nodeId);
+      cluster.getCluster().waitUntilHealthy();
+    }
+    cluster.writeBatches(COLD_BATCH_COUNT);
+    long startOffset =
+        cluster.getNode(followerId).store().openLog(TestCluster.SHARD).getSegments().stream()
+            .mapToLong(SegmentSummary::baseOffset)
+            .filter(offset -> offset > 10 * COLD_BATCH_COUNT)
+            .findFirst()
+            .orElseThrow();
+    cluster.getReplica(leaderId).advanceLogStart(startOffset, isCommitted -> {});
+    cluster.runFor(Duration.ofSeconds(15));
+    assertThat(cluster.getNode(leaderId).store().openLog(TestCluster.SHARD).getStartOffset())
+        .isLessThan(startOffset);
+    String path = cluster.listFiles(leaderId, ".segment").getFirst();
+    cluster.getHost(leaderId).getDisk().flipBit(path, 8L * Entry.HEADER_BYTES);
   }
 
   @Test

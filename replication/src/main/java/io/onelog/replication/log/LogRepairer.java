@@ -83,7 +83,7 @@ public final class LogRepairer {
   /** Answers a peer from this log. Damage found here is not repaired, so requests never chain. */
   public void onRequest(int peerId, RepairRequest request) {
     log.readByIndex(
-        request.firstIndex(),
+        Math.max(request.firstIndex(), log.getFirstIndex()),
         context.getLimits().chunkBytes(),
         IoClass.REDELIVERY,
         new ReadCallback() {
@@ -145,23 +145,41 @@ public final class LogRepairer {
     }
   }
 
-  /** Returns the prefix of {@code entries} that replaces damaged entries of the same epochs. */
+  /**
+   * Returns the prefix of {@code entries} that replaces entries of the same epochs.
+   *
+   * <p>Replicas delete whole segments, so the peer's log may start inside the damaged segment. Its
+   * first entries are then written even if they are intact here: that splits the segment, and the
+   * obsolete part, which no peer can repair, is no longer in a reader's way and can be deleted.
+   */
   private ByteBuffer selectMatchingEntries(ByteBuffer entries) {
-    if (!EntryCursor.isValidSequence(entries, firstIndex)) {
+    long startIndex =
+        Entry.isValid(entries, entries.position())
+            ? new Entry().wrap(entries, entries.position()).getIndex()
+            : firstIndex;
+    if (startIndex < firstIndex || !EntryCursor.isValidSequence(entries, startIndex)) {
       context.countEvent(ReplicationEvent.MALFORMED_MESSAGES);
       outcomeOnFailure = Outcome.UNAVAILABLE;
       return NO_ENTRIES;
     }
+    if (!isInDamagedSegment(startIndex)) {
+      return NO_ENTRIES;
+    }
+    long endIndex = Math.min(Math.max(startIndex, lastIndex), log.getLastIndex());
     int length = 0;
     for (EntryCursor cursor = new EntryCursor(entries); cursor.advance(); ) {
       Entry entry = cursor.getEntry();
-      if (entry.getIndex() > Math.min(lastIndex, log.getLastIndex())
-          || entry.getEpoch() != log.getEpochAt(entry.getIndex())) {
+      if (entry.getIndex() > endIndex || entry.getEpoch() != log.getEpochAt(entry.getIndex())) {
         break;
       }
       length += entry.getLength();
     }
     return entries.slice(entries.position(), length);
+  }
+
+  private boolean isInDamagedSegment(long index) {
+    return log.getSegments().stream()
+        .anyMatch(segment -> segment.firstIndex() <= firstIndex && index <= segment.lastIndex());
   }
 
   private void askNextPeer() {
