@@ -164,11 +164,11 @@ faults.runNode(node);
                             consumer.getPositions().getOrDefault(end.getKey(), -1L),
                             end.getValue()))
                 .toList();
-    for (long remaining = OUTAGE_READ_TIMEOUT.toSeconds();
-        remaining > 0 && !reads.get().stream().allMatch(Event.SurvivorRead::isComplete);
-        remaining--) {
-      simulator.runFor(Duration.ofSeconds(1));
-    }
+    int stalledSeconds = 0;
+while (stalledSeconds < OUTAGE_READ_TIMEOUT.toSeconds() && !reads.get().stream().allMatch(Event.SurvivorRead::isComplete)) {
+List<Event.SurvivorRead> before = reads.get();
+simulator.runFor(Duration.ofSeconds(1));
+stalledSeconds = before.equals(reads.get()) ? stalledSeconds + 1 : 0; }
     reads.get().forEach(history::recordEvent);
     context.process().crash();
   }

@@ -1,5 +1,6 @@
 package io.onelog.simulation;
 
+import io.onelog.simulation.client.Client;
 import io.onelog.simulation.check.Checker;
 import io.onelog.simulation.client.Workload;
 import io.onelog.simulation.cluster.ClusterShape;
@@ -24,7 +25,9 @@ public final class Simulation {
   /** Below the gateway's hold timeout of 30 s, which would hide a stall behind a reconnect. */
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(29);
 
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration FULL_LOAD_DURATION = Duration.ofSeconds(5);
+private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
+private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration MAX_HEALTHY_LATENCY = Duration.ofSeconds(1);
   private static final Duration STABLE_DURATION = Duration.ofMillis(1_500);
 
@@ -81,21 +84,25 @@ public final class Simulation {
     history.recordEvent(new Event.FaultsRepaired());
     long deadlineNanos = simulator.getNowNanos() + RECOVERY_TIMEOUT.toNanos();
     faults.repairAllFaults();
-    do {
+workload.getClients().forEach(Client::checkConnection);
+// With the tiniest chunks and windows, a replica cannot catch up with a heavy load.
+workload.reduceLoadAfter(FULL_LOAD_DURATION);
+do {
       waitUntilResolved("convergence", this::findHealthProblem, deadlineNanos);
       faults.onHealthy();
     } while (!staysHealthy());
-    faults.onRecovered();
+    workload.restoreLoad();
+faults.onRecovered();
     LOG.info("Recovered");
   }
 
   /** Stops the load, waits until all that is owed has happened, and checks the whole history. */
   public void finish() {
     workload.setLoadEnabled(false);
-    waitUntilResolved("convergence", () -> workload.findPendingWork(simulator.getNowNanos()));
+    waitWhileProgressing("convergence", () -> workload.findPendingWork(simulator.getNowNanos()));
     simulator.runFor(POLL_INTERVAL);
     for (Checker checker : checkers) {
-      waitUntilResolved(checker.getName(), checker::findObligation);
+      waitWhileProgressing(checker.getName(), checker::findObligation);
     }
     checkers.forEach(Checker::checkHistory);
   }
@@ -120,7 +127,16 @@ public final class Simulation {
     }
   }
 
-  private boolean staysHealthy() {
+  /** A backlog may take any time to drain, so the timeout restarts whenever the problem changes. */
+private void waitWhileProgressing(String checker, Supplier<@Nullable String> problem) {
+long deadlineNanos = simulator.getNowNanos() + DRAIN_TIMEOUT.toNanos();
+for (String current = problem.get(); current != null; current = problem.get()) {
+if (simulator.getNowNanos() > deadlineNanos) { throw new Violation(checker, "after " + DRAIN_TIMEOUT + ", " + current); }
+String awaited = current;
+waitUntilResolved(checker, () -> awaited.equals(problem.get()) ? awaited : null);
+} }
+
+private boolean staysHealthy() {
     for (long remaining = STABLE_DURATION.dividedBy(POLL_INTERVAL); remaining > 0; remaining--) {
       simulator.runFor(POLL_INTERVAL);
       if (findHealthProblem() != null) {

@@ -12,6 +12,9 @@ public interface Client {
   /** Causes one fault on the client's own side, such as a dropped connection. */
   void injectFault();
 
-  /** Returns what this client has been waiting for since before {@code sinceNanos}, or null. */
+  /** Finds out now whether its connection is dead, if it would otherwise take long to notice. */
+default void checkConnection() {}
+
+/** Returns what this client has been waiting for since before {@code sinceNanos}, or null. */
   @Nullable String findPendingWork(long sinceNanos);
 }

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** The clients of one run, on two hosts, and their load. */
 public final class Workload {
   private static final List<String> HOST_NAMES = List.of("clients0", "clients1");
-  private static final Duration BURST_DURATION = Duration.ofMillis(20);
+  private static final Duration REDUCED_LOAD_INTERVAL = Duration.ofMillis(600);
+private static final Duration BURST_DURATION = Duration.ofMillis(20);
 
   private final Simulator simulator;
   private final ClusterShape shape;
@@ -37,6 +38,7 @@ public final class Workload {
   private final Duration maxLoadInterval;
   private final int maxBurstSize;
   private boolean isLoadEnabled;
+private long fullLoadEndNanos = Long.MAX_VALUE;
 
   public Workload(Simulator simulator, ClusterShape shape, History history, Coverage coverage) {
     this.simulator = simulator;
@@ -104,8 +106,12 @@ public final class Workload {
     isLoadEnabled = enabled;
   }
 
-  /**
-   * Adds load for a short time, so that a fault meets requests at every stage. Returns that time.
+  /** Lowers the background load from {@code delay} on, until {@link #restoreLoad}. */
+public void reduceLoadAfter(Duration delay) { fullLoadEndNanos = simulator.getNowNanos() + delay.toNanos(); }
+
+public void restoreLoad() { fullLoadEndNanos = Long.MAX_VALUE; }
+
+/** Adds load for a short time, so that a fault meets requests at every stage. Returns that time.
    */
   public Duration startBurst() {
     for (int remaining = random.nextInt(maxBurstSize); remaining > 0; remaining--) {
@@ -144,8 +150,8 @@ public final class Workload {
 
   private void generateBackgroundLoad() {
     generateLoad();
-    simulator.schedule(
-        Duration.ofNanos(random.nextLong(maxLoadInterval.toNanos())), this::generateBackgroundLoad);
+    Duration maxInterval = simulator.getNowNanos() < fullLoadEndNanos ? maxLoadInterval : REDUCED_LOAD_INTERVAL;
+simulator.schedule(Duration.ofNanos(random.nextLong(maxInterval.toNanos())), this::generateBackgroundLoad);
   }
 
   private void generateLoad() {

@@ -100,8 +100,9 @@ if (profile.usesStatus() && connection != null && isEstablished && Draws.drawCha
     }
   }
 
-  @Override
-  public @Nullable String findPendingWork(long sinceNanos) {
+  @Override public void checkConnection() { if (connection != null && isEstablished) { connection.sendPacket(Packets.encodeEmpty(Packets.PINGREQ)); } }
+
+@Override public @Nullable String findPendingWork(long sinceNanos) {
     if (connection == null || !isEstablished) {
       return "is not connected";
     }

@@ -21,6 +21,8 @@ final class Subscriber {
   private static final int STATUS_PACKET_ID = Publisher.FIRST_SUBSCRIBE_ID + 9;
 private static final String STATUS_FILTER = Packets.STATUS_PREFIX + "#";
 
+private record Receipt(Message message, long receivedNanos) {}
+
 private final ClientContext context;
   private final DeviceProfile profile;
 
@@ -28,7 +30,7 @@ private final ClientContext context;
   private final List<Subscription> subscriptions = new ArrayList<>();
 
   /** The QoS 2 messages that await PUBREL, by packet id. */
-  private final Map<Integer, Message> unreleased = new TreeMap<>();
+  private final Map<Integer, Receipt> unreleased = new TreeMap<>();
 
   /** When each unanswered SUBSCRIBE or UNSUBSCRIBE was sent, by packet id. */
 private final Map<Integer, Long> unansweredCalls = new TreeMap<>();
@@ -91,10 +93,10 @@ int propertiesLength = profile.isVersion5() ? Packets.readVariableInteger(body) 
         context
             .history()
             .findMessage(context.name(), body.position(body.position() + propertiesLength));
-    Message previous = qos == 2 ? unreleased.put(packetId, message) : null;
+    Receipt previous = qos == 2 ? unreleased.put(packetId, new Receipt(message, context.getNowNanos())) : null;
     if (previous == null) {
       deliverMessage(connection, topic, message, qos);
-    } else if (previous.equals(message)) {
+    } else if (previous.message().equals(message)) {
       context.coverage().increment("mqtt.qos2_delivery_deduplicated");
     } else {
       context.reportInvalidResponse(
@@ -124,9 +126,7 @@ int propertiesLength = profile.isVersion5() ? Packets.readVariableInteger(body) 
     if (unansweredCalls.values().stream().anyMatch(sentNanos -> sentNanos < sinceNanos)) {
       return "awaits SUBACK";
     }
-    for (Message message : unreleased.values()) {
-      if (message.getSentNanos() < sinceNanos) {
-        return "awaits PUBREL for " + message;
+    for (Receipt receipt : unreleased.values()) { if (receipt.receivedNanos() < sinceNanos) { return "awaits PUBREL for " + receipt.message();
       }
     }
     return null;
