@@ -28,7 +28,9 @@ public record CommandResult(Status status, long value, String message) {
     NOT_ENOUGH_NODES,
     GROUP_NOT_EMPTY,
     /** The cluster holds the maximum number of shards or groups, or the command is too large. */
-    LIMIT_EXCEEDED
+    LIMIT_EXCEEDED,
+    /** The group may have had another coordinator since the offsets were submitted. */
+    COORDINATOR_FENCED
   }
 
   public static CommandResult createSuccess(long value) {

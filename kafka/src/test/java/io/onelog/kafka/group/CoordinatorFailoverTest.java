@@ -48,6 +48,20 @@ class CoordinatorFailoverTest {
   }
 
   @Test
+  void shouldNotLetDelayedCommitOfFormerCoordinatorUndoNewerOne() {
+    cluster.getProcess(coordinatorId).pause();
+    first.getConnection().send(first.createCommit(43), 8);
+    cluster.runFor(Duration.ofSeconds(3));
+    first.connectVia(otherId);
+    assertThat(first.commitOffset(50)).isEqualTo(Errors.NONE);
+
+    cluster.getProcess(coordinatorId).resume();
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertGroupContinues(50);
+  }
+
+  @Test
   void shouldNotExpireMembersAfterItsOwnPause() {
     cluster.getProcess(coordinatorId).pause();
     cluster.runFor(Duration.ofSeconds(3));

@@ -53,11 +53,17 @@ final class CommandChannel {
   private static final class Submission {
     final Command command;
     final int sizeBytes;
+    final long metadataVersion;
     final long deadlineNanos;
     final Consumer<CommandResult> callback;
     boolean isCompleted;
 
-    Submission(Command command, long deadlineNanos, Consumer<CommandResult> callback) {
+    Submission(
+        Command command,
+        long metadataVersion,
+        long deadlineNanos,
+        Consumer<CommandResult> callback) {
+      this.metadataVersion = metadataVersion;
       this.command = command;
       this.sizeBytes = COMMAND_CODEC.encode(command).length;
       this.deadlineNanos = deadlineNanos;
@@ -99,14 +105,18 @@ final class CommandChannel {
 
   /** Sends {@code command} as the next batch, with no timeout. */
   void submitRegistration(Command.RegisterNode command, Consumer<CommandResult> callback) {
-    registration = new Submission(command, Long.MAX_VALUE, callback);
+    registration = new Submission(command, 0, Long.MAX_VALUE, callback);
     sendTimer.request();
   }
 
-  void submit(Command command, Consumer<CommandResult> callback) {
+  /** {@code metadataVersion} is that of the image on which the sender based {@code command}. */
+  void submit(Command command, long metadataVersion, Consumer<CommandResult> callback) {
     Submission submission =
         new Submission(
-            command, loop.getMonotonicNanos() + config.commandTimeout().toNanos(), callback);
+            command,
+            metadataVersion,
+            loop.getMonotonicNanos() + config.commandTimeout().toNanos(),
+            callback);
     if (submission.sizeBytes > MAX_BATCH_BYTES) {
       refuse(
           submission,
@@ -143,7 +153,10 @@ final class CommandChannel {
     if (!inFlight.isEmpty()) {
       lastSendNanos = loop.getMonotonicNanos();
       List<Command> commands = inFlight.stream().map(submission -> submission.command).toList();
-      sender.accept(new CommandRequest(new CommandBatch(nodeId, bootId, lane, sequence, commands)));
+      sender.accept(
+          new CommandRequest(
+              new CommandBatch(
+                  nodeId, bootId, lane, sequence, inFlight.getFirst().metadataVersion, commands)));
     }
   }
 

@@ -147,7 +147,7 @@ public final class ControllerClient implements MetadataClient {
 
   @Override
   public void submit(Command command, Consumer<CommandResult> callback) {
-    getChannel(CommandLane.of(command)).submit(command, callback);
+    getChannel(CommandLane.of(command)).submit(command, getMetadata().getVersion(), callback);
   }
 
   @Override

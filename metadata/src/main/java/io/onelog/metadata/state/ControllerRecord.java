@@ -18,10 +18,16 @@ public sealed interface ControllerRecord {
    *
    * @param bootId the random id of the sending process
    * @param sequence counts the batches of this process and lane, from 1
+   * @param metadataVersion the version of the sender's image when it submitted the first command
    */
   @TypeId(2)
   record CommandBatch(
-      int nodeId, long bootId, CommandLane lane, long sequence, List<Command> commands)
+      int nodeId,
+      long bootId,
+      CommandLane lane,
+      long sequence,
+      long metadataVersion,
+      List<Command> commands)
       implements ControllerRecord {}
 
   /** Declares an incarnation dead or alive. */

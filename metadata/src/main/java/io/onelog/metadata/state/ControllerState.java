@@ -8,6 +8,7 @@ import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The controller's tables. It builds an immutable image of them at most once per change. */
 final class ControllerState {
   private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
-      new VersionedCodec<>(Snapshot.class, 1);
+      new VersionedCodec<>(Snapshot.class, 2);
 
   /** The index of the last applied log entry. */
   long version;
@@ -38,12 +39,14 @@ final class ControllerState {
   private final SortedMap<String, GroupInfo> groups = new TreeMap<>();
   private int nextStreamId;
   private long metadataVersion;
+  private long brokersVersion;
   private @Nullable ClusterMetadata metadataImage;
   private @Nullable GroupDirectory groupImage;
 
   record Snapshot(
       long version,
       long metadataVersion,
+      long brokersVersion,
       long runningTimeMs,
       long clusterId,
       ClusterSettings settings,
@@ -63,6 +66,7 @@ final class ControllerState {
     state.sessions.putAll(snapshot.sessions());
     state.version = snapshot.version();
     state.metadataVersion = snapshot.metadataVersion();
+    state.brokersVersion = snapshot.brokersVersion();
     state.runningTimeMs = snapshot.runningTimeMs();
     state.clusterId = snapshot.clusterId();
     state.settings = snapshot.settings();
@@ -77,6 +81,7 @@ final class ControllerState {
         new Snapshot(
             version,
             metadataVersion,
+            brokersVersion,
             runningTimeMs,
             clusterId,
             settings,
@@ -121,8 +126,16 @@ final class ControllerState {
     return nodes.get(nodeId);
   }
 
+  /** Returns the version at which a storage node last joined, died or returned. */
+  long getBrokersVersion() {
+    return brokersVersion;
+  }
+
   void putNode(NodeInfo node) {
-    nodes.put(node.id(), node);
+    NodeInfo previous = nodes.put(node.id(), node);
+    if (node.hasRole(NodeRole.STORAGE) && (previous == null || previous.alive() != node.alive())) {
+      brokersVersion = version;
+    }
     invalidateMetadata();
   }
 

@@ -134,7 +134,8 @@ public final class ControllerStateMachine {
       case Command.UpdateStreamConfig update -> StreamRules.updateConfig(state, update);
       case Command.AllocateProducerIds allocate -> allocateProducerIds(allocate.count());
       case Command.SaveGroup save -> GroupRules.saveGroup(state, save);
-      case Command.CommitOffsets commit -> GroupRules.commitOffsets(state, commit);
+      case Command.CommitOffsets commit ->
+          GroupRules.commitOffsets(state, commit, batch.metadataVersion());
       case Command.DeleteGroup delete -> GroupRules.deleteGroup(state, delete);
       case Command.DeleteOffsets delete -> GroupRules.deleteOffsets(state, delete);
     };

@@ -35,7 +35,18 @@ final class GroupRules {
         version);
   }
 
-  static CommandResult commitOffsets(ControllerState state, Command.CommitOffsets command) {
+  /**
+   * The live storage nodes determine a group's coordinator. If they have changed since {@code
+   * senderVersion}, another coordinator may have acknowledged newer offsets, which this delayed
+   * commit would undo.
+   */
+  static CommandResult commitOffsets(
+      ControllerState state, Command.CommitOffsets command, long senderVersion) {
+    if (senderVersion < state.getBrokersVersion()) {
+      return CommandResult.createFailure(
+          Status.COORDINATOR_FENCED,
+          "the live storage nodes have changed since metadataVersion=" + senderVersion);
+    }
     GroupInfo group = getOrCreateGroup(state, command.groupId());
     int generation = group.membership().generation();
     if (command.generation() < 0 ? group.hasMembers() : command.generation() < generation) {

@@ -49,6 +49,7 @@ abstract class StateMachineTestBase {
         stateMachine.getBootId(nodeId),
         CommandLane.of(command),
         ++sequence,
+        stateMachine.getMetadata().getVersion(),
         List.of(command));
   }
 
@@ -64,7 +65,7 @@ abstract class StateMachineTestBase {
             diskId,
             stateMachine.getMetadata().getIncarnation(nodeId));
     CommandBatch batch =
-        new CommandBatch(nodeId, ++sequence, CommandLane.CLUSTER, 1, List.of(command));
+        new CommandBatch(nodeId, ++sequence, CommandLane.CLUSTER, 1, 0, List.of(command));
     assertThat(applyRecord(batch)).allMatch(CommandResult::isOk);
     return batch;
   }
