@@ -1,6 +1,5 @@
 package io.onelog.simulation;
 
-import io.onelog.testkit.SimulatedDisk;
 import io.onelog.metadata.NodeRole;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.client.Workload;
@@ -12,6 +11,7 @@ import io.onelog.simulation.fault.Fault;
 import io.onelog.simulation.fault.FaultInjector;
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
+import io.onelog.testkit.SimulatedDisk;
 import io.onelog.testkit.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,14 +80,21 @@ final class RandomScenario {
     simulation.getCoverage().increment("phase.overlapping_faults");
     int repairPercent = Draws.drawValue(random, 40, 55, 70);
     int triggerPercent = Draws.drawValue(random, 0, 30, 70);
-Duration maxGap = Duration.ofMillis(Draws.drawValue(random, 300, 2_000, 2_000, 5_000));
+    Duration maxGap = Duration.ofMillis(Draws.drawValue(random, 300, 2_000, 2_000, 5_000));
     for (int remaining = random.nextInt(10, 70); remaining > 0; remaining--) {
-      if (Draws.drawChance(random, triggerPercent)) { runUntilMetadataChanges(maxGap); } else { simulator.runFor(Draws.drawDuration(random, MIN_GAP, maxGap)); runIntoBurst(); }
-if (Draws.drawChance(random, repairPercent)) {
+      if (Draws.drawChance(random, triggerPercent)) {
+        runUntilMetadataChanges(maxGap);
+      } else {
+        simulator.runFor(Draws.drawDuration(random, MIN_GAP, maxGap));
+        runIntoBurst();
+      }
+      if (Draws.drawChance(random, repairPercent)) {
         faults.repairRandomFault();
       } else {
-        faults.injectRandomFault(); } }
-simulator.runFor(Draws.drawDuration(random, MIN_GAP, maxGap));
+        faults.injectRandomFault();
+      }
+    }
+    simulator.runFor(Draws.drawDuration(random, MIN_GAP, maxGap));
     if (Draws.drawChance(random, 5)) {
       // Longer than a gateway's grace period and a group's session timeout.
       simulator.runFor(Duration.ofSeconds(20));
@@ -98,29 +105,36 @@ simulator.runFor(Draws.drawDuration(random, MIN_GAP, maxGap));
     simulation.getCoverage().increment("phase.node_loss");
     SimulatedNode node = Draws.drawElement(random, cluster.getNodes(NodeRole.STORAGE));
     runIntoBurst();
-if (Draws.drawChance(random, 25)) { rollBackDisk(); } else {
-history.recordEvent(new Event.NodeLost(node.getId())); faults.injectFault(Draws.drawElement(random, NODE_LOSSES), node); }
+    if (Draws.drawChance(random, 25)) {
+      rollBackDisk();
+    } else {
+      history.recordEvent(new Event.NodeLost(node.getId()));
+      faults.injectFault(Draws.drawElement(random, NODE_LOSSES), node);
+    }
     for (int remaining = random.nextInt(1, 8); remaining > 0; remaining--) {
       workload.startBurst();
       simulator.runFor(Duration.ofSeconds(1));
     }
   }
 
-  /** Restores a copy so recent that no voter can recognize it. Only the other replicas protect its writes. */
-private void rollBackDisk() {
-simulation.getCoverage().increment("fault.recent_disk_copy");
-SimulatedNode node = faults.getDataLossTarget();
-SimulatedDisk.Image image = node.getHost().getDisk().copyImage();
-runIntoBurst();
-history.recordEvent(new Event.NodeLost(node.getId()));
-faults.injectFault(Draws.drawElement(random, STOPS), node);
-node.getHost().getDisk().restoreImage(image);
-node.recordDataLoss();
-simulator.runFor(Draws.drawDuration(random, MIN_GAP, Duration.ofSeconds(2)));
-faults.runNode(node);
-}
+  /**
+   * Restores a copy so recent that no voter can recognize it. Only the other replicas protect its
+   * writes.
+   */
+  private void rollBackDisk() {
+    simulation.getCoverage().increment("fault.recent_disk_copy");
+    SimulatedNode node = faults.getDataLossTarget();
+    SimulatedDisk.Image image = node.getHost().getDisk().copyImage();
+    runIntoBurst();
+    history.recordEvent(new Event.NodeLost(node.getId()));
+    faults.injectFault(Draws.drawElement(random, STOPS), node);
+    node.getHost().getDisk().restoreImage(image);
+    node.recordDataLoss();
+    simulator.runFor(Draws.drawDuration(random, MIN_GAP, Duration.ofSeconds(2)));
+    faults.runNode(node);
+  }
 
-/** Stops all storage nodes but one, reads from it, and restarts one of the others. */
+  /** Stops all storage nodes but one, reads from it, and restarts one of the others. */
   void runQuorumLoss() {
     simulation.getCoverage().increment("phase.quorum_loss");
     List<SimulatedNode> victims = new ArrayList<>(cluster.getNodes(NodeRole.STORAGE));
@@ -165,24 +179,26 @@ faults.runNode(node);
                             end.getValue()))
                 .toList();
     int stalledSeconds = 0;
-while (stalledSeconds < OUTAGE_READ_TIMEOUT.toSeconds() && !reads.get().stream().allMatch(Event.SurvivorRead::isComplete)) {
-List<Event.SurvivorRead> before = reads.get();
-simulator.runFor(Duration.ofSeconds(1));
-stalledSeconds = before.equals(reads.get()) ? stalledSeconds + 1 : 0; }
+    while (stalledSeconds < OUTAGE_READ_TIMEOUT.toSeconds()
+        && !reads.get().stream().allMatch(Event.SurvivorRead::isComplete)) {
+      List<Event.SurvivorRead> before = reads.get();
+      simulator.runFor(Duration.ofSeconds(1));
+      stalledSeconds = before.equals(reads.get()) ? stalledSeconds + 1 : 0;
+    }
     reads.get().forEach(history::recordEvent);
     context.process().crash();
   }
 
   /** Stops amid an election, an ISR change or a registration, which a random time rarely meets. */
-private void runUntilMetadataChanges(Duration timeout) {
-workload.startBurst();
-SimulatedNode observer = Draws.drawElement(random, cluster.getNodes());
-long version = observer.getMetadata().getVersion();
-simulator.tryRunUntil(() -> observer.getMetadata().getVersion() != version, timeout);
-simulator.runFor(Draws.drawDuration(random, MIN_GAP.dividedBy(100), MIN_GAP));
-}
+  private void runUntilMetadataChanges(Duration timeout) {
+    workload.startBurst();
+    SimulatedNode observer = Draws.drawElement(random, cluster.getNodes());
+    long version = observer.getMetadata().getVersion();
+    simulator.tryRunUntil(() -> observer.getMetadata().getVersion() != version, timeout);
+    simulator.runFor(Draws.drawDuration(random, MIN_GAP.dividedBy(100), MIN_GAP));
+  }
 
-private void runIntoBurst() {
+  private void runIntoBurst() {
     simulator.runFor(Duration.ofNanos(random.nextLong(workload.startBurst().toNanos())));
   }
 }

@@ -1,7 +1,7 @@
 package io.onelog.simulation;
 
-import io.onelog.simulation.client.Client;
 import io.onelog.simulation.check.Checker;
+import io.onelog.simulation.client.Client;
 import io.onelog.simulation.client.Workload;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedCluster;
@@ -26,10 +26,11 @@ public final class Simulation {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(29);
 
   private static final Duration FULL_LOAD_DURATION = Duration.ofSeconds(5);
-private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
-private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration MAX_HEALTHY_LATENCY = Duration.ofSeconds(1);
-  private static final Duration STABLE_DURATION = Duration.ofMillis(1_500);
+  private static final Duration STABLE_DURATION = Duration.ofMillis(1_750);
+  private static final int MAX_HEALTHY_LAG_ENTRIES = 50;
 
   private final Simulator simulator;
   private final Coverage coverage;
@@ -84,15 +85,30 @@ private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     history.recordEvent(new Event.FaultsRepaired());
     long deadlineNanos = simulator.getNowNanos() + RECOVERY_TIMEOUT.toNanos();
     faults.repairAllFaults();
-workload.getClients().forEach(Client::checkConnection);
-// With the tiniest chunks and windows, a replica cannot catch up with a heavy load.
-workload.reduceLoadAfter(FULL_LOAD_DURATION);
-do {
-      waitUntilResolved("convergence", this::findHealthProblem, deadlineNanos);
-      faults.onHealthy();
-    } while (!staysHealthy());
+    workload.getClients().forEach(Client::checkConnection);
+    // With the tiniest chunks and windows, a replica cannot catch up with a heavy load.
+    workload.reduceLoadAfter(FULL_LOAD_DURATION);
+    int healthyPollCount = 0;
+    long missingEntryCount = 0;
+    while (healthyPollCount < STABLE_DURATION.dividedBy(POLL_INTERVAL)) {
+      simulator.runFor(POLL_INTERVAL);
+      String problem = findHealthProblem();
+      healthyPollCount = problem == null ? healthyPollCount + 1 : 0;
+      if (healthyPollCount == 1) {
+        faults.onHealthy();
+      }
+      long previousCount = missingEntryCount;
+      missingEntryCount = cluster.countMissingEntries();
+      // The time that a long catch-up takes, while it makes progress, is not a stall.
+      if (missingEntryCount > MAX_HEALTHY_LAG_ENTRIES && missingEntryCount < previousCount) {
+        deadlineNanos += POLL_INTERVAL.toNanos();
+      }
+      if (problem != null) {
+        checkDeadline("convergence", problem, deadlineNanos);
+      }
+    }
     workload.restoreLoad();
-faults.onRecovered();
+    faults.onRecovered();
     LOG.info("Recovered");
   }
 
@@ -109,7 +125,11 @@ faults.onRecovered();
 
   /** Runs until {@code problem} gives null. A timeout is a violation that names {@code checker}. */
   public void waitUntilResolved(String checker, Supplier<@Nullable String> problem) {
-    waitUntilResolved(checker, problem, simulator.getNowNanos() + RECOVERY_TIMEOUT.toNanos());
+    long deadlineNanos = simulator.getNowNanos() + RECOVERY_TIMEOUT.toNanos();
+    for (String current = problem.get(); current != null; current = problem.get()) {
+      checkDeadline(checker, current, deadlineNanos);
+      simulator.runFor(POLL_INTERVAL);
+    }
   }
 
   /** Returns a request that has taken longer than it does in a healthy cluster, or null. */
@@ -117,33 +137,20 @@ faults.onRecovered();
     return workload.findPendingWork(simulator.getNowNanos() - MAX_HEALTHY_LATENCY.toNanos());
   }
 
-  private void waitUntilResolved(
-      String checker, Supplier<@Nullable String> problem, long deadlineNanos) {
-    for (String current = problem.get(); current != null; current = problem.get()) {
-      if (simulator.getNowNanos() > deadlineNanos) {
-        throw new Violation(checker, "after " + RECOVERY_TIMEOUT.toSeconds() + " s, " + current);
-      }
-      simulator.runFor(POLL_INTERVAL);
+  private void checkDeadline(String checker, String problem, long deadlineNanos) {
+    if (simulator.getNowNanos() > deadlineNanos) {
+      throw new Violation(checker, "no progress: " + problem);
     }
   }
 
   /** A backlog may take any time to drain, so the timeout restarts whenever the problem changes. */
-private void waitWhileProgressing(String checker, Supplier<@Nullable String> problem) {
-long deadlineNanos = simulator.getNowNanos() + DRAIN_TIMEOUT.toNanos();
-for (String current = problem.get(); current != null; current = problem.get()) {
-if (simulator.getNowNanos() > deadlineNanos) { throw new Violation(checker, "after " + DRAIN_TIMEOUT + ", " + current); }
-String awaited = current;
-waitUntilResolved(checker, () -> awaited.equals(problem.get()) ? awaited : null);
-} }
-
-private boolean staysHealthy() {
-    for (long remaining = STABLE_DURATION.dividedBy(POLL_INTERVAL); remaining > 0; remaining--) {
-      simulator.runFor(POLL_INTERVAL);
-      if (findHealthProblem() != null) {
-        return false;
-      }
+  private void waitWhileProgressing(String checker, Supplier<@Nullable String> problem) {
+    long deadlineNanos = simulator.getNowNanos() + DRAIN_TIMEOUT.toNanos();
+    for (String current = problem.get(); current != null; current = problem.get()) {
+      checkDeadline(checker, current, deadlineNanos);
+      String awaited = current;
+      waitUntilResolved(checker, () -> awaited.equals(problem.get()) ? awaited : null);
     }
-    return true;
   }
 
   private @Nullable String findHealthProblem() {

@@ -48,7 +48,11 @@ final class FixedScenario {
     history = simulation.getHistory();
     faults = simulation.getFaults();
     DeviceProfile profile =
-        new DeviceProfile(true, true, DeviceProfile.ONE_DAY_SECONDS, false,
+        new DeviceProfile(
+            true,
+            true,
+            DeviceProfile.ONE_DAY_SECONDS,
+            false,
             List.of(2),
             List.of(KEY),
             100,

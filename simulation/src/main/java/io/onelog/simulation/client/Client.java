@@ -13,8 +13,8 @@ public interface Client {
   void injectFault();
 
   /** Finds out now whether its connection is dead, if it would otherwise take long to notice. */
-default void checkConnection() {}
+  default void checkConnection() {}
 
-/** Returns what this client has been waiting for since before {@code sinceNanos}, or null. */
+  /** Returns what this client has been waiting for since before {@code sinceNanos}, or null. */
   @Nullable String findPendingWork(long sinceNanos);
 }

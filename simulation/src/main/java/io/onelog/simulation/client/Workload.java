@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Workload {
   private static final List<String> HOST_NAMES = List.of("clients0", "clients1");
   private static final Duration REDUCED_LOAD_INTERVAL = Duration.ofMillis(600);
-private static final Duration BURST_DURATION = Duration.ofMillis(20);
+  private static final Duration BURST_DURATION = Duration.ofMillis(20);
 
   private final Simulator simulator;
   private final ClusterShape shape;
@@ -38,7 +38,7 @@ private static final Duration BURST_DURATION = Duration.ofMillis(20);
   private final Duration maxLoadInterval;
   private final int maxBurstSize;
   private boolean isLoadEnabled;
-private long fullLoadEndNanos = Long.MAX_VALUE;
+  private long fullLoadEndNanos = Long.MAX_VALUE;
 
   public Workload(Simulator simulator, ClusterShape shape, History history, Coverage coverage) {
     this.simulator = simulator;
@@ -107,11 +107,16 @@ private long fullLoadEndNanos = Long.MAX_VALUE;
   }
 
   /** Lowers the background load from {@code delay} on, until {@link #restoreLoad}. */
-public void reduceLoadAfter(Duration delay) { fullLoadEndNanos = simulator.getNowNanos() + delay.toNanos(); }
+  public void reduceLoadAfter(Duration delay) {
+    fullLoadEndNanos = simulator.getNowNanos() + delay.toNanos();
+  }
 
-public void restoreLoad() { fullLoadEndNanos = Long.MAX_VALUE; }
+  public void restoreLoad() {
+    fullLoadEndNanos = Long.MAX_VALUE;
+  }
 
-/** Adds load for a short time, so that a fault meets requests at every stage. Returns that time.
+  /**
+   * Adds load for a short time, so that a fault meets requests at every stage. Returns that time.
    */
   public Duration startBurst() {
     for (int remaining = random.nextInt(maxBurstSize); remaining > 0; remaining--) {
@@ -150,8 +155,10 @@ public void restoreLoad() { fullLoadEndNanos = Long.MAX_VALUE; }
 
   private void generateBackgroundLoad() {
     generateLoad();
-    Duration maxInterval = simulator.getNowNanos() < fullLoadEndNanos ? maxLoadInterval : REDUCED_LOAD_INTERVAL;
-simulator.schedule(Duration.ofNanos(random.nextLong(maxInterval.toNanos())), this::generateBackgroundLoad);
+    Duration maxInterval =
+        simulator.getNowNanos() < fullLoadEndNanos ? maxLoadInterval : REDUCED_LOAD_INTERVAL;
+    simulator.schedule(
+        Duration.ofNanos(random.nextLong(maxInterval.toNanos())), this::generateBackgroundLoad);
   }
 
   private void generateLoad() {

@@ -16,7 +16,6 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -33,7 +32,7 @@ public record ClusterShape(
   public static final String READINGS = "readings";
   public static final String COMMANDS = "commands";
   public static final List<String> TOPICS = List.of(READINGS, COMMANDS);
-public static final int MQTT_PORT = NodeConfigReader.DEFAULT_MQTT_PORT;
+  public static final int MQTT_PORT = NodeConfigReader.DEFAULT_MQTT_PORT;
   public static final int KAFKA_PORT = NodeConfigReader.DEFAULT_KAFKA_PORT;
 
   private static final int VOTER_COUNT = 3;

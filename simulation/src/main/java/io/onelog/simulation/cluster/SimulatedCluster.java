@@ -19,8 +19,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
@@ -96,15 +99,42 @@ public final class SimulatedCluster {
             + " sees a replica of shard "
             + lagging.getFirst()
             + " out of sync: "
-            + metadata.getShard(lagging.getFirst());
+            + metadata.getShard(lagging.getFirst())
+            + describeReplicas(lagging.getFirst());
       }
     }
     return null;
   }
 
+  /** Returns how many entries the running replicas have yet to copy from each other. */
+  public long countMissingEntries() {
+    List<Long> counts = new ArrayList<>();
+    getMetadata()
+        .forEachShard(
+            (shardId, _) -> {
+              LongSummaryStatistics ends =
+                  nodes.stream()
+                      .map(node -> node.getReplica(shardId))
+                      .filter(Objects::nonNull)
+                      .mapToLong(Replica::getLastIndex)
+                      .summaryStatistics();
+              counts.add(ends.getCount() * ends.getMax() - ends.getSum());
+            });
+    return counts.stream().mapToLong(Long::longValue).sum();
+  }
+
   /** Adds the counters of the running processes to the coverage. */
   public void collectCounters() {
     nodes.forEach(SimulatedNode::collectCounters);
+  }
+
+  private String describeReplicas(ShardId shardId) {
+    return nodes.stream()
+        .map(node -> node.getReplica(shardId))
+        .map(
+            replica ->
+                replica == null ? "-" : replica.getCommitIndex() + "/" + replica.getLastIndex())
+        .collect(Collectors.joining(" ", ", commitIndex/lastIndex by node: ", ""));
   }
 
   private String describeShards() {
@@ -135,7 +165,9 @@ public final class SimulatedCluster {
     if (offset != null
         && offset < replica.getCommitOffset()
         && offset >= replica.getLogStartOffset()
-        && stream != null && ClusterShape.TOPICS.contains(stream.name())) { TopicPartition partition = new TopicPartition(stream.name(), replica.getShardId().index());
+        && stream != null
+        && ClusterShape.TOPICS.contains(stream.name())) {
+      TopicPartition partition = new TopicPartition(stream.name(), replica.getShardId().index());
       replica.readCachedRecords(
           offset,
           Integer.MAX_VALUE,

@@ -1,13 +1,14 @@
 package io.onelog.simulation.cluster;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /**
- * Sizes so small that a few hundred messages reach every limit. Some seeds also get short timeouts, on which safety must not depend.
+ * Sizes so small that a few hundred messages reach every limit. Some seeds also get short timeouts,
+ * on which safety must not depend.
  */
 final class Tuning {
   static final String RETENTION_BYTES = "metadata.cluster_settings.retention_bytes";
@@ -61,11 +62,30 @@ final class Tuning {
           new Choice("kafka.fetch.max_cold_fetches", "4", "1"),
           new Choice("kafka.groups.initial_rebalance_delay", "100ms"));
 
-  private static final Map<String, String> SHORT_TIMEOUTS = Map.of(
-"metadata.heartbeat_interval", "80ms", "metadata.failure_timeout", "300ms", "metadata.retry_interval", "100ms", "metadata.command_timeout", "500ms",
-"metadata.vote_timeout", "50ms", "replication.timeouts.response_timeout", "300ms", "replication.timeouts.max_lag", "600ms", "replication.timeouts.preferred_leader_delay", "1s", "publish.resend_timeout", "200ms", "kafka.produce.max_hold_time", "50ms");
+  private static final Map<String, String> SHORT_TIMEOUTS =
+      Map.of(
+          "metadata.heartbeat_interval",
+          "80ms",
+          "metadata.failure_timeout",
+          "300ms",
+          "metadata.retry_interval",
+          "100ms",
+          "metadata.command_timeout",
+          "500ms",
+          "metadata.vote_timeout",
+          "50ms",
+          "replication.timeouts.response_timeout",
+          "300ms",
+          "replication.timeouts.max_lag",
+          "600ms",
+          "replication.timeouts.preferred_leader_delay",
+          "1s",
+          "publish.resend_timeout",
+          "200ms",
+          "kafka.produce.max_hold_time",
+          "50ms");
 
-private Tuning() {}
+  private Tuning() {}
 
   static SortedMap<String, String> createSmallTuning() {
     SortedMap<String, String> tuning = new TreeMap<>();
@@ -76,8 +96,10 @@ private Tuning() {}
   static SortedMap<String, String> drawTuning(RandomGenerator random) {
     SortedMap<String, String> tuning = new TreeMap<>();
     CHOICES.forEach(choice -> tuning.put(choice.key(), Draws.drawElement(random, choice.values())));
-    if (Draws.drawChance(random, 30)) { tuning.putAll(SHORT_TIMEOUTS); }
-if (Draws.drawChance(random, 40)) {
+    if (Draws.drawChance(random, 30)) {
+      tuning.putAll(SHORT_TIMEOUTS);
+    }
+    if (Draws.drawChance(random, 40)) {
       tuning.put(RETENTION_BYTES, Draws.drawElement(random, List.of("1", "4KiB", "16KiB")));
     }
     if (Draws.drawChance(random, 20)) {

@@ -38,9 +38,11 @@ final class DataLossFaults {
     return hasLatentDamage && node.equals(target);
   }
 
-  SimulatedNode getTarget() { return requireNonNull(target); }
+  SimulatedNode getTarget() {
+    return requireNonNull(target);
+  }
 
-/** Copies the disk of the next target. The copy is used after {@link #onRecovered}. */
+  /** Copies the disk of the next target. The copy is used after {@link #onRecovered}. */
   void copyDisk() {
     SimulatedNode next =
         target != null && hasLatentDamage ? target : Draws.drawElement(random, candidates);

@@ -1,11 +1,12 @@
 package io.onelog.simulation.fault;
 
-import io.onelog.metadata.Command;
-import io.onelog.metadata.StreamConfig;
-import io.onelog.metadata.StreamInfo;
 import static java.util.Objects.requireNonNull;
+
+import io.onelog.metadata.Command;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.simulation.client.Client;
 import io.onelog.simulation.client.Workload;
 import io.onelog.simulation.cluster.Draws;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class FaultInjector {
   private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
   private static final String SCRATCH_STREAM = "scratch";
-private static final int MAX_CLOCK_JUMP_SECONDS = 30;
+  private static final int MAX_CLOCK_JUMP_SECONDS = 30;
   private static final int MAX_SPARE_BYTES = 80 << 10;
 
   private final Simulator simulator;
@@ -129,9 +130,11 @@ private static final int MAX_CLOCK_JUMP_SECONDS = 30;
   }
 
   /** Returns the one node that may lose synced data. The cluster must have recovered once. */
-public SimulatedNode getDataLossTarget() { return dataLoss.getTarget(); }
+  public SimulatedNode getDataLossTarget() {
+    return dataLoss.getTarget();
+  }
 
-/** Starts or resumes {@code node}. */
+  /** Starts or resumes {@code node}. */
   public void runNode(SimulatedNode node) {
     if (!node.getProcess().isAlive()) {
       LOG.info("Starting {}", node);
@@ -155,10 +158,12 @@ public SimulatedNode getDataLossTarget() { return dataLoss.getTarget(); }
       case GRACEFUL_STOP -> node.stopGracefully();
       case PAUSE -> node.getProcess().pause();
       case BRIEF_PAUSE -> {
-node.getProcess().pause();
-simulator.schedule(Draws.drawDuration(random, Duration.ofMillis(10), Duration.ofSeconds(1)), node.getProcess()::resume);
-}
-case POWER_LOSS -> host.losePower();
+        node.getProcess().pause();
+        simulator.schedule(
+            Draws.drawDuration(random, Duration.ofMillis(10), Duration.ofSeconds(1)),
+            node.getProcess()::resume);
+      }
+      case POWER_LOSS -> host.losePower();
       case POWER_LOSS_DURING_WRITE -> disk.losePowerAfter(random.nextInt(40));
       case POWER_LOSS_EVERYWHERE -> cluster.getNodes().forEach(each -> each.getHost().losePower());
       case NETWORK_DELAY ->
@@ -191,7 +196,7 @@ case POWER_LOSS -> host.losePower();
               Duration.ofSeconds(
                   random.nextInt(-MAX_CLOCK_JUMP_SECONDS, MAX_CLOCK_JUMP_SECONDS + 1)));
       case STREAM_CHURN -> node.getProcess().execute(() -> createOrDeleteStream(node));
-case CLIENT_RECONNECT, CLIENT_STALL -> {
+      case CLIENT_RECONNECT, CLIENT_STALL -> {
         return disturbClient(fault);
       }
     }
@@ -226,14 +231,22 @@ case CLIENT_RECONNECT, CLIENT_STALL -> {
   }
 
   /** Makes replicas of a stream that no client uses come and go. */
-private static void createOrDeleteStream(SimulatedNode node) {
-if (node.getMetadata().getSessionStream() != null) {
-StreamInfo stream = node.getMetadata().getStreamByName(SCRATCH_STREAM);
-Command command = stream == null ? new Command.CreateStream(SCRATCH_STREAM, 2, StreamConfig.createDefault(SCRATCH_STREAM), false) : new Command.DeleteStream(stream.id());
-requireNonNull(node.getNode()).getMetadataService().getClient().submit(command, result -> LOG.info("{}: {}", command, result));
-} }
+  private static void createOrDeleteStream(SimulatedNode node) {
+    if (node.getMetadata().getSessionStream() != null) {
+      StreamInfo stream = node.getMetadata().getStreamByName(SCRATCH_STREAM);
+      Command command =
+          stream == null
+              ? new Command.CreateStream(
+                  SCRATCH_STREAM, 2, StreamConfig.createDefault(SCRATCH_STREAM), false)
+              : new Command.DeleteStream(stream.id());
+      requireNonNull(node.getNode())
+          .getMetadataService()
+          .getClient()
+          .submit(command, result -> LOG.info("{}: {}", command, result));
+    }
+  }
 
-private String disturbClient(Fault fault) {
+  private String disturbClient(Fault fault) {
     Client client = Draws.drawElement(random, workload.getClients());
     if (fault == Fault.CLIENT_STALL) {
       client.getContext().process().pause();

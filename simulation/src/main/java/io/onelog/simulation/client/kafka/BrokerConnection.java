@@ -75,6 +75,11 @@ final class BrokerConnection implements ConnectionHandler {
 
   void close() {
     closed = true;
+    // The protocol cannot order an abandoned commit against the member's next one, so the network
+    // must not deliver it later. A commit that a broker has already received is still its problem.
+    if (calls.stream().anyMatch(call -> call.header().apiKey() == ApiKeys.OFFSET_COMMIT)) {
+      context.process().resetConnections();
+    }
     if (socket != null) {
       socket.abort();
     }

@@ -25,9 +25,7 @@ record GroupRequests(String groupId) {
   private static final int REBALANCE_TIMEOUT_MS = 3_000;
 
   JoinGroupRequestData createJoin(String memberId) {
-    var subscription =
-        new ConsumerPartitionAssignor.Subscription(
-            ClusterShape.TOPICS);
+    var subscription = new ConsumerPartitionAssignor.Subscription(ClusterShape.TOPICS);
     JoinGroupRequestData request =
         new JoinGroupRequestData()
             .setGroupId(groupId)

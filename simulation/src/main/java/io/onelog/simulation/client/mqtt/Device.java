@@ -66,7 +66,12 @@ public final class Device implements Client {
   /** Publishes one reading, and sometimes changes a subscription. */
   @Override
   public void generateLoad() {
-if (profile.usesStatus() && connection != null && isEstablished && Draws.drawChance(context.getRandom(), 10)) { subscriber.toggleStatusSubscription(connection); }
+    if (profile.usesStatus()
+        && connection != null
+        && isEstablished
+        && Draws.drawChance(context.getRandom(), 10)) {
+      subscriber.toggleStatusSubscription(connection);
+    }
     if (publisher.getBacklogSize() < MAX_BACKLOG_SIZE) {
       RandomGenerator random = context.getRandom();
       String key = Draws.drawElement(random, profile.publishKeys());
@@ -100,9 +105,15 @@ if (profile.usesStatus() && connection != null && isEstablished && Draws.drawCha
     }
   }
 
-  @Override public void checkConnection() { if (connection != null && isEstablished) { connection.sendPacket(Packets.encodeEmpty(Packets.PINGREQ)); } }
+  @Override
+  public void checkConnection() {
+    if (connection != null && isEstablished) {
+      connection.sendPacket(Packets.encodeEmpty(Packets.PINGREQ));
+    }
+  }
 
-@Override public @Nullable String findPendingWork(long sinceNanos) {
+  @Override
+  public @Nullable String findPendingWork(long sinceNanos) {
     if (connection == null || !isEstablished) {
       return "is not connected";
     }

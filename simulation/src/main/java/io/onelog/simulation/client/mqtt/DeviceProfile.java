@@ -24,7 +24,10 @@ import java.util.random.RandomGenerator;
  */
 public record DeviceProfile(
     boolean isVersion5,
-    boolean isPersistent, int expirySeconds, boolean usesStatus, List<Integer> publishQos,
+    boolean isPersistent,
+    int expirySeconds,
+    boolean usesStatus,
+    List<Integer> publishQos,
     List<String> publishKeys,
     int maxInFlight,
     boolean reusesPacketIds,
@@ -33,7 +36,7 @@ public record DeviceProfile(
     Duration responseTimeout) {
   public static final int ONE_DAY_SECONDS = 86_400;
 
-/** Draws a device that owns {@code key}, or that is a concentrator for all {@code keys}. */
+  /** Draws a device that owns {@code key}, or that is a concentrator for all {@code keys}. */
   public static DeviceProfile drawProfile(RandomGenerator random, String key, List<String> keys) {
     List<Subscription.Filter> filters = new ArrayList<>();
     if (Draws.drawChance(random, 80)) {
@@ -50,7 +53,11 @@ public record DeviceProfile(
               ClusterShape.READINGS, filterKey, Draws.drawValue(random, 0, 1, 1, 2, 2, 2)));
     }
     boolean isPersistent = Draws.drawChance(random, 80);
-return new DeviceProfile(random.nextBoolean(), isPersistent, isPersistent ? ONE_DAY_SECONDS : Draws.drawValue(random, 0, 1, ONE_DAY_SECONDS), Draws.drawChance(random, 40),
+    return new DeviceProfile(
+        random.nextBoolean(),
+        isPersistent,
+        isPersistent ? ONE_DAY_SECONDS : Draws.drawValue(random, 0, 1, ONE_DAY_SECONDS),
+        Draws.drawChance(random, 40),
         Draws.drawElement(random, List.of(List.of(2), List.of(2), List.of(1), List.of(0, 1, 2))),
         Draws.drawChance(random, 30) ? keys : List.of(key),
         Draws.drawValue(random, 1, 3, 20),

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.core.codec.WireWriter;
 import io.onelog.simulation.history.Message;
-import io.onelog.simulation.history.Subscription;
 import java.nio.ByteBuffer;
 
 /** Encodes the packets that a device sends. The constants are the packet types. */
@@ -19,8 +18,8 @@ final class Packets {
   static final int SUBSCRIBE = 8;
   static final int SUBACK = 9;
   static final int UNSUBSCRIBE = 10;
-static final int UNSUBACK = 11;
-static final int PINGREQ = 12;
+  static final int UNSUBACK = 11;
+  static final int PINGREQ = 12;
   static final int PINGRESP = 13;
   static final int DISCONNECT = 14;
 
@@ -28,10 +27,10 @@ static final int PINGREQ = 12;
   static final int RECEIVE_MAXIMUM_PROPERTY = 0x21;
 
   /** The topics of wills. Their deliveries are acknowledged and not checked. */
-static final String STATUS_PREFIX = "status/";
+  static final String STATUS_PREFIX = "status/";
 
-private static final int CLEAN_START_FLAG = 0b10;
-private static final int QOS_1_WILL_FLAGS = 0b1100;
+  private static final int CLEAN_START_FLAG = 0b10;
+  private static final int QOS_1_WILL_FLAGS = 0b1100;
   private static final int KEEP_ALIVE_SECONDS = 10;
 
   private Packets() {}
@@ -39,19 +38,23 @@ private static final int QOS_1_WILL_FLAGS = 0b1100;
   static ByteBuffer encodeConnect(String clientId, DeviceProfile profile) {
     WireWriter body = writeString(new WireWriter(), "MQTT");
     body.writeByte(profile.isVersion5() ? 5 : 4)
-        .writeByte((profile.isPersistent() ? 0 : CLEAN_START_FLAG) | (profile.usesStatus() ? QOS_1_WILL_FLAGS : 0))
+        .writeByte(
+            (profile.isPersistent() ? 0 : CLEAN_START_FLAG)
+                | (profile.usesStatus() ? QOS_1_WILL_FLAGS : 0))
         .writeShort(KEEP_ALIVE_SECONDS);
     if (profile.isVersion5()) {
       WireWriter properties = new WireWriter();
-      properties
-          .writeByte(SESSION_EXPIRY_PROPERTY)
-          .writeInt(profile.expirySeconds());
+      properties.writeByte(SESSION_EXPIRY_PROPERTY).writeInt(profile.expirySeconds());
       properties.writeByte(RECEIVE_MAXIMUM_PROPERTY).writeShort(profile.receiveMaximum());
       body.writeBytes(properties.getView());
     }
     writeString(body, clientId);
-if (profile.usesStatus()) { writeString(writeString(writeEmptyProperties(body, profile.isVersion5()), STATUS_PREFIX + clientId), "offline"); }
-return encodePacket(CONNECT, 0, body);
+    if (profile.usesStatus()) {
+      writeString(
+          writeString(writeEmptyProperties(body, profile.isVersion5()), STATUS_PREFIX + clientId),
+          "offline");
+    }
+    return encodePacket(CONNECT, 0, body);
   }
 
   static ByteBuffer encodePublish(boolean isVersion5, Message message, int packetId) {
@@ -68,11 +71,13 @@ return encodePacket(CONNECT, 0, body);
 
   static ByteBuffer encodeSubscribe(boolean isVersion5, String filter, int qos, int packetId) {
     WireWriter body = writeEmptyProperties(new WireWriter().writeShort(packetId), isVersion5);
-    return encodePacket(SUBSCRIBE, 0b10, writeString(body, filter).writeByte(qos)); }
+    return encodePacket(SUBSCRIBE, 0b10, writeString(body, filter).writeByte(qos));
+  }
 
-static ByteBuffer encodeUnsubscribe(boolean isVersion5, String filter, int packetId) {
-WireWriter body = writeEmptyProperties(new WireWriter().writeShort(packetId), isVersion5);
-return encodePacket(UNSUBSCRIBE, 0b10, writeString(body, filter)); }
+  static ByteBuffer encodeUnsubscribe(boolean isVersion5, String filter, int packetId) {
+    WireWriter body = writeEmptyProperties(new WireWriter().writeShort(packetId), isVersion5);
+    return encodePacket(UNSUBSCRIBE, 0b10, writeString(body, filter));
+  }
 
   /** Encodes PUBACK, PUBREC, PUBREL or PUBCOMP. */
   static ByteBuffer encodeAcknowledgment(int type, int packetId) {

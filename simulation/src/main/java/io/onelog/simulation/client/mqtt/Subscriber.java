@@ -9,9 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Subscriber {
   private static final int STATUS_PACKET_ID = Publisher.FIRST_SUBSCRIBE_ID + 9;
-private static final String STATUS_FILTER = Packets.STATUS_PREFIX + "#";
+  private static final String STATUS_FILTER = Packets.STATUS_PREFIX + "#";
 
-private record Receipt(Message message, long receivedNanos) {}
+  private record Receipt(Message message, long receivedNanos) {}
 
-private final ClientContext context;
+  private final ClientContext context;
   private final DeviceProfile profile;
 
   /** By the index of the filter in the profile. */
@@ -33,7 +31,7 @@ private final ClientContext context;
   private final Map<Integer, Receipt> unreleased = new TreeMap<>();
 
   /** When each unanswered SUBSCRIBE or UNSUBSCRIBE was sent, by packet id. */
-private final Map<Integer, Long> unansweredCalls = new TreeMap<>();
+  private final Map<Integer, Long> unansweredCalls = new TreeMap<>();
 
   Subscriber(ClientContext context, DeviceProfile profile) {
     this.context = context;
@@ -51,18 +49,29 @@ private final Map<Integer, Long> unansweredCalls = new TreeMap<>();
       boolean isDue =
           !subscriptions.get(index).isConfirmed() || Draws.drawChance(context.getRandom(), 30);
       if (isDue && startCall(packetId)) {
-        connection.sendPacket(Packets.encodeSubscribe(profile.isVersion5(), Packets.formatTopic(filter.topic(), filter.key()) + "/#", filter.qos(), packetId));
+        connection.sendPacket(
+            Packets.encodeSubscribe(
+                profile.isVersion5(),
+                Packets.formatTopic(filter.topic(), filter.key()) + "/#",
+                filter.qos(),
+                packetId));
       }
     }
   }
 
-  /** Subscribes to the wills or unsubscribes from them, which must not disturb the other filters. */
-void toggleStatusSubscription(DeviceConnection connection) {
-if (startCall(STATUS_PACKET_ID)) {
-connection.sendPacket(context.getRandom().nextBoolean() ? Packets.encodeSubscribe(profile.isVersion5(), STATUS_FILTER, 1, STATUS_PACKET_ID) : Packets.encodeUnsubscribe(profile.isVersion5(), STATUS_FILTER, STATUS_PACKET_ID));
-} }
+  /**
+   * Subscribes to the wills or unsubscribes from them, which must not disturb the other filters.
+   */
+  void toggleStatusSubscription(DeviceConnection connection) {
+    if (startCall(STATUS_PACKET_ID)) {
+      connection.sendPacket(
+          context.getRandom().nextBoolean()
+              ? Packets.encodeSubscribe(profile.isVersion5(), STATUS_FILTER, 1, STATUS_PACKET_ID)
+              : Packets.encodeUnsubscribe(profile.isVersion5(), STATUS_FILTER, STATUS_PACKET_ID));
+    }
+  }
 
-void onDisconnected() {
+  void onDisconnected() {
     unansweredCalls.clear();
     if (!profile.isPersistent()) {
       subscriptions.forEach(Subscription::markEnded);
@@ -72,11 +81,15 @@ void onDisconnected() {
   }
 
   /** Handles SUBACK or UNSUBACK. */
-void onSubscribeAcknowledgment(ByteBuffer body) { int packetId = Packets.readUnsignedShort(body);
-if (packetId == STATUS_PACKET_ID && unansweredCalls.remove(packetId) != null) { return; }
+  void onSubscribeAcknowledgment(ByteBuffer body) {
+    int packetId = Packets.readUnsignedShort(body);
+    if (packetId == STATUS_PACKET_ID && unansweredCalls.remove(packetId) != null) {
+      return;
+    }
     int index = packetId - Publisher.FIRST_SUBSCRIBE_ID;
     int grantedQos = body.get(body.limit() - 1);
-    if (unansweredCalls.remove(packetId) == null || grantedQos != profile.filters().get(index).qos()) {
+    if (unansweredCalls.remove(packetId) == null
+        || grantedQos != profile.filters().get(index).qos()) {
       context.reportInvalidResponse(
           "unexpected SUBACK with packetId=" + packetId + ", code=" + grantedQos);
     }
@@ -87,13 +100,17 @@ if (packetId == STATUS_PACKET_ID && unansweredCalls.remove(packetId) != null) { 
     int qos = (flags >> 1) & 0b11;
     String topic = Packets.readString(body);
     int packetId = qos == 0 ? 0 : Packets.readUnsignedShort(body);
-    if (topic.startsWith(Packets.STATUS_PREFIX)) { connection.sendPacket(Packets.encodeAcknowledgment(Packets.PUBACK, packetId)); return; }
-int propertiesLength = profile.isVersion5() ? Packets.readVariableInteger(body) : 0;
+    if (topic.startsWith(Packets.STATUS_PREFIX)) {
+      connection.sendPacket(Packets.encodeAcknowledgment(Packets.PUBACK, packetId));
+      return;
+    }
+    int propertiesLength = profile.isVersion5() ? Packets.readVariableInteger(body) : 0;
     Message message =
         context
             .history()
             .findMessage(context.name(), body.position(body.position() + propertiesLength));
-    Receipt previous = qos == 2 ? unreleased.put(packetId, new Receipt(message, context.getNowNanos())) : null;
+    Receipt previous =
+        qos == 2 ? unreleased.put(packetId, new Receipt(message, context.getNowNanos())) : null;
     if (previous == null) {
       deliverMessage(connection, topic, message, qos);
     } else if (previous.message().equals(message)) {
@@ -126,15 +143,19 @@ int propertiesLength = profile.isVersion5() ? Packets.readVariableInteger(body) 
     if (unansweredCalls.values().stream().anyMatch(sentNanos -> sentNanos < sinceNanos)) {
       return "awaits SUBACK";
     }
-    for (Receipt receipt : unreleased.values()) { if (receipt.receivedNanos() < sinceNanos) { return "awaits PUBREL for " + receipt.message();
+    for (Receipt receipt : unreleased.values()) {
+      if (receipt.receivedNanos() < sinceNanos) {
+        return "awaits PUBREL for " + receipt.message();
       }
     }
     return null;
   }
 
-  private boolean startCall(int packetId) { return unansweredCalls.putIfAbsent(packetId, context.getNowNanos()) == null; }
+  private boolean startCall(int packetId) {
+    return unansweredCalls.putIfAbsent(packetId, context.getNowNanos()) == null;
+  }
 
-private void deliverMessage(DeviceConnection connection, String topic, Message message, int qos) {
+  private void deliverMessage(DeviceConnection connection, String topic, Message message, int qos) {
     Message.Origin origin = message.getOrigin();
     for (Subscription subscription : subscriptions) {
       if (subscription.matches(message)
