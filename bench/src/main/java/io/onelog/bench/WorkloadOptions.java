@@ -105,6 +105,16 @@ public final class WorkloadOptions {
   private int commandBytes = 128;
 
   @Option(
+      names = "--broadcast",
+      description = "Each command is one message on a topic to which every device subscribes.")
+  private boolean broadcast;
+
+  @Option(
+      names = "--mqtt-subscriber",
+      description = "One MQTT connection also reads every reading, at QoS 1.")
+  private boolean mqttSubscriber;
+
+  @Option(
       names = "--groups",
       paramLabel = "N",
       description = "Consumer groups that read every reading. Default: ${DEFAULT-VALUE}.")
@@ -189,6 +199,16 @@ public final class WorkloadOptions {
     return this;
   }
 
+  public WorkloadOptions setBroadcast(boolean broadcast) {
+    this.broadcast = broadcast;
+    return this;
+  }
+
+  public WorkloadOptions setMqttSubscriber(boolean mqttSubscriber) {
+    this.mqttSubscriber = mqttSubscriber;
+    return this;
+  }
+
   public WorkloadOptions setGroupCount(int groupCount) {
     this.groupCount = groupCount;
     return this;
@@ -224,6 +244,8 @@ public final class WorkloadOptions {
         reconnectStorm,
         requireNonNullElse(commandRate, defaults.commandRate()),
         commandBytes,
+        broadcast,
+        mqttSubscriber,
         groupCount,
         consumersPerGroup,
         fetchMinBytes,

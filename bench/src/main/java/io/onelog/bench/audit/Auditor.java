@@ -54,6 +54,9 @@ public final class Auditor {
       readers.add(checkReader(scope, readings, List.of(group.readings())));
       checkPartitions(scope, group, groups.getFirst(), endOffsets);
     }
+    if (workload.mqttSubscriber()) {
+      readers.add(checkReader(Findings.SUBSCRIBER, readings, ledgers.subscriberReadings()));
+    }
     if (workload.commandRate() > 0) {
       Flow commands = new Flow(commandsSent, this::getCommandDuplicateLimit, _ -> false);
       readers.add(checkReader(Findings.COMMANDS, commands, ledgers.commandsReceived()));

@@ -9,6 +9,7 @@ public final class Findings {
   public static final String READINGS = "readings";
   public static final String COMMANDS = "commands";
   public static final String DEVICES = "devices";
+  public static final String SUBSCRIBER = "subscriber";
   public static final String RUN = "run";
 
   private record Key(String scope, Fault fault) {}

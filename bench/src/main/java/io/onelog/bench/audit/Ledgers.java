@@ -12,6 +12,7 @@ public record Ledgers(
     List<SendLedger> readingsSent,
     List<SendLedger> commandsSent,
     List<ReceiveLedger> commandsReceived,
+    List<ReceiveLedger> subscriberReadings,
     List<GroupLedger> groups) {
 
   /**
@@ -57,7 +58,12 @@ public record Ledgers(
       int group, ReceiveLedger readings, long[] nextOffsets, long[] digests) {}
 
   public static Ledgers createEmpty() {
-    return new Ledgers(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    return new Ledgers(
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new ArrayList<>());
   }
 
   /** Adds the ledgers of another worker. */
@@ -65,6 +71,7 @@ public record Ledgers(
     readingsSent.addAll(other.readingsSent);
     commandsSent.addAll(other.commandsSent);
     commandsReceived.addAll(other.commandsReceived);
+    subscriberReadings.addAll(other.subscriberReadings);
     groups.addAll(other.groups);
   }
 }

@@ -57,6 +57,7 @@ final class Messages {
       List<Integer> groups,
       List<Integer> scanners,
       long[] startOffsets,
+      boolean subscribesToReadings,
       boolean dispatchesCommands) {}
 
   /**

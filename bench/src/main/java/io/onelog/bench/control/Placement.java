@@ -34,7 +34,8 @@ final class Placement {
       roles.addAll(Collections.nCopies(count, WorkerRole.DEVICES));
     }
     // The consumers' garbage must not pause the dispatcher.
-    if (!remoteRoles.contains(WorkerRole.CONSUMERS) && workload.groupCount() > 0) {
+    if (!remoteRoles.contains(WorkerRole.CONSUMERS)
+        && (workload.groupCount() > 0 || workload.mqttSubscriber())) {
       roles.add(WorkerRole.CONSUMERS);
     }
     if (!remoteRoles.contains(WorkerRole.SCANNERS) && workload.scannerCount() > 0) {
@@ -72,6 +73,7 @@ final class Placement {
               selectShare(workload.groupCount(), readers, worker),
               selectShare(workload.scannerCount(), scanners, worker),
               startOffsets,
+              worker == readers.getLast() && workload.mqttSubscriber(),
               worker == 0 && workload.commandRate() > 0));
     }
     return assignments;

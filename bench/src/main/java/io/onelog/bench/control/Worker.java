@@ -8,6 +8,7 @@ import io.onelog.bench.control.Messages.Phase;
 import io.onelog.bench.control.Messages.Result;
 import io.onelog.bench.control.Messages.Status;
 import io.onelog.bench.device.DeviceTask;
+import io.onelog.bench.device.SubscriberTask;
 import io.onelog.bench.kafka.ConsumerGroupTask;
 import io.onelog.bench.kafka.ProducerTask;
 import io.onelog.bench.kafka.ScanTask;
@@ -133,6 +134,9 @@ public final class Worker {
     }
     for (int scanner : assignment.scanners()) {
       tasks.add(new ScanTask(context, scanner, assignment.startOffsets()));
+    }
+    if (assignment.subscribesToReadings()) {
+      tasks.add(new SubscriberTask(context));
     }
     if (assignment.dispatchesCommands()) {
       tasks.add(ProducerTask.createDispatcher(context));

@@ -9,6 +9,7 @@ import io.onelog.bench.audit.Findings;
 import io.onelog.bench.metrics.Counter;
 import io.onelog.bench.task.TaskContext;
 import io.onelog.bench.workload.PayloadCodec;
+import io.onelog.bench.workload.RunPlan;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -24,7 +25,7 @@ final class CommandReceiver {
   CommandReceiver(LoopContext context, int device) {
     this.context = context;
     this.device = device;
-    this.topic = "devices/" + context.task().plan().getDeviceId(device) + "/commands";
+    this.topic = context.task().plan().getCommandTopic(device);
   }
 
   /** Subscribes at the device's own QoS, but at least at QoS 1: no command may be lost. */
@@ -64,8 +65,9 @@ final class CommandReceiver {
     TaskContext task = context.task();
     byte[] payload = ByteBufUtil.getBytes(packet.payload());
     String receivedTopic = packet.variableHeader().topicName();
+    int expectedDevice = task.plan().workload().broadcast() ? RunPlan.BROADCAST_DEVICE : device;
     if (!context.commandCodec().isValid(payload)
-        || PayloadCodec.getDevice(payload) != device
+        || PayloadCodec.getDevice(payload) != expectedDevice
         || !receivedTopic.equals(topic)) {
       String example = "device=" + device + " topic=" + receivedTopic + " bytes=" + payload.length;
       task.findings().add(Findings.COMMANDS, Fault.CORRUPTED, 1, example);

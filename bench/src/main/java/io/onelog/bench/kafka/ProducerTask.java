@@ -13,8 +13,10 @@ import io.onelog.bench.workload.ArrivalQueue;
 import io.onelog.bench.workload.DeviceRange;
 import io.onelog.bench.workload.PayloadCodec;
 import io.onelog.bench.workload.RunPlan;
+import io.onelog.bench.workload.Workload;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -36,6 +38,7 @@ public final class ProducerTask implements LoadTask {
 
   private final TaskContext context;
   private final boolean sendsCommands;
+  private final boolean broadcasts;
   private final String topic;
   private final PayloadCodec codec;
   private final ArrivalQueue arrivals;
@@ -52,7 +55,9 @@ public final class ProducerTask implements LoadTask {
     RunPlan plan = context.plan();
     this.context = context;
     this.sendsCommands = sendsCommands;
-    this.topic = sendsCommands ? RunPlan.COMMANDS_TOPIC : RunPlan.READINGS_TOPIC;
+    this.broadcasts = sendsCommands && plan.workload().broadcast();
+    String commandsTopic = broadcasts ? RunPlan.BROADCASTS_TOPIC : RunPlan.COMMANDS_TOPIC;
+    this.topic = sendsCommands ? commandsTopic : RunPlan.READINGS_TOPIC;
     this.codec = sendsCommands ? plan.createCommandCodec() : plan.createReadingCodec();
     this.arrivals =
         new ArrivalQueue(
@@ -67,8 +72,12 @@ public final class ProducerTask implements LoadTask {
 
   /** Starts the producer of all commands. */
   public static ProducerTask createDispatcher(TaskContext context) {
-    return new ProducerTask(
-        context, new DeviceRange(0, context.plan().workload().deviceCount()), true);
+    Workload workload = context.plan().workload();
+    DeviceRange targets =
+        workload.broadcast()
+            ? new DeviceRange(RunPlan.BROADCAST_DEVICE, RunPlan.BROADCAST_DEVICE + 1)
+            : new DeviceRange(0, workload.deviceCount());
+    return new ProducerTask(context, targets, true);
   }
 
   /** Starts a producer of the readings of {@code keys}. */
@@ -95,7 +104,16 @@ public final class ProducerTask implements LoadTask {
   public void stop(Ledgers ledgers) throws InterruptedException {
     close();
     thread.join();
-    (sendsCommands ? ledgers.commandsSent() : ledgers.readingsSent()).add(ledger);
+    (sendsCommands ? ledgers.commandsSent() : ledgers.readingsSent())
+        .add(broadcasts ? createBroadcastLedger() : ledger);
+  }
+
+  private SendLedger createBroadcastLedger() {
+    SendLedger expanded =
+        SendLedger.createEmpty(new DeviceRange(0, context.plan().workload().deviceCount()));
+    Arrays.fill(expanded.sentCounts(), ledger.sentCounts()[0]);
+    Arrays.fill(expanded.acknowledgedCounts(), ledger.acknowledgedCounts()[0]);
+    return expanded;
   }
 
   @Override
@@ -130,7 +148,10 @@ public final class ProducerTask implements LoadTask {
   private void sendMessage(int device, long dueNanos) {
     int index = device - ledger.devices().start();
     int sequence = ledger.sentCounts()[index]++;
-    byte[] key = context.plan().getDeviceId(device).getBytes(StandardCharsets.US_ASCII);
+    RunPlan plan = context.plan();
+    byte[] key =
+        (broadcasts ? plan.getCommandTopic(device) : plan.getDeviceId(device))
+            .getBytes(StandardCharsets.US_ASCII);
     producer.send(
         new ProducerRecord<>(topic, key, codec.encode(device, sequence)),
         (metadata, failure) -> completeMessage(index, dueNanos, metadata, failure));

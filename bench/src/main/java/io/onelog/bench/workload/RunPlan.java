@@ -1,6 +1,7 @@
 package io.onelog.bench.workload;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Everything that the workers of one run share.
@@ -14,6 +15,11 @@ public record RunPlan(
     int runId, Workload workload, List<String> mqttAddresses, List<String> kafkaAddresses) {
   public static final String READINGS_TOPIC = "readings";
   public static final String COMMANDS_TOPIC = "commands";
+  public static final String BROADCASTS_TOPIC = "mqtt";
+
+  /** The device that a broadcast's payload names. */
+  public static final int BROADCAST_DEVICE = 0;
+
   private static final double COMMAND_ZIPF_EXPONENT = 1;
 
   public String getDeviceIdPrefix() {
@@ -30,12 +36,28 @@ public record RunPlan(
   }
 
   public Schedule createReadingSchedule() {
-    return new Schedule(
-        workload, workload.rate(), workload.zipfExponent(), workload.burstWindowMs(), runId);
+    long phaseLimitNanos =
+        workload.burstWindowMs() == 0
+            ? Long.MAX_VALUE
+            : TimeUnit.MILLISECONDS.toNanos(workload.burstWindowMs());
+    return new Schedule(workload, workload.rate(), workload.zipfExponent(), phaseLimitNanos, runId);
   }
 
+  /** Returns the MQTT topic on which {@code device} receives commands. */
+  public String getCommandTopic(int device) {
+    return workload.broadcast()
+        ? "broadcasts/" + getDeviceIdPrefix()
+        : "devices/" + getDeviceId(device) + "/commands";
+  }
+
+  /** Returns the schedule of commands. In a broadcast it is the same for every device. */
   public Schedule createCommandSchedule() {
-    return new Schedule(workload, workload.commandRate(), COMMAND_ZIPF_EXPONENT, 0, ~runId);
+    if (workload.broadcast()) {
+      return new Schedule(
+          workload, (long) workload.commandRate() * workload.deviceCount(), 0, 1, ~runId);
+    }
+    return new Schedule(
+        workload, workload.commandRate(), COMMAND_ZIPF_EXPONENT, Long.MAX_VALUE, ~runId);
   }
 
   public PayloadCodec createReadingCodec() {

@@ -1,7 +1,5 @@
 package io.onelog.bench.workload;
 
-import java.util.concurrent.TimeUnit;
-
 /**
  * The open-loop send times of one flow, as elapsed nanoseconds of the run. Immutable.
  *
@@ -22,12 +20,11 @@ public final class Schedule {
   private final long phaseLimitNanos;
   private final long seed;
 
-  Schedule(Workload workload, int rate, double zipfExponent, int burstWindowMs, int seed) {
+  Schedule(Workload workload, long rate, double zipfExponent, long phaseLimitNanos, int seed) {
     this.deviceCount = workload.deviceCount();
     this.endNanos = rate == 0 ? 0 : workload.getEndNanos();
     this.zipfExponent = zipfExponent;
-    this.phaseLimitNanos =
-        burstWindowMs == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(burstWindowMs);
+    this.phaseLimitNanos = phaseLimitNanos;
     this.seed = Hashing.mixBits(seed);
     double totalWeight = 0;
     for (int rank = 0; rank < deviceCount; rank++) {

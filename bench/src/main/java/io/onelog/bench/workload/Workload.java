@@ -23,6 +23,8 @@ public record Workload(
     boolean reconnectStorm,
     int commandRate,
     int commandBytes,
+    boolean broadcast,
+    boolean mqttSubscriber,
     int groupCount,
     int consumersPerGroup,
     int fetchMinBytes,

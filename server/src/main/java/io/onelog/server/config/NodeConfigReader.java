@@ -131,6 +131,12 @@ public final class NodeConfigReader {
     ClusterSettings clusterSettings =
         defaults
             .withInitialNodeCount(initialNodeCount)
+            .withCommitQuorum(
+                settings
+                    .take(
+                        "cluster.commit_quorum",
+                        ValueParsers.createIntParser(ShardInfo.MIN_ISR_SIZE, MAX_NODE_ID))
+                    .orElse(defaults.commitQuorum()))
             .withShardCounts(
                 settings.take("cluster.shards", shardCountParser).orElse(defaults.shardCount()),
                 settings
