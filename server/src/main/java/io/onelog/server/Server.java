@@ -61,7 +61,7 @@ public final class Server implements AutoCloseable {
                 new Node(
                     config,
                     environment,
-                    new NettyNetwork(mainLoop, false),
+                    NettyNetwork.createForMainLoop(mainLoop, config.cluster().bind()),
                     fileSystem,
                     messenger ->
                         RatisConsensusLog.create(

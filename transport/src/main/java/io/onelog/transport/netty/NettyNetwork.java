@@ -3,6 +3,7 @@ package io.onelog.transport.netty;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.channel.unix.UnixChannelOption;
 import io.onelog.core.HostPort;
 import io.onelog.core.net.Connection;
@@ -16,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The TCP sockets of one {@link NettyEventLoop}. Call it on that loop. */
 @SuppressWarnings(
@@ -26,6 +28,7 @@ public final class NettyNetwork implements Network {
 
   private final NettyEventLoop loop;
   private final boolean sharesPorts;
+  private final @Nullable HostPort clusterAddress;
   private final RecvByteBufAllocator readBuffer = new SharedReadBuffer(READ_BUFFER_BYTES);
   private final Queue<NettyConnection> unflushedConnections = new ArrayDeque<>();
 
@@ -34,8 +37,22 @@ public final class NettyNetwork implements Network {
    * connections over them.
    */
   public NettyNetwork(NettyEventLoop loop, boolean sharesPorts) {
+    this(loop, sharesPorts, null);
+  }
+
+  private NettyNetwork(
+      NettyEventLoop loop, boolean sharesPorts, @Nullable HostPort clusterAddress) {
     this.loop = loop;
     this.sharesPorts = sharesPorts;
+    this.clusterAddress = clusterAddress;
+  }
+
+  /**
+   * Returns the network of a node's main loop. If the process is killed, its outgoing connections
+   * and its sockets on {@code clusterAddress} close before those of clients.
+   */
+  public static NettyNetwork createForMainLoop(NettyEventLoop loop, HostPort clusterAddress) {
+    return new NettyNetwork(loop, false, clusterAddress);
   }
 
   @Override
@@ -44,15 +61,22 @@ public final class NettyNetwork implements Network {
     if (sharesPorts) {
       channel.config().setOption(UnixChannelOption.SO_REUSEPORT, true);
     }
+    boolean isClusterListener = address.equals(clusterAddress);
     NettyListener listener =
         new NettyListener(
             loop,
             channel,
             accepted -> {
               registerChannel(accepted);
+              if (isClusterListener) {
+                prioritizeClose(accepted);
+              }
               NettyConnection.attach(this, accepted, acceptor);
             });
     listener.bind(address);
+    if (isClusterListener) {
+      prioritizeClose(channel);
+    }
     return listener;
   }
 
@@ -89,6 +113,9 @@ public final class NettyNetwork implements Network {
                 loop.runGuarded(
                     () -> {
                       if (future.isSuccess()) {
+                        if (clusterAddress != null) {
+                          prioritizeClose(channel);
+                        }
                         NettyConnection.attach(this, channel, onConnected);
                       } else {
                         channel.close();
@@ -106,6 +133,12 @@ public final class NettyNetwork implements Network {
             && String.valueOf(cause.getMessage()).contains("refused")
         ? refusal
         : new IOException("cannot connect to " + address, cause);
+  }
+
+  private static void prioritizeClose(Channel channel) {
+    if (channel instanceof UnixChannel unixChannel && channel.isOpen()) {
+      HighDescriptors.duplicateDescriptor(unixChannel);
+    }
   }
 
   private void registerChannel(Channel channel) {
