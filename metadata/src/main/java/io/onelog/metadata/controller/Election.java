@@ -6,8 +6,6 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.LogEnd;
 import io.onelog.metadata.ShardInfo;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -21,9 +19,6 @@ import java.util.TreeMap;
  * fewer than Q members still accept its epoch.
  */
 final class Election {
-  private static final Comparator<LogEnd> LOG_ORDER =
-      Comparator.comparingInt(LogEnd::lastEpoch).thenComparingLong(LogEnd::lastIndex);
-
   private final int leaderEpoch;
   private final long startNanos;
   private final SortedMap<Integer, LogEnd> votes = new TreeMap<>();
@@ -59,38 +54,60 @@ final class Election {
       boolean isOverdue,
       Map<Integer, Integer> leaderCounts) {
     int requiredCount = Math.max(1, shard.isr().size() - metadata.getCommitQuorum() + 1);
-    List<Integer> eligible =
-        votes.keySet().stream()
-            .filter(id -> metadata.isAlive(id) && countVotesUpTo(getVote(id)) >= requiredCount)
-            .toList();
-    if (eligible.contains(shard.successorId())) {
-      return shard.successorId();
+    int winnerId = NO_NODE;
+    boolean isVoteMissing = false;
+    // Plain loops: stream pipelines are slow in code that has never run, as this has not.
+    for (int nodeId : shard.isr()) {
+      if (!metadata.isAlive(nodeId)) {
+        continue;
+      }
+      if (!votes.containsKey(nodeId)) {
+        isVoteMissing |= shard.isIntactIsrMember(nodeId) && nodeId != shard.resignedLeaderId();
+      } else if (countVotesUpTo(getVote(nodeId)) >= requiredCount) {
+        if (nodeId == shard.successorId()) {
+          return nodeId;
+        }
+        if (winnerId == NO_NODE || compareCandidates(shard, leaderCounts, nodeId, winnerId) > 0) {
+          winnerId = nodeId;
+        }
+      }
     }
-    boolean isVoteMissing =
-        shard.isr().stream()
-            .anyMatch(
-                id ->
-                    shard.isIntactIsrMember(id)
-                        && metadata.isAlive(id)
-                        && id != shard.resignedLeaderId()
-                        && !votes.containsKey(id));
-    if (isVoteMissing && !isOverdue) {
-      return NO_NODE;
+    return isVoteMissing && !isOverdue ? NO_NODE : winnerId;
+  }
+
+  /** Returns a positive value if {@code firstId} is the better leader. */
+  private int compareCandidates(
+      ShardInfo shard, Map<Integer, Integer> leaderCounts, int firstId, int secondId) {
+    int resignedId = shard.resignedLeaderId();
+    int preferredId = shard.getPreferredLeaderId();
+    int order = Boolean.compare(firstId != resignedId, secondId != resignedId);
+    if (order == 0) {
+      order = compareLogs(getVote(firstId), getVote(secondId));
     }
-    return eligible.stream()
-        .max(
-            Comparator.<Integer, Boolean>comparing(id -> id != shard.resignedLeaderId())
-                .thenComparing(this::getVote, LOG_ORDER)
-                .thenComparing(id -> id == shard.getPreferredLeaderId())
-                .thenComparingInt(id -> -leaderCounts.getOrDefault(id, 0)))
-        .orElse(NO_NODE);
+    if (order == 0) {
+      order = Boolean.compare(firstId == preferredId, secondId == preferredId);
+    }
+    if (order == 0) {
+      order = leaderCounts.getOrDefault(secondId, 0) - leaderCounts.getOrDefault(firstId, 0);
+    }
+    return order == 0 ? Integer.compare(secondId, firstId) : order;
+  }
+
+  private static int compareLogs(LogEnd first, LogEnd second) {
+    return first.lastEpoch() == second.lastEpoch()
+        ? Long.compare(first.lastIndex(), second.lastIndex())
+        : Integer.compare(first.lastEpoch(), second.lastEpoch());
   }
 
   private LogEnd getVote(int nodeId) {
     return requireNonNull(votes.get(nodeId));
   }
 
-  private long countVotesUpTo(LogEnd limit) {
-    return votes.values().stream().filter(vote -> LOG_ORDER.compare(vote, limit) <= 0).count();
+  private int countVotesUpTo(LogEnd limit) {
+    int count = 0;
+    for (LogEnd vote : votes.values()) {
+      count += compareLogs(vote, limit) <= 0 ? 1 : 0;
+    }
+    return count;
   }
 }

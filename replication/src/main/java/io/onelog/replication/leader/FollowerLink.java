@@ -53,6 +53,7 @@ final class FollowerLink {
   private long confirmedRound;
   private long sentCommitIndex;
   private long waitingSinceNanos;
+  private long unresponsiveSinceNanos;
 
   FollowerLink(ReplicationContext context, Leadership leadership, PeerChannel channel) {
     this.context = context;
@@ -60,6 +61,7 @@ final class FollowerLink {
     this.log = leadership.getLog().getStoredLog();
     this.channel = channel;
     this.lagTracker = new LagTracker(context);
+    this.unresponsiveSinceNanos = context.getTickNanos();
     this.incarnation = context.getMetadata().getIncarnation(channel.getNodeId());
   }
 
@@ -89,6 +91,11 @@ final class FollowerLink {
 
   boolean isResponsive() {
     return responsive;
+  }
+
+  /** Requires that the follower is not {@linkplain #isResponsive responsive}. */
+  long getUnresponsiveSinceNanos() {
+    return unresponsiveSinceNanos;
   }
 
   boolean isLagging() {
@@ -131,7 +138,10 @@ final class FollowerLink {
 
   /** Leaves the next probe to the tick, so that a refused connection is not retried in a loop. */
   void onDisconnected() {
-    responsive = false;
+    if (responsive) {
+      responsive = false;
+      unresponsiveSinceNanos = context.getTickNanos();
+    }
     if (mode != Mode.PROBING) {
       beginProbing(log.getLastIndex());
     }

@@ -152,12 +152,22 @@ final class InSyncSet {
     for (FollowerLink link : links) {
       boolean isAlive = metadata.isAlive(link.getNodeId());
       if (intactMembers.contains(link)
-          ? !link.isLagging() && (isAlive || link.isResponsive())
+          ? !link.isLagging() && (isAlive || link.isResponsive() || mayDeferRemoval(link))
           : isAlive && link.hasTrackedFor(admissionDelay)) {
         desired.add(link);
       }
     }
     return desired;
+  }
+
+  /**
+   * A node's death starts elections. If commits do not need {@code link}, its removal waits, so
+   * that it does not queue ahead of them in the controller.
+   */
+  private boolean mayDeferRemoval(FollowerLink link) {
+    return getQuorumSize() <= members.size()
+        && !context.hasElapsed(
+            link.getUnresponsiveSinceNanos(), context.getTimeouts().responseTimeout().dividedBy(2));
   }
 
   private void submitProposal(List<FollowerLink> proposed, List<Integer> repairedIds) {
