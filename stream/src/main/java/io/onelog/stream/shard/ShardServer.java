@@ -4,6 +4,7 @@ import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.WireReader;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
@@ -32,7 +33,10 @@ public final class ShardServer {
   private static final int RESPONSE_FRAME_BYTES = 64 << 10;
 
   private final ShardContext context;
+  private final MetadataView view;
+  private final int nodeId;
   private final ReplicaManager replicas;
+  private final HeldSections heldSections = new HeldSections();
 
   public ShardServer(
       Environment environment,
@@ -52,13 +56,20 @@ public final class ShardServer {
             new RecordReader(decompressor),
             new TopicResolver(view),
             responses);
+    this.view = view;
+    this.nodeId = messenger.getLocalEndpoint().nodeId();
     this.replicas = replicas;
+    view.addListener(_ -> releaseObsoleteSections());
     messenger.register(WriteRequest.class, this::onRequest);
     replicas.addCommitListener(_ -> responses.sendAll());
   }
 
   public ShardStateMachine createStateMachine(Replica replica, StreamInfo stream) {
-    return new StreamShard(context, replica, stream);
+    return new StreamShard(
+        context,
+        replica,
+        stream,
+        () -> heldSections.releaseSections(replica.getShardId(), this::handleSection));
   }
 
   /** Appends one batch from a Kafka producer. {@code batch} is borrowed. */
@@ -76,12 +87,31 @@ public final class ShardServer {
     context.metrics().receivedFrames.increment();
     WireReader input = new WireReader(request.sections());
     while (input.hasRemaining()) {
-      Section section = Section.read(input);
-      Leadership leadership = findLeadership(section.channel().shard());
-      if (leadership == null) {
-        context.refuseSection(sender, section, SectionRefusal.NOT_LEADER);
-      } else {
-        leadership.sections().handleSection(sender, section);
+      handleSection(sender, Section.read(input));
+    }
+    context.responses().sendAll();
+  }
+
+  private void handleSection(Endpoint sender, Section section) {
+    ShardId shard = section.channel().shard();
+    Leadership leadership = findLeadership(shard);
+    if (leadership != null) {
+      leadership.sections().handleSection(sender, section);
+    } else if (!mayBecomeLeader(shard) || !heldSections.tryHoldSection(sender, section)) {
+      context.refuseSection(sender, section, SectionRefusal.NOT_LEADER);
+    }
+  }
+
+  /** A writer may learn the outcome of an election before its winner does. */
+  private boolean mayBecomeLeader(ShardId shard) {
+    ShardInfo info = view.getMetadata().getShard(shard);
+    return info != null && (info.leaderId() == nodeId || !info.hasLeader());
+  }
+
+  private void releaseObsoleteSections() {
+    for (ShardId shard : heldSections.copyShardIds()) {
+      if (!mayBecomeLeader(shard)) {
+        heldSections.releaseSections(shard, this::handleSection);
       }
     }
     context.responses().sendAll();

@@ -20,13 +20,17 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
   private final Replica replica;
   private final TopicTemplate template;
   private final ProducedRecordCheck recordCheck;
+  private final Runnable leadershipListener;
   private ShardState state = new ShardState();
   private @Nullable Leadership leadership;
 
   /** The parts that exist only while this replica is a ready leader. */
   record Leadership(EntryAppender appender, SectionHandler sections, ProduceHandler batches) {}
 
-  StreamShard(ShardContext context, Replica replica, StreamInfo stream) {
+  /** {@code leadershipListener} runs each time that the replica has become a ready leader. */
+  StreamShard(
+      ShardContext context, Replica replica, StreamInfo stream, Runnable leadershipListener) {
+    this.leadershipListener = leadershipListener;
     this.context = context;
     this.replica = replica;
     template = stream.config().template();
@@ -79,6 +83,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
             appender,
             new SectionHandler(context, replica, state, appender),
             new ProduceHandler(context, replica, state, appender, recordCheck));
+    leadershipListener.run();
   }
 
   @Override
