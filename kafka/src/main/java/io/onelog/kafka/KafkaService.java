@@ -50,7 +50,7 @@ public final class KafkaService {
     GroupCoordinator coordinator = new GroupCoordinator(environment, config.groups(), cluster);
 
     ApiRegistry registry = new ApiRegistry();
-    new MetadataHandler(cluster, shards).registerApis(registry);
+    new MetadataHandler(cluster, shards, loop).registerApis(registry);
     new ProducerIdHandler(config.produce(), cluster, errors).registerApis(registry);
     new ProduceHandler(environment, config.produce(), cluster, shards, producer, errors)
         .registerApis(registry);

@@ -1,6 +1,7 @@
 package io.onelog.kafka.cluster;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.Request;
 import io.onelog.metadata.ClusterMetadata;
@@ -29,10 +30,12 @@ public final class MetadataHandler {
 
   private final ClusterView cluster;
   private final ShardResolver shards;
+  private final ElectionWaiters electionWaiters;
 
-  public MetadataHandler(ClusterView cluster, ShardResolver shards) {
+  public MetadataHandler(ClusterView cluster, ShardResolver shards, EventLoop loop) {
     this.cluster = cluster;
     this.shards = shards;
+    this.electionWaiters = new ElectionWaiters(loop, shards::isElectionPending);
   }
 
   public void registerApis(ApiRegistry registry) {
@@ -42,6 +45,10 @@ public final class MetadataHandler {
   }
 
   private void handleMetadata(Request request, MetadataRequestData body) {
+    electionWaiters.runAfterElections(() -> sendMetadata(request, body));
+  }
+
+  private void sendMetadata(Request request, MetadataRequestData body) {
     List<Broker> brokers = cluster.getBrokers();
     // Any broker forwards administrative requests, so each names itself unless it is isolated.
     int controllerId = cluster.isIsolated() ? cluster.pickOtherBrokerId() : cluster.getNodeId();

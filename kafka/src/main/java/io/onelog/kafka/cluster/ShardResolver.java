@@ -59,6 +59,19 @@ public final class ShardResolver {
         : new LeaderHint(leader, shard.leaderEpoch());
   }
 
+  /** Returns whether a local replica has no leader, or has lost the connection to it. */
+  boolean isElectionPending() {
+    if (cluster.isIsolated()) {
+      return false;
+    }
+    for (Replica replica : replicas.getReplicas()) {
+      if (!replica.isLeaderReachable()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the node to advertise as the leader, or {@link ShardInfo#NO_NODE}. */
   int getAdvertisedLeaderId(ShardId shardId, ShardInfo shard) {
     Replica replica = replicas.getReplica(shardId);
