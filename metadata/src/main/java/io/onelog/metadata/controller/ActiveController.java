@@ -77,7 +77,7 @@ final class ActiveController {
 
   /** Acts on what the failure detector already knows. */
   void start() {
-    detector.startGracePeriod();
+    detector.onLeadershipAcquired();
     proposeDueChanges();
   }
 

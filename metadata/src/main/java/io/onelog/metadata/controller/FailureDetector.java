@@ -22,6 +22,7 @@ final class FailureDetector {
   private final SortedMap<Integer, Contact> contacts = new TreeMap<>();
   private final Set<Integer> refusingNodeIds = new TreeSet<>();
   private long lastTickNanos;
+  private long lastResumeNanos;
   private long graceEndNanos;
 
   private record Contact(Heartbeat heartbeat, long receivedNanos) {}
@@ -32,10 +33,17 @@ final class FailureDetector {
     this.heartbeatIntervalNanos = config.heartbeatInterval().toNanos();
     this.startNanos = loop.getMonotonicNanos();
     this.lastTickNanos = startNanos;
+    this.lastResumeNanos = startNanos;
+    this.graceEndNanos = startNanos;
   }
 
   void onHeartbeat(int nodeId, Heartbeat heartbeat) {
-    contacts.put(nodeId, new Contact(heartbeat, loop.getMonotonicNanos()));
+    detectOwnPause();
+    long nowNanos = loop.getMonotonicNanos();
+    Contact previous = contacts.put(nodeId, new Contact(heartbeat, nowNanos));
+    if (previous == null || nowNanos - previous.receivedNanos() > 2 * heartbeatIntervalNanos) {
+      lastResumeNanos = nowNanos;
+    }
     refusingNodeIds.remove(nodeId);
   }
 
@@ -44,20 +52,25 @@ final class FailureDetector {
   }
 
   /**
-   * Must be called more often than once per heartbeat interval, and before judging. A longer gap
-   * means that this process was paused, and heartbeats may be waiting unread.
+   * Must be called before judging. Every heartbeat calls it too, this node's own included, so a
+   * long gap means that this process was paused, and heartbeats may be waiting unread.
    */
   void detectOwnPause() {
     long nowNanos = loop.getMonotonicNanos();
     if (nowNanos - lastTickNanos > 2 * heartbeatIntervalNanos) {
-      startGracePeriod();
+      startGracePeriod(nowNanos);
     }
     lastTickNanos = nowNanos;
   }
 
+  /** A new leader that has just begun to hear some node may have been cut off from others too. */
+  void onLeadershipAcquired() {
+    startGracePeriod(lastResumeNanos);
+  }
+
   /** Stops treating silence as failure until every running node has had time to be heard. */
-  void startGracePeriod() {
-    graceEndNanos = loop.getMonotonicNanos() + 2 * heartbeatIntervalNanos;
+  private void startGracePeriod(long fromNanos) {
+    graceEndNanos = Math.max(graceEndNanos, fromNanos + 2 * heartbeatIntervalNanos);
   }
 
   /**

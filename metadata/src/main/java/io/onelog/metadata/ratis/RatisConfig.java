@@ -16,7 +16,8 @@ import org.apache.ratis.util.TimeDuration;
  * The settings of a Ratis voter.
  *
  * @param electionTimeout the least silence after which a follower starts an election. The leader
- *     sends a heartbeat every half of it.
+ *     sends a heartbeat every half of it. A crash is detected without it, so it is as long as the
+ *     failover from a frozen leader allows.
  * @param requestTimeout how long an RPC waits for its answer
  * @param snapshotIntervalEntries the entries between two snapshots
  * @param segmentBytes the size of a log segment, which is the unit of purging
@@ -28,7 +29,7 @@ public record RatisConfig(
     int segmentBytes) {
 
   public static final RatisConfig DEFAULT =
-      new RatisConfig(Duration.ofMillis(300), Duration.ofSeconds(1), 4096, 2 << 20);
+      new RatisConfig(Duration.ofMillis(600), Duration.ofSeconds(1), 4096, 2 << 20);
 
   private static final int PREALLOCATED_BYTES = 128 << 10;
   private static final int MAX_APPEND_BYTES = ConsensusLog.MAX_ENTRY_BYTES + (64 << 10);
@@ -41,11 +42,14 @@ public record RatisConfig(
     TimeDuration minTimeout =
         TimeDuration.valueOf(electionTimeout.toMillis(), TimeUnit.MILLISECONDS);
     RaftServerConfigKeys.Rpc.setTimeoutMin(properties, minTimeout);
-    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, minTimeout.multiply(1.5));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, minTimeout.multiply(1.25));
+    // A starting voter has no leader to disturb, or one whose followers refuse its pre-vote.
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, minTimeout.multiply(0.25));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, minTimeout.multiply(0.5));
     RaftServerConfigKeys.Rpc.setSleepTime(properties, minTimeout.multiply(0.25));
     // By default a leader that lost its majority does not run again for 10 s.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
-        properties, minTimeout.multiply(2));
+        properties, minTimeout);
     // By default a server closes itself after a pause of 60 s.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.ONE_DAY);
     // Records are idempotent, so the retry cache only costs memory.

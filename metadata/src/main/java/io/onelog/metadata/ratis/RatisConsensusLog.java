@@ -164,7 +164,7 @@ public final class RatisConsensusLog implements ConsensusLog {
           }
         });
     loop.schedulePeriodic(
-        config.electionTimeout(),
+        config.electionTimeout().dividedBy(2),
         () -> {
           if (run != null) {
             run.superviseVoter();
@@ -303,7 +303,7 @@ public final class RatisConsensusLog implements ConsensusLog {
       RatisVoter current = voter;
       if (current != null
           && leadingTerm != 0
-          && !current.hasResponsiveMajority(config.electionTimeout().multipliedBy(2))) {
+          && !current.hasResponsiveMajority(config.electionTimeout().multipliedBy(3).dividedBy(2))) {
         stepDown("a majority is silent");
       }
       if (current != null && !isRestarting && !current.getInfo().isAlive()) {
