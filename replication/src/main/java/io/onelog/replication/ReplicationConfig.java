@@ -41,7 +41,7 @@ public record ReplicationConfig(Duration groupCommitInterval, Limits limits, Tim
    * @param chunkBytes the size of one read for catch-up, replay or repair, and of a snapshot chunk
    * @param bulkWriteBytes the chunk size from which a follower bypasses its write-ahead log
    * @param transfersPerPeer the chunks that may be in flight to one node
-   * @param snapshotIntervalBytes the least log growth between snapshots, which bounds replay
+   * @param snapshotIntervalBytes the log growth that makes a snapshot due, which bounds replay
    */
   public record Limits(
       int frameBytes,

@@ -14,19 +14,22 @@ public final class SnapshotWriter {
   /** The log grows by at least this many snapshot sizes between snapshots. */
   private static final int LOG_BYTES_PER_SNAPSHOT_BYTE = 8;
 
+  /** Small entries make a snapshot due early, because replay costs CPU time per entry. */
+  private static final int SNAPSHOT_INTERVAL_ENTRIES = 4096;
+
   private final ReplicationContext context;
   private final ShardLog log;
   private final StateMachineDriver driver;
   private @Nullable Snapshot pendingSnapshot;
   private boolean writing;
   private boolean requested;
-  private long nextDueBytes;
+  private long lastSnapshotBytes;
+  private long appliedBytesAtSnapshot;
 
   SnapshotWriter(ReplicationContext context, ShardLog log, StateMachineDriver driver) {
     this.context = context;
     this.log = log;
     this.driver = driver;
-    this.nextDueBytes = context.getLimits().snapshotIntervalBytes();
   }
 
   /** Makes a snapshot due, however little the log has grown. */
@@ -35,10 +38,17 @@ public final class SnapshotWriter {
   }
 
   public boolean isSnapshotDue() {
-    return (requested || driver.getAppliedBytes() >= nextDueBytes)
+    return (requested || hasLogGrownEnough())
         && pendingSnapshot == null
         && !writing
         && driver.isCurrent();
+  }
+
+  private boolean hasLogGrownEnough() {
+    long grownBytes = driver.getAppliedBytes() - appliedBytesAtSnapshot;
+    return grownBytes >= LOG_BYTES_PER_SNAPSHOT_BYTE * lastSnapshotBytes
+        && (grownBytes >= context.getLimits().snapshotIntervalBytes()
+            || log.getLastIndex() - log.getSnapshotIndex() >= SNAPSHOT_INTERVAL_ENTRIES);
   }
 
   /** Takes the snapshot that is due, after a leader has flushed, and returns its size. */
@@ -47,11 +57,8 @@ public final class SnapshotWriter {
     int sizeBytes = snapshot.state().length;
     pendingSnapshot = snapshot;
     requested = false;
-    nextDueBytes =
-        driver.getAppliedBytes()
-            + Math.max(
-                context.getLimits().snapshotIntervalBytes(),
-                (long) LOG_BYTES_PER_SNAPSHOT_BYTE * sizeBytes);
+    lastSnapshotBytes = sizeBytes;
+    appliedBytesAtSnapshot = driver.getAppliedBytes();
     return sizeBytes;
   }
 
