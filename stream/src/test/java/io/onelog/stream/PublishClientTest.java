@@ -9,6 +9,7 @@ import static io.onelog.stream.client.PublishOutcome.COMMITTED;
 import static io.onelog.stream.client.PublishOutcome.STREAM_DELETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.metadata.Command;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicationConfig;
@@ -71,6 +72,21 @@ class PublishClientTest {
     String formatValue(int number) {
       return gatewayId + ":" + number;
     }
+  }
+
+  @Test
+  void shouldHoldPublishesAtNewLeaderInsteadOfRefusingThem() {
+    StreamCluster cluster = new StreamCluster(1);
+    Connection connection = cluster.new Connection(FIRST_GATEWAY, NO_SESSION, 0);
+    connection.publish("before", NO_PACKET_ID);
+    cluster.getProcess(cluster.waitForLeader()).crash();
+
+    assertThat(connection.publish("after", NO_PACKET_ID)).isEqualTo(COMMITTED);
+
+    MeterRegistry metrics = cluster.getProcess(FIRST_GATEWAY).getEnvironment().metrics();
+    assertThat(metrics.counter("onelog.stream.client.resends", "reason", "refusal").count())
+        .isZero();
+    assertThat(cluster.readValues()).containsExactly("before", "after");
   }
 
   @Property(seed = "1", tries = 20, shrinking = ShrinkingMode.OFF)

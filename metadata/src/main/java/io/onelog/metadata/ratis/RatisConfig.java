@@ -48,8 +48,7 @@ public record RatisConfig(
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, minTimeout.multiply(0.5));
     RaftServerConfigKeys.Rpc.setSleepTime(properties, minTimeout.multiply(0.25));
     // By default a leader that lost its majority does not run again for 10 s.
-    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
-        properties, minTimeout);
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, minTimeout);
     // By default a server closes itself after a pause of 60 s.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.ONE_DAY);
     // Records are idempotent, so the retry cache only costs memory.

@@ -303,7 +303,8 @@ public final class RatisConsensusLog implements ConsensusLog {
       RatisVoter current = voter;
       if (current != null
           && leadingTerm != 0
-          && !current.hasResponsiveMajority(config.electionTimeout().multipliedBy(3).dividedBy(2))) {
+          && !current.hasResponsiveMajority(
+              config.electionTimeout().multipliedBy(3).dividedBy(2))) {
         stepDown("a majority is silent");
       }
       if (current != null && !isRestarting && !current.getInfo().isAlive()) {

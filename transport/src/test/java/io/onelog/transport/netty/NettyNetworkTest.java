@@ -71,6 +71,28 @@ class NettyNetworkTest {
   }
 
   @Test
+  void shouldCloseDuplicateDescriptorsWithClusterSockets() throws IOException {
+    NettyNetwork mainNetwork = NettyNetwork.createForMainLoop(loop, address);
+    Listener listener =
+        loop.call(
+            () ->
+                mainNetwork.listen(
+                    address,
+                    connection -> {
+                      loop.execute(connection::abort);
+                      return createHandler(_ -> {}, () -> {});
+                    }));
+    try (Socket socket = openSocket()) {
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+
+    loop.execute(listener::close);
+    loop.call(() -> true);
+
+    assertThatThrownBy(this::openSocket).isInstanceOf(ConnectException.class);
+  }
+
+  @Test
   void shouldKeepPartialFramesAndSendQueuedBytesBeforeClosing() throws IOException {
     byte[] frame = new byte[20 << 20];
     new Random(1).nextBytes(frame);
