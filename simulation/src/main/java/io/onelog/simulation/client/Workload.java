@@ -5,6 +5,7 @@ import io.onelog.simulation.client.kafka.LatestOffsetProbe;
 import io.onelog.simulation.client.kafka.Producer;
 import io.onelog.simulation.client.mqtt.Device;
 import io.onelog.simulation.client.mqtt.DeviceProfile;
+import io.onelog.simulation.client.mqtt.MeterClients;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.LogContext;
@@ -74,6 +75,9 @@ public final class Workload {
           "consumer" + index, context -> new GroupMember(context, groupId, drawRequestTimeout()));
     }
     addClient("probe", LatestOffsetProbe::new);
+    if (Draws.drawChance(random, 40)) {
+      MeterClients.addClients(this);
+    }
   }
 
   public <T extends Client> T addClient(String name, Function<ClientContext, T> factory) {

@@ -208,7 +208,13 @@ public final class Device implements Client {
             new HostPort(ClusterShape.getHostName(nodeId), ClusterShape.MQTT_PORT),
             socket -> {
               connection =
-                  new DeviceConnection(context, this, nodeId, socket, profile.responseTimeout());
+                  new DeviceConnection(
+                      context,
+                      this::onPacket,
+                      this::onConnectionLost,
+                      nodeId,
+                      socket,
+                      profile.responseTimeout());
               connection.sendPacket(Packets.encodeConnect(context.name(), profile));
               return connection;
             },

@@ -6,11 +6,18 @@ import io.onelog.core.net.ConnectionHandler;
 import io.onelog.simulation.client.ClientContext;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /** One TCP connection of a device: framing, pings and the timeout. */
 final class DeviceConnection implements ConnectionHandler {
 
-  private final Device device;
+  /** Receives each whole packet. */
+  interface PacketHandler {
+    void onPacket(DeviceConnection source, int type, int flags, ByteBuffer body);
+  }
+
+  private final PacketHandler packetHandler;
+  private final Consumer<String> onConnectionLost;
   private final int nodeId;
   private final long id;
   private final Connection socket;
@@ -20,12 +27,14 @@ final class DeviceConnection implements ConnectionHandler {
 
   DeviceConnection(
       ClientContext context,
-      Device device,
+      PacketHandler packetHandler,
+      Consumer<String> onConnectionLost,
       int nodeId,
       Connection socket,
       Duration responseTimeout) {
 
-    this.device = device;
+    this.packetHandler = packetHandler;
+    this.onConnectionLost = onConnectionLost;
     this.nodeId = nodeId;
     this.id = context.getNowNanos();
     this.socket = socket;
@@ -72,7 +81,7 @@ final class DeviceConnection implements ConnectionHandler {
       ByteBuffer body = data.slice(data.position(), length);
       data.position(data.position() + length);
       isAwaitingResponse = false;
-      device.onPacket(this, header >> 4, header & 0xF, body);
+      packetHandler.onPacket(this, header >> 4, header & 0xF, body);
     }
     data.position(data.limit());
   }
@@ -80,13 +89,13 @@ final class DeviceConnection implements ConnectionHandler {
   @Override
   public void onClosed() {
     if (!isReleased) {
-      device.onConnectionLost("closed");
+      onConnectionLost.accept("closed");
     }
   }
 
   private void checkLiveness() {
     if (isAwaitingResponse) {
-      device.onConnectionLost("timeout");
+      onConnectionLost.accept("timeout");
     } else {
       isAwaitingResponse = true;
       sendPacket(Packets.encodeEmpty(Packets.PINGREQ));

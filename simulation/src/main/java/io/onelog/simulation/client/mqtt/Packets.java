@@ -132,7 +132,7 @@ final class Packets {
     return new String(bytes, UTF_8);
   }
 
-  private static WireWriter writeString(WireWriter writer, String text) {
+  static WireWriter writeString(WireWriter writer, String text) {
     byte[] bytes = text.getBytes(UTF_8);
     return writer.writeShort(bytes.length).writeRaw(bytes);
   }
@@ -141,7 +141,7 @@ final class Packets {
     return isVersion5 ? writer.writeByte(0) : writer;
   }
 
-  private static ByteBuffer encodePacket(int type, int flags, WireWriter body) {
+  static ByteBuffer encodePacket(int type, int flags, WireWriter body) {
     return new WireWriter(body.getSize() + 16)
         .writeByte(type << 4 | flags)
         .writeBytes(body.getView())
