@@ -17,6 +17,7 @@ import org.apache.kafka.common.TopicPartition;
 /** A consumer that reads both streams in a group and commits five times a second. */
 final class GroupMember implements ConsumerRebalanceListener, AutoCloseable {
   private static final long COMMIT_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+  private static final int HEARTBEAT_INTERVAL_MILLIS = 500;
 
   private final String name;
   private final String group;
@@ -30,24 +31,16 @@ final class GroupMember implements ConsumerRebalanceListener, AutoCloseable {
   GroupMember(
       String name,
       String group,
-      Duration sessionTimeout,
+      Map<String, Object> overrides,
       KafkaSettings settings,
       KafkaRecorder recorder) {
     this.name = name;
     this.group = group;
     this.recorder = recorder;
-    consumer =
-        settings.createConsumer(
-            Map.of(
-                "group.id",
-                group,
-                "session.timeout.ms",
-                (int) sessionTimeout.toMillis(),
-                // This is also the timeout of a JoinGroup whose coordinator has lost power.
-                "max.poll.interval.ms",
-                (int) sessionTimeout.multipliedBy(2).toMillis(),
-                "heartbeat.interval.ms",
-                500));
+    Map<String, Object> properties = new HashMap<>(overrides);
+    properties.put("group.id", group);
+    properties.put("heartbeat.interval.ms", HEARTBEAT_INTERVAL_MILLIS);
+    consumer = settings.createConsumer(properties);
     consumer.subscribe(Load.STREAMS, this);
   }
 

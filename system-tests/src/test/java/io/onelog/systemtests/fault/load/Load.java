@@ -44,8 +44,15 @@ public final class Load implements AutoCloseable {
 
   private static final String STABLE_GROUP = "stable";
   private static final String RESTARTING_GROUP = "restarting";
-  private static final Duration STABLE_SESSION_TIMEOUT = Duration.ofSeconds(45);
-  private static final Duration RESTARTING_SESSION_TIMEOUT = Duration.ofSeconds(6);
+
+  /** By default a consumer that reaches no node drops its metadata, and then rejoins its group. */
+  private static final Map<String, Object> STABLE_SETTINGS =
+      Map.of("metadata.recovery.strategy", "none");
+
+  /** The poll interval is also the timeout of a JoinGroup whose coordinator has lost power. */
+  private static final Map<String, Object> RESTARTING_SETTINGS =
+      Map.of("session.timeout.ms", 6000, "max.poll.interval.ms", 12_000);
+
   private static final Duration RESTART_INTERVAL = Duration.ofSeconds(4);
   private static final Duration READING_INTERVAL = Duration.ofMillis(25);
   private static final Duration COMMAND_INTERVAL = Duration.ofMillis(100);
@@ -179,9 +186,7 @@ public final class Load implements AutoCloseable {
   private void startStableGroup() {
     List<GroupMember> members =
         Stream.of("stable-0", "stable-1")
-            .map(
-                name ->
-                    new GroupMember(name, STABLE_GROUP, STABLE_SESSION_TIMEOUT, settings, recorder))
+            .map(name -> new GroupMember(name, STABLE_GROUP, STABLE_SETTINGS, settings, recorder))
             .toList();
     members.forEach(member -> startLoop(Duration.ZERO, member::runCycle, member::close));
     await("an assignment for each member of " + STABLE_GROUP)
@@ -204,7 +209,7 @@ public final class Load implements AutoCloseable {
 
   private void runRestartingMember(String name) {
     try (GroupMember member =
-        new GroupMember(name, RESTARTING_GROUP, RESTARTING_SESSION_TIMEOUT, settings, recorder)) {
+        new GroupMember(name, RESTARTING_GROUP, RESTARTING_SETTINGS, settings, recorder)) {
       while (isRunning && member.getAssignedShardCount() == 0) {
         member.runCycle();
       }
