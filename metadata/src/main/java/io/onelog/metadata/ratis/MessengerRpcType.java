@@ -6,6 +6,9 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
 
 /** The plug-in through which Ratis finds a {@link MessengerRpc}. Ratis creates it by reflection. */
 public final class MessengerRpcType implements RpcType {
@@ -28,6 +31,12 @@ public final class MessengerRpcType implements RpcType {
       @Override
       public RaftServerRpc newRaftServerRpc(RaftServer server) {
         return parameters.getNonNull(RPC_PARAMETER, MessengerRpc.class);
+      }
+
+      @Override
+      public LogAppender newLogAppender(
+          RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+        return new VoterAppender(server, leader, follower);
       }
 
       @Override

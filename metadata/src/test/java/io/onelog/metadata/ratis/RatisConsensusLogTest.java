@@ -100,6 +100,41 @@ class RatisConsensusLogTest {
     waitForConvergence();
   }
 
+  /** A term starts a segment, so the purge ends exactly where the previous leader's log does. */
+  @Test
+  void shouldCatchUpVoterWhoseLogEndsWhereTheLeadersLogStarts() throws IOException {
+    commitEntries(15);
+    waitForConvergence();
+    int oldLeaderId = waitForLeader();
+    TestVoter stopped = stopVoter(oldLeaderId);
+    commitEntries(10);
+    List<Path> purgeableSegments = listFiles(waitForLeader(), "log_0-");
+    waitUntil(() -> purgeableSegments.stream().noneMatch(Files::exists));
+
+    startVoter(oldLeaderId, stopped.voterId, 0);
+
+    waitForConvergence();
+  }
+
+  @Test
+  void shouldReplaceUncommittedEntriesOfDeposedLeader() {
+    commitEntries(2);
+    waitForConvergence();
+    int oldLeaderId = waitForLeader();
+    TestVoter oldLeader = requireNonNull(voters.get(oldLeaderId));
+    oldLeader.dropOutgoingMessages();
+    for (int index = 0; index < 5; index++) {
+      oldLeader.append("uncommitted-" + index);
+    }
+    waitUntil(() -> !oldLeader.isLeader);
+    stopVoter(oldLeaderId);
+    commitEntries(8);
+
+    startVoter(oldLeaderId, oldLeader.voterId, 0);
+
+    waitForConvergence();
+  }
+
   @Test
   void shouldLoseLeadershipWithoutMajorityWhileAppendsContinue() {
     int leaderId = waitForLeader();

@@ -6,10 +6,12 @@ import io.onelog.core.HostPort;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.metadata.consensus.ConsensusLog;
 import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
 import io.onelog.transport.NetworkMessenger;
 import io.onelog.transport.TransportConfig;
 import io.onelog.transport.netty.NettyEventLoop;
 import io.onelog.transport.netty.NettyNetwork;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +38,7 @@ final class TestVoter implements ConsensusLog.Listener {
 
   private final NettyEventLoop loop;
   private final ConsensusLog log;
+  private volatile boolean isMuted;
 
   TestVoter(
       int nodeId, List<HostPort> addresses, Path directory, ConsensusLog.Membership membership) {
@@ -55,7 +58,8 @@ final class TestVoter implements ConsensusLog.Listener {
               for (int peerId = 0; peerId < addresses.size(); peerId++) {
                 messenger.setAddress(peerId, addresses.get(peerId));
               }
-              return RatisConsensusLog.create(environment, messenger, directory, CONFIG);
+              return RatisConsensusLog.create(
+                  environment, wrapMessenger(messenger), directory, CONFIG);
             });
     loop.execute(() -> log.open(membership, this));
   }
@@ -67,6 +71,21 @@ final class TestVoter implements ConsensusLog.Listener {
   /** Appends more often than the election timeout, so that Ratis's leader is never idle. */
   void startPeriodicAppends() {
     loop.execute(() -> loop.schedulePeriodic(CONFIG.electionTimeout(), () -> append("periodic")));
+  }
+
+  void dropOutgoingMessages() {
+    isMuted = true;
+  }
+
+  private Messenger wrapMessenger(Messenger messenger) {
+    return (Messenger)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Messenger.class},
+            (_, method, arguments) ->
+                isMuted && method.getName().equals("send")
+                    ? null
+                    : method.invoke(messenger, arguments));
   }
 
   void ensureVoter(int nodeId, long newVoterId) {
