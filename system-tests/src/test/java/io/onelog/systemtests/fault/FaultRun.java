@@ -22,12 +22,20 @@ import java.util.stream.Collectors;
 
 /** One run: the load, the faults, a final read of the log, and the check of the history. */
 record FaultRun(String bootstrapServers, List<HostPort> gateways, int deviceCount, long seed) {
-  /** Tuning under which the write-ahead log wraps and segments close within seconds. */
+  /**
+   * Tuning under which the write-ahead log wraps, segments close and snapshots are taken within
+   * seconds.
+   */
   static final Map<String, String> SMALL_FILES =
       Map.of(
-          "ONELOG_TUNING_STORAGE_WAL_BYTES", "16MiB",
-          "ONELOG_TUNING_STORAGE_SEGMENT_BYTES", "256KiB",
-          "ONELOG_TUNING_REPLICATION_LIMITS_SNAPSHOT_INTERVAL_BYTES", "128KiB");
+          "ONELOG_TUNING_STORAGE_WAL_BYTES",
+          "16MiB",
+          "ONELOG_TUNING_STORAGE_SEGMENT_BYTES",
+          "256KiB",
+          "ONELOG_TUNING_REPLICATION_LIMITS_SNAPSHOT_INTERVAL_BYTES",
+          "128KiB",
+          "ONELOG_TUNING_RAFT_SNAPSHOT_INTERVAL_ENTRIES",
+          "256");
 
   /** Paho logs each PUBCOMP. The reference keeps the level from being collected. */
   private static final Logger PAHO_LOGGER = Logger.getLogger("org.eclipse.paho");
@@ -67,9 +75,10 @@ record FaultRun(String bootstrapServers, List<HostPort> gateways, int deviceCoun
     }
     try {
       load.scanLog(Event.FINAL_READER);
-    } finally {
-      history.writeTo(outputDirectory.resolve("history.txt.gz"));
+    } catch (RuntimeException e) {
+      history.record(new Stalled("the final read failed with " + e));
     }
+    history.writeTo(outputDirectory.resolve("history.txt.gz"));
     List<Entry> entries = history.getEntries();
     System.out.println(
         "Events: "
