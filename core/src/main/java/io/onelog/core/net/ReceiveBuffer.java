@@ -8,7 +8,18 @@ import org.jspecify.annotations.Nullable;
  * received, and it holds none between complete frames.
  */
 public final class ReceiveBuffer {
+  private final ReceiveBufferPool pool;
   private @Nullable ByteBuffer remainder;
+
+  /** Creates a buffer that recycles no memory. */
+  public ReceiveBuffer() {
+    this(new ReceiveBufferPool(0));
+  }
+
+  /** Creates a buffer that borrows from {@code pool}, which must belong to the same loop. */
+  public ReceiveBuffer(ReceiveBufferPool pool) {
+    this.pool = pool;
+  }
 
   /**
    * Offers the kept bytes followed by {@code data} to {@code handler}, and keeps what it leaves.
@@ -32,6 +43,7 @@ public final class ReceiveBuffer {
       handler.onData(kept);
       if (!kept.limit(limit).hasRemaining()) {
         remainder = null;
+        pool.releaseBuffer(kept);
       }
     }
   }
@@ -44,9 +56,12 @@ public final class ReceiveBuffer {
     }
     ByteBuffer kept = remainder;
     if (kept == null) {
-      kept = ByteBuffer.allocate(2 * length).limit(0);
+      kept = pool.acquireBuffer(length).limit(0);
     } else if (kept.capacity() - kept.limit() < length) {
-      kept = ByteBuffer.allocate(2 * (kept.remaining() + length)).put(kept).flip();
+      ByteBuffer full = kept;
+      // The spare half keeps the copying linear when a handler consumes little at a time.
+      kept = pool.acquireBuffer(full.remaining() * 3 / 2 + length).put(full).flip();
+      pool.releaseBuffer(full);
     }
     int end = kept.limit();
     remainder = kept.limit(end + length).put(end, data, data.position(), length);

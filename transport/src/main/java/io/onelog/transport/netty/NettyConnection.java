@@ -36,7 +36,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private final NettyNetwork network;
   private final Channel channel;
-  private final ReceiveBuffer receiveBuffer = new ReceiveBuffer();
+  private final ReceiveBuffer receiveBuffer;
   private @Nullable ConnectionHandler handler;
   private @Nullable ByteBuf chunk;
   private boolean blocked;
@@ -45,6 +45,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private NettyConnection(NettyNetwork network, Channel channel) {
     this.network = network;
     this.channel = channel;
+    this.receiveBuffer = network.createReceiveBuffer();
   }
 
   static void attach(

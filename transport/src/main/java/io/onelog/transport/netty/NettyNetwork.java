@@ -10,6 +10,8 @@ import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.Listener;
 import io.onelog.core.net.Network;
+import io.onelog.core.net.ReceiveBuffer;
+import io.onelog.core.net.ReceiveBufferPool;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings(
     "FutureReturnValueIgnored") // Failures arrive through listeners and channel events.
 public final class NettyNetwork implements Network {
+  private static final long MAX_IDLE_RECEIVE_BYTES = 32 << 20;
+
+  private final ReceiveBufferPool receiveBufferPool = new ReceiveBufferPool(MAX_IDLE_RECEIVE_BYTES);
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
   private static final int READ_BUFFER_BYTES = 256 << 10;
 
@@ -144,6 +149,10 @@ public final class NettyNetwork implements Network {
   private void registerChannel(Channel channel) {
     channel.config().setRecvByteBufAllocator(readBuffer);
     loop.getNettyLoop().register(channel);
+  }
+
+  ReceiveBuffer createReceiveBuffer() {
+    return new ReceiveBuffer(receiveBufferPool);
   }
 
   void scheduleFlush(NettyConnection connection) {
