@@ -22,6 +22,12 @@
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
     </dependency>
+    <!-- The pattern syntax of group subscriptions. Matching takes linear time. -->
+    <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+      <version>1.8</version>
+    </dependency>
     <!-- The version that kafka-clients uses, in compile scope. -->
     <dependency>
       <groupId>org.xerial.snappy</groupId>

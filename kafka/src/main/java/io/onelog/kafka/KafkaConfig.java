@@ -1,5 +1,6 @@
 package io.onelog.kafka;
 
+import io.onelog.kafka.cluster.TopicDefaults;
 import io.onelog.kafka.fetch.FetchConfig;
 import io.onelog.kafka.group.GroupConfig;
 import io.onelog.kafka.produce.ProduceConfig;
@@ -13,7 +14,6 @@ import java.time.Duration;
  *     below one second
  * @param isolationTimeout how long the controller must be unreachable before this node serves reads
  *     without a quorum
- * @param defaultShardCount the partition count of a topic that is created without one
  */
 public record KafkaConfig(
     ConnectionLimits connections,
@@ -22,7 +22,7 @@ public record KafkaConfig(
     GroupConfig groups,
     Duration timeoutCheckInterval,
     Duration isolationTimeout,
-    int defaultShardCount) {
+    TopicDefaults topics) {
   public static final KafkaConfig DEFAULT =
       new KafkaConfig(
           ConnectionLimits.DEFAULT,
@@ -31,10 +31,15 @@ public record KafkaConfig(
           GroupConfig.DEFAULT,
           Duration.ofMillis(250),
           Duration.ofSeconds(2),
-          12);
+          TopicDefaults.DEFAULT);
 
   public KafkaConfig withConnections(ConnectionLimits limits) {
     return new KafkaConfig(
-        limits, produce, fetch, groups, timeoutCheckInterval, isolationTimeout, defaultShardCount);
+        limits, produce, fetch, groups, timeoutCheckInterval, isolationTimeout, topics);
+  }
+
+  public KafkaConfig withTopics(TopicDefaults defaults) {
+    return new KafkaConfig(
+        connections, produce, fetch, groups, timeoutCheckInterval, isolationTimeout, defaults);
   }
 }

@@ -6,6 +6,7 @@ import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.net.Listener;
 import io.onelog.core.net.Network;
+import io.onelog.kafka.admin.AlterConfigsHandler;
 import io.onelog.kafka.admin.ConfigHandler;
 import io.onelog.kafka.admin.DeleteRecordsHandler;
 import io.onelog.kafka.admin.TopicHandler;
@@ -50,7 +51,7 @@ public final class KafkaService {
     GroupCoordinator coordinator = new GroupCoordinator(environment, config.groups(), cluster);
 
     ApiRegistry registry = new ApiRegistry();
-    new MetadataHandler(cluster, shards, loop).registerApis(registry);
+    new MetadataHandler(cluster, shards, loop, config.topics()).registerApis(registry);
     new ProducerIdHandler(config.produce(), cluster, errors).registerApis(registry);
     new ProduceHandler(environment, config.produce(), cluster, shards, producer, errors)
         .registerApis(registry);
@@ -58,8 +59,9 @@ public final class KafkaService {
         .registerApis(registry);
     new ListOffsetsHandler(cluster, shards, new KafkaDecompressor(), errors).registerApis(registry);
     new LeaderEpochHandler(cluster, shards, errors).registerApis(registry);
-    new TopicHandler(cluster, config.defaultShardCount(), errors).registerApis(registry);
+    new TopicHandler(cluster, config.topics(), errors).registerApis(registry);
     new ConfigHandler(cluster, errors).registerApis(registry);
+    new AlterConfigsHandler(cluster, errors).registerApis(registry);
     new DeleteRecordsHandler(loop, cluster, shards, errors).registerApis(registry);
     coordinator.registerApis(registry, errors);
 

@@ -67,9 +67,22 @@ public sealed interface Command {
   @TypeId(6)
   record DeleteStream(int streamId) implements Command {}
 
-  /** Replaces a stream's settings. The template must stay the same. */
+  /**
+   * Replaces a stream's settings. The template and the cleanup policy must stay the same.
+   *
+   * @param expectedConfig refused with {@code CONFLICT} unless it equals the current settings
+   */
   @TypeId(7)
-  record UpdateStreamConfig(int streamId, StreamConfig config) implements Command {}
+  record UpdateStreamConfig(int streamId, StreamConfig expectedConfig, StreamConfig config)
+      implements Command {}
+
+  /**
+   * Raises the shard count of a stream that has no MQTT topics to {@code shardCount}.
+   *
+   * @param validateOnly whether to report the outcome without changing the stream
+   */
+  @TypeId(30)
+  record AddShards(String name, int shardCount, boolean validateOnly) implements Command {}
 
   /** Reserves {@code count} consecutive producer ids. The result's value is the first. */
   @TypeId(8)

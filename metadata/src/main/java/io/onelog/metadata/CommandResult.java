@@ -29,8 +29,11 @@ public record CommandResult(Status status, long value, String message) {
     GROUP_NOT_EMPTY,
     /** The cluster holds the maximum number of shards or groups, or the command is too large. */
     LIMIT_EXCEEDED,
+
     /** The group may have had another coordinator since the offsets were submitted. */
-    COORDINATOR_FENCED
+    COORDINATOR_FENCED,
+    /** The change could break a delivery guarantee. */
+    UNSAFE
   }
 
   public static CommandResult createSuccess(long value) {

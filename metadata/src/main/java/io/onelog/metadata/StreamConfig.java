@@ -12,12 +12,22 @@ import java.time.Duration;
  * @param deleteUnread whether retention may delete records that a known reader has yet to read
  */
 public record StreamConfig(
-    TopicTemplate template, long retentionMs, long retentionBytes, boolean deleteUnread) {
+    TopicTemplate template,
+    long retentionMs,
+    long retentionBytes,
+    boolean deleteUnread,
+    CleanupConfig cleanup) {
 
   /** The value of a retention limit that is switched off. */
   public static final long UNLIMITED = -1;
 
   public static final long DEFAULT_RETENTION_MS = Duration.ofDays(7).toMillis();
+
+  /** Creates the settings of a stream that is not compacted. */
+  public StreamConfig(
+      TopicTemplate template, long retentionMs, long retentionBytes, boolean deleteUnread) {
+    this(template, retentionMs, retentionBytes, deleteUnread, CleanupConfig.DEFAULT);
+  }
 
   /** Returns the default settings, with the template {@code $streams/NAME/{key}/#}. */
   public static StreamConfig createDefault(String streamName) {
@@ -26,18 +36,22 @@ public record StreamConfig(
   }
 
   public StreamConfig withRetentionMs(long newRetentionMs) {
-    return new StreamConfig(template, newRetentionMs, retentionBytes, deleteUnread);
+    return new StreamConfig(template, newRetentionMs, retentionBytes, deleteUnread, cleanup);
   }
 
   public StreamConfig withRetentionBytes(long newRetentionBytes) {
-    return new StreamConfig(template, retentionMs, newRetentionBytes, deleteUnread);
+    return new StreamConfig(template, retentionMs, newRetentionBytes, deleteUnread, cleanup);
   }
 
   public StreamConfig withDeleteUnread(boolean newDeleteUnread) {
-    return new StreamConfig(template, retentionMs, retentionBytes, newDeleteUnread);
+    return new StreamConfig(template, retentionMs, retentionBytes, newDeleteUnread, cleanup);
   }
 
   public StreamConfig withTemplate(TopicTemplate newTemplate) {
-    return new StreamConfig(newTemplate, retentionMs, retentionBytes, deleteUnread);
+    return new StreamConfig(newTemplate, retentionMs, retentionBytes, deleteUnread, cleanup);
+  }
+
+  public StreamConfig withCleanup(CleanupConfig newCleanup) {
+    return new StreamConfig(template, retentionMs, retentionBytes, deleteUnread, newCleanup);
   }
 }

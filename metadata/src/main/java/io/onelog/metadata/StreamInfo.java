@@ -2,6 +2,7 @@ package io.onelog.metadata;
 
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id never reused within a cluster
  * @param uuid the Kafka topic id
- * @param shards by shard index; the count never changes
+ * @param shards by shard index; only a stream without MQTT topics can get more
  */
 public record StreamInfo(
     int id, UUID uuid, String name, StreamConfig config, List<ShardInfo> shards) {
@@ -17,8 +18,15 @@ public record StreamInfo(
   /** The id of the internal stream whose shards hold MQTT sessions. Clients never see it. */
   public static final int SESSION_STREAM_ID = 0;
 
+  private static final Pattern VALID_NAME = Pattern.compile("(?!\\.\\.?$)[a-zA-Z0-9._-]{1,249}");
+
   public StreamInfo {
     shards = List.copyOf(shards);
+  }
+
+  /** Applies Kafka's rule for topic names. Such a name is also a valid MQTT topic level. */
+  public static boolean isValidName(String name) {
+    return VALID_NAME.matcher(name).matches();
   }
 
   public boolean isInternal() {

@@ -21,6 +21,13 @@ public record TopicTemplate(
   /** Takes every topic that no other template matches. */
   public static final TopicTemplate CATCH_ALL = new TopicTemplate("", "", false, true);
 
+  /**
+   * Gives a stream no MQTT topics. No topic or filter may hold U+0000, and no wildcard matches a
+   * first level that starts with $.
+   */
+  public static final TopicTemplate NONE = new TopicTemplate("$\0/", "", false, false);
+
+  private static final String NONE_TEXT = "none";
   private static final String KEY = "{key}";
   private static final String WILDCARD_SUFFIX = "/#";
   private static final int MAX_LENGTH = 1024;
@@ -42,6 +49,9 @@ public record TopicTemplate(
   public static TopicTemplate parse(String text) {
     if (text.equals("#")) {
       return CATCH_ALL;
+    }
+    if (text.equals(NONE_TEXT)) {
+      return NONE;
     }
     if (text.length() > MAX_LENGTH) {
       throw new IllegalArgumentException(
@@ -123,6 +133,9 @@ public record TopicTemplate(
    * itself, because it yields to every other template.
    */
   public boolean overlaps(TopicTemplate other) {
+    if (equals(NONE) || other.equals(NONE)) {
+      return false;
+    }
     if (isCatchAll || other.isCatchAll) {
       return isCatchAll && other.isCatchAll;
     }
@@ -142,7 +155,7 @@ public record TopicTemplate(
   /** Returns the text that {@link #parse} accepts. */
   @Override
   public String toString() {
-    return formatPattern(KEY);
+    return equals(NONE) ? NONE_TEXT : formatPattern(KEY);
   }
 
   private String formatPattern(String keyLevel) {

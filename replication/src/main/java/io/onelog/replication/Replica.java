@@ -1,24 +1,17 @@
 package io.onelog.replication;
 
 import io.onelog.core.ShardId;
-import io.onelog.storage.IoClass;
+import io.onelog.storage.SegmentSummary;
 import java.nio.ByteBuffer;
-import java.util.function.LongConsumer;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * This node's copy of one shard. An <em>index</em> numbers entries, from 1. An <em>offset</em>
  * numbers records, from 0; end offsets are exclusive.
  */
-public interface Replica {
-  /** The result of {@link #readCachedRecords} when the first entry is not in memory. */
-  long CACHE_MISS = -1;
-
-  /** The result of {@link #findOffsetByTimestamp} when no committed record is that recent. */
-  long OFFSET_NOT_FOUND = -1;
-
-  /** The result of {@link #findOffsetByTimestamp} when the log cannot be read at present. */
-  long OFFSET_UNAVAILABLE = -2;
+public interface Replica extends RecordSource {
 
   /** The greatest leader epoch not above a requested one, and the offset at which it ends. */
   record EpochEnd(int epoch, long endOffset) {}
@@ -51,12 +44,6 @@ public interface Replica {
 
   /** Returns the offset of the next appended record. */
   long getEndOffset();
-
-  /** Returns the end offset of the committed records: the high watermark. */
-  long getCommitOffset();
-
-  /** Returns the committed start offset of the log. */
-  long getLogStartOffset();
 
   /** Makes the next group commit call {@link ShardStateMachine#flush}. Repeated calls are cheap. */
   void requestFlush();
@@ -95,29 +82,18 @@ public interface Replica {
   /** Returns whether this replica was elected, or its elected leader's node is connected. */
   boolean isLeaderReachable();
 
-  /**
-   * Visits committed entries from memory, starting with the one that holds {@code offset}, until
-   * the visitor stops, the cache misses or the next entry's records would exceed {@code maxBytes}.
-   * The first entry is visited whatever its size. Within one loop task, equal calls give equal
-   * results.
-   *
-   * @return the offset after the last visited entry; {@code offset} if it is not below {@link
-   *     #getCommitOffset}; or {@link #CACHE_MISS}
-   */
-  long readCachedRecords(long offset, int maxBytes, EntryVisitor visitor);
+  /** Returns whether the node of another replica of this shard is connected. */
+  boolean hasConnectedPeer();
+
+  /** Returns this replica's segments, oldest first. Other replicas divide the log differently. */
+  List<SegmentSummary> getSegments();
 
   /**
-   * As {@link #readCachedRecords}, but from disk if necessary. Checksums are verified, and damage
-   * is repaired from a peer and never served. The listener never runs during the call.
+   * Gives {@code callback} the borrowed state bytes of the committed entry {@code index}, or null
+   * if the entry is uncommitted, deleted, or damaged beyond repair. The callback never runs during
+   * the call.
    */
-  void readRecords(long offset, int maxBytes, IoClass ioClass, ReadListener listener);
-
-  /**
-   * Gives {@code callback} the base offset of the first retained, committed entry with a record at
-   * or after {@code timestampMillis}, raised to the log start; or {@link #OFFSET_NOT_FOUND} or
-   * {@link #OFFSET_UNAVAILABLE}. The callback never runs during the call.
-   */
-  void findOffsetByTimestamp(long timestampMillis, LongConsumer callback);
+  void readState(long index, Consumer<@Nullable ByteBuffer> callback);
 
   /**
    * Answers Kafka's OffsetForLeaderEpoch, also for epochs without entries. The latest epoch ends at

@@ -1,5 +1,6 @@
 package io.onelog.replication;
 
+import io.onelog.metadata.StreamConfig;
 import io.onelog.storage.Entry;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,19 @@ public interface ShardStateMachine {
 
   /** {@link Replica#isWritable} is true again after a call to it returned false on this leader. */
   default void onWritable() {}
+
+  /**
+   * Runs at each retention check on the ready leader of a compacted stream. Returns the offset
+   * below which the state machine has logged a copy of every record that must be kept.
+   */
+  default long compactLog(StreamConfig config) {
+    return 0;
+  }
+
+  /** Returns the records of {@code log}, preceded by the copies that compaction has kept. */
+  default RecordSource extendRecords(Replica log) {
+    return log;
+  }
 
   /** The replica was removed. On a leader, {@link #onLeadershipLost} has run. */
   void close();

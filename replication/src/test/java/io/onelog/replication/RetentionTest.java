@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.StreamConfig;
-import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
 import io.onelog.testkit.SimulatedDisk;
@@ -154,14 +153,13 @@ class RetentionTest {
   }
 
   private void configureRetention(long retentionMs, long retentionBytes, boolean deleteUnread) {
-    TopicTemplate template =
-        requireNonNull(cluster.getCluster().getMetadata().getStream(SHARD.streamId()))
-            .config()
-            .template();
+    StreamConfig config =
+        requireNonNull(cluster.getCluster().getMetadata().getStream(SHARD.streamId())).config();
     executeCommand(
         new Command.UpdateStreamConfig(
             SHARD.streamId(),
-            new StreamConfig(template, retentionMs, retentionBytes, deleteUnread)));
+            config,
+            new StreamConfig(config.template(), retentionMs, retentionBytes, deleteUnread)));
     cluster.runFor(SEVERAL_CHECKS);
   }
 

@@ -83,6 +83,12 @@ public interface ShardLog {
   /** Returns all segments, oldest first, including the one that is being appended to. */
   List<SegmentSummary> getSegments();
 
+  /**
+   * Replaces {@link StorageConfig#segmentBytes} for this log, or restores it if the value is
+   * negative. It is not stored.
+   */
+  void setSegmentBytes(long segmentBytes);
+
   /** Deletes the segments whose entries all lie before {@code index}. */
   void deleteSegmentsBefore(long index);
 

@@ -10,6 +10,7 @@ import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.ShardStateMachineFactory;
 import io.onelog.stream.client.FenceClient;
 import io.onelog.stream.client.WriteDispatcher;
+import io.onelog.stream.compaction.Compactor;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.shard.ProduceCallback;
 import io.onelog.stream.shard.ShardServer;
@@ -31,7 +32,15 @@ public final class StreamService implements BatchProducer, ShardStateMachineFact
       MetadataView view,
       ReplicaManager replicas,
       Decompressor decompressor) {
-    server = new ShardServer(environment, config.shards(), messenger, view, replicas, decompressor);
+    server =
+        new ShardServer(
+            environment,
+            config.shards(),
+            messenger,
+            view,
+            replicas,
+            decompressor,
+            new Compactor(environment, config.compaction(), decompressor));
     dispatcher = new WriteDispatcher(environment, config.clients(), messenger, view);
   }
 

@@ -1,6 +1,7 @@
 package io.onelog.stream;
 
 import io.onelog.stream.client.PublishConfig;
+import io.onelog.stream.compaction.CompactionConfig;
 import io.onelog.stream.shard.ShardConfig;
 
 /**
@@ -9,7 +10,8 @@ import io.onelog.stream.shard.ShardConfig;
  * @param shards for the shards that the node holds
  * @param clients for the writes that the node's main loop sends
  */
-public record StreamServiceConfig(ShardConfig shards, PublishConfig clients) {
+public record StreamServiceConfig(
+    ShardConfig shards, PublishConfig clients, CompactionConfig compaction) {
   public static final StreamServiceConfig DEFAULT =
-      new StreamServiceConfig(ShardConfig.DEFAULT, PublishConfig.DEFAULT);
+      new StreamServiceConfig(ShardConfig.DEFAULT, PublishConfig.DEFAULT, CompactionConfig.DEFAULT);
 }

@@ -55,7 +55,9 @@ class IdempotentProduceTest {
     }
     StreamConfig config = new StreamConfig(cluster.getReadings().config().template(), 1, 1, true);
     cluster.metadata.executeCommand(
-        0, new Command.UpdateStreamConfig(cluster.shard.streamId(), config));
+        0,
+        new Command.UpdateStreamConfig(
+            cluster.shard.streamId(), cluster.getReadings().config(), config));
     cluster.waitUntil(() -> cluster.getReplica(0).getLogStartOffset() > 50);
     cluster.simulator.runFor(Duration.ofSeconds(10));
 

@@ -20,6 +20,7 @@ import io.onelog.storage.IoClass;
 import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.PublishConfig;
 import io.onelog.stream.client.PublishOutcome;
+import io.onelog.stream.compaction.CompactionConfig;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Publication;
@@ -68,7 +69,8 @@ final class StreamCluster {
     StreamService service =
         new StreamService(
             node.getEnvironment(),
-            new StreamServiceConfig(ShardConfig.DEFAULT.withEntryBytes(300), PUBLISH_CONFIG),
+            new StreamServiceConfig(
+                ShardConfig.DEFAULT.withEntryBytes(300), PUBLISH_CONFIG, CompactionConfig.DEFAULT),
             node.messenger(),
             node.metadataClient(),
             node.replication(),

@@ -1,5 +1,7 @@
 package io.onelog.kafka.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.ShardAccess;
@@ -58,6 +60,8 @@ public final class DeleteRecordsHandler {
         topicResult.partitions().add(result);
         switch (shards.resolveShard(stream, query.partitionIndex(), ShardResolver.NO_EPOCH)) {
           case ShardAccess.Denied denied -> result.setErrorCode(errors.recordError(denied.error()));
+          case ShardAccess.Granted _ when requireNonNull(stream).config().cleanup().isCompacted() ->
+              result.setErrorCode(errors.recordError(Errors.POLICY_VIOLATION));
           case ShardAccess.Granted granted when granted.isStandIn() ->
               result.setErrorCode(errors.recordError(Errors.NOT_LEADER_OR_FOLLOWER));
           case ShardAccess.Granted granted ->

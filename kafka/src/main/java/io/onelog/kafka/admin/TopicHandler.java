@@ -1,6 +1,7 @@
 package io.onelog.kafka.admin;
 
 import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.cluster.TopicDefaults;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
@@ -11,7 +12,6 @@ import io.onelog.metadata.StreamInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
@@ -30,19 +30,22 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** Serves CreateTopics and DeleteTopics, and refuses CreatePartitions. */
+/** Serves CreateTopics, DeleteTopics and CreatePartitions. */
 public final class TopicHandler {
   private static final int USE_DEFAULT = -1;
   private static final int REPLICATION_FACTOR = 3;
-  private static final Pattern TOPIC_NAME = Pattern.compile("[a-zA-Z0-9._-]{1,249}");
+
+  private static final AdminResult MANUAL_ASSIGNMENT =
+      new AdminResult(
+          Errors.INVALID_REPLICA_ASSIGNMENT, "Onelog places replicas itself; omit the assignment");
 
   private final ClusterView cluster;
-  private final int defaultShardCount;
+  private final TopicDefaults defaults;
   private final ErrorCounter errors;
 
-  public TopicHandler(ClusterView cluster, int defaultShardCount, ErrorCounter errors) {
+  public TopicHandler(ClusterView cluster, TopicDefaults defaults, ErrorCounter errors) {
     this.cluster = cluster;
-    this.defaultShardCount = defaultShardCount;
+    this.defaults = defaults;
     this.errors = errors;
   }
 
@@ -55,7 +58,7 @@ public final class TopicHandler {
         CreatePartitionsRequestData.class,
         3,
         ApiKeys.CREATE_PARTITIONS,
-        this::refuseCreatePartitions);
+        this::handleCreatePartitions);
   }
 
   private void handleCreateTopics(Request request, CreateTopicsRequestData body) {
@@ -89,7 +92,7 @@ public final class TopicHandler {
       callback.accept(refusal);
       return;
     }
-    StreamConfig config = StreamConfig.createDefault(topic.name());
+    StreamConfig config = defaults.createConfig(topic.name());
     try {
       for (CreatableTopicConfig entry : topic.configs()) {
         config = TopicSetting.fromKey(entry.name()).applyValue(config, entry.value());
@@ -99,7 +102,7 @@ public final class TopicHandler {
       return;
     }
     int shardCount =
-        topic.numPartitions() == USE_DEFAULT ? defaultShardCount : topic.numPartitions();
+        topic.numPartitions() == USE_DEFAULT ? defaults.shardCount() : topic.numPartitions();
     Command.CreateStream create =
         new Command.CreateStream(topic.name(), shardCount, config, validateOnly);
     AdminCommands.submitCommand(
@@ -114,13 +117,13 @@ public final class TopicHandler {
   }
 
   private static @Nullable AdminResult checkTopic(CreatableTopic topic) {
-    if (!TOPIC_NAME.matcher(topic.name()).matches()) {
+    if (!StreamInfo.isValidName(topic.name())) {
       return new AdminResult(
-          Errors.INVALID_TOPIC_EXCEPTION, "a topic name must match " + TOPIC_NAME.pattern());
+          Errors.INVALID_TOPIC_EXCEPTION,
+          "a topic name has 1 to 249 ASCII letters, digits, '.', '_' or '-'");
     }
     if (!topic.assignments().isEmpty()) {
-      return new AdminResult(
-          Errors.INVALID_REPLICA_ASSIGNMENT, "Onelog places replicas itself; omit the assignment");
+      return MANUAL_ASSIGNMENT;
     }
     int factor = topic.replicationFactor();
     if (factor != USE_DEFAULT && (factor < 1 || factor > REPLICATION_FACTOR)) {
@@ -197,24 +200,29 @@ public final class TopicHandler {
     return result;
   }
 
-  private void refuseCreatePartitions(Request request, CreatePartitionsRequestData body) {
-    AdminResult refusal =
-        new AdminResult(
-            Errors.POLICY_VIOLATION,
-            "Onelog cannot add partitions: keys would move, and a retransmitted QoS 2 message"
-                + " could be stored twice");
+  private void handleCreatePartitions(Request request, CreatePartitionsRequestData body) {
     CreatePartitionsResponseData response = new CreatePartitionsResponseData();
+    CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
     for (CreatePartitionsTopic topic : body.topics()) {
-      AdminResult outcome =
-          cluster.findStream(topic.name()) == null ? AdminResult.createUnknownTopic() : refusal;
-      response
-          .results()
-          .add(
-              new CreatePartitionsTopicResult()
-                  .setName(topic.name())
-                  .setErrorCode(errors.recordError(outcome.error()))
-                  .setErrorMessage(outcome.message()));
+      CreatePartitionsTopicResult result = new CreatePartitionsTopicResult().setName(topic.name());
+      response.results().add(result);
+      completion.startOperation();
+      Consumer<AdminResult> callback =
+          outcome -> {
+            result
+                .setErrorCode(errors.recordError(outcome.error()))
+                .setErrorMessage(outcome.message());
+            completion.completeOperation();
+          };
+      if (topic.assignments() == null || topic.assignments().isEmpty()) {
+        AdminCommands.submitCommand(
+            cluster,
+            new Command.AddShards(topic.name(), topic.count(), body.validateOnly()),
+            callback);
+      } else {
+        callback.accept(MANUAL_ASSIGNMENT);
+      }
     }
-    request.respond(response);
+    completion.seal();
   }
 }

@@ -1,5 +1,6 @@
 package io.onelog.kafka.admin;
 
+import io.onelog.metadata.CleanupConfig;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.TopicTemplate;
@@ -16,6 +17,10 @@ enum TopicSetting {
   DELETE_UNREAD("retention.delete.unread", Type.BOOLEAN),
   MQTT_TEMPLATE("mqtt.topic.template", Type.STRING),
   CLEANUP_POLICY("cleanup.policy", Type.LIST),
+  SEGMENT_BYTES("segment.bytes", Type.LONG),
+  TOMBSTONE_RETENTION_MS("delete.retention.ms", Type.LONG),
+  MIN_COMPACTION_LAG_MS("min.compaction.lag.ms", Type.LONG),
+  MIN_DIRTY_RATIO("min.cleanable.dirty.ratio", Type.DOUBLE),
   COMPRESSION_TYPE("compression.type", Type.STRING),
   TIMESTAMP_TYPE("message.timestamp.type", Type.STRING),
   MIN_INSYNC_REPLICAS("min.insync.replicas", Type.INT),
@@ -27,6 +32,7 @@ enum TopicSetting {
     STRING(2),
     INT(3),
     LONG(5),
+    DOUBLE(6),
     LIST(7);
 
     private final byte id;
@@ -36,6 +42,7 @@ enum TopicSetting {
     }
   }
 
+  private static final long MIN_SEGMENT_BYTES = 1 << 20;
   private static final byte TOPIC_SOURCE = 1;
   private static final byte DEFAULT_SOURCE = 5;
 
@@ -69,7 +76,16 @@ enum TopicSetting {
 
   /** Returns whether the setting cannot be changed once the topic exists. */
   boolean isReadOnly() {
-    return this != RETENTION_MS && this != RETENTION_BYTES && this != DELETE_UNREAD;
+    return switch (this) {
+      case MQTT_TEMPLATE,
+          CLEANUP_POLICY,
+          COMPRESSION_TYPE,
+          TIMESTAMP_TYPE,
+          MIN_INSYNC_REPLICAS,
+          UNCLEAN_ELECTION ->
+          true;
+      default -> false;
+    };
   }
 
   /** Returns the protocol's code for where the value comes from. */
@@ -87,7 +103,11 @@ enum TopicSetting {
       case RETENTION_BYTES -> Long.toString(config.retentionBytes());
       case DELETE_UNREAD -> Boolean.toString(config.deleteUnread());
       case MQTT_TEMPLATE -> config.template().toString();
-      case CLEANUP_POLICY -> "delete";
+      case CLEANUP_POLICY -> SettingValues.formatPolicy(config.cleanup().policy());
+      case SEGMENT_BYTES -> Long.toString(config.cleanup().segmentBytes());
+      case TOMBSTONE_RETENTION_MS -> Long.toString(config.cleanup().tombstoneRetentionMs());
+      case MIN_COMPACTION_LAG_MS -> Long.toString(config.cleanup().minCompactionLagMs());
+      case MIN_DIRTY_RATIO -> Double.toString(config.cleanup().minDirtyRatio());
       case COMPRESSION_TYPE -> "producer";
       case TIMESTAMP_TYPE -> "CreateTime";
       case MIN_INSYNC_REPLICAS -> Integer.toString(ShardInfo.MIN_ISR_SIZE);
@@ -101,11 +121,22 @@ enum TopicSetting {
       throw new IllegalArgumentException(key + " needs a value");
     }
     String text = value.strip();
+    CleanupConfig cleanup = config.cleanup();
     return switch (this) {
       case RETENTION_MS -> config.withRetentionMs(parseLimit(text));
       case RETENTION_BYTES -> config.withRetentionBytes(parseLimit(text));
-      case DELETE_UNREAD -> config.withDeleteUnread(parseBoolean(text));
+      case DELETE_UNREAD -> config.withDeleteUnread(SettingValues.parseBoolean(key, text));
       case MQTT_TEMPLATE -> config.withTemplate(TopicTemplate.parse(text));
+      case CLEANUP_POLICY ->
+          config.withCleanup(cleanup.withPolicy(SettingValues.parsePolicy(key, text)));
+      case SEGMENT_BYTES -> config.withCleanup(cleanup.withSegmentBytes(parseSegmentBytes(text)));
+      case TOMBSTONE_RETENTION_MS ->
+          config.withCleanup(
+              cleanup.withTombstoneRetentionMs(SettingValues.parseLong(key, text, 0)));
+      case MIN_COMPACTION_LAG_MS ->
+          config.withCleanup(cleanup.withMinCompactionLagMs(SettingValues.parseLong(key, text, 0)));
+      case MIN_DIRTY_RATIO ->
+          config.withCleanup(cleanup.withMinDirtyRatio(SettingValues.parseRatio(key, text)));
       // A lower minimum is raised, like a lower replication factor.
       case MIN_INSYNC_REPLICAS -> text.equals("1") ? config : checkFixedValue(config, text);
       default -> checkFixedValue(config, text);
@@ -121,22 +152,12 @@ enum TopicSetting {
   }
 
   private long parseLimit(String text) {
-    String message = "%s must be -1 or a non-negative integer, got '%s'".formatted(key, text);
-    try {
-      long limit = Long.parseLong(text);
-      if (limit < StreamConfig.UNLIMITED) {
-        throw new IllegalArgumentException(message);
-      }
-      return limit;
-    } catch (NumberFormatException e) {
-      throw new IllegalArgumentException(message, e);
-    }
+    return SettingValues.parseLong(key, text, StreamConfig.UNLIMITED);
   }
 
-  private boolean parseBoolean(String text) {
-    if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
-      throw new IllegalArgumentException("%s must be true or false, got '%s'".formatted(key, text));
-    }
-    return Boolean.parseBoolean(text);
+  private long parseSegmentBytes(String text) {
+    return text.equals(Long.toString(CleanupConfig.NODE_SEGMENT_BYTES))
+        ? CleanupConfig.NODE_SEGMENT_BYTES
+        : SettingValues.parseLong(key, text, MIN_SEGMENT_BYTES);
   }
 }

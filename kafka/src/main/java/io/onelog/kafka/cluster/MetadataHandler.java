@@ -3,8 +3,10 @@ package io.onelog.kafka.cluster;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.Request;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import java.util.LinkedHashMap;
@@ -31,8 +33,11 @@ public final class MetadataHandler {
   private final ClusterView cluster;
   private final ShardResolver shards;
   private final ElectionWaiters electionWaiters;
+  private final TopicDefaults defaults;
 
-  public MetadataHandler(ClusterView cluster, ShardResolver shards, EventLoop loop) {
+  public MetadataHandler(
+      ClusterView cluster, ShardResolver shards, EventLoop loop, TopicDefaults defaults) {
+    this.defaults = defaults;
     this.cluster = cluster;
     this.shards = shards;
     this.electionWaiters = new ElectionWaiters(loop, shards::isElectionPending);
@@ -45,10 +50,30 @@ public final class MetadataHandler {
   }
 
   private void handleMetadata(Request request, MetadataRequestData body) {
-    electionWaiters.runAfterElections(() -> sendMetadata(request, body));
+
+    CompletionCounter completion =
+        new CompletionCounter(
+            () -> electionWaiters.runAfterElections(() -> sendMetadata(request, body)));
+    if (defaults.autoCreate()
+        && body.allowAutoTopicCreation()
+        && body.topics() != null
+        && !cluster.isIsolated()) {
+      for (MetadataRequestTopic topic : body.topics()) {
+        String name = topic.name();
+        if (name != null && StreamInfo.isValidName(name) && cluster.findStream(name) == null) {
+          completion.startOperation();
+          Command create =
+              new Command.CreateStream(
+                  name, defaults.shardCount(), defaults.createConfig(name), false);
+          cluster.getClient().submit(create, _ -> completion.completeOperation());
+        }
+      }
+    }
+    completion.seal();
   }
 
   private void sendMetadata(Request request, MetadataRequestData body) {
+
     List<Broker> brokers = cluster.getBrokers();
     // Any broker forwards administrative requests, so each names itself unless it is isolated.
     int controllerId = cluster.isIsolated() ? cluster.pickOtherBrokerId() : cluster.getNodeId();
@@ -93,6 +118,9 @@ public final class MetadataHandler {
   private MetadataResponseTopic describeUnknownTopic(
       MetadataRequestTopic topic, boolean isById, short version) {
     Errors unknown = isById ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    if (!isById && !StreamInfo.isValidName(topic.name())) {
+      unknown = Errors.INVALID_TOPIC_EXCEPTION;
+    }
     boolean needsName = topic.name() == null && version < FIRST_VERSION_WITH_NULL_NAMES;
     return new MetadataResponseTopic()
         .setName(needsName ? "" : topic.name())

@@ -1,5 +1,6 @@
 package io.onelog.kafka.cluster;
 
+import io.onelog.replication.RecordSource;
 import io.onelog.replication.Replica;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,12 @@ public sealed interface ShardAccess {
    * @param isStandIn whether the shard has no quorum as far as this node can tell, so that records
    *     may be committed beyond the replica's commit offset
    */
-  record Granted(Replica replica, boolean isStandIn) implements ShardAccess {}
+  record Granted(Replica replica, boolean isStandIn) implements ShardAccess {
+    /** Returns the shard's records, including those that compaction has kept. */
+    public RecordSource getRecords() {
+      return replica.getStateMachine().extendRecords(replica);
+    }
+  }
 
   /**
    * The request gets {@code error}.

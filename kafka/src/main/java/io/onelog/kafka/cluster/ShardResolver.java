@@ -91,7 +91,9 @@ public final class ShardResolver {
    * offset query for a dead leader until its request timeout, so no leader is the better answer.
    */
   private boolean isLeaderInDoubt(Replica replica) {
-    return !cluster.getClient().isControllerReachable() && !replica.isLeaderReachable();
+    // Lost connections show at once, while the controller's silence shows only after a timeout.
+    return !replica.isLeaderReachable()
+        && (!cluster.getClient().isControllerReachable() || !replica.hasConnectedPeer());
   }
 
   private Denied denyAccess(Errors error, ShardInfo shard, boolean isElectionPending) {

@@ -53,7 +53,11 @@ final class FetchOperation {
     this.body = body;
     long waitMs = Math.clamp(body.maxWaitMs(), 0, context.config().maxWait().toMillis());
     this.deadlineNanos = getNowNanos() + Duration.ofMillis(waitMs).toNanos();
-    this.maxBytes = Math.clamp(body.maxBytes(), 0, context.config().maxResponseBytes());
+    this.maxBytes =
+        Math.clamp(
+            body.maxBytes(),
+            0,
+            Math.min(context.config().maxResponseBytes(), request.getResponseAllowanceBytes()));
     boolean hasTopicIds = request.getVersion() >= FIRST_VERSION_WITH_TOPIC_IDS;
     Errors unknownTopic = hasTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
     for (FetchTopic topic : body.topics()) {
@@ -145,12 +149,18 @@ final class FetchOperation {
   /** Shares {@code maxBytes} among the partitions in request order, and returns the bytes used. */
   private int inspectPartitions() {
     int sizeBytes = 0;
+    // Records that were read from disk come first, so that the read is not wasted.
     for (PartitionRead read : reads) {
-      sizeBytes += read.isFromDisk() ? read.sizeInBytes() : 0;
+      if (read.isFromDisk()) {
+        read.inspectLog(context, maxBytes - sizeBytes, sizeBytes == 0);
+        sizeBytes += read.sizeInBytes();
+      }
     }
     for (PartitionRead read : reads) {
-      read.inspectLog(context, maxBytes - sizeBytes, sizeBytes == 0);
-      sizeBytes += read.isFromDisk() ? 0 : read.sizeInBytes();
+      if (!read.isFromDisk()) {
+        read.inspectLog(context, maxBytes - sizeBytes, sizeBytes == 0);
+        sizeBytes += read.sizeInBytes();
+      }
     }
     return sizeBytes;
   }

@@ -30,6 +30,8 @@ import org.apache.kafka.common.protocol.Errors;
 public final class ListOffsetsHandler {
   private static final long LATEST_TIMESTAMP = -1;
   private static final long EARLIEST_TIMESTAMP = -2;
+  private static final long MAX_TIMESTAMP = -3;
+  private static final int FIRST_VERSION_WITH_MAX_TIMESTAMP = 7;
   private static final int FIRST_VERSION_WITH_LEADER_EPOCH = 4;
 
   private final ClusterView cluster;
@@ -47,7 +49,7 @@ public final class ListOffsetsHandler {
 
   public void registerApis(ApiRegistry registry) {
     registry.register(
-        ListOffsetsRequestData.class, 6, ApiKeys.LIST_OFFSETS, this::handleListOffsets);
+        ListOffsetsRequestData.class, 7, ApiKeys.LIST_OFFSETS, this::handleListOffsets);
   }
 
   private void handleListOffsets(Request request, ListOffsetsRequestData body) {
@@ -88,14 +90,23 @@ public final class ListOffsetsHandler {
     void start(ShardAccess.Granted access, long timestamp) {
       Replica replica = access.replica();
       if (timestamp == EARLIEST_TIMESTAMP) {
-        succeed(replica.getLogStartOffset(), -1, ShardResolver.NO_EPOCH);
+        succeed(access.getRecords().getLogStartOffset(), -1, ShardResolver.NO_EPOCH);
       } else if (timestamp == LATEST_TIMESTAMP) {
         confirmLeadership(
             access, () -> succeed(replica.getCommitOffset(), -1, replica.getLeaderEpoch()));
+      } else if (timestamp == MAX_TIMESTAMP
+          && request.getVersion() >= FIRST_VERSION_WITH_MAX_TIMESTAMP) {
+        confirmLeadership(
+            access,
+            () ->
+                new MaxTimestampSearch(
+                        access.getRecords(), reader, found -> completeSearch(access, found))
+                    .start());
       } else if (timestamp < 0) {
         fail(Errors.UNSUPPORTED_VERSION);
       } else {
-        new TimestampSearch(replica, reader, timestamp, found -> completeSearch(access, found))
+        new TimestampSearch(
+                access.getRecords(), reader, timestamp, found -> completeSearch(access, found))
             .start();
       }
     }

@@ -11,6 +11,7 @@ import io.onelog.kafka.protocol.StreamedRecords;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
+import io.onelog.replication.RecordSource;
 import io.onelog.replication.Replica;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
@@ -47,7 +48,7 @@ final class PartitionRead implements StreamedRecords {
   private ShardAccess.@Nullable LeaderHint leaderHint;
   private ShardAccess.@Nullable Granted access;
   private @Nullable Errors asyncError;
-  private int maxCachedBytes;
+  private int maxReadBytes;
   private int sizeBytes;
   private long nextOffset;
 
@@ -99,12 +100,16 @@ final class PartitionRead implements StreamedRecords {
   /**
    * Updates the status and selects cached records. The selection is valid in this loop task only.
    *
-   * @param isResponseEmpty whether one entry may exceed {@code remainingBytes}, so that a consumer
-   *     always makes progress
+   * @param isResponseEmpty whether one batch may exceed the limits, so that a consumer always makes
+   *     progress
    */
   void inspectLog(FetchContext context, int remainingBytes, boolean isResponseEmpty) {
     if (isFromDisk()) {
       status = Status.AVAILABLE;
+      if (sizeBytes > Math.min(remainingBytes, getMaxBytes()) && !isResponseEmpty) {
+        coldRecords.clear();
+        sizeBytes = 0;
+      }
       return;
     }
     sizeBytes = 0;
@@ -143,21 +148,20 @@ final class PartitionRead implements StreamedRecords {
         });
   }
 
-  /** Settles {@link Status#COLD} by copying at most {@code maxBytes}, or one entry, from disk. */
+  /** Settles {@link Status#COLD} by copying at most {@code maxBytes}, or one batch, from disk. */
   void readFromDisk(int maxBytes, Runnable onDone) {
+    maxReadBytes = maxBytes;
     ReadListener listener =
         new ReadListener() {
           @Override
           public boolean visitEntry(Entry entry) {
-            ByteBuffer copy = ByteBuffer.allocate(entry.getRecordsLength());
-            entry.copyRecordsTo(copy);
-            coldRecords.add(copy.flip());
+            ByteBuffer batches = selectBatches(entry);
+            coldRecords.add(ByteBuffer.allocate(batches.remaining()).put(batches).flip());
             return measureEntry(entry);
           }
 
           @Override
           public void onReadCompleted(long endOffset) {
-            nextOffset = endOffset;
             onDone.run();
           }
 
@@ -167,7 +171,7 @@ final class PartitionRead implements StreamedRecords {
             onDone.run();
           }
         };
-    getReplica().readRecords(query.fetchOffset(), maxBytes, IoClass.HISTORICAL, listener);
+    getRecords().readRecords(query.fetchOffset(), maxBytes, IoClass.HISTORICAL, listener);
   }
 
   void fail(Errors newError) {
@@ -187,7 +191,7 @@ final class PartitionRead implements StreamedRecords {
       result
           .setHighWatermark(replica.getCommitOffset())
           .setLastStableOffset(replica.getCommitOffset())
-          .setLogStartOffset(replica.getLogStartOffset());
+          .setLogStartOffset(getRecords().getLogStartOffset());
     }
     return result;
   }
@@ -205,17 +209,17 @@ final class PartitionRead implements StreamedRecords {
     }
     EntryVisitor writer =
         entry -> {
-          connection.write(entry.sliceRecords());
-          return true;
+          connection.write(selectBatches(entry));
+          return entry.getEndOffset() < nextOffset;
         };
-    long endOffset = getReplica().readCachedRecords(query.fetchOffset(), maxCachedBytes, writer);
+    long endOffset = getRecords().readCachedRecords(query.fetchOffset(), maxReadBytes, writer);
     checkInvariant(
-        endOffset == nextOffset, "wrote up to offset=%d but measured %d", endOffset, nextOffset);
+        endOffset >= nextOffset, "wrote up to offset=%d but measured %d", endOffset, nextOffset);
   }
 
   private void inspectReplica(Replica replica, int remainingBytes, boolean isResponseEmpty) {
     long offset = query.fetchOffset();
-    if (offset < replica.getLogStartOffset()) {
+    if (offset < getRecords().getLogStartOffset()) {
       fail(Errors.OFFSET_OUT_OF_RANGE);
     } else if (asyncError != null) {
       fail(asyncError);
@@ -225,18 +229,41 @@ final class PartitionRead implements StreamedRecords {
     } else if (remainingBytes <= 0 && !isResponseEmpty) {
       status = Status.AVAILABLE;
     } else {
-      maxCachedBytes = Math.clamp(remainingBytes, 0, getMaxBytes());
-      nextOffset = replica.readCachedRecords(offset, maxCachedBytes, this::measureEntry);
-      status = nextOffset == Replica.CACHE_MISS ? Status.COLD : Status.AVAILABLE;
-      if (sizeBytes > remainingBytes && !isResponseEmpty) {
+      maxReadBytes = Math.clamp(remainingBytes, 0, getMaxBytes());
+      long endOffset = getRecords().readCachedRecords(offset, maxReadBytes, this::measureEntry);
+      status = endOffset == RecordSource.CACHE_MISS ? Status.COLD : Status.AVAILABLE;
+      if (sizeBytes > maxReadBytes && !isResponseEmpty) {
         sizeBytes = 0;
       }
     }
   }
 
+  /** Adds the selected batches of {@code entry}, and returns whether they reach its end. */
   private boolean measureEntry(Entry entry) {
-    sizeBytes += entry.getRecordsLength();
-    return true;
+    if (isSelectedWhole(entry)) {
+      sizeBytes += entry.getRecordsLength();
+      nextOffset = entry.getEndOffset();
+    } else {
+      ByteBuffer batches = selectBatches(entry);
+      sizeBytes += batches.remaining();
+      nextOffset = BatchSlicer.findEndOffset(batches);
+    }
+    return nextOffset == entry.getEndOffset();
+  }
+
+  private ByteBuffer selectBatches(Entry entry) {
+    return isSelectedWhole(entry)
+        ? entry.sliceRecords()
+        : BatchSlicer.sliceBatches(entry.sliceRecords(), query.fetchOffset(), maxReadBytes);
+  }
+
+  /** Only the first entry of a read can start before the offset or exceed the limit. */
+  private boolean isSelectedWhole(Entry entry) {
+    return entry.getBaseOffset() >= query.fetchOffset() && entry.getRecordsLength() <= maxReadBytes;
+  }
+
+  private RecordSource getRecords() {
+    return requireNonNull(access).getRecords();
   }
 
   private Replica getReplica() {

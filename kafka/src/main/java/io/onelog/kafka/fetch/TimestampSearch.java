@@ -1,7 +1,7 @@
 package io.onelog.kafka.fetch;
 
 import io.onelog.replication.ReadListener;
-import io.onelog.replication.Replica;
+import io.onelog.replication.RecordSource;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.stream.record.RecordReader;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class TimestampSearch implements ReadListener {
   private static final int SCAN_BYTES = 256 << 10;
 
-  private final Replica replica;
+  private final RecordSource source;
   private final RecordReader reader;
   private final long timestampMillis;
   private final Consumer<Result> callback;
@@ -31,20 +31,20 @@ final class TimestampSearch implements ReadListener {
   record Unavailable() implements Result {}
 
   TimestampSearch(
-      Replica replica, RecordReader reader, long timestampMillis, Consumer<Result> callback) {
-    this.replica = replica;
+      RecordSource source, RecordReader reader, long timestampMillis, Consumer<Result> callback) {
+    this.source = source;
     this.reader = reader;
     this.timestampMillis = timestampMillis;
     this.callback = callback;
   }
 
   void start() {
-    replica.findOffsetByTimestamp(
+    source.findOffsetByTimestamp(
         timestampMillis,
         offset -> {
-          if (offset == Replica.OFFSET_UNAVAILABLE) {
+          if (offset == RecordSource.OFFSET_UNAVAILABLE) {
             callback.accept(new Unavailable());
-          } else if (offset == Replica.OFFSET_NOT_FOUND) {
+          } else if (offset == RecordSource.OFFSET_NOT_FOUND) {
             callback.accept(new NotFound());
           } else {
             readEntries(offset, 1);
@@ -71,7 +71,7 @@ final class TimestampSearch implements ReadListener {
   public void onReadCompleted(long nextOffset) {
     if (result != null) {
       callback.accept(result);
-    } else if (nextOffset >= replica.getCommitOffset()) {
+    } else if (nextOffset >= source.getCommitOffset()) {
       callback.accept(new NotFound());
     } else {
       // The first entry's only matching records lie below the log start.
@@ -86,6 +86,6 @@ final class TimestampSearch implements ReadListener {
 
   private void readEntries(long offset, int maxBytes) {
     searchOffset = offset;
-    replica.readRecords(offset, maxBytes, IoClass.HISTORICAL, this);
+    source.readRecords(offset, maxBytes, IoClass.HISTORICAL, this);
   }
 }

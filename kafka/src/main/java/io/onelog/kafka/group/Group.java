@@ -8,7 +8,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.core.Environment;
-import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.GroupMember;
 import io.onelog.metadata.GroupMembership;
@@ -46,7 +45,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>No member learns an assignment before it is saved.
  */
-final class Group {
+final class Group implements CoordinatedGroup {
   /** A client may need a whole session timeout to give up on a silent coordinator. */
   private static final int TAKEOVER_TIMEOUT_COUNT = 2;
 
@@ -70,11 +69,12 @@ final class Group {
   Group(Environment environment, GroupConfig config, MetadataClient client, GroupInfo saved) {
     this.environment = environment;
     this.config = config;
-    this.writer = new GroupWriter(client, saved, this::handleSaveFailure);
+    this.writer =
+        new GroupWriter(client, saved, result -> failRequests(GroupWriter.toError(result)));
     GroupMembership membership = saved.membership();
     generation = membership.generation();
     protocolType = membership.protocolType();
-    protocolName = membership.protocolName();
+    protocolName = saved.hasMembers() ? membership.protocolName() : null;
     leaderId = membership.leaderMemberId();
     for (GroupMember member : membership.members()) {
       members.addMember(Member.fromSaved(member, requireNonNull(protocolName)));
@@ -83,23 +83,25 @@ final class Group {
     extendSessions();
   }
 
-  GroupState getState() {
+  @Override
+  public GroupState getState() {
     return state;
   }
 
-  GroupMembership getMembership() {
+  @Override
+  public GroupMembership getMembership() {
     List<GroupMember> saved =
         members.getMembers().stream().map(member -> member.toSaved(protocolName)).toList();
     return new GroupMembership(generation, protocolType, protocolName, leaderId, saved);
   }
 
-  /** Returns whether this object must be replaced by one loaded from the controller's state. */
-  boolean isStale() {
+  @Override
+  public boolean isStale() {
     return writer.isStale();
   }
 
-  /** Returns whether this object holds nothing that the controller does not. */
-  boolean isUnused() {
+  @Override
+  public boolean isUnused() {
     return members.getIdCount() == 0 && !writer.isSaving();
   }
 
@@ -150,8 +152,8 @@ final class Group {
         : error;
   }
 
-  /** Removes a member. An administrator names a static member by {@code instanceId} alone. */
-  Errors leave(String memberId, @Nullable String instanceId) {
+  @Override
+  public Errors leave(String memberId, @Nullable String instanceId) {
     if (members.redeemId(memberId)) {
       return Errors.NONE;
     }
@@ -169,7 +171,8 @@ final class Group {
   }
 
   /** A commit needs the current generation, or no generation while the group has no members. */
-  Errors checkCommit(OffsetCommitRequestData body) {
+  @Override
+  public Errors checkCommit(OffsetCommitRequestData body) {
     if (body.generationIdOrMemberEpoch() < 0 && state == EMPTY) {
       return Errors.NONE;
     }
@@ -180,8 +183,14 @@ final class Group {
         : error;
   }
 
+  @Override
+  public int getCommitGeneration(OffsetCommitRequestData body) {
+    return body.generationIdOrMemberEpoch();
+  }
+
   /** Expires silent members and ends a rebalance phase whose time is up. */
-  void checkTimeouts() {
+  @Override
+  public void checkTimeouts() {
     long nowNanos = getNowNanos();
     members.expireIssuedIds(nowNanos);
     int expiredCount = members.removeMembers(member -> member.isExpired(nowNanos));
@@ -202,13 +211,14 @@ final class Group {
     }
   }
 
-  /** Restarts every session timeout, after a period in which heartbeats could not arrive here. */
-  void extendSessions() {
+  @Override
+  public void extendSessions() {
     long nowNanos = getNowNanos();
     members.getMembers().forEach(member -> member.renewSession(nowNanos, TAKEOVER_TIMEOUT_COUNT));
   }
 
-  void failRequests(Errors error) {
+  @Override
+  public void failRequests(Errors error) {
     members.getMembers().forEach(member -> member.failRequests(error));
   }
 
@@ -414,11 +424,6 @@ final class Group {
             .setProtocolType(protocolType)
             .setProtocolName(protocolName)
             .setAssignment(member.getAssignment()));
-  }
-
-  private void handleSaveFailure(CommandResult result) {
-    boolean isPermanent = result.status() == CommandResult.Status.LIMIT_EXCEEDED;
-    failRequests(isPermanent ? Errors.GROUP_MAX_SIZE_REACHED : Errors.COORDINATOR_NOT_AVAILABLE);
   }
 
   private long getNowNanos() {

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves DescribeGroups, ListGroups, DeleteGroups and OffsetDelete. */
 final class GroupAdminHandler {
   private static final String CLASSIC_GROUP_TYPE = "classic";
-  private static final String CONSUMER_PROTOCOL_TYPE = "consumer";
+  private static final String CONSUMER_GROUP_TYPE = "consumer";
   private static final String NONEXISTENT_GROUP_STATE = "Dead";
 
   private final GroupCoordinator coordinator;
@@ -79,10 +79,10 @@ final class GroupAdminHandler {
     if (error != Errors.NONE) {
       return result.setErrorCode(errors.recordError(error));
     }
-    if (!coordinator.hasGroup(groupId)) {
+    if (!coordinator.hasGroup(groupId)
+        || !(coordinator.loadGroup(groupId) instanceof Group group)) {
       return result.setGroupState(NONEXISTENT_GROUP_STATE);
     }
-    Group group = coordinator.loadGroup(groupId);
     GroupMembership membership = group.getMembership();
     boolean isStable = group.getState() == GroupState.STABLE;
     for (GroupMember member : membership.members()) {
@@ -106,19 +106,19 @@ final class GroupAdminHandler {
   private void handleListGroups(Request request, ListGroupsRequestData body) {
     ListGroupsResponseData response = new ListGroupsResponseData();
     Predicate<String> stateFilter = createFilter(body.statesFilter());
-    if (createFilter(body.typesFilter()).test(CLASSIC_GROUP_TYPE)) {
-      for (String groupId : coordinator.listGroupIds()) {
-        Group group = coordinator.loadGroup(groupId);
-        if (stateFilter.test(group.getState().getWireName())) {
-          response
-              .groups()
-              .add(
-                  new ListedGroup()
-                      .setGroupId(groupId)
-                      .setProtocolType(group.getMembership().protocolType())
-                      .setGroupState(group.getState().getWireName())
-                      .setGroupType(CLASSIC_GROUP_TYPE));
-        }
+    Predicate<String> typeFilter = createFilter(body.typesFilter());
+    for (String groupId : coordinator.listGroupIds()) {
+      CoordinatedGroup group = coordinator.loadGroup(groupId);
+      String type = group instanceof Group ? CLASSIC_GROUP_TYPE : CONSUMER_GROUP_TYPE;
+      if (stateFilter.test(group.getState().getWireName()) && typeFilter.test(type)) {
+        response
+            .groups()
+            .add(
+                new ListedGroup()
+                    .setGroupId(groupId)
+                    .setProtocolType(group.getMembership().protocolType())
+                    .setGroupState(group.getState().getWireName())
+                    .setGroupType(type));
       }
     }
     request.respond(response);
@@ -189,10 +189,13 @@ final class GroupAdminHandler {
 
   /** Returns the topics that the members consume, or null if their subscriptions are opaque. */
   private @Nullable Set<String> listSubscribedTopics(String groupId) {
+    if (coordinator.loadGroup(groupId) instanceof ConsumerGroup group) {
+      return group.listSubscribedTopics();
+    }
     GroupMembership membership = coordinator.loadGroup(groupId).getMembership();
     Set<String> topics = new HashSet<>();
     for (GroupMember member : membership.members()) {
-      if (!membership.protocolType().equals(CONSUMER_PROTOCOL_TYPE)) {
+      if (!membership.protocolType().equals(ConsumerGroup.PROTOCOL_TYPE)) {
         return null;
       }
       try {

@@ -6,6 +6,9 @@ import java.time.Duration;
  * The limits and timeouts of consumer groups.
  *
  * @param initialRebalanceDelay how long the first rebalance waits after each new member
+ * @param consumerSessionTimeout the session timeout in the consumer protocol, where the server sets
+ *     it
+ * @param consumerHeartbeatInterval the heartbeat interval in the consumer protocol
  * @param maxGroups the number of groups with members on one coordinator
  * @param maxMembers the number of members of a group
  * @param maxSubscriptionBytes the total size of a member's protocol metadata
@@ -15,6 +18,8 @@ public record GroupConfig(
     Duration initialRebalanceDelay,
     Duration minSessionTimeout,
     Duration maxSessionTimeout,
+    Duration consumerSessionTimeout,
+    Duration consumerHeartbeatInterval,
     int maxGroups,
     int maxMembers,
     int maxSubscriptionBytes,
@@ -24,6 +29,8 @@ public record GroupConfig(
           Duration.ofMillis(500),
           Duration.ofSeconds(1),
           Duration.ofMinutes(30),
+          Duration.ofSeconds(45),
+          Duration.ofSeconds(1),
           10_000,
           1_000,
           256 << 10,

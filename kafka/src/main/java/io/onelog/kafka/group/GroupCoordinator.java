@@ -33,10 +33,12 @@ public final class GroupCoordinator {
   /** A longer gap between timeout checks means that this process was paused. */
   private static final Duration MAX_CHECK_GAP = Duration.ofSeconds(1);
 
+  private static final int MAX_GROUP_ID_LENGTH = 1_024;
+
   private final Environment environment;
   private final GroupConfig config;
   private final ClusterView cluster;
-  private final Map<String, Group> groupsById = new LinkedHashMap<>();
+  private final Map<String, CoordinatedGroup> groupsById = new LinkedHashMap<>();
   private final Set<String> refusedGroupIds = new HashSet<>();
   private List<Broker> candidates = List.of();
   private boolean isolated;
@@ -55,6 +57,8 @@ public final class GroupCoordinator {
   /** Registers the handlers of all group APIs. */
   public void registerApis(ApiRegistry registry, ErrorCounter errors) {
     new MembershipHandler(this, config, errors).registerApis(registry);
+    new ConsumerGroupHandler(this, config, cluster, errors, environment.loop().getRandom())
+        .registerApis(registry);
     new OffsetCommitHandler(this, config, cluster, errors).registerApis(registry);
     new OffsetFetchHandler(this, cluster, errors).registerApis(registry);
     new GroupAdminHandler(this, cluster, errors).registerApis(registry);
@@ -73,9 +77,9 @@ public final class GroupCoordinator {
     }
     unloadGroups((_, group) -> group.isStale() || group.isUnused());
     if (wasPaused || !cluster.getClient().isControllerReachable()) {
-      groupsById.values().forEach(Group::extendSessions);
+      groupsById.values().forEach(CoordinatedGroup::extendSessions);
     } else {
-      groupsById.values().forEach(Group::checkTimeouts);
+      groupsById.values().forEach(CoordinatedGroup::checkTimeouts);
     }
   }
 
@@ -88,7 +92,7 @@ public final class GroupCoordinator {
 
   /** Notes that a request for the group was refused for lack of the controller. */
   void recordRefusal(String groupId) {
-    if (isolated && groupId.length() <= MembershipHandler.MAX_GROUP_ID_LENGTH) {
+    if (isolated && isValidGroupId(groupId)) {
       if (refusedGroupIds.size() >= config.maxGroups()) {
         refusedGroupIds.clear();
       }
@@ -107,6 +111,10 @@ public final class GroupCoordinator {
       }
     }
     return best;
+  }
+
+  static boolean isValidGroupId(String groupId) {
+    return !groupId.isEmpty() && groupId.length() <= MAX_GROUP_ID_LENGTH;
   }
 
   boolean isCoordinator(String groupId) {
@@ -136,6 +144,8 @@ public final class GroupCoordinator {
     boolean expelsMember =
         error == Errors.UNKNOWN_MEMBER_ID
             || error == Errors.ILLEGAL_GENERATION
+            || error == Errors.FENCED_MEMBER_EPOCH
+            || error == Errors.STALE_MEMBER_EPOCH
             || error == Errors.FENCED_INSTANCE_ID;
     return expelsMember && !cluster.getClient().isControllerReachable()
         ? Errors.COORDINATOR_NOT_AVAILABLE
@@ -147,28 +157,44 @@ public final class GroupCoordinator {
   }
 
   /** Returns the group, which is empty if it does not exist. This node must be its coordinator. */
-  Group loadGroup(String groupId) {
-    Group group = groupsById.get(groupId);
+  CoordinatedGroup loadGroup(String groupId) {
+    CoordinatedGroup group = groupsById.get(groupId);
     if (group != null && !group.isStale()) {
       return group;
     }
     if (group != null) {
       group.failRequests(Errors.NOT_COORDINATOR);
     }
-    GroupInfo saved = cluster.getClient().getGroups().getGroup(groupId);
-    group =
-        new Group(
-            environment,
-            config,
-            cluster.getClient(),
-            saved == null ? GroupInfo.createEmpty(groupId) : saved);
+    return createGroup(groupId, ConsumerGroup.isConsumerGroup(getSavedGroup(groupId).membership()));
+  }
+
+  /** Returns the group as {@code type}, or null while it has members of the other protocol. */
+  <T extends CoordinatedGroup> @Nullable T loadGroup(String groupId, Class<T> type) {
+    CoordinatedGroup group = loadGroup(groupId);
+    if (!type.isInstance(group) && group.isUnused()) {
+      group = createGroup(groupId, type == ConsumerGroup.class);
+    }
+    return type.isInstance(group) ? type.cast(group) : null;
+  }
+
+  private CoordinatedGroup createGroup(String groupId, boolean isConsumerGroup) {
+    GroupInfo saved = getSavedGroup(groupId);
+    CoordinatedGroup group =
+        isConsumerGroup
+            ? new ConsumerGroup(environment, config, cluster.getClient(), saved)
+            : new Group(environment, config, cluster.getClient(), saved);
     groupsById.put(groupId, group);
     return group;
   }
 
+  private GroupInfo getSavedGroup(String groupId) {
+    GroupInfo saved = cluster.getClient().getGroups().getGroup(groupId);
+    return saved == null ? GroupInfo.createEmpty(groupId) : saved;
+  }
+
   /** Returns whether the group is saved or is forming its first generation here. */
   boolean hasGroup(String groupId) {
-    Group group = groupsById.get(groupId);
+    CoordinatedGroup group = groupsById.get(groupId);
     return cluster.getClient().getGroups().getGroup(groupId) != null
         || (group != null && group.getState() != GroupState.EMPTY);
   }
@@ -194,10 +220,10 @@ public final class GroupCoordinator {
     }
   }
 
-  private void unloadGroups(BiPredicate<String, Group> condition) {
-    Iterator<Map.Entry<String, Group>> entries = groupsById.entrySet().iterator();
+  private void unloadGroups(BiPredicate<String, CoordinatedGroup> condition) {
+    Iterator<Map.Entry<String, CoordinatedGroup>> entries = groupsById.entrySet().iterator();
     while (entries.hasNext()) {
-      Map.Entry<String, Group> entry = entries.next();
+      Map.Entry<String, CoordinatedGroup> entry = entries.next();
       if (condition.test(entry.getKey(), entry.getValue())) {
         entry.getValue().failRequests(Errors.NOT_COORDINATOR);
         entries.remove();

@@ -1,10 +1,11 @@
 package io.onelog.kafka.group;
 
-/** The phases of a group. {@link Group} shows the transitions. */
+/** The phases of a group. {@link Group} shows the transitions of a classic one. */
 enum GroupState {
   EMPTY("Empty"),
   PREPARING_REBALANCE("PreparingRebalance"),
   COMPLETING_REBALANCE("CompletingRebalance"),
+  RECONCILING("Reconciling"),
   STABLE("Stable");
 
   private final String wireName;

@@ -8,6 +8,7 @@ import io.onelog.metadata.MetadataClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,13 @@ final class GroupWriter {
     queuedMembership = membership;
     queuedCallbacks.add(onSaved);
     submitQueuedMembership();
+  }
+
+  /** Returns the error for the requests that waited for a failed save. */
+  static Errors toError(CommandResult failure) {
+    return failure.status() == CommandResult.Status.LIMIT_EXCEEDED
+        ? Errors.GROUP_MAX_SIZE_REACHED
+        : Errors.COORDINATOR_NOT_AVAILABLE;
   }
 
   boolean isSaving() {

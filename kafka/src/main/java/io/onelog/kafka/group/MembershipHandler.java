@@ -25,7 +25,6 @@ final class MembershipHandler {
   private static final byte GROUP_KEY_TYPE = 0;
   private static final int FIRST_VERSION_WITH_KEY_LIST = 4;
   private static final int FIRST_VERSION_WITH_MEMBER_LIST = 3;
-  static final int MAX_GROUP_ID_LENGTH = 1_024;
 
   private final GroupCoordinator coordinator;
   private final GroupConfig config;
@@ -90,15 +89,16 @@ final class MembershipHandler {
               request.respond(response);
             });
     Errors error = checkJoin(body);
-    if (error == Errors.NONE) {
-      coordinator.loadGroup(body.groupId()).join(attempt);
+    Group group = error == Errors.NONE ? coordinator.loadGroup(body.groupId(), Group.class) : null;
+    if (group != null) {
+      group.join(attempt);
     } else {
-      attempt.refuse(error);
+      attempt.refuse(error == Errors.NONE ? Errors.INCONSISTENT_GROUP_PROTOCOL : error);
     }
   }
 
   private Errors checkJoin(JoinGroupRequestData body) {
-    if (body.groupId().isEmpty() || body.groupId().length() > MAX_GROUP_ID_LENGTH) {
+    if (!GroupCoordinator.isValidGroupId(body.groupId())) {
       return Errors.INVALID_GROUP_ID;
     }
     if (body.sessionTimeoutMs() < config.minSessionTimeout().toMillis()
@@ -125,9 +125,10 @@ final class MembershipHandler {
           request.respond(response);
         };
     Errors error = coordinator.checkWritable(body.groupId());
-    if (error == Errors.NONE) {
-      coordinator.loadGroup(body.groupId()).sync(body, callback);
+    if (error == Errors.NONE && coordinator.loadGroup(body.groupId()) instanceof Group group) {
+      group.sync(body, callback);
     } else {
+      error = error == Errors.NONE ? Errors.UNKNOWN_MEMBER_ID : error;
       callback.accept(new SyncGroupResponseData().setErrorCode(error.code()));
     }
   }
@@ -135,7 +136,11 @@ final class MembershipHandler {
   private void handleHeartbeat(Request request, HeartbeatRequestData body) {
     Errors error = coordinator.checkReadable(body.groupId());
     if (error == Errors.NONE) {
-      error = coordinator.maskUnprovenError(coordinator.loadGroup(body.groupId()).heartbeat(body));
+      error =
+          coordinator.maskUnprovenError(
+              coordinator.loadGroup(body.groupId()) instanceof Group group
+                  ? group.heartbeat(body)
+                  : Errors.UNKNOWN_MEMBER_ID);
     }
     request.respond(new HeartbeatResponseData().setErrorCode(errors.recordError(error)));
   }
@@ -144,7 +149,7 @@ final class MembershipHandler {
     LeaveGroupResponseData response = new LeaveGroupResponseData();
     Errors error = coordinator.checkWritable(body.groupId());
     if (error == Errors.NONE) {
-      Group group = coordinator.loadGroup(body.groupId());
+      CoordinatedGroup group = coordinator.loadGroup(body.groupId());
       if (request.getVersion() < FIRST_VERSION_WITH_MEMBER_LIST) {
         error = group.leave(body.memberId(), null);
       }

@@ -40,7 +40,7 @@ final class OffsetCommitHandler {
   }
 
   void registerApis(ApiRegistry registry) {
-    registry.register(OffsetCommitRequestData.class, 8, ApiKeys.OFFSET_COMMIT, this::handleCommit);
+    registry.register(OffsetCommitRequestData.class, 9, ApiKeys.OFFSET_COMMIT, this::handleCommit);
   }
 
   private void handleCommit(Request request, OffsetCommitRequestData body) {
@@ -92,15 +92,18 @@ final class OffsetCommitHandler {
       callback.accept(error);
       return;
     }
+    CoordinatedGroup group = coordinator.loadGroup(body.groupId());
     Command commit =
-        new Command.CommitOffsets(body.groupId(), body.generationIdOrMemberEpoch(), offsets);
-    cluster.getClient().submit(commit, result -> callback.accept(toError(result)));
+        new Command.CommitOffsets(body.groupId(), group.getCommitGeneration(body), offsets);
+    cluster.getClient().submit(commit, result -> callback.accept(toError(result, group)));
   }
 
-  private static Errors toError(CommandResult result) {
+  private static Errors toError(CommandResult result, CoordinatedGroup group) {
     return switch (result.status()) {
       case OK -> Errors.NONE;
-      case CONFLICT -> Errors.ILLEGAL_GENERATION;
+      // The epoch of a consumer group may rise without affecting the member, which should retry.
+      case CONFLICT ->
+          group instanceof Group ? Errors.ILLEGAL_GENERATION : Errors.COORDINATOR_LOAD_IN_PROGRESS;
       case INVALID_NAME -> Errors.INVALID_GROUP_ID;
       case LIMIT_EXCEEDED -> Errors.INVALID_COMMIT_OFFSET_SIZE;
       default -> Errors.COORDINATOR_NOT_AVAILABLE;

@@ -49,7 +49,7 @@ final class OffsetFetchHandler {
   }
 
   void registerApis(ApiRegistry registry) {
-    registry.register(OffsetFetchRequestData.class, 8, ApiKeys.OFFSET_FETCH, this::handleFetch);
+    registry.register(OffsetFetchRequestData.class, 9, ApiKeys.OFFSET_FETCH, this::handleFetch);
   }
 
   private void handleFetch(Request request, OffsetFetchRequestData body) {

@@ -3,6 +3,7 @@ package io.onelog.kafka.protocol;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -25,6 +26,7 @@ final class ClientConnection implements ConnectionHandler {
   private static final int API_VERSION_OFFSET = 2;
   private static final int CORRELATION_ID_OFFSET = 4;
   private static final int MIN_REQUEST_BYTES = 8;
+  private static final long RATE_WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final ConnectionAcceptor acceptor;
   private final Connection socket;
@@ -32,6 +34,13 @@ final class ClientConnection implements ConnectionHandler {
   private final ClientState clientState = new ClientState();
   private final Deque<Request> startedRequests = new ArrayDeque<>();
   private long lastActivityNanos;
+  private long stalledSinceNanos;
+  private long receivedBytes;
+  private long requestBytes;
+  private long chargedBytes;
+  private long rateWindowEndNanos;
+  private int rateWindowRequestCount;
+  private boolean throttled;
   private boolean paused;
   private boolean nextIsProduce;
   private boolean closed;
@@ -45,6 +54,12 @@ final class ClientConnection implements ConnectionHandler {
 
   @Override
   public void onData(ByteBuffer data) {
+    startRequests(data);
+    receivedBytes = data.remaining();
+    updateMemory();
+  }
+
+  private void startRequests(ByteBuffer data) {
     while (!closed && data.remaining() >= Integer.BYTES) {
       int size = data.getInt(data.position());
       if (size < MIN_REQUEST_BYTES || size > limits.maxRequestBytes()) {
@@ -72,6 +87,7 @@ final class ClientConnection implements ConnectionHandler {
 
   @Override
   public void onDrained() {
+    measureMemory();
     resumeIfPossible();
   }
 
@@ -89,16 +105,39 @@ final class ClientConnection implements ConnectionHandler {
     return clientState;
   }
 
+  int getResponseAllowanceBytes() {
+    return acceptor.getMemory().getResponseAllowanceBytes();
+  }
+
+  /** Charges the memory that this connection holds now to the node's budget. */
+  void measureMemory() {
+    long bytes = closed ? 0 : receivedBytes + requestBytes + socket.getQueuedBytes();
+    if (chargedBytes == 0) {
+      stalledSinceNanos = acceptor.getMonotonicNanos();
+    }
+    acceptor.getMemory().addUsage(bytes - chargedBytes);
+    chargedBytes = bytes;
+  }
+
+  /** Returns the charged bytes times the time since they were zero or a request completed. */
+  double getStalledByteNanos() {
+    return chargedBytes
+        * (1.0 + acceptor.getMonotonicNanos() - Math.max(stalledSinceNanos, lastActivityNanos));
+  }
+
   void writeCompletedResponses() {
     while (!startedRequests.isEmpty() && startedRequests.getFirst().isCompleted()) {
+      Request request = startedRequests.removeFirst();
+      requestBytes -= request.getMemoryBytes();
       try {
-        startedRequests.removeFirst().writeResponse(socket);
+        request.writeResponse(socket);
       } catch (RuntimeException e) { // A value that the request's version cannot represent.
         close(CloseReason.UNENCODABLE_RESPONSE, e.toString());
       }
       lastActivityNanos = acceptor.getMonotonicNanos();
     }
     resumeIfPossible();
+    updateMemory();
   }
 
   void closeIfIdle(long nowNanos) {
@@ -111,6 +150,9 @@ final class ClientConnection implements ConnectionHandler {
   void close(CloseReason reason, String detail) {
     if (!closed) {
       acceptor.recordClose(socket, reason, detail);
+      if (reason == CloseReason.MEMORY_LIMIT) {
+        socket.abort();
+      }
       close();
     }
   }
@@ -120,15 +162,39 @@ final class ClientConnection implements ConnectionHandler {
     socket.close();
   }
 
+  /** The limit is enforced in a task of its own, because a close cancels other requests. */
+  private void updateMemory() {
+    measureMemory();
+    acceptor.checkMemory();
+  }
+
+  private void countRequest() {
+    long nowNanos = acceptor.getMonotonicNanos();
+    if (nowNanos >= rateWindowEndNanos) {
+      rateWindowEndNanos = nowNanos + RATE_WINDOW_NANOS;
+      rateWindowRequestCount = 0;
+    }
+    if (++rateWindowRequestCount >= limits.maxRequestsPerSecond()) {
+      throttled = true;
+      acceptor.throttleConnection(
+          rateWindowEndNanos - nowNanos,
+          () -> {
+            throttled = false;
+            resumeIfPossible();
+          });
+    }
+  }
+
   private void abandonRequests() {
     closed = true;
+    measureMemory();
     while (!startedRequests.isEmpty()) {
       startedRequests.removeFirst().notifyClosed();
     }
   }
 
   private boolean canStartNextRequest() {
-    if (socket.getQueuedBytes() > limits.maxQueuedResponseBytes()) {
+    if (throttled || socket.getQueuedBytes() > limits.maxQueuedResponseBytes()) {
       return false;
     }
     return startedRequests.isEmpty()
@@ -147,6 +213,9 @@ final class ClientConnection implements ConnectionHandler {
   private void startRequest(ByteBuffer frame) {
     short apiId = frame.getShort(0);
     short version = frame.getShort(API_VERSION_OFFSET);
+    if (apiId != ApiKeys.PRODUCE.id && apiId != ApiKeys.FETCH.id) {
+      countRequest();
+    }
     ApiRegistry.Api<?> api = acceptor.getRegistry().findApi(apiId);
     if (api == null || !api.supportsVersion(version)) {
       refuseUnsupported(apiId, version, frame.getInt(CORRELATION_ID_OFFSET));
@@ -154,15 +223,19 @@ final class ClientConnection implements ConnectionHandler {
     }
     RequestHeaderData header;
     ApiMessage body = api.key().messageType.newRequest();
+    RequestReader reader = new RequestReader(frame, limits.maxRequestFields());
     try {
-      RequestReader reader = new RequestReader(frame, limits.maxRequestFields());
       header = new RequestHeaderData(reader, api.key().requestHeaderVersion(version));
       body.read(reader, version);
     } catch (RuntimeException e) { // The codec reports invalid input as plain RuntimeException.
       close(CloseReason.MALFORMED_REQUEST, api.key() + " v" + version + ": " + e);
       return;
     }
-    Request request = new Request(this, header);
+    // The batches of a Produce request are borrowed; other requests copy their bytes.
+    Request request =
+        new Request(
+            this, header, reader.estimateObjectBytes() + (nextIsProduce ? 0 : frame.limit()));
+    requestBytes += request.getMemoryBytes();
     startedRequests.addLast(request);
     acceptor.recordRequest(api.key());
     api.handleRequest(request, body);

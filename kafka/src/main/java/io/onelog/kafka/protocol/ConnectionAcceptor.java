@@ -27,7 +27,9 @@ public final class ConnectionAcceptor {
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
   private final Map<ApiKeys, Counter> requestCounters = new EnumMap<>(ApiKeys.class);
   private final Cancellable idleTimer;
+  private final MemoryBudget memory;
   private long earliestLogNanos;
+  private boolean memoryCheckQueued;
 
   public ConnectionAcceptor(
       Environment environment, ConnectionLimits limits, ApiRegistry registry) {
@@ -35,6 +37,10 @@ public final class ConnectionAcceptor {
     this.limits = limits;
     this.registry = registry;
     environment.metrics().gauge("onelog.kafka.connections", connections, Set::size);
+    this.memory = new MemoryBudget(limits.maxMemoryBytes(), connections);
+    environment
+        .metrics()
+        .gauge("onelog.kafka.connections.memory.bytes", memory, MemoryBudget::getUsedBytes);
     this.idleTimer =
         environment
             .loop()
@@ -62,6 +68,29 @@ public final class ConnectionAcceptor {
 
   ApiRegistry getRegistry() {
     return registry;
+  }
+
+  MemoryBudget getMemory() {
+    return memory;
+  }
+
+  void checkMemory() {
+    if (memory.isExceeded() && !memoryCheckQueued) {
+      memoryCheckQueued = true;
+      environment
+          .loop()
+          .execute(
+              () -> {
+                memoryCheckQueued = false;
+                memory.enforceLimit();
+              });
+    }
+  }
+
+  /** Runs {@code action} after {@code delayNanos}, and counts the delay. */
+  void throttleConnection(long delayNanos, Runnable action) {
+    environment.metrics().counter("onelog.kafka.connections.throttled").increment();
+    environment.loop().schedule(Duration.ofNanos(delayNanos), action);
   }
 
   long getMonotonicNanos() {

@@ -11,6 +11,8 @@ import java.time.Duration;
  *     string counted as ten
  * @param maxPipelinedProduces the number of Produce requests in progress on a connection
  * @param maxQueuedResponseBytes the unsent bytes above which a connection starts no request
+ * @param maxMemoryBytes the received bytes, decoded requests and unsent bytes of all connections
+ * @param maxRequestsPerSecond the rate of requests other than Produce and Fetch on a connection
  * @param idleTimeout how long a connection may go without starting or completing a request
  */
 public record ConnectionLimits(
@@ -19,7 +21,10 @@ public record ConnectionLimits(
     int maxRequestFields,
     int maxPipelinedProduces,
     int maxQueuedResponseBytes,
+    long maxMemoryBytes,
+    int maxRequestsPerSecond,
     Duration idleTimeout) {
   public static final ConnectionLimits DEFAULT =
-      new ConnectionLimits(4_096, 16 << 20, 100_000, 256, 256 << 10, Duration.ofMinutes(10));
+      new ConnectionLimits(
+          4_096, 16 << 20, 100_000, 256, 256 << 10, 128 << 20, 2_000, Duration.ofMinutes(10));
 }

@@ -13,11 +13,13 @@ import org.jspecify.annotations.Nullable;
 public final class Request {
   private final ClientConnection connection;
   private final RequestHeaderData header;
+  private final int memoryBytes;
   private @Nullable ApiMessage response;
   private @Nullable Runnable closeListener;
   private boolean completed;
 
-  Request(ClientConnection connection, RequestHeaderData header) {
+  Request(ClientConnection connection, RequestHeaderData header, int memoryBytes) {
+    this.memoryBytes = memoryBytes;
     this.connection = connection;
     this.header = header;
   }
@@ -36,6 +38,11 @@ public final class Request {
 
   public ClientState getClientState() {
     return connection.getClientState();
+  }
+
+  /** Returns the size of a response that the node's memory budget can afford at present. */
+  public int getResponseAllowanceBytes() {
+    return connection.getResponseAllowanceBytes();
   }
 
   /** Runs {@code listener} if the connection closes before this request is completed. */
@@ -62,6 +69,10 @@ public final class Request {
   /** Closes the connection, which is the only way to report an error when there is no response. */
   public void closeConnection(String detail) {
     connection.close(CloseReason.FAILED_UNACKNOWLEDGED_PRODUCE, detail);
+  }
+
+  int getMemoryBytes() {
+    return memoryBytes;
   }
 
   boolean isCompleted() {

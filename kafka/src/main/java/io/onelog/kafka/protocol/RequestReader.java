@@ -18,12 +18,19 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 final class RequestReader extends ByteBufferAccessor {
   private static final int FIELDS_PER_STRING = 10;
 
+  private static final int BYTES_PER_FIELD = 50;
+
   private final int maxFieldCount;
   private int fieldCount;
 
   RequestReader(ByteBuffer frame, int maxFieldCount) {
     super(frame);
     this.maxFieldCount = maxFieldCount;
+  }
+
+  /** Estimates the memory of the objects decoded so far, without the contents of their arrays. */
+  int estimateObjectBytes() {
+    return fieldCount * BYTES_PER_FIELD;
   }
 
   @Override

@@ -5,12 +5,17 @@ import static io.onelog.kafka.testing.Requests.METADATA_VERSION;
 import static io.onelog.kafka.testing.Requests.assertError;
 import static io.onelog.kafka.testing.Requests.describeTopic;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
 
+import io.onelog.kafka.KafkaConfig;
+import io.onelog.kafka.cluster.TopicDefaults;
 import io.onelog.kafka.testing.KafkaCluster;
+import io.onelog.kafka.testing.Requests;
 import io.onelog.kafka.testing.WireClient;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
@@ -24,13 +29,14 @@ import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
-import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterableConfig;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,8 +78,10 @@ class TopicAdministrationTest {
 
   @ParameterizedTest
   @CsvSource({
-    "cleanup.policy, compact, only cleanup.policy=delete",
-    "segment.bytes, 1000, does not support the topic setting 'segment.bytes'",
+    "cleanup.policy, shred, cleanup.policy must be",
+    "segment.bytes, 1000, segment.bytes must be an integer of at least 1048576",
+    "min.cleanable.dirty.ratio, NaN, a number from 0 to 1",
+    "flush.ms, 1000, does not support the topic setting 'flush.ms'",
     "retention.ms, soon, retention.ms must be",
     "retention.bytes, -2, retention.bytes must be",
     "retention.delete.unread, yes, true or false",
@@ -107,25 +115,88 @@ class TopicAdministrationTest {
     assertError(alterSetting("retention.ms", "60000"), Errors.NONE);
     assertError(alterSetting("mqtt.topic.template", "other/{key}"), Errors.INVALID_CONFIG);
 
-    DescribeConfigsResource resource =
-        new DescribeConfigsResource().setResourceType(TOPIC_RESOURCE).setResourceName(TOPIC);
-    DescribeConfigsResponseData response =
-        admin.call(new DescribeConfigsRequestData().setResources(List.of(resource)), 4);
-    assertThat(response.results().getFirst().configs())
-        .extracting(DescribeConfigsResourceResult::name, DescribeConfigsResourceResult::value)
-        .contains(
-            tuple("retention.ms", "60000"),
-            tuple("mqtt.topic.template", "devices/{key}/readings/#"));
+    assertError(alterSetting("cleanup.policy", "compact"), Errors.INVALID_CONFIG);
+
+    assertThat(describeSettings())
+        .contains("retention.ms=60000", "mqtt.topic.template=devices/{key}/readings/#");
   }
 
   @Test
-  void shouldRefuseToAddPartitions() {
+  void shouldApplyConcurrentAlterationsOfDifferentSettings() {
+    List<String> keys = List.of("retention.ms", "retention.bytes", "delete.retention.ms");
+    List<WireClient> clients = List.of(cluster.connect(0), cluster.connect(1), cluster.connect(2));
+    List<WireClient.Call<IncrementalAlterConfigsResponseData>> calls = new ArrayList<>();
+    for (int index = 0; index < keys.size(); index++) {
+      calls.add(clients.get(index).send(createAlteration(keys.get(index), "77"), 1));
+    }
+
+    calls.forEach(
+        call -> assertError(call.awaitResponse().responses().getFirst().errorCode(), Errors.NONE));
+
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(describeSettings())
+        .contains("retention.ms=77", "retention.bytes=77", "delete.retention.ms=77");
+  }
+
+  @Test
+  void shouldResetChangeableSettingsThatAlterConfigsOmits() {
+    assertError(alterSetting("retention.bytes", "77"), Errors.NONE);
+    var resource =
+        new AlterConfigsRequestData.AlterConfigsResource()
+            .setResourceType(TOPIC_RESOURCE)
+            .setResourceName(TOPIC);
+    resource
+        .configs()
+        .add(new AlterConfigsRequestData.AlterableConfig().setName("retention.ms").setValue("5"));
+    AlterConfigsRequestData request = new AlterConfigsRequestData();
+    request.resources().add(resource);
+
+    admin.call(request, 2);
+
+    assertThat(describeSettings())
+        .contains(
+            "retention.ms=5", "retention.bytes=-1", "mqtt.topic.template=devices/{key}/readings/#");
+  }
+
+  @Test
+  void shouldCreateNamedTopicOnlyIfNodeAndClientAllowIt() {
+    assertError(describeTopic(admin, NAME).errorCode(), Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    WireClient client =
+        new KafkaCluster(KafkaConfig.DEFAULT.withTopics(new TopicDefaults(5, true, true)))
+            .connect(0);
+
+    MetadataResponseData response =
+        client.call(
+            Requests.createMetadata(NAME).setAllowAutoTopicCreation(false), METADATA_VERSION);
+
+    assertError(response.topics().find(NAME).errorCode(), Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    assertThat(describeTopic(client, NAME).partitions()).hasSize(5);
+    assertError(describeTopic(client, "a/b").errorCode(), Errors.INVALID_TOPIC_EXCEPTION);
+  }
+
+  @Test
+  void shouldAddPartitionsOnlyToTopicWithoutMqttTopics() {
+    CreatableTopic topic = describeNewTopic();
+    topic.configs().add(new CreatableTopicConfig().setName("mqtt.topic.template").setValue("none"));
+    createTopic(topic, false);
+
+    assertError(addPartitions(TOPIC, 100), Errors.POLICY_VIOLATION);
+    assertError(addPartitions(NAME, 2), Errors.INVALID_PARTITIONS);
+    assertError(addPartitions(NAME, 5), Errors.NONE);
+
+    ProduceRequestData produce = Requests.createProduce(4, Requests.createBatch("a"));
+    produce.topicData().iterator().next().setName(NAME);
+    ProduceResponseData response =
+        cluster
+            .connect(describeTopic(admin, NAME).partitions().get(4).leaderId())
+            .call(produce, Requests.PRODUCE_VERSION);
+    assertError(Requests.getResult(response).errorCode(), Errors.NONE);
+  }
+
+  private short addPartitions(String name, int count) {
     CreatePartitionsRequestData request = new CreatePartitionsRequestData();
-    request.topics().add(new CreatePartitionsTopic().setName(TOPIC).setCount(100));
-
-    CreatePartitionsResponseData response = admin.call(request, 3);
-
-    assertError(response.results().getFirst().errorCode(), Errors.POLICY_VIOLATION);
+    request.topics().add(new CreatePartitionsTopic().setName(name).setCount(count));
+    return admin.<CreatePartitionsResponseData>call(request, 3).results().getFirst().errorCode();
   }
 
   private static CreatableTopic describeNewTopic() {
@@ -138,7 +209,25 @@ class TopicAdministrationTest {
     return admin.<CreateTopicsResponseData>call(request, 7).topics().find(NAME);
   }
 
+  private List<String> describeSettings() {
+    DescribeConfigsResource resource =
+        new DescribeConfigsResource().setResourceType(TOPIC_RESOURCE).setResourceName(TOPIC);
+    DescribeConfigsResponseData response =
+        admin.call(new DescribeConfigsRequestData().setResources(List.of(resource)), 4);
+    return response.results().getFirst().configs().stream()
+        .map(entry -> entry.name() + "=" + entry.value())
+        .toList();
+  }
+
   private short alterSetting(String key, String value) {
+    return admin
+        .<IncrementalAlterConfigsResponseData>call(createAlteration(key, value), 1)
+        .responses()
+        .getFirst()
+        .errorCode();
+  }
+
+  private static IncrementalAlterConfigsRequestData createAlteration(String key, String value) {
     IncrementalAlterConfigsRequestData.AlterConfigsResource resource =
         new IncrementalAlterConfigsRequestData.AlterConfigsResource()
             .setResourceType(TOPIC_RESOURCE)
@@ -146,10 +235,6 @@ class TopicAdministrationTest {
     resource.configs().add(new AlterableConfig().setName(key).setValue(value));
     IncrementalAlterConfigsRequestData request = new IncrementalAlterConfigsRequestData();
     request.resources().add(resource);
-    return admin
-        .<IncrementalAlterConfigsResponseData>call(request, 1)
-        .responses()
-        .getFirst()
-        .errorCode();
+    return request;
   }
 }

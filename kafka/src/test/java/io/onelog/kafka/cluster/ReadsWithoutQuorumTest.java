@@ -42,6 +42,19 @@ class ReadsWithoutQuorumTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
+  void shouldNotNameDeadLeaderBeforeControllerTimeout(int nodeId) {
+    WireClient survivor = cluster.connect(nodeId);
+    shard.replicas().stream().filter(id -> id != nodeId).forEach(cluster::crashNode);
+    cluster.runFor(Duration.ofMillis(20));
+
+    assertThat(describeTopic(survivor, TOPIC).partitions())
+        .allMatch(
+            partition ->
+                partition.leaderId() == nodeId || partition.leaderId() == ShardInfo.NO_NODE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
   void shouldServeCommittedRecordsInTheLastKnownEpoch(int replicaIndex) {
     WireClient survivor = keepOnlyReplica(replicaIndex);
 

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.testing.KafkaCluster;
+import io.onelog.kafka.testing.Requests;
 import io.onelog.kafka.testing.WireClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,7 +90,7 @@ class FetchHandlerTest {
   }
 
   @Test
-  void shouldNotPaceBacklogAndShouldExceedLimitsForTheFirstEntry() {
+  void shouldNotPaceBacklogAndShouldExceedLimitsForTheFirstBatch() {
     appendValues(producer, "a", "b");
     appendValues(producer, "c", "d");
     assertThat(getValues(fetch(consumer, createFetch(0, LONG_WAIT_MS).setMaxBytes(1))))
@@ -100,6 +101,24 @@ class FetchHandlerTest {
     cluster.runFor(HALF_PACING_INTERVAL);
 
     assertThat(poll.isDone()).isTrue();
+  }
+
+  @Test
+  void shouldCutEntryToTheRequestedOffsetAndSize() {
+    // The pipelined batches after the first share one entry.
+    IntStream.range(0, 10)
+        .mapToObj(
+            index ->
+                producer.send(
+                    Requests.createProduce(0, Requests.createBatch("v" + index)),
+                    Requests.PRODUCE_VERSION))
+        .toList()
+        .forEach(WireClient.Call::awaitResponse);
+    FetchRequestData request = createFetch(4, 0);
+    getQuery(request).setPartitionMaxBytes(3 * Requests.createBatch("v0").sizeInBytes() + 1);
+
+    assertThat(getValues(fetch(consumer, request))).containsExactly("v4", "v5", "v6");
+    assertThat(getValues(fetch(consumer, request.setMaxBytes(1)))).containsExactly("v4");
   }
 
   @Test

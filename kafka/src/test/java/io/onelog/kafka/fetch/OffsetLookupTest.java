@@ -43,7 +43,8 @@ class OffsetLookupTest {
     "250, 1, 300",
     "301, 4, 500",
     "500, 4, 500",
-    "501, -1, -1"
+    "501, -1, -1",
+    "-3, 4, 500"
   })
   void shouldFindFirstRecordAtOrAfterTimestamp(
       long timestamp, long expectedOffset, long expectedTimestamp) {
@@ -55,6 +56,15 @@ class OffsetLookupTest {
     assertError(result.errorCode(), Errors.NONE);
     assertThat(result.offset()).isEqualTo(expectedOffset);
     assertThat(result.timestamp()).isEqualTo(expectedTimestamp);
+  }
+
+  @Test
+  void shouldFindFirstRecordWithGreatestTimestamp() {
+    assertThat(listOffset(leader, -3).offset()).isEqualTo(-1);
+    appendTimestamps(7, 1_000_000_007, 5);
+    appendTimestamps(1_000_000_006, 1_000_000_007);
+
+    assertThat(listOffset(leader, -3).offset()).isEqualTo(1);
   }
 
   @Test

@@ -40,7 +40,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ClientConnectionTest {
   private static final ConnectionLimits LIMITS =
-      new ConnectionLimits(4, 64 << 10, 1_000, 4, 1 << 10, Duration.ofMinutes(1));
+      new ConnectionLimits(4, 64 << 10, 1_000, 4, 1 << 10, 120 << 10, 100, Duration.ofMinutes(1));
 
   private final KafkaCluster cluster = new KafkaCluster(LIMITS);
   private final WireClient client = cluster.connect(0);
@@ -158,6 +158,31 @@ class ClientConnectionTest {
     assertThat(cluster.getCount(leaderId, "onelog.kafka.requests", "api", "Fetch")).isLessThan(100);
     leader.setReadEnabled(true);
     assertThat(getValues(getResult(fetches.getLast().awaitResponse()))).hasSize(1);
+  }
+
+  @Test
+  void shouldCloseTheLongestStalledConnectionWhenMemoryIsExhausted() {
+    List<WireClient> stalled = List.of(cluster.connect(0), cluster.connect(0), cluster.connect(0));
+    for (WireClient sender : stalled) {
+      sender.sendBytes(ByteBuffer.allocate(50 << 10).putInt(0, LIMITS.maxRequestBytes()));
+      cluster.runFor(Duration.ofMillis(100));
+    }
+
+    assertClosed(stalled.getFirst(), "memory_limit");
+    assertThat(stalled.subList(1, 3)).noneMatch(WireClient::isClosed);
+    assertError(describeTopic(client, TOPIC).errorCode(), Errors.NONE);
+  }
+
+  @Test
+  void shouldDelayRequestsAboveTheRateLimit() {
+    List<WireClient.Call<MetadataResponseData>> calls = new ArrayList<>();
+    for (int count = 0; count < 3 * LIMITS.maxRequestsPerSecond(); count++) {
+      calls.add(client.send(createMetadata(TOPIC), 12));
+    }
+    cluster.runFor(Duration.ofMillis(900));
+
+    assertThat(calls).filteredOn(WireClient.Call::isDone).hasSize(LIMITS.maxRequestsPerSecond());
+    assertThat(calls.getLast().awaitResponse().topics()).hasSize(1);
   }
 
   private void assertClosed(WireClient connection, String reason) {

@@ -20,6 +20,9 @@ import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
 import io.onelog.replication.testing.SimulatedReplicationCluster.StorageNode;
 import io.onelog.stream.StreamService;
 import io.onelog.stream.StreamServiceConfig;
+import io.onelog.stream.client.PublishConfig;
+import io.onelog.stream.compaction.CompactionConfig;
+import io.onelog.stream.shard.ShardConfig;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
 import java.time.Duration;
@@ -55,6 +58,10 @@ public final class KafkaCluster {
 
   public KafkaCluster(ConnectionLimits limits) {
     this(OPTIONS, KafkaConfig.DEFAULT.withConnections(limits));
+  }
+
+  public KafkaCluster(KafkaConfig config) {
+    this(OPTIONS, config);
   }
 
   private KafkaCluster(Options options, KafkaConfig config) {
@@ -98,6 +105,10 @@ public final class KafkaCluster {
     return nodes.getNode(nodeId).process();
   }
 
+  public SimulatedReplicationCluster getNodes() {
+    return nodes;
+  }
+
   public void crashNode(int nodeId) {
     getProcess(nodeId).crash();
   }
@@ -133,7 +144,10 @@ public final class KafkaCluster {
     StreamService streams =
         new StreamService(
             environment,
-            StreamServiceConfig.DEFAULT,
+            new StreamServiceConfig(
+                ShardConfig.DEFAULT,
+                PublishConfig.DEFAULT,
+                new CompactionConfig(2 << 10, 16 << 10)),
             node.messenger(),
             node.metadataClient(),
             node.replication(),

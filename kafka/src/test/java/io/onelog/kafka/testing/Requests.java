@@ -118,7 +118,7 @@ public final class Requests {
   }
 
   public static ListOffsetsPartitionResponse listOffset(WireClient client, long timestamp) {
-    ListOffsetsResponseData response = client.call(createListOffsets(timestamp), 6);
+    ListOffsetsResponseData response = client.call(createListOffsets(timestamp), 7);
     return response.topics().getFirst().partitions().getFirst();
   }
 

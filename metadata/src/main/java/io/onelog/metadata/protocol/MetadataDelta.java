@@ -18,7 +18,7 @@ import java.util.TreeMap;
  * The difference between two {@link ClusterMetadata} images. Nodes are never removed.
  *
  * @param nodes the new and changed nodes
- * @param streams the new streams, and those whose settings changed
+ * @param streams the new streams, and those whose settings or shard count changed
  * @param shards the changed shards of the other streams
  */
 public record MetadataDelta(
@@ -37,7 +37,9 @@ public record MetadataDelta(
     Map<ShardId, ShardInfo> shards = new LinkedHashMap<>();
     for (StreamInfo stream : target.getStreams()) {
       StreamInfo previous = base.getStream(stream.id());
-      if (previous == null || !previous.config().equals(stream.config())) {
+      if (previous == null
+          || !previous.config().equals(stream.config())
+          || previous.getShardCount() != stream.getShardCount()) {
         streams.add(stream);
         continue;
       }

@@ -1,5 +1,6 @@
 package io.onelog.metadata.state;
 
+import io.onelog.metadata.CleanupConfig;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.Command;
@@ -10,16 +11,13 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.regex.Pattern;
 
 /** Creation, configuration and deletion of streams. */
 final class StreamRules {
   private static final int MAX_TOTAL_SHARDS = 100_000;
-
-  /** Kafka's rule for topic names. Such a name is also a valid MQTT topic level. */
-  private static final Pattern VALID_NAME = Pattern.compile("(?!\\.\\.?$)[a-zA-Z0-9._-]{1,249}");
 
   private StreamRules() {}
 
@@ -75,6 +73,15 @@ final class StreamRules {
     if (stream == null || stream.isInternal()) {
       return createNotFound(command.streamId());
     }
+    if (!command.expectedConfig().equals(stream.config())) {
+      return CommandResult.createFailure(
+          Status.CONFLICT, "the settings of stream '" + stream.name() + "' have changed");
+    }
+    if (command.config().cleanup().policy() != stream.config().cleanup().policy()) {
+      return CommandResult.createFailure(
+          Status.INVALID_CONFIG,
+          "the cleanup policy of stream '" + stream.name() + "' cannot be changed");
+    }
     if (!command.config().template().equals(stream.config().template())) {
       return CommandResult.createFailure(
           Status.INVALID_CONFIG,
@@ -91,9 +98,58 @@ final class StreamRules {
     return validation;
   }
 
+  static CommandResult addShards(ControllerState state, Command.AddShards command) {
+    ClusterMetadata metadata = state.getMetadata();
+    StreamInfo stream = metadata.getStreamByName(command.name());
+    if (stream == null) {
+      return CommandResult.createFailure(
+          Status.NOT_FOUND, "stream '" + command.name() + "' does not exist");
+    }
+    if (!stream.config().template().equals(TopicTemplate.NONE)) {
+      return CommandResult.createFailure(
+          Status.UNSAFE,
+          "only a stream with the MQTT template 'none' can get more shards: keys would move, and a retransmitted QoS 2 message could be stored twice");
+    }
+    CommandResult validation =
+        validateShardCount(metadata, state.settings, stream.getShardCount(), command.shardCount());
+    if (validation.isOk() && !command.validateOnly()) {
+      List<ShardInfo> shards = new ArrayList<>(stream.shards());
+      shards.addAll(
+          ReplicaPlacement.placeShards(
+              metadata, state.settings.replicationFactor(), command.shardCount() - shards.size()));
+      state.putStream(stream.withShards(shards));
+    }
+    return validation;
+  }
+
+  private static CommandResult validateShardCount(
+      ClusterMetadata metadata, ClusterSettings settings, int currentCount, int shardCount) {
+    if (shardCount <= currentCount || shardCount > ClusterSettings.MAX_SHARDS_PER_STREAM) {
+      return CommandResult.createFailure(
+          Status.INVALID_SHARD_COUNT,
+          "expected shardCount from %d to %d, got %d"
+              .formatted(currentCount + 1, ClusterSettings.MAX_SHARDS_PER_STREAM, shardCount));
+    }
+    if (metadata.getSessionStream() == null
+        || !ReplicaPlacement.isPossible(metadata, settings.replicationFactor())) {
+      return CommandResult.createFailure(
+          Status.NOT_ENOUGH_NODES,
+          "too few storage nodes for replicationFactor=" + settings.replicationFactor());
+    }
+    int totalShardCount =
+        shardCount
+            - currentCount
+            + metadata.getStreams().stream().mapToInt(StreamInfo::getShardCount).sum();
+    return totalShardCount <= MAX_TOTAL_SHARDS
+        ? CommandResult.OK
+        : CommandResult.createFailure(
+            Status.LIMIT_EXCEEDED,
+            "totalShardCount=" + totalShardCount + " would exceed " + MAX_TOTAL_SHARDS);
+  }
+
   private static CommandResult validateCreation(
       ClusterMetadata metadata, ClusterSettings settings, Command.CreateStream command) {
-    if (!VALID_NAME.matcher(command.name()).matches()) {
+    if (!StreamInfo.isValidName(command.name())) {
       return CommandResult.createFailure(
           Status.INVALID_NAME,
           "a stream name has 1 to 249 ASCII letters, digits, '.', '_' or '-', and is not '.' or '..'");
@@ -102,24 +158,13 @@ final class StreamRules {
       return CommandResult.createFailure(
           Status.ALREADY_EXISTS, "stream '" + command.name() + "' already exists");
     }
-    if (command.shardCount() < 1 || command.shardCount() > ClusterSettings.MAX_SHARDS_PER_STREAM) {
-      return CommandResult.createFailure(
-          Status.INVALID_SHARD_COUNT,
-          "expected shardCount from 1 to "
-              + ClusterSettings.MAX_SHARDS_PER_STREAM
-              + ", got "
-              + command.shardCount());
+    CommandResult validation = validateShardCount(metadata, settings, 0, command.shardCount());
+    if (!validation.isOk()) {
+      return validation;
     }
-    if (metadata.getSessionStream() == null
-        || !ReplicaPlacement.isPossible(metadata, settings.replicationFactor())) {
-      return CommandResult.createFailure(
-          Status.NOT_ENOUGH_NODES,
-          "too few storage nodes for replicationFactor=" + settings.replicationFactor());
-    }
-    int totalShardCount = command.shardCount();
     TopicTemplate template = command.config().template();
     for (StreamInfo stream : metadata.getStreams()) {
-      totalShardCount += stream.getShardCount();
+
       if (!stream.isInternal() && template.overlaps(stream.config().template())) {
         return CommandResult.createFailure(
             Status.INVALID_CONFIG,
@@ -127,15 +172,18 @@ final class StreamRules {
                 .formatted(template, stream.config().template(), stream.name()));
       }
     }
-    if (totalShardCount > MAX_TOTAL_SHARDS) {
-      return CommandResult.createFailure(
-          Status.LIMIT_EXCEEDED,
-          "totalShardCount=" + totalShardCount + " would exceed " + MAX_TOTAL_SHARDS);
-    }
+
     return validateRetention(command.config());
   }
 
   private static CommandResult validateRetention(StreamConfig config) {
+    if (config.cleanup().policy() == CleanupConfig.Policy.COMPACT_AND_DELETE
+        && config.retentionBytes() != StreamConfig.UNLIMITED) {
+      return CommandResult.createFailure(
+          Status.INVALID_CONFIG,
+          "a compacted stream cannot be limited by size, got retentionBytes="
+              + config.retentionBytes());
+    }
     if (config.retentionMs() < StreamConfig.UNLIMITED
         || config.retentionBytes() < StreamConfig.UNLIMITED) {
       return CommandResult.createFailure(

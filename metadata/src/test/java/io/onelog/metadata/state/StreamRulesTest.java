@@ -60,13 +60,15 @@ class StreamRulesTest extends StateMachineTestBase {
   void shouldChangeRetentionButNotTemplate() {
     int streamId = createOrders().id();
     StreamConfig shorter = new StreamConfig(CONFIG.template(), 1000, 2000, true);
-    assertThat(executeCommand(0, new Command.UpdateStreamConfig(streamId, shorter)).isOk())
+    assertThat(executeCommand(0, new Command.UpdateStreamConfig(streamId, CONFIG, shorter)).isOk())
         .isTrue();
     for (StreamConfig invalid :
         List.of(
             shorter.withTemplate(TopicTemplate.parse("x/{key}")),
             new StreamConfig(CONFIG.template(), -2, 0, false))) {
-      assertThat(executeCommand(0, new Command.UpdateStreamConfig(streamId, invalid)).status())
+      assertThat(
+              executeCommand(0, new Command.UpdateStreamConfig(streamId, shorter, invalid))
+                  .status())
           .isEqualTo(Status.INVALID_CONFIG);
     }
     assertThat(requireNonNull(stateMachine.getMetadata().getStream(streamId)).config())

@@ -46,7 +46,10 @@ public final class RetentionEnforcer {
         || !context.getMetadataClient().isControllerReachable()) {
       return;
     }
-    long expiredOffset = findExpiredOffset(config);
+    long expiredOffset =
+        config.cleanup().isCompacted()
+            ? log.getStateMachine().compactLog(config)
+            : findExpiredOffset(config);
     if (expiredOffset <= log.getLogStartOffset()) {
       hold = null;
     } else if (config.deleteUnread()) {

@@ -11,6 +11,7 @@ import io.onelog.storage.ShardLog;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Implements the reads of {@link Replica}, which see only committed entries. */
 public final class RecordReader {
@@ -82,6 +83,22 @@ public final class RecordReader {
             },
             () -> offsetCallback.accept(Replica.OFFSET_NOT_FOUND),
             () -> offsetCallback.accept(Replica.OFFSET_UNAVAILABLE))
+        .startRead();
+  }
+
+  /** See {@link Replica#readState}. */
+  public void readState(long index, Consumer<@Nullable ByteBuffer> stateCallback) {
+    Runnable failureHandler = () -> stateCallback.accept(null);
+    if (index > log.getCommitIndex()) {
+      loop.execute(failureHandler);
+      return;
+    }
+    new RepairingRead(
+            callback -> log.readByIndex(index, 1, IoClass.HISTORICAL, callback),
+            entries ->
+                stateCallback.accept(new Entry().wrap(entries, entries.position()).sliceState()),
+            failureHandler,
+            failureHandler)
         .startRead();
   }
 

@@ -16,6 +16,7 @@ public final class ReplicaLog {
   private final ReplicationContext context;
   private final ShardLog storedLog;
   private final Runnable progressListener;
+  private final ShardStateMachine stateMachine;
   private final LogRepairer repairer;
   private final StateMachineDriver driver;
   private final SnapshotWriter snapshotWriter;
@@ -34,6 +35,7 @@ public final class ReplicaLog {
       Runnable progressListener) {
     this.context = context;
     this.storedLog = storedLog;
+    this.stateMachine = stateMachine;
     this.progressListener = progressListener;
     repairer = new LogRepairer(context, storedLog);
     driver = new StateMachineDriver(context, storedLog, stateMachine, repairer, progressListener);
@@ -47,6 +49,10 @@ public final class ReplicaLog {
   /** Returns the stored log. Its entries and commit point are changed only through this class. */
   public ShardLog getStoredLog() {
     return storedLog;
+  }
+
+  public ShardStateMachine getStateMachine() {
+    return stateMachine;
   }
 
   public StateMachineDriver getDriver() {

@@ -69,6 +69,11 @@ final class ReplicaRole {
     return retentionEnforcer == null ? null : retentionEnforcer.getHold();
   }
 
+  boolean hasConnectedPeer() {
+    return shard.replicas().stream()
+        .anyMatch(id -> id != context.getNodeId() && services.isNodeConnected().test(id));
+  }
+
   boolean isIntactMember() {
     return shard.isIntactIsrMember(context.getNodeId()) && !damageReporter.isSilenced();
   }
@@ -149,6 +154,7 @@ final class ReplicaRole {
   }
 
   void enforceRetention(StreamConfig config) {
+    storedLog.setSegmentBytes(config.cleanup().segmentBytes());
     if (retentionEnforcer != null) {
       retentionEnforcer.enforceRetention(config);
     }

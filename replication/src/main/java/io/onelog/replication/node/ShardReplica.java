@@ -9,6 +9,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
+import io.onelog.replication.Replica.EpochEnd;
 import io.onelog.replication.ResultCallback;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.context.ReplicationContext;
@@ -17,7 +18,10 @@ import io.onelog.replication.log.EpochHistories;
 import io.onelog.replication.log.RecordReader;
 import io.onelog.replication.log.ReplicaLog;
 import io.onelog.storage.IoClass;
+import io.onelog.storage.SegmentSummary;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,7 @@ final class ShardReplica implements Replica {
     this.log =
         new ReplicaLog(
             context, context.getStore().openLog(shardId), stateMachine, this::queueProgress);
+    log.getStoredLog().setSegmentBytes(stream.config().cleanup().segmentBytes());
     this.reader = new RecordReader(context.getLoop(), log);
     this.role = new ReplicaRole(services, log, stream.shards().get(shardId.index()));
     log.getDriver().restoreState();
@@ -183,6 +188,21 @@ final class ShardReplica implements Replica {
     int leaderId = role.getLeaderId();
     return leaderId == context.getNodeId()
         || (leaderId != ShardInfo.NO_NODE && services.isNodeConnected().test(leaderId));
+  }
+
+  @Override
+  public boolean hasConnectedPeer() {
+    return role.hasConnectedPeer();
+  }
+
+  @Override
+  public List<SegmentSummary> getSegments() {
+    return log.getStoredLog().getSegments();
+  }
+
+  @Override
+  public void readState(long index, Consumer<@Nullable ByteBuffer> callback) {
+    reader.readState(index, callback);
   }
 
   @Override

@@ -4,12 +4,16 @@ import io.onelog.core.ShardId;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
+import io.onelog.replication.Replica.EpochEnd;
 import io.onelog.replication.ResultCallback;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
+import io.onelog.storage.SegmentSummary;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** One node's view of an {@link InMemoryShard}. */
@@ -200,5 +204,20 @@ final class InMemoryReplica implements Replica {
       }
     }
     return nextOffset;
+  }
+
+  @Override
+  public boolean hasConnectedPeer() {
+    return true;
+  }
+
+  @Override
+  public List<SegmentSummary> getSegments() {
+    throw new UnsupportedOperationException("sessions do not use segments");
+  }
+
+  @Override
+  public void readState(long index, Consumer<ByteBuffer> callback) {
+    throw new UnsupportedOperationException("sessions do not read state by index");
   }
 }

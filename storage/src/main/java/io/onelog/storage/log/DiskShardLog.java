@@ -146,6 +146,13 @@ final class DiskShardLog implements ShardLog {
   }
 
   @Override
+  public void setSegmentBytes(long segmentBytes) {
+    state
+        .getSegments()
+        .setSegmentBytes(segmentBytes < 0 ? services.config().segmentBytes() : segmentBytes);
+  }
+
+  @Override
   public void deleteSegmentsBefore(long index) {
     Segment lastDeleted = null;
     for (Segment segment : state.getSegments().getAll()) {

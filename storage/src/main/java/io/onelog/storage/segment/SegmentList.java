@@ -21,13 +21,20 @@ public final class SegmentList {
   private final ShardId shardId;
   private final SegmentFiles files;
   private final StorageConfig config;
+
   private final List<Segment> segments = new ArrayList<>();
   private long sizeBytes;
+  private long segmentBytes;
 
   public SegmentList(ShardId shardId, SegmentFiles files, StorageConfig config) {
     this.shardId = shardId;
     this.files = files;
     this.config = config;
+    this.segmentBytes = config.segmentBytes();
+  }
+
+  public void setSegmentBytes(long newSegmentBytes) {
+    segmentBytes = newSegmentBytes;
   }
 
   public List<Segment> getAll() {
@@ -142,7 +149,7 @@ public final class SegmentList {
   private SegmentFile selectFile(Source source, long index) {
     if (!segments.isEmpty()) {
       SegmentFile last = segments.getLast().getFile();
-      long segmentBytes = config.segmentBytes();
+
       long maxBytes =
           Math.clamp(
               sizeBytes / TARGET_SEGMENT_COUNT, segmentBytes, MAX_SEGMENT_GROWTH * segmentBytes);

@@ -10,7 +10,11 @@ import java.util.function.Consumer;
 
 /** Refuses a record from a Kafka producer that one shard could not deliver over MQTT as asked. */
 public final class ProducedRecordCheck implements Consumer<RecordReader> {
+  /** Compaction stores records uncompressed, and each must fit in an entry. */
+  private static final int MAX_COMPACTED_RECORD_BYTES = 2 << 20;
+
   private final TopicResolver resolver;
+  private final boolean isCompacted;
   private final TopicTemplate template;
   private final int shardCount;
   private final int shardIndex;
@@ -18,6 +22,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
 
   public ProducedRecordCheck(TopicResolver resolver, StreamInfo stream, int shardIndex) {
     this.resolver = resolver;
+    this.isCompacted = stream.config().cleanup().isCompacted();
     this.template = stream.config().template();
     this.shardCount = stream.getShardCount();
     this.shardIndex = shardIndex;
@@ -26,6 +31,14 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   @Override
   public void accept(RecordReader record) {
     Slice key = record.getKey();
+    if (isCompacted && key.isNull()) {
+      throw createError("a record of a compacted topic needs a key");
+    }
+    if (isCompacted && record.getBody().getLength() > MAX_COMPACTED_RECORD_BYTES) {
+      throw new InvalidBatchException(
+          ProduceError.MESSAGE_TOO_LARGE,
+          "a record of a compacted topic exceeds maxRecordBytes=" + MAX_COMPACTED_RECORD_BYTES);
+    }
     if (template.isCatchAll() && resolver.matchesTemplate(key) && MqttStrings.isTopic(key)) {
       throw createError("key '" + key + "' is a topic of another stream");
     }

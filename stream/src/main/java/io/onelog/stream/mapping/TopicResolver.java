@@ -68,7 +68,7 @@ public final class TopicResolver {
   }
 
   private @Nullable Target findTarget(Slice topic) {
-    // Ids are never reused, and templates and shard counts never change.
+    // Ids are never reused, and the templates and shard counts of MQTT topics never change.
     ClusterMetadata metadata = view.getMetadata();
     if (metadata.getNextStreamId() != indexedNextStreamId
         || metadata.getStreams().size() != indexedStreamCount) {

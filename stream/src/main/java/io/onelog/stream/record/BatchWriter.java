@@ -38,18 +38,21 @@ public final class BatchWriter {
       openMaxTimestamp = timestamp;
       output.reserve(RecordBatch.HEADER_BYTES).position(openBatchStart + RecordBatch.HEADER_BYTES);
     }
-    long timestampDelta = timestamp - openBaseTimestamp;
-    int prefixBytes =
-        1 + WireWriter.getVarintSize(timestampDelta) + WireWriter.getVarintSize(openRecordCount);
-    output
-        .writeVarint(prefixBytes + (long) body.getLength())
-        .writeByte(0)
-        .writeVarint(timestampDelta)
-        .writeVarint(openRecordCount);
-    body.writeTo(output);
+    writeRecord(output, timestamp - openBaseTimestamp, openRecordCount, body);
     openMaxTimestamp = Math.max(openMaxTimestamp, timestamp);
     openRecordCount++;
     recordCount++;
+  }
+
+  static void writeRecord(WireWriter target, long timestampDelta, int offsetDelta, Slice body) {
+    int prefixBytes =
+        1 + WireWriter.getVarintSize(timestampDelta) + WireWriter.getVarintSize(offsetDelta);
+    target
+        .writeVarint(prefixBytes + (long) body.getLength())
+        .writeByte(0)
+        .writeVarint(timestampDelta)
+        .writeVarint(offsetDelta);
+    body.writeTo(target);
   }
 
   /**

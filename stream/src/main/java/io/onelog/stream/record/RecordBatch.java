@@ -83,6 +83,11 @@ public final class RecordBatch {
     return wrap(buffer, start);
   }
 
+  /** Leaves gaps in the offsets. {@link #seal} must follow. */
+  void setLastOffsetDelta(int lastOffsetDelta) {
+    buffer.putInt(start + LAST_OFFSET_DELTA_OFFSET, lastOffsetDelta);
+  }
+
   /** Sets the two fields that the leader assigns, which the checksum does not cover. */
   void assignPosition(long baseOffset, int leaderEpoch) {
     buffer.putLong(start, baseOffset).putInt(start + LEADER_EPOCH_OFFSET, leaderEpoch);

@@ -28,6 +28,7 @@ public final class RecordReader {
   private final RecordBatch batch = new RecordBatch();
   private final Slice key = new Slice();
   private final Slice value = new Slice();
+  private final Slice body = new Slice();
   private final Slice headerName = new Slice();
   private final Slice headerValue = new Slice();
 
@@ -42,6 +43,7 @@ public final class RecordReader {
   private int remainingRecordCount;
   private long offset;
   private long timestamp;
+  private int bodyStart;
   private int headersStart;
   private int headerCount;
   private int remainingHeaderCount;
@@ -106,6 +108,11 @@ public final class RecordReader {
 
   public Slice getValue() {
     return value;
+  }
+
+  /** Returns the encoded key, value and headers. */
+  public Slice getBody() {
+    return body.wrap(records, bodyStart, records.limit() - bodyStart);
   }
 
   /** Moves back to before the current record's first header. */
@@ -182,6 +189,7 @@ public final class RecordReader {
     input.skip(1);
     timestamp = batch.getBaseTimestamp() + input.readVarint();
     offset = batch.getBaseOffset() + readInt();
+    bodyStart = records.position();
     readField(key);
     readField(value);
     headerCount = readInt();

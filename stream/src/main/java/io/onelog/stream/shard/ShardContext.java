@@ -1,6 +1,7 @@
 package io.onelog.stream.shard;
 
 import io.onelog.core.loop.EventLoop;
+import io.onelog.stream.compaction.Compactor;
 import io.onelog.stream.mapping.TopicResolver;
 import io.onelog.stream.protocol.FrameBatcher;
 import io.onelog.stream.protocol.Section;
@@ -21,7 +22,8 @@ record ShardContext(
     BatchValidator validator,
     RecordReader recordReader,
     TopicResolver resolver,
-    FrameBatcher responses) {
+    FrameBatcher responses,
+    Compactor compactor) {
 
   void refuseSection(Endpoint sender, Section section, SectionRefusal reason) {
     metrics.countRefusal(reason);

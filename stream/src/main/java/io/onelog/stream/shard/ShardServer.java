@@ -9,6 +9,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.replication.ShardStateMachine;
+import io.onelog.stream.compaction.Compactor;
 import io.onelog.stream.mapping.TopicResolver;
 import io.onelog.stream.protocol.FrameBatcher;
 import io.onelog.stream.protocol.Section;
@@ -44,7 +45,8 @@ public final class ShardServer {
       Messenger messenger,
       MetadataView view,
       ReplicaManager replicas,
-      Decompressor decompressor) {
+      Decompressor decompressor,
+      Compactor compactor) {
     FrameBatcher responses = new FrameBatcher(messenger, WriteResponse::new, RESPONSE_FRAME_BYTES);
     this.context =
         new ShardContext(
@@ -55,9 +57,11 @@ public final class ShardServer {
             new BatchValidator(decompressor, config.maxBatchBytes(), config.maxDecompressedBytes()),
             new RecordReader(decompressor),
             new TopicResolver(view),
-            responses);
+            responses,
+            compactor);
     this.view = view;
     this.nodeId = messenger.getLocalEndpoint().nodeId();
+
     this.replicas = replicas;
     view.addListener(_ -> releaseObsoleteSections());
     messenger.register(WriteRequest.class, this::onRequest);

@@ -4,6 +4,7 @@ import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
+import io.onelog.stream.compaction.ChunkIndex;
 import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.retained.RetainedTable;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * 7 PRODUCER_EXPIRED  producerId
  * 8 RETAINED_RECORDS  firstOffset, nowMs, maxBytes (the entry has retained records from there on)
  * 9 RETAINED_TABLE    0, the table's own encoding (only in snapshots)
+ * 20 CHUNK            length, then a record batch that compaction has kept (changes nothing)
+ * 21 CHUNK_INDEX      0, then a ChunkIndex
  * </pre>
  */
 final class ShardState {
@@ -42,6 +45,9 @@ final class ShardState {
   private static final byte PRODUCER_EXPIRED = 7;
   private static final byte RETAINED_RECORDS = 8;
   private static final byte RETAINED_TABLE = 9;
+
+  private static final byte CHUNK = 20;
+  private static final byte CHUNK_INDEX = 21;
 
   private final Long2ObjectHashMap<WriterState> writers = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<SessionFence> sessions = new Long2ObjectHashMap<>();
@@ -80,6 +86,8 @@ final class ShardState {
         Objects.requireNonNull(retainedPolicy));
     retainedPolicy = null;
   }
+
+  private ChunkIndex chunkIndex = ChunkIndex.EMPTY;
 
   @Nullable WriterState findWriter(long writerId) {
     return writers.get(writerId);
@@ -136,6 +144,19 @@ final class ShardState {
     startChange(PRODUCER_EXPIRED, producerId, log);
   }
 
+  ChunkIndex getChunkIndex() {
+    return chunkIndex;
+  }
+
+  void setChunkIndex(ChunkIndex newChunkIndex, WireWriter log) {
+    chunkIndex = newChunkIndex;
+    ChunkIndex.CODEC.write(startChange(CHUNK_INDEX, 0, log), chunkIndex);
+  }
+
+  static void logChunk(ByteBuffer batch, WireWriter log) {
+    startChange(CHUNK, batch.remaining(), log).writeRaw(batch.duplicate());
+  }
+
   /** Applies the changes of one entry or snapshot, which may be empty. */
   void apply(ByteBuffer changes) {
     WireReader input = new WireReader(changes);
@@ -177,6 +198,8 @@ final class ShardState {
             new RetainedTable.Policy(input.readUnsignedVarint(), input.readUnsignedVarint());
       }
       case RETAINED_TABLE -> retained.readSnapshot(input);
+      case CHUNK -> input.skip((int) id);
+      case CHUNK_INDEX -> chunkIndex = ChunkIndex.CODEC.read(input);
       default -> throw new DecodeException("shard state change type=" + type + " is unknown");
     }
   }
@@ -203,6 +226,9 @@ final class ShardState {
     producers.forEachBatch(batch -> logProducerBatch(batch, log));
     if (!retained.isUnused()) {
       retained.writeSnapshot(startChange(RETAINED_TABLE, 0, log));
+    }
+    if (chunkIndex.endOffset() > 0) {
+      setChunkIndex(chunkIndex, log);
     }
     return log.toByteArray();
   }

@@ -1,10 +1,13 @@
 package io.onelog.stream.shard;
 
+import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
+import io.onelog.replication.RecordSource;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
+import io.onelog.stream.compaction.CompactedRecords;
 import io.onelog.stream.mapping.ProducedRecordCheck;
 import io.onelog.stream.retained.RetainedSource;
 import io.onelog.stream.retained.RetainedTable;
@@ -20,7 +23,11 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
   private final Replica replica;
   private final TopicTemplate template;
   private final ProducedRecordCheck recordCheck;
+
   private final Runnable leadershipListener;
+
+  private final boolean isCompacted;
+
   private ShardState state = new ShardState();
   private @Nullable Leadership leadership;
 
@@ -34,6 +41,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
     this.context = context;
     this.replica = replica;
     template = stream.config().template();
+    isCompacted = stream.config().cleanup().isCompacted();
     recordCheck = new ProducedRecordCheck(context.resolver(), stream, replica.getShardId().index());
   }
 
@@ -101,6 +109,21 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
     if (leadership != null) {
       leadership.appender().onCommit(commitIndex);
     }
+  }
+
+  @Override
+  public long compactLog(StreamConfig config) {
+    if (leadership != null) {
+      context
+          .compactor()
+          .requestPass(replica, new ChunkAppender(replica, state, leadership.appender()), config);
+    }
+    return state.getChunkIndex().endOffset();
+  }
+
+  @Override
+  public RecordSource extendRecords(Replica log) {
+    return isCompacted ? new CompactedRecords(context.loop(), log, state.getChunkIndex()) : log;
   }
 
   /** The shard holds nothing but memory. */

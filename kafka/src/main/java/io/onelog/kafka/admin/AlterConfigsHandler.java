@@ -1,0 +1,189 @@
+package io.onelog.kafka.admin;
+
+import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.CompletionCounter;
+import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.Request;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterConfigsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterableConfig;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/**
+ * Serves IncrementalAlterConfigs, and AlterConfigs, which also resets the changeable settings that
+ * it does not name. A change is a compare-and-set, repeated if another change came first.
+ */
+public final class AlterConfigsHandler {
+  private static final byte SET_OPERATION = 0;
+  private static final byte DELETE_OPERATION = 1;
+  private static final int MAX_ATTEMPTS = 100;
+
+  private final ClusterView cluster;
+  private final ErrorCounter errors;
+
+  /** The changes to one resource, and the receiver of their outcome. */
+  private record Alteration(
+      byte resourceType,
+      String name,
+      List<AlterableConfig> changes,
+      Consumer<AdminResult> callback) {}
+
+  public AlterConfigsHandler(ClusterView cluster, ErrorCounter errors) {
+    this.cluster = cluster;
+    this.errors = errors;
+  }
+
+  public void registerApis(ApiRegistry registry) {
+    registry.register(
+        IncrementalAlterConfigsRequestData.class,
+        1,
+        ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+        this::handleIncrementalAlter);
+    registry.register(AlterConfigsRequestData.class, 2, ApiKeys.ALTER_CONFIGS, this::handleAlter);
+  }
+
+  private void handleIncrementalAlter(Request request, IncrementalAlterConfigsRequestData body) {
+    IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
+    List<Alteration> alterations = new ArrayList<>();
+    for (var resource : body.resources()) {
+      var result =
+          new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
+              .setResourceType(resource.resourceType())
+              .setResourceName(resource.resourceName());
+      response.responses().add(result);
+      alterations.add(
+          new Alteration(
+              resource.resourceType(),
+              resource.resourceName(),
+              List.copyOf(resource.configs()),
+              outcome ->
+                  result
+                      .setErrorCode(errors.recordError(outcome.error()))
+                      .setErrorMessage(outcome.message())));
+    }
+    alterResources(alterations, body.validateOnly(), () -> request.respond(response));
+  }
+
+  private void handleAlter(Request request, AlterConfigsRequestData body) {
+    AlterConfigsResponseData response = new AlterConfigsResponseData();
+    List<Alteration> alterations = new ArrayList<>();
+    for (var resource : body.resources()) {
+      var result =
+          new AlterConfigsResponseData.AlterConfigsResourceResponse()
+              .setResourceType(resource.resourceType())
+              .setResourceName(resource.resourceName());
+      response.responses().add(result);
+      List<AlterableConfig> changes = new ArrayList<>();
+      for (TopicSetting setting : TopicSetting.values()) {
+        if (!setting.isReadOnly()) {
+          changes.add(
+              new AlterableConfig().setName(setting.getKey()).setConfigOperation(DELETE_OPERATION));
+        }
+      }
+      resource
+          .configs()
+          .forEach(
+              entry ->
+                  changes.add(new AlterableConfig().setName(entry.name()).setValue(entry.value())));
+      alterations.add(
+          new Alteration(
+              resource.resourceType(),
+              resource.resourceName(),
+              changes,
+              outcome ->
+                  result
+                      .setErrorCode(errors.recordError(outcome.error()))
+                      .setErrorMessage(outcome.message())));
+    }
+    alterResources(alterations, body.validateOnly(), () -> request.respond(response));
+  }
+
+  private void alterResources(List<Alteration> alterations, boolean validateOnly, Runnable onDone) {
+    // The barrier makes a topic visible that was created through another node a moment ago.
+    AdminCommands.submitCommand(
+        cluster,
+        new Command.Barrier(),
+        barrier -> {
+          CompletionCounter completion = new CompletionCounter(onDone);
+          for (Alteration alteration : alterations) {
+            if (!barrier.isOk()) {
+              alteration.callback().accept(barrier);
+            } else if (alteration.resourceType() != ConfigHandler.TOPIC_RESOURCE) {
+              alteration.callback().accept(ConfigHandler.UNSUPPORTED_RESOURCE);
+            } else {
+              completion.startOperation();
+              alterTopic(
+                  alteration,
+                  validateOnly,
+                  1,
+                  alteration.callback().andThen(_ -> completion.completeOperation()));
+            }
+          }
+          completion.seal();
+        });
+  }
+
+  private void alterTopic(
+      Alteration alteration,
+      boolean validateOnly,
+      int attemptCount,
+      Consumer<AdminResult> callback) {
+    StreamInfo stream = cluster.findStream(alteration.name());
+    if (stream == null) {
+      callback.accept(AdminResult.createUnknownTopic());
+      return;
+    }
+    StreamConfig config;
+    try {
+      config = applyChanges(stream, alteration.changes());
+    } catch (IllegalArgumentException e) {
+      callback.accept(AdminResult.createInvalidConfig(e));
+      return;
+    }
+    if (validateOnly) {
+      callback.accept(AdminResult.OK);
+      return;
+    }
+    cluster
+        .getClient()
+        .submit(
+            new Command.UpdateStreamConfig(stream.id(), stream.config(), config),
+            result -> {
+              if (result.status() == CommandResult.Status.CONFLICT && attemptCount < MAX_ATTEMPTS) {
+                alterTopic(alteration, false, attemptCount + 1, callback);
+              } else {
+                callback.accept(AdminResult.fromCommand(result));
+              }
+            });
+  }
+
+  private static StreamConfig applyChanges(StreamInfo stream, List<AlterableConfig> changes) {
+    StreamConfig config = stream.config();
+    for (AlterableConfig change : changes) {
+      TopicSetting setting = TopicSetting.fromKey(change.name());
+      String value =
+          switch (change.configOperation()) {
+            case SET_OPERATION -> change.value();
+            case DELETE_OPERATION -> setting.getDefaultValue(stream.name());
+            default ->
+                throw new IllegalArgumentException(change.name() + " can only be set or deleted");
+          };
+      config = setting.applyValue(config, value);
+      if (setting.isReadOnly()
+          && !setting.getValue(config).equals(setting.getValue(stream.config()))) {
+        throw new IllegalArgumentException(change.name() + " is fixed when the topic is created");
+      }
+    }
+    return config;
+  }
+}

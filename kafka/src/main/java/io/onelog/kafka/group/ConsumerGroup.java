@@ -1,0 +1,372 @@
+package io.onelog.kafka.group;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.GroupMembership;
+import io.onelog.metadata.MetadataClient;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of one group in the consumer protocol (KIP-848).
+ *
+ * <p>A change of members, subscriptions or partitions raises the group's epoch and gives each
+ * member a target. A member first gives up what is not in its target, then takes the group's epoch,
+ * and gets each new partition once its previous owner has given it up. No member learns of a change
+ * before it is saved, so no partition has two owners across a change of coordinator.
+ */
+final class ConsumerGroup implements CoordinatedGroup {
+  static final String PROTOCOL_TYPE = "consumer";
+
+  private final Environment environment;
+  private final GroupConfig config;
+  private final MetadataClient client;
+  private final GroupWriter writer;
+  private final Map<String, ConsumerMember> members = new TreeMap<>();
+  private final List<ConsumerHeartbeat> pendingHeartbeats = new ArrayList<>();
+  private int epoch;
+  private long resolvedMetadataVersion = -1;
+
+  ConsumerGroup(
+      Environment environment, GroupConfig config, MetadataClient client, GroupInfo saved) {
+    this.environment = environment;
+    this.config = config;
+    this.client = client;
+    this.writer =
+        new GroupWriter(client, saved, result -> failRequests(GroupWriter.toError(result)));
+    epoch = saved.membership().generation();
+    saved
+        .membership()
+        .members()
+        .forEach(member -> members.put(member.memberId(), ConsumerMember.fromSaved(member)));
+    extendSessions();
+  }
+
+  /**
+   * A classic group has a leader whenever it has a protocol. This one saves its assignor as such.
+   */
+  static boolean isConsumerGroup(GroupMembership membership) {
+    return membership.protocolName() != null && membership.leaderMemberId() == null;
+  }
+
+  int getEpoch() {
+    return epoch;
+  }
+
+  Collection<ConsumerMember> getMembers() {
+    return members.values();
+  }
+
+  Set<String> listSubscribedTopics() {
+    ClusterMetadata metadata = client.getMetadata();
+    return members.values().stream()
+        .map(member -> member.subscription)
+        .distinct()
+        .flatMap(subscription -> subscription.resolveStreams(metadata).keySet().stream())
+        .map(streamId -> requireNonNull(metadata.getStream(streamId)).name())
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public GroupState getState() {
+    if (members.isEmpty()) {
+      return GroupState.EMPTY;
+    }
+    return members.values().stream().allMatch(member -> member.isReconciled(epoch))
+        ? GroupState.STABLE
+        : GroupState.RECONCILING;
+  }
+
+  @Override
+  public GroupMembership getMembership() {
+    return new GroupMembership(
+        epoch,
+        PROTOCOL_TYPE,
+        Assignor.selectAssignor(members.values()).getWireName(),
+        null,
+        members.values().stream().map(ConsumerMember::toSaved).toList());
+  }
+
+  @Override
+  public boolean isStale() {
+    return writer.isStale();
+  }
+
+  @Override
+  public boolean isUnused() {
+    return members.isEmpty() && !writer.isSaving();
+  }
+
+  void handleHeartbeat(ConsumerHeartbeat heartbeat) {
+    int sentEpoch = heartbeat.body().memberEpoch();
+    ConsumerMember member = members.get(heartbeat.memberId());
+    if (sentEpoch == 0) {
+      join(heartbeat, member);
+    } else if (member == null) {
+      heartbeat.refuse(Errors.UNKNOWN_MEMBER_ID);
+    } else if (sentEpoch < 0) {
+      depart(heartbeat, member);
+    } else if (member.acceptsEpoch(sentEpoch, heartbeat.owned())) {
+      updateMember(heartbeat, member, false);
+    } else {
+      heartbeat.refuse(Errors.FENCED_MEMBER_EPOCH);
+    }
+  }
+
+  /** Confirms the saved state of a member and changes nothing, which needs no controller. */
+  void confirmMember(ConsumerHeartbeat heartbeat) {
+    ConsumerMember member = members.get(heartbeat.memberId());
+    // A subscription or acknowledgment is sent only once, unless the request fails.
+    if (member != null
+        && member.epoch > 0
+        && member.epoch == heartbeat.body().memberEpoch()
+        && member.subscription.applyHeartbeat(heartbeat.body()).equals(member.subscription)
+        && member.revoking.isEmpty()
+        && member.pendingResponseCount == 0) {
+      heartbeat.callback().accept(new ConsumerHeartbeat.Reply(Errors.NONE, member.epoch, null));
+    } else {
+      heartbeat.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
+    }
+  }
+
+  @Override
+  public Errors checkCommit(OffsetCommitRequestData body) {
+    if (body.generationIdOrMemberEpoch() < 0 && members.isEmpty()) {
+      return Errors.NONE;
+    }
+    ConsumerMember member = members.get(body.memberId());
+    if (member == null) {
+      return Errors.UNKNOWN_MEMBER_ID;
+    }
+    return member.epoch == body.generationIdOrMemberEpoch()
+        ? Errors.NONE
+        : Errors.STALE_MEMBER_EPOCH;
+  }
+
+  @Override
+  public int getCommitGeneration(OffsetCommitRequestData body) {
+    return members.isEmpty() ? body.generationIdOrMemberEpoch() : epoch;
+  }
+
+  @Override
+  public Errors leave(String memberId, @Nullable String instanceId) {
+    ConsumerMember member =
+        instanceId == null ? members.get(memberId) : findStaticMember(instanceId);
+    if (member == null) {
+      return Errors.UNKNOWN_MEMBER_ID;
+    }
+    if (!memberId.isEmpty() && !memberId.equals(member.id)) {
+      return Errors.FENCED_INSTANCE_ID;
+    }
+    members.remove(member.id);
+    updateTargets(true);
+    writer.saveMembership(getMembership(), () -> {});
+    return Errors.NONE;
+  }
+
+  @Override
+  public void checkTimeouts() {
+    long nowNanos = getNowNanos();
+    int memberCount = members.size();
+    boolean hasExpired = members.values().removeIf(member -> member.isExpired(nowNanos));
+    if (hasExpired) {
+      environment
+          .metrics()
+          .counter("onelog.kafka.group.members.expired")
+          .increment(memberCount - members.size());
+    }
+    if (updateTargets(hasExpired)) {
+      writer.saveMembership(getMembership(), () -> {});
+    }
+  }
+
+  @Override
+  public void extendSessions() {
+    for (ConsumerMember member : members.values()) {
+      renewSession(member);
+      member.restartRevocationTimeout(getNowNanos());
+    }
+  }
+
+  @Override
+  public void failRequests(Errors error) {
+    List<ConsumerHeartbeat> failed = List.copyOf(pendingHeartbeats);
+    pendingHeartbeats.clear();
+    failed.forEach(heartbeat -> heartbeat.refuse(error));
+  }
+
+  private void join(ConsumerHeartbeat heartbeat, @Nullable ConsumerMember known) {
+    String instanceId = heartbeat.body().instanceId();
+    ConsumerMember holder = instanceId == null ? null : findStaticMember(instanceId);
+    if (holder != null
+        && !holder.id.equals(heartbeat.memberId())
+        && holder.epoch != ConsumerMember.DEPARTED_EPOCH) {
+      heartbeat.refuse(Errors.UNRELEASED_INSTANCE_ID);
+      return;
+    }
+    ConsumerMember replaced = holder != null ? holder : known;
+    if (replaced == null && members.size() >= config.maxMembers()) {
+      heartbeat.refuse(Errors.GROUP_MAX_SIZE_REACHED);
+      return;
+    }
+    ConsumerMember member =
+        new ConsumerMember(
+            heartbeat.memberId(), instanceId, heartbeat.clientId(), heartbeat.clientHost());
+    if (replaced != null) {
+      members.remove(replaced.id);
+      member.target.addAll(replaced.target);
+      member.subscription = replaced.subscription;
+      member.streams = replaced.streams;
+      member.assignorName = replaced.assignorName;
+    }
+    boolean displacesMember = members.put(member.id, member) != null;
+    updateMember(heartbeat, member, replaced == null || displacesMember);
+  }
+
+  private void depart(ConsumerHeartbeat heartbeat, ConsumerMember member) {
+    int sentEpoch = heartbeat.body().memberEpoch();
+    if (sentEpoch == ConsumerMember.DEPARTED_EPOCH && member.instanceId != null) {
+      member.epoch = sentEpoch;
+      member.assigned.clear();
+      member.revoking.clear();
+    } else {
+      members.remove(member.id);
+      updateTargets(true);
+    }
+    replyAfterSave(heartbeat, member, new ConsumerHeartbeat.Reply(Errors.NONE, sentEpoch, null));
+  }
+
+  private void updateMember(ConsumerHeartbeat heartbeat, ConsumerMember member, boolean isNew) {
+    renewSession(member);
+    boolean hasChanged = updateTargets(member.applyHeartbeat(heartbeat.body()) || isNew);
+    hasChanged |= reconcile(member, heartbeat.owned());
+    // A member repeats its subscription after any failed request, which may have had a lost reply.
+    boolean needsAssignment =
+        hasChanged
+            || heartbeat.body().rebalanceTimeoutMs() >= 0
+            || heartbeat.body().memberEpoch() != member.epoch;
+    ConsumerHeartbeat.Reply reply =
+        new ConsumerHeartbeat.Reply(
+            Errors.NONE, member.epoch, needsAssignment ? List.copyOf(member.assigned) : null);
+    if (hasChanged || member.pendingResponseCount > 0) {
+      replyAfterSave(heartbeat, member, reply);
+    } else {
+      heartbeat.callback().accept(reply);
+    }
+  }
+
+  /**
+   * Starts a new epoch if {@code isForced} or if the partitions require it, and says whether it
+   * did.
+   */
+  private boolean updateTargets(boolean isForced) {
+    ClusterMetadata metadata = client.getMetadata();
+    if (!isForced && metadata.getVersion() == resolvedMetadataVersion) {
+      return false;
+    }
+    resolvedMetadataVersion = metadata.getVersion();
+    Map<TopicSubscription, SortedMap<Integer, Integer>> resolved = new HashMap<>();
+    boolean haveStreamsChanged = false;
+    for (ConsumerMember member : members.values()) {
+      SortedMap<Integer, Integer> streams =
+          resolved.computeIfAbsent(member.subscription, key -> key.resolveStreams(metadata));
+      haveStreamsChanged |= !streams.equals(member.streams);
+      member.streams = streams;
+    }
+    if (!isForced && !haveStreamsChanged) {
+      return false;
+    }
+    List<List<ShardId>> oldTargets = copyTargets();
+    Assignor.selectAssignor(members.values()).assignTargets(members.values());
+    if (!isForced && oldTargets.equals(copyTargets())) {
+      return false;
+    }
+    epoch++;
+    environment.metrics().counter("onelog.kafka.group.rebalances").increment();
+    return true;
+  }
+
+  /** Moves {@code member} one step toward its target, and returns whether anything changed. */
+  private boolean reconcile(ConsumerMember member, @Nullable Set<ShardId> owned) {
+    if (member.isReconciled(epoch)) {
+      return false;
+    }
+    boolean hasChanged = false;
+    if (member.revoking.isEmpty()) {
+      member.assigned.stream()
+          .filter(shard -> !member.target.contains(shard))
+          .forEach(member.revoking::add);
+      hasChanged = member.assigned.removeAll(member.revoking);
+      member.restartRevocationTimeout(getNowNanos());
+    }
+    if (!member.revoking.isEmpty()) {
+      if (owned == null || !Collections.disjoint(owned, member.revoking)) {
+        return hasChanged;
+      }
+      member.revoking.clear();
+      // The target may have changed again during the revocation.
+      reconcile(member, owned);
+      return true;
+    }
+    if (member.epoch != epoch) {
+      member.previousEpoch = member.epoch;
+      member.epoch = epoch;
+      hasChanged = true;
+    }
+    Set<ShardId> available = new TreeSet<>(member.target);
+    for (ConsumerMember other : members.values()) {
+      other.assigned.forEach(available::remove);
+      other.revoking.forEach(available::remove);
+    }
+    return member.assigned.addAll(available) || hasChanged;
+  }
+
+  private void replyAfterSave(
+      ConsumerHeartbeat heartbeat, ConsumerMember member, ConsumerHeartbeat.Reply reply) {
+    pendingHeartbeats.add(heartbeat);
+    member.pendingResponseCount++;
+    writer.saveMembership(
+        getMembership(),
+        () -> {
+          member.pendingResponseCount--;
+          if (pendingHeartbeats.remove(heartbeat)) {
+            heartbeat.callback().accept(reply);
+          }
+        });
+  }
+
+  private List<List<ShardId>> copyTargets() {
+    return members.values().stream().map(member -> List.copyOf(member.target)).toList();
+  }
+
+  private @Nullable ConsumerMember findStaticMember(String instanceId) {
+    return members.values().stream()
+        .filter(member -> instanceId.equals(member.instanceId))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void renewSession(ConsumerMember member) {
+    member.sessionDeadlineNanos = getNowNanos() + config.consumerSessionTimeout().toNanos();
+  }
+
+  private long getNowNanos() {
+    return environment.loop().getMonotonicNanos();
+  }
+}

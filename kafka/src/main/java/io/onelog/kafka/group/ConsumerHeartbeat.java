@@ -1,0 +1,30 @@
+package io.onelog.kafka.group;
+
+import io.onelog.core.ShardId;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ConsumerGroupHeartbeat request.
+ *
+ * @param memberId the request's member id, or a new one if it has none
+ * @param owned the partitions that the member reports, or null if they have not changed
+ */
+record ConsumerHeartbeat(
+    ConsumerGroupHeartbeatRequestData body,
+    String memberId,
+    String clientId,
+    String clientHost,
+    @Nullable Set<ShardId> owned,
+    Consumer<Reply> callback) {
+  /** The outcome. {@code assignment} is null if the member already knows it. */
+  record Reply(Errors error, int memberEpoch, @Nullable List<ShardId> assignment) {}
+
+  void refuse(Errors error) {
+    callback.accept(new Reply(error, -1, null));
+  }
+}

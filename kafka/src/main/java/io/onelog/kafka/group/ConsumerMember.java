@@ -1,0 +1,146 @@
+package io.onelog.kafka.group;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.GroupMember;
+import io.onelog.metadata.state.VersionedCodec;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.jspecify.annotations.Nullable;
+
+/** A member in the consumer protocol. Its group and the assignors change the fields directly. */
+final class ConsumerMember {
+  /** The epoch of a static member that has left and keeps its partitions for its successor. */
+  static final int DEPARTED_EPOCH = -2;
+
+  private static final VersionedCodec<Saved> CODEC = new VersionedCodec<>(Saved.class, 1);
+
+  final String id;
+  final @Nullable String instanceId;
+  final String clientId;
+  final String clientHost;
+
+  /** The partitions that the member may consume. */
+  final NavigableSet<ShardId> assigned = new TreeSet<>();
+
+  /** The partitions that it has been told to give up, and that nobody else may get yet. */
+  final NavigableSet<ShardId> revoking = new TreeSet<>();
+
+  /** The partitions that it should have in the group's epoch. */
+  final NavigableSet<ShardId> target = new TreeSet<>();
+
+  int epoch;
+  int previousEpoch;
+  int rebalanceTimeoutMs;
+  TopicSubscription subscription = TopicSubscription.EMPTY;
+  @Nullable String assignorName;
+  @Nullable String rackId;
+
+  /** The resolved subscription: shard counts by stream id. It is not saved. */
+  SortedMap<Integer, Integer> streams = new TreeMap<>();
+
+  long sessionDeadlineNanos;
+  long revocationDeadlineNanos;
+
+  /** The responses to this member that wait for a save. */
+  int pendingResponseCount;
+
+  /** What {@link GroupMember#subscription} holds for such a member. */
+  record Saved(
+      int epoch,
+      int previousEpoch,
+      TopicSubscription subscription,
+      @Nullable String assignorName,
+      @Nullable String rackId,
+      List<ShardId> assigned,
+      List<ShardId> revoking,
+      List<ShardId> target) {}
+
+  ConsumerMember(String id, @Nullable String instanceId, String clientId, String clientHost) {
+    this.id = id;
+    this.instanceId = instanceId;
+    this.clientId = clientId;
+    this.clientHost = clientHost;
+  }
+
+  static ConsumerMember fromSaved(GroupMember saved) {
+    ConsumerMember member =
+        new ConsumerMember(
+            saved.memberId(), saved.instanceId(), saved.clientId(), saved.clientHost());
+    Saved state = CODEC.decode(saved.subscription());
+    member.rebalanceTimeoutMs = saved.rebalanceTimeoutMs();
+    member.epoch = state.epoch();
+    member.previousEpoch = state.previousEpoch();
+    member.subscription = state.subscription();
+    member.assignorName = state.assignorName();
+    member.rackId = state.rackId();
+    member.assigned.addAll(state.assigned());
+    member.revoking.addAll(state.revoking());
+    member.target.addAll(state.target());
+    return member;
+  }
+
+  GroupMember toSaved() {
+    Saved state =
+        new Saved(
+            epoch,
+            previousEpoch,
+            subscription,
+            assignorName,
+            rackId,
+            List.copyOf(assigned),
+            List.copyOf(revoking),
+            List.copyOf(target));
+    return new GroupMember(
+        id,
+        instanceId,
+        clientId,
+        clientHost,
+        0,
+        rebalanceTimeoutMs,
+        CODEC.encode(state),
+        new byte[0]);
+  }
+
+  /**
+   * Adopts the fields that {@code heartbeat} sets. Returns whether the assignor's input changed.
+   */
+  boolean applyHeartbeat(ConsumerGroupHeartbeatRequestData heartbeat) {
+    TopicSubscription oldSubscription = subscription;
+    String oldAssignorName = assignorName;
+    subscription = subscription.applyHeartbeat(heartbeat);
+    assignorName = heartbeat.serverAssignor() == null ? assignorName : heartbeat.serverAssignor();
+    rackId = heartbeat.rackId() == null ? rackId : heartbeat.rackId();
+    rebalanceTimeoutMs =
+        heartbeat.rebalanceTimeoutMs() < 0 ? rebalanceTimeoutMs : heartbeat.rebalanceTimeoutMs();
+    return !subscription.equals(oldSubscription) || !Objects.equals(assignorName, oldAssignorName);
+  }
+
+  /** The previous epoch is accepted from a member that may have missed the last response. */
+  boolean acceptsEpoch(int sentEpoch, @Nullable Set<ShardId> owned) {
+    return sentEpoch == epoch
+        || (sentEpoch == previousEpoch
+            && sentEpoch < epoch
+            && owned != null
+            && assigned.containsAll(owned));
+  }
+
+  boolean isReconciled(int groupEpoch) {
+    return epoch == groupEpoch && revoking.isEmpty() && assigned.equals(target);
+  }
+
+  boolean isExpired(long nowNanos) {
+    return nowNanos > sessionDeadlineNanos
+        || (!revoking.isEmpty() && nowNanos > revocationDeadlineNanos);
+  }
+
+  void restartRevocationTimeout(long nowNanos) {
+    revocationDeadlineNanos = nowNanos + Duration.ofMillis(rebalanceTimeoutMs).toNanos();
+  }
+}

@@ -1,0 +1,36 @@
+package io.onelog.kafka.group;
+
+import io.onelog.metadata.GroupMembership;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** A group in its coordinator's memory, under either membership protocol. */
+sealed interface CoordinatedGroup permits Group, ConsumerGroup {
+  GroupState getState();
+
+  GroupMembership getMembership();
+
+  /** Returns whether this object must be replaced by one loaded from the controller's state. */
+  boolean isStale();
+
+  /** Returns whether this object holds nothing that the controller does not. */
+  boolean isUnused();
+
+  /** Checks that the sender of {@code body} may commit offsets. */
+  Errors checkCommit(OffsetCommitRequestData body);
+
+  /** Returns the generation with which the controller fences a commit that has been checked. */
+  int getCommitGeneration(OffsetCommitRequestData body);
+
+  /** Removes a member. An administrator names a static member by {@code instanceId} alone. */
+  Errors leave(String memberId, @Nullable String instanceId);
+
+  void checkTimeouts();
+
+  /** Restarts every session timeout, after a period in which heartbeats could not arrive here. */
+  void extendSessions();
+
+  /** Answers every request that awaits a response with {@code error}. */
+  void failRequests(Errors error);
+}

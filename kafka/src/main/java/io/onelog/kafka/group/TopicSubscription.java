@@ -1,0 +1,74 @@
+package io.onelog.kafka.group;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.StreamInfo;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+
+/**
+ * The topics of a member in the consumer protocol.
+ *
+ * @param regex in RE2 syntax; empty if there is none
+ */
+record TopicSubscription(List<String> names, String regex) {
+  static final TopicSubscription EMPTY = new TopicSubscription(List.of(), "");
+
+  private static final int MAX_REGEX_LENGTH = 4_096;
+
+  /** Counted repetitions are compiled into copies, so nested ones multiply the memory. */
+  private static final long MAX_EXPANDED_REGEX_LENGTH = 1 << 20;
+
+  private static final Pattern REPETITION = Pattern.compile("(\\d{1,9}),?\\}");
+
+  static boolean isValidRegex(String regex) {
+    long expandedLength = regex.length();
+    for (var matcher = REPETITION.matcher(regex);
+        expandedLength <= MAX_EXPANDED_REGEX_LENGTH && matcher.find(); ) {
+      expandedLength *= Math.max(1, Long.parseLong(matcher.group(1)));
+    }
+    if (regex.length() > MAX_REGEX_LENGTH || expandedLength > MAX_EXPANDED_REGEX_LENGTH) {
+      return false;
+    }
+    try {
+      Pattern.compile(regex);
+      return true;
+    } catch (PatternSyntaxException _) {
+      return false;
+    }
+  }
+
+  /** Returns this subscription with the fields that {@code heartbeat} sets. */
+  TopicSubscription applyHeartbeat(ConsumerGroupHeartbeatRequestData heartbeat) {
+    return new TopicSubscription(
+        heartbeat.subscribedTopicNames() == null
+            ? names
+            : List.copyOf(new TreeSet<>(heartbeat.subscribedTopicNames())),
+        requireNonNullElse(heartbeat.subscribedTopicRegex(), regex));
+  }
+
+  /** Returns the shard count of each existing stream of the subscription, by stream id. */
+  SortedMap<Integer, Integer> resolveStreams(ClusterMetadata metadata) {
+    Stream<StreamInfo> streams =
+        names.stream().map(metadata::getStreamByName).filter(Objects::nonNull);
+    if (!regex.isEmpty()) {
+      Pattern pattern = Pattern.compile(regex);
+      streams =
+          Stream.concat(
+              streams,
+              metadata.getStreams().stream()
+                  .filter(stream -> !stream.isInternal() && pattern.matches(stream.name())));
+    }
+    SortedMap<Integer, Integer> shardCounts = new TreeMap<>();
+    streams.forEach(stream -> shardCounts.put(stream.id(), stream.getShardCount()));
+    return shardCounts;
+  }
+}

@@ -1,0 +1,289 @@
+package io.onelog.kafka.fetch;
+
+import static io.onelog.kafka.testing.Requests.assertError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.ShardId;
+import io.onelog.kafka.testing.KafkaCluster;
+import io.onelog.kafka.testing.Requests;
+import io.onelog.kafka.testing.WireClient;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommittedOffset;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares what consumers read from a compacted topic with the full history of its writes. */
+class CompactionTest {
+  private static final String NAME = "table";
+  private static final Duration SEVERAL_CHECKS = Duration.ofSeconds(20);
+
+  private final KafkaCluster cluster = new KafkaCluster();
+  private final NavigableMap<Long, Write> history = new TreeMap<>();
+  private ShardId shardId;
+
+  private record Write(String key, String value, long timestamp) {}
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void shouldKeepLastValueOfEachKeyThroughCrashesAndErasedDisks(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    createTopic();
+    for (int round = 0; round < 8; round++) {
+      // More keys than one pass has memory for.
+      writeKeys(1_000, () -> "k" + random.nextInt(200));
+      cluster.runFor(Duration.ofMillis(random.nextInt(1_000)));
+      int nodeId = random.nextBoolean() ? getLeaderId() : random.nextInt(KafkaCluster.NODE_COUNT);
+      cluster.crashNode(nodeId);
+      if (random.nextBoolean()) {
+        cluster.getProcess(nodeId).getHost().getDisk().erase();
+      }
+      cluster.runFor(Duration.ofSeconds(3));
+      assertConsistent(readAll());
+      cluster.restartNode(nodeId);
+      cluster.runFor(SEVERAL_CHECKS);
+    }
+
+    cluster.runFor(Duration.ofMinutes(3));
+    assertConsistent(readAll());
+    assertThat(readAll().size()).isLessThan(history.size() / 4);
+    cluster
+        .getNodes()
+        .getRunningNodes()
+        .forEach(
+            node ->
+                assertThat(
+                        node.replication()
+                            .getReplica(shardId)
+                            .getSegments()
+                            .getFirst()
+                            .baseOffset())
+                    .isGreaterThan(history.size() / 2));
+  }
+
+  @Test
+  void shouldRemoveTombstoneOnlyAfterItsRetention() {
+    createTopic("delete.retention.ms", "300000");
+    write(
+        List.of(
+            new Write("gone", "old", 1), new Write("gone", null, 2), new Write("kept", "x", 3)));
+    compactOtherKeys();
+    compactOtherKeys();
+    assertThat(readAll().headMap(3L).keySet()).containsExactly(1L, 2L);
+
+    cluster.runFor(Duration.ofMinutes(5));
+    compactOtherKeys();
+
+    assertThat(readAll().headMap(3L).keySet()).containsExactly(2L);
+  }
+
+  @Test
+  void shouldKeepEverythingThatGroupHasYetToRead() {
+    createTopic();
+    cluster
+        .getNodes()
+        .getNode(0)
+        .metadataClient()
+        .submit(
+            new Command.CommitOffsets(
+                "slow", -1, Map.of(shardId, new CommittedOffset(500, -1, ""))),
+            _ -> {});
+    compactOtherKeys();
+
+    assertThat(readFrom(500)).isEqualTo(history.tailMap(500L));
+    assertThat(readAll().headMap(500L)).isEmpty();
+  }
+
+  @Test
+  void shouldAlsoDeleteByAgeIfAsked() {
+    createTopic("cleanup.policy", "compact,delete");
+    write(List.of(new Write("expired", "x", 1), new Write("recent", "x", getNowMillis())));
+    compactOtherKeys();
+
+    assertThat(readAll().headMap(2L).keySet()).containsExactly(1L);
+  }
+
+  @Test
+  void shouldNotCompactRecordsYoungerThanTheLag() {
+    createTopic("min.compaction.lag.ms", "3600000");
+    compactOtherKeys();
+
+    assertThat(readAll()).isEqualTo(history);
+  }
+
+  @Test
+  void shouldFindOffsetsAmongCompactedRecords() {
+    createTopic();
+    write(List.of(new Write("a", "x", 10), new Write("a", "y", 20), new Write("b", "z", 30)));
+    compactOtherKeys();
+
+    assertThat(LongStream.of(Requests.EARLIEST, 5, 21).map(this::listOffset))
+        .containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void shouldRefuseRecordWithoutKey() {
+    createTopic();
+
+    assertError(produce(new SimpleRecord(1, new byte[1])).errorCode(), Errors.INVALID_RECORD);
+  }
+
+  private void assertConsistent(NavigableMap<Long, Write> records) {
+    Map<String, Long> lastOffsets = new TreeMap<>();
+    history.forEach((offset, write) -> lastOffsets.put(write.key(), offset));
+    assertThat(history).containsAllEntriesOf(records);
+    assertThat(records.keySet()).containsAll(lastOffsets.values());
+  }
+
+  private void createTopic(String... settings) {
+    Map<String, String> values = new TreeMap<>(Map.of("cleanup.policy", "compact"));
+    for (int index = 0; index < settings.length; index += 2) {
+      values.put(settings[index], settings[index + 1]);
+    }
+    CreatableTopic topic =
+        new CreatableTopic().setName(NAME).setNumPartitions(1).setReplicationFactor((short) 3);
+    values.forEach(
+        (key, value) ->
+            topic.configs().add(new CreatableTopicConfig().setName(key).setValue(value)));
+    CreateTopicsRequestData request = new CreateTopicsRequestData();
+    request.topics().add(topic);
+    cluster.connect(0).call(request, 7);
+    cluster.runFor(Duration.ofSeconds(1));
+    shardId = new ShardId(cluster.getNodes().getMetadata().getStreamByName(NAME).id(), 0);
+  }
+
+  private void compactOtherKeys() {
+    writeKeys(2_000, () -> "other");
+    cluster.runFor(SEVERAL_CHECKS);
+  }
+
+  private void writeKeys(int count, Supplier<String> keys) {
+    for (int written = 0; written < count; written += 50) {
+      write(
+          IntStream.range(0, 50)
+              .mapToObj(
+                  index ->
+                      new Write(
+                          keys.get(),
+                          history.size() + "-" + index + "x".repeat(100),
+                          getNowMillis()))
+              .toList());
+    }
+  }
+
+  private void write(List<Write> writes) {
+    PartitionProduceResponse result =
+        produce(
+            writes.stream()
+                .map(
+                    write ->
+                        new SimpleRecord(
+                            write.timestamp(),
+                            Utils.utf8(write.key()),
+                            write.value() == null ? null : Utils.utf8(write.value())))
+                .toArray(SimpleRecord[]::new));
+    assertError(result.errorCode(), Errors.NONE);
+    for (int index = 0; index < writes.size(); index++) {
+      history.put(result.baseOffset() + index, writes.get(index));
+    }
+  }
+
+  private PartitionProduceResponse produce(SimpleRecord... records) {
+    ProduceRequestData request =
+        Requests.createProduce(0, MemoryRecords.withRecords(Compression.gzip().build(), records));
+    request.topicData().iterator().next().setName(NAME);
+    return Requests.getResult(
+        this.<ProduceResponseData>callLeader(request, Requests.PRODUCE_VERSION));
+  }
+
+  private long listOffset(long timestamp) {
+    ListOffsetsRequestData request = Requests.createListOffsets(timestamp);
+    request.topics().getFirst().setName(NAME);
+    return this.<ListOffsetsResponseData>callLeader(request, 7)
+        .topics()
+        .getFirst()
+        .partitions()
+        .getFirst()
+        .offset();
+  }
+
+  private NavigableMap<Long, Write> readAll() {
+    return readFrom(0);
+  }
+
+  private NavigableMap<Long, Write> readFrom(long firstOffset) {
+    NavigableMap<Long, Write> records = new TreeMap<>();
+    for (long offset = firstOffset; offset < history.size(); offset = records.lastKey() + 1) {
+      FetchRequestData request = Requests.createFetch(offset, 100);
+      request.topics().getFirst().setTopic(NAME);
+      PartitionData result =
+          Requests.getResult(this.<FetchResponseData>callLeader(request, Requests.FETCH_VERSION));
+      assertError(result.errorCode(), Errors.NONE);
+      MemoryRecords batches = (MemoryRecords) result.records();
+      batches.batches().forEach(batch -> batch.ensureValid());
+      for (Record record : batches.records()) {
+        if (record.offset() >= offset) {
+          records.put(
+              record.offset(),
+              new Write(
+                  Utils.utf8(record.key()),
+                  record.hasValue() ? Utils.utf8(record.value()) : null,
+                  record.timestamp()));
+        }
+      }
+      assertThat(records.tailMap(offset)).as("records from offset=%d", offset).isNotEmpty();
+    }
+    return records;
+  }
+
+  private <T extends ApiMessage> T callLeader(ApiMessage request, int version) {
+    WireClient client = cluster.connect(getLeaderId());
+    T response = client.call(request, version);
+    client.close();
+    return response;
+  }
+
+  private int getLeaderId() {
+    cluster
+        .getSimulator()
+        .runUntil(() -> cluster.getNodes().findLeader(shardId) != null, KafkaCluster.TIMEOUT);
+    return cluster.getNodes().getShard(shardId).leaderId();
+  }
+
+  private long getNowMillis() {
+    return cluster
+        .getNodes()
+        .getRunningNodes()
+        .getFirst()
+        .getEnvironment()
+        .loop()
+        .getWallClockMillis();
+  }
+}

@@ -1,0 +1,190 @@
+package io.onelog.kafka.group;
+
+import static io.onelog.kafka.testing.Requests.assertError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.testing.GroupClient;
+import io.onelog.kafka.testing.KafkaCluster;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConsumerProtocolTest {
+  private static final Duration SESSION_TIMEOUT = GroupConfig.DEFAULT.consumerSessionTimeout();
+  private static final int REBALANCE_TIMEOUT_MS = 10_000;
+
+  private final KafkaCluster cluster = new KafkaCluster();
+  private final Client first = new Client("first", null);
+  private final Client second = new Client("second", null);
+  private int coordinatorId = GroupClient.findCoordinator(cluster, 0);
+
+  /** A member that adopts each assignment at once, and reports it in its next heartbeat. */
+  private final class Client {
+    final ConsumerGroupHeartbeatRequestData request;
+    List<Integer> partitions = List.of();
+
+    Client(String memberId, String instanceId) {
+      request =
+          new ConsumerGroupHeartbeatRequestData()
+              .setGroupId(GroupClient.GROUP_ID)
+              .setMemberId(memberId)
+              .setInstanceId(instanceId)
+              .setRebalanceTimeoutMs(REBALANCE_TIMEOUT_MS)
+              .setSubscribedTopicNames(List.of(KafkaCluster.TOPIC));
+    }
+
+    Errors sendHeartbeat() {
+      request.setTopicPartitions(
+          List.of(
+              new ConsumerGroupHeartbeatRequestData.TopicPartitions()
+                  .setTopicId(ClusterView.getTopicId(cluster.getStream()))
+                  .setPartitions(partitions)));
+      ConsumerGroupHeartbeatResponseData response = callCoordinator(request, 1);
+      if (response.errorCode() == 0) {
+        request.setMemberEpoch(response.memberEpoch());
+      }
+      if (response.assignment() != null) {
+        partitions =
+            response.assignment().topicPartitions().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .toList();
+      }
+      return Errors.forCode(response.errorCode());
+    }
+
+    Errors commitOffset(int epoch) {
+      var topic =
+          new OffsetCommitRequestData.OffsetCommitRequestTopic()
+              .setName(KafkaCluster.TOPIC)
+              .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition()));
+      OffsetCommitResponseData response =
+          callCoordinator(
+              new OffsetCommitRequestData()
+                  .setGroupId(GroupClient.GROUP_ID)
+                  .setMemberId(request.memberId())
+                  .setGenerationIdOrMemberEpoch(epoch)
+                  .setTopics(List.of(topic)),
+              9);
+      return Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldMovePartitionOnlyAfterItsOwnerHasGivenItUp(boolean crashesCoordinator) {
+    first.sendHeartbeat();
+    second.sendHeartbeat();
+    first.sendHeartbeat();
+    if (crashesCoordinator) {
+      cluster.crashNode(coordinatorId);
+      cluster.runFor(Duration.ofSeconds(3));
+      coordinatorId =
+          GroupClient.findCoordinator(cluster, (coordinatorId + 1) % KafkaCluster.NODE_COUNT);
+    }
+    assertThat(second.sendHeartbeat()).isEqualTo(Errors.NONE);
+    assertThat(first.partitions).containsExactly(0, 1);
+    assertThat(second.partitions).isEmpty();
+    assertThat(first.commitOffset(1)).isEqualTo(Errors.NONE);
+
+    first.sendHeartbeat();
+    second.sendHeartbeat();
+
+    assertThat(second.partitions).containsExactly(2);
+    assertThat(first.request.memberEpoch()).isEqualTo(2);
+    assertThat(first.commitOffset(1)).isEqualTo(Errors.STALE_MEMBER_EPOCH);
+  }
+
+  @Test
+  void shouldRepeatAssignmentAfterLostResponseButFenceOlderEpochs() {
+    first.sendHeartbeat();
+    second.sendHeartbeat();
+    first.sendHeartbeat();
+    first.sendHeartbeat();
+
+    first.request.setMemberEpoch(1);
+    assertThat(first.sendHeartbeat()).isEqualTo(Errors.NONE);
+    first.request.setMemberEpoch(1);
+    first.partitions = List.of(0, 1, 2);
+    assertThat(first.sendHeartbeat()).isEqualTo(Errors.FENCED_MEMBER_EPOCH);
+  }
+
+  @Test
+  void shouldExpelMemberThatDoesNotGiveUpPartitionInTime() {
+    first.sendHeartbeat();
+    second.sendHeartbeat();
+    first.sendHeartbeat();
+
+    cluster.runFor(Duration.ofMillis(REBALANCE_TIMEOUT_MS + 1_000));
+
+    assertThat(first.sendHeartbeat()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    second.sendHeartbeat();
+    assertThat(second.partitions).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void shouldKeepPartitionsOfStaticMemberForItsSuccessor() {
+    Client old = new Client("old", "instance");
+    Client successor = new Client("new", "instance");
+    old.sendHeartbeat();
+    assertThat(successor.sendHeartbeat()).isEqualTo(Errors.UNRELEASED_INSTANCE_ID);
+    old.request.setMemberEpoch(ConsumerMember.DEPARTED_EPOCH);
+    old.sendHeartbeat();
+
+    successor.sendHeartbeat();
+
+    assertThat(successor.partitions).containsExactly(0, 1, 2);
+    assertThat(successor.request.memberEpoch()).isEqualTo(1);
+  }
+
+  @Test
+  void shouldSwitchProtocolsOnlyWhileGroupIsEmpty() {
+    first.sendHeartbeat();
+    GroupClient classic = new GroupClient(cluster, "classic");
+    JoinGroupResponseData refused = callCoordinator(classic.createJoin(), 9);
+    assertError(refused.errorCode(), Errors.INCONSISTENT_GROUP_PROTOCOL);
+    cluster.runFor(SESSION_TIMEOUT.plusSeconds(1));
+
+    JoinGroupResponseData joined = callCoordinator(classic.createJoin(), 9);
+
+    assertError(joined.errorCode(), Errors.NONE);
+    assertThat(second.sendHeartbeat()).isEqualTo(Errors.GROUP_ID_NOT_FOUND);
+  }
+
+  @Test
+  void shouldConfirmMembershipWithoutQuorum() {
+    first.sendHeartbeat();
+    cluster.crashAllExcept(coordinatorId);
+
+    assertThat(first.sendHeartbeat()).isEqualTo(Errors.NONE);
+    assertThat(second.sendHeartbeat()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "read.*, NONE, 3",
+    "read, NONE, 0",
+    "(, INVALID_REGULAR_EXPRESSION, 0",
+    "((a{999}){999}){999}, INVALID_REGULAR_EXPRESSION, 0"
+  })
+  void shouldResolvePatternOnTheServer(String regex, Errors expectedError, int expectedCount) {
+    first.request.setSubscribedTopicNames(null).setSubscribedTopicRegex(regex);
+
+    assertThat(first.sendHeartbeat()).isEqualTo(expectedError);
+    assertThat(first.partitions).hasSize(expectedCount);
+  }
+
+  private <T extends ApiMessage> T callCoordinator(ApiMessage request, int version) {
+    return cluster.connect(coordinatorId).call(request, version);
+  }
+}

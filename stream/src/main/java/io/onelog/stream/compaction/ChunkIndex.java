@@ -1,0 +1,51 @@
+package io.onelog.stream.compaction;
+
+import io.onelog.core.codec.RecordCodec;
+import io.onelog.replication.Replica;
+import io.onelog.storage.segment.Bisection;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a compaction pass: where the kept records below {@code endOffset} are.
+ *
+ * <p>Every chunk was appended when the log already held the record at {@code endOffset}. So no log
+ * start up to {@code endOffset} deletes a chunk.
+ *
+ * @param chunks in offset order
+ */
+public record ChunkIndex(long endOffset, TombstoneMark tombstoneMark, List<Chunk> chunks) {
+  public static final ChunkIndex EMPTY = new ChunkIndex(0, new TombstoneMark(0, 0), List.of());
+  public static final RecordCodec<ChunkIndex> CODEC = RecordCodec.of(ChunkIndex.class);
+
+  /**
+   * The tombstones below {@code offset} were compacted by {@code timeMillis}. Their retention
+   * counts from then, because a producer may have given them any timestamp.
+   */
+  public record TombstoneMark(long offset, long timeMillis) {}
+
+  /** One record batch, with gaps in its offsets, that ends the state bytes of an entry. */
+  public record Chunk(long entryIndex, int sizeBytes, long endOffset, long maxTimestamp) {
+    /** Gives {@code callback} the borrowed batch, or null if it cannot be read at present. */
+    void readBatch(Replica replica, Consumer<@Nullable ByteBuffer> callback) {
+      replica.readState(
+          entryIndex,
+          state ->
+              callback.accept(
+                  state == null ? null : state.slice(state.limit() - sizeBytes, sizeBytes)));
+    }
+  }
+
+  long getSizeBytes() {
+    return chunks.stream().mapToLong(Chunk::sizeBytes).sum();
+  }
+
+  /** Returns the first chunk with a record at or after {@code offset}, or null if there is none. */
+  @Nullable Chunk findChunk(long offset) {
+    int slot =
+        Bisection.findFirst(chunks.size(), candidate -> chunks.get(candidate).endOffset() > offset);
+    return slot < chunks.size() ? chunks.get(slot) : null;
+  }
+}

@@ -1,0 +1,14 @@
+package io.onelog.stream.compaction;
+
+import java.nio.ByteBuffer;
+
+/** The part of a leader's shard that compaction writes to. */
+public interface CompactionLog {
+  ChunkIndex getChunkIndex();
+
+  /** Appends an entry whose state bytes end with {@code batch}, and returns its index. */
+  long appendChunk(ByteBuffer batch);
+
+  /** Logs {@code chunkIndex} and makes it the current one. */
+  void appendChunkIndex(ChunkIndex chunkIndex);
+}

@@ -1,0 +1,34 @@
+package io.onelog.stream.shard;
+
+import io.onelog.core.codec.WireWriter;
+import io.onelog.replication.Replica;
+import io.onelog.stream.compaction.ChunkIndex;
+import io.onelog.stream.compaction.CompactionLog;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/** Appends the results of compaction as entries of their own, for one leader epoch. */
+record ChunkAppender(Replica replica, ShardState state, EntryAppender appender)
+    implements CompactionLog {
+  @Override
+  public ChunkIndex getChunkIndex() {
+    return state.getChunkIndex();
+  }
+
+  @Override
+  public long appendChunk(ByteBuffer batch) {
+    return appendChange(log -> ShardState.logChunk(batch, log));
+  }
+
+  @Override
+  public void appendChunkIndex(ChunkIndex chunkIndex) {
+    appendChange(log -> state.setChunkIndex(chunkIndex, log));
+  }
+
+  private long appendChange(Consumer<WireWriter> change) {
+    appender.flush();
+    change.accept(appender.getOpenEntry().changes());
+    appender.flush();
+    return replica.getLastIndex();
+  }
+}
