@@ -149,6 +149,25 @@ class PublishClientTest {
   }
 
   @Test
+  void shouldKeepBurstInGatewayBeyondItsInFlightShare() {
+    StreamCluster cluster =
+        new StreamCluster(1, StreamCluster.PUBLISH_CONFIG.withInFlightBytesPerNode(1));
+    int leaderId = cluster.waitForLeader();
+    Connection connection = cluster.new Connection(FIRST_GATEWAY, NO_SESSION, 0);
+    connection.publish("a", NO_PACKET_ID);
+
+    cluster.simulator.getNetwork().blockLink("node" + leaderId, "node" + FIRST_GATEWAY);
+    connection.submitPublish("b", NO_PACKET_ID, _ -> {});
+    connection.submitPublish("c", NO_PACKET_ID, _ -> {});
+    cluster.simulator.runFor(Duration.ofMillis(100));
+    assertThat(cluster.readValues()).containsExactly("a", "b");
+
+    cluster.simulator.getNetwork().heal();
+    connection.publish("d", NO_PACKET_ID);
+    assertThat(cluster.readValues()).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
   void shouldMergeGatewaysIntoOneBatch() {
     StreamCluster cluster = new StreamCluster(1);
     cluster.simulator.getNetwork().setDelay(Duration.ofMillis(1), Duration.ofMillis(1));

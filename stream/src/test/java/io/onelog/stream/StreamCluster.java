@@ -50,11 +50,17 @@ final class StreamCluster {
   final Simulator simulator;
   final SimulatedMetadataCluster metadata;
   final ShardId shard;
+  private final PublishConfig gatewayConfig;
   private final SimulatedReplicationCluster storage;
   private final Map<Integer, StreamService> services = new TreeMap<>();
   private final Map<Integer, PublishClient> clients = new TreeMap<>();
 
   StreamCluster(long seed) {
+    this(seed, PUBLISH_CONFIG);
+  }
+
+  StreamCluster(long seed, PublishConfig gatewayConfig) {
+    this.gatewayConfig = gatewayConfig;
     simulator = new Simulator(seed);
     Options options = Options.DEFAULT.withSettings(ClusterSettings.DEFAULT.withShardCounts(1, 1));
     storage = new SimulatedReplicationCluster(simulator, options, this::startStreamService);
@@ -85,7 +91,7 @@ final class StreamCluster {
     clients.put(
         gatewayId,
         PublishClient.create(
-            node.getEnvironment(), PUBLISH_CONFIG, node.messenger(), node.getClient()));
+            node.getEnvironment(), gatewayConfig, node.messenger(), node.getClient()));
     metadata.waitUntilReady();
   }
 

@@ -46,6 +46,7 @@ final class Tuning {
           new Choice("publish.frame_bytes", "8KiB", "256"),
           new Choice("publish.max_shard_buffer_bytes", "16KiB", "1KiB"),
           new Choice("publish.max_buffer_bytes", "32KiB", "4KiB"),
+          new Choice("publish.in_flight_bytes_per_node", "4MiB", "1KiB"),
           new Choice("session.limits.inbox_capacity", "4096", "2", "8", "32"),
           new Choice("session.limits.max_shard_references", "200000", "24"),
           new Choice("session.limits.max_connects_in_flight", "128", "1"),

@@ -7,6 +7,7 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.stream.protocol.ChannelId;
 import io.onelog.stream.protocol.Section;
 import io.onelog.stream.protocol.SectionResult;
@@ -91,14 +92,28 @@ final class Channel {
       lastProgressNanos = nowNanos;
     }
     ChannelId id = new ChannelId(shard, writer.getId(), writer.getEpoch());
-    int runBytes = Math.min(windowBytes, getConfig().frameBytes());
+    int limitBytes = (int) Math.min(windowBytes, computeShareBytes(metadata));
+    int runBytes = Math.min(limitBytes, getConfig().frameBytes());
     while (sendSequence < buffer.getEndSequence()
-        && buffer.getBytesBefore(sendSequence) <= windowBytes) {
+        && buffer.getBytesBefore(sendSequence) <= limitBytes) {
       long end = buffer.findRunEnd(sendSequence, runBytes);
       new Section(id, attempt, firstSequence, sendSequence, buffer.sliceRun(sendSequence, end))
           .write(dispatcher.startSection(leader));
       sendSequence = end;
     }
+  }
+
+  /**
+   * Returns this channel's part of the endpoint's share: in proportion to its backlog, so that one
+   * busy shard can use it all, but at least an equal part, so that a stalled shard starves no
+   * other.
+   */
+  private long computeShareBytes(ClusterMetadata metadata) {
+    long shareBytes = dispatcher.getInFlightShareBytes();
+    StreamInfo stream = metadata.getStream(shard.streamId());
+    return Math.max(
+        shareBytes * buffer.getSizeBytes() / writer.getBufferedBytes(),
+        shareBytes / (stream == null ? 1 : stream.getShardCount()));
   }
 
   private void followLeader(@Nullable ShardInfo info) {

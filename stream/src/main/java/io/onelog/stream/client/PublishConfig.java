@@ -15,6 +15,8 @@ import java.time.Duration;
  * @param maxShardBufferBytes the unanswered bytes at which one shard has no capacity
  * @param maxBufferBytes the unanswered bytes of all shards at which each is limited to an equal
  *     share of this value, so that a stalled shard does not block the others
+ * @param inFlightBytesPerNode the unanswered bytes that all gateways together send per storage
+ *     node. The rest of a burst waits in the gateways, where it delays no command.
  */
 public record PublishConfig(
     Duration batchInterval,
@@ -24,7 +26,8 @@ public record PublishConfig(
     int frameBytes,
     int maxRecordBytes,
     int maxShardBufferBytes,
-    int maxBufferBytes) {
+    int maxBufferBytes,
+    int inFlightBytesPerNode) {
   public static final PublishConfig DEFAULT =
       new PublishConfig(
           Duration.ofMillis(1),
@@ -34,7 +37,21 @@ public record PublishConfig(
           256 << 10,
           2 << 20,
           4 << 20,
-          16 << 20);
+          16 << 20,
+          4 << 20);
+
+  public PublishConfig withInFlightBytesPerNode(int bytes) {
+    return new PublishConfig(
+        batchInterval,
+        resendTimeout,
+        minRetryBackoff,
+        maxRetryBackoff,
+        frameBytes,
+        maxRecordBytes,
+        maxShardBufferBytes,
+        maxBufferBytes,
+        bytes);
+  }
 
   public PublishConfig withSizes(int newFrameBytes, int shardBufferBytes, int bufferBytes) {
     return new PublishConfig(
@@ -45,6 +62,7 @@ public record PublishConfig(
         newFrameBytes,
         maxRecordBytes,
         shardBufferBytes,
-        bufferBytes);
+        bufferBytes,
+        inFlightBytesPerNode);
   }
 }

@@ -12,6 +12,7 @@ import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.NodeRole;
 import io.onelog.stream.protocol.ChannelId;
 import io.onelog.stream.protocol.FrameBatcher;
 import io.onelog.stream.protocol.SectionResult;
@@ -45,6 +46,7 @@ public final class WriteDispatcher {
   private final PublishClient publishClient;
   private final Function<Writer, PublishClient> publishClientFactory;
   private final Counter deletedStreamOperations;
+  private long inFlightShareBytes;
   private boolean isProgressCheckScheduled;
 
   /** An endpoint may have only one dispatcher per boot, because its sequences start at 0. */
@@ -67,6 +69,7 @@ public final class WriteDispatcher {
     Gauge.builder("onelog.stream.client.buffered.bytes", publishWriter, Writer::getBufferedBytes)
         .tag("instance", Integer.toString(endpoint.instance()))
         .register(metrics);
+    updateInFlightShare(view.getMetadata());
     view.addListener(this::onMetadataChanged);
     messenger.register(WriteResponse.class, (_, response) -> onResponse(response));
     messenger.addListener(
@@ -107,6 +110,11 @@ public final class WriteDispatcher {
 
   PublishConfig getConfig() {
     return config;
+  }
+
+  /** Returns this endpoint's share of {@link PublishConfig#inFlightBytesPerNode} on all nodes. */
+  long getInFlightShareBytes() {
+    return inFlightShareBytes;
   }
 
   void enqueueForSend(Channel channel) {
@@ -155,7 +163,14 @@ public final class WriteDispatcher {
     }
   }
 
+  private void updateInFlightShare(ClusterMetadata metadata) {
+    long storageCount = Math.max(1, metadata.getLiveNodes(NodeRole.STORAGE).size());
+    int gatewayCount = Math.max(1, metadata.getLiveNodes(NodeRole.GATEWAY).size());
+    inFlightShareBytes = config.inFlightBytesPerNode() * storageCount / gatewayCount;
+  }
+
   private void onMetadataChanged(ClusterMetadata metadata) {
+    updateInFlightShare(metadata);
     publishWriter.initializeEpoch(metadata.getIncarnation(nodeId));
     copyChannels().forEach(channel -> channel.onMetadataChanged(metadata));
   }
