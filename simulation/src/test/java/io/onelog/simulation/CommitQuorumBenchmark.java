@@ -90,6 +90,8 @@ public final class CommitQuorumBenchmark {
           new DeviceProfile(
               true,
               true,
+              DeviceProfile.ONE_DAY_SECONDS,
+              false,
               List.of(index % 5 == 4 ? 2 : 1),
               List.of(key),
               100,
