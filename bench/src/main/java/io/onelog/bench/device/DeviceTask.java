@@ -2,6 +2,8 @@ package io.onelog.bench.device;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.onelog.bench.audit.Ledgers;
@@ -12,6 +14,7 @@ import io.onelog.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +48,13 @@ public final class DeviceTask implements LoadTask {
         new MultiThreadIoEventLoopGroup(
             loopCount,
             new DefaultThreadFactory("bench-devices", true),
-            SocketConnector.createIoHandlerFactory());
+            SocketConnector.createIoHandlerFactory()) {
+          @Override
+          protected IoEventLoop newChild(
+              Executor executor, IoHandlerFactory handlers, Object... arguments) {
+            return new PollingEventLoop(this, executor, handlers, rate / loopCount);
+          }
+        };
     for (DeviceRange part : range.split(loopCount)) {
       EventLoop loop = group.next();
       Connector connector = new SocketConnector(context, loop);

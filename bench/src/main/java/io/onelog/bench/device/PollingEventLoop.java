@@ -1,0 +1,41 @@
+package io.onelog.bench.device;
+
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * A device loop that, at a high rate, sleeps on a timer between polls instead of on its sockets.
+ *
+ * <p>Over loopback, the sender of a packet pays for waking its receiver, so a broker would be
+ * charged for the generator's thread wake-ups, which real devices do not cause. The timer adds up
+ * to one interval to each measured latency, for every broker alike. See
+ * journal/17-steady-state-cpu.md.
+ */
+final class PollingEventLoop extends SingleThreadIoEventLoop {
+  private static final long POLL_INTERVAL_NANOS = 400_000;
+  private static final long MIN_READINGS_PER_SECOND = 4_000;
+
+  private final boolean usesTimer;
+  private long nextPollNanos = System.nanoTime();
+
+  PollingEventLoop(
+      IoEventLoopGroup group,
+      Executor executor,
+      IoHandlerFactory handlers,
+      long readingsPerSecond) {
+    super(group, executor, handlers);
+    usesTimer = readingsPerSecond >= MIN_READINGS_PER_SECOND;
+  }
+
+  @Override
+  protected int runIo() {
+    if (usesTimer) {
+      LockSupport.parkNanos(nextPollNanos - System.nanoTime());
+      nextPollNanos = System.nanoTime() + POLL_INTERVAL_NANOS;
+    }
+    return super.runIo();
+  }
+}
