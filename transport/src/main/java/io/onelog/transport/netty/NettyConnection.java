@@ -161,6 +161,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     } else if (!closing) {
       receiveBuffer.append(data);
     }
+    received.release();
   }
 
   @Override

@@ -147,7 +147,14 @@ public final class NettyNetwork implements Network {
   }
 
   private void registerChannel(Channel channel) {
-    channel.config().setRecvByteBufAllocator(readBuffer);
+    if (SocketTransport.USES_IO_URING) {
+      channel
+          .config()
+          .setOption(
+              io.netty.channel.uring.IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, (short) 1);
+    } else {
+      channel.config().setRecvByteBufAllocator(readBuffer);
+    }
     loop.getNettyLoop().register(channel);
   }
 
