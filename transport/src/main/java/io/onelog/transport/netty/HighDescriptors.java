@@ -2,7 +2,7 @@ package io.onelog.transport.netty;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import io.netty.channel.unix.UnixChannel;
+import io.netty.channel.unix.Socket;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
@@ -10,15 +10,15 @@ import java.lang.invoke.MethodHandle;
 /**
  * Makes a socket one of the first that Linux closes when this process is killed.
  *
- * <p>The kernel releases a dead process's sockets in descending order of their highest descriptor,
- * and 12,000 device sockets take 0.2 s. The sockets between nodes are opened early, so peers would
- * learn of the crash last. A duplicate near the descriptor limit reverses that. See
+ * <p>The kernel releases a dead process's sockets in descending order of their descriptors, and
+ * 12,000 device sockets take 0.2 s. The sockets between nodes are opened early, so peers would
+ * learn of the crash last. A descriptor near the descriptor limit reverses that. See
  * journal/14-failover.md.
  */
 final class HighDescriptors {
   private static final int F_DUPFD_CLOEXEC = 1030;
 
-  /** Once these descriptors are taken, further sockets get no duplicate. */
+  /** Once these descriptors are taken, further sockets keep their own. */
   private static final int DESCRIPTOR_COUNT = 256;
 
   /** Bounds the kernel's descriptor table at 8 MiB where the limit is practically infinite. */
@@ -26,8 +26,6 @@ final class HighDescriptors {
 
   private static final MethodHandle GET_DESCRIPTOR_LIMIT =
       linkFunction("getdtablesize", FunctionDescriptor.of(JAVA_INT));
-  private static final MethodHandle CLOSE =
-      linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
   private static final MethodHandle FCNTL =
       linkFunction(
           "fcntl",
@@ -36,15 +34,19 @@ final class HighDescriptors {
 
   private HighDescriptors() {}
 
-  /** Holds a duplicate of the descriptor of {@code channel} until the channel closes. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The returned future is the close future itself.
-  static void duplicateDescriptor(UnixChannel channel) {
+  /**
+   * Returns {@code socket} under a high descriptor if one is free. The argument may not be used
+   * again.
+   */
+  static Socket moveSocket(Socket socket) {
     int limit = Math.min(callFunction(GET_DESCRIPTOR_LIMIT), MAX_DESCRIPTOR_LIMIT);
     int duplicate =
-        callFunction(FCNTL, channel.fd().intValue(), F_DUPFD_CLOEXEC, limit - DESCRIPTOR_COUNT);
-    if (duplicate >= 0) {
-      channel.closeFuture().addListener(_ -> callFunction(CLOSE, duplicate));
+        callFunction(FCNTL, socket.intValue(), F_DUPFD_CLOEXEC, limit - DESCRIPTOR_COUNT);
+    if (duplicate < 0) {
+      return socket;
     }
+    SocketHandle.closeSocket(socket);
+    return new Socket(duplicate);
   }
 
   private static int callFunction(MethodHandle function, Object... arguments) {

@@ -1,10 +1,15 @@
 package io.onelog.transport.netty;
 
 import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoRegistration;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -20,7 +25,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final long ORIGIN_NANOS = System.nanoTime() - Duration.ofHours(1).toNanos();
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
 
-  private final SocketTransport transport = SocketTransport.detect();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final PollPacer pacer;
   private final IoEventLoop nettyLoop;
@@ -31,10 +35,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   public NettyEventLoop(
       String threadName, Duration busyPollInterval, Consumer<Throwable> failureHandler) {
+    if (!Epoll.isAvailable()) {
+      throw new UncheckedIOException(
+          "a node needs Linux on x86-64 or AArch64: " + Epoll.unavailabilityCause(),
+          new IOException(Epoll.unavailabilityCause()));
+    }
     this.pacer = new PollPacer(busyPollInterval);
     this.nettyLoop =
         new SingleThreadIoEventLoop(
-            null, new DefaultThreadFactory(threadName), transport.ioHandlers()) {
+            null, new DefaultThreadFactory(threadName), EpollIoHandler.newFactory()) {
           @Override
           protected int runIo() {
             LockSupport.parkNanos(pacer.getDelayNanos(getMonotonicNanos()));
@@ -94,7 +103,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         .syncUninterruptibly();
   }
 
-  void runGuarded(Runnable task) {
+  private void runGuarded(Runnable task) {
     try {
       task.run();
     } catch (Throwable failure) {
@@ -108,11 +117,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
-  io.netty.channel.EventLoop getNettyLoop() {
-    return nettyLoop;
-  }
-
-  SocketTransport getTransport() {
-    return transport;
+  /** Completes at once, because it is called on this loop. */
+  IoRegistration registerHandle(SocketHandle handle) {
+    return nettyLoop.register(handle).syncUninterruptibly().getNow();
   }
 }

@@ -1,10 +1,7 @@
 package io.onelog.transport.netty;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.RecvByteBufAllocator;
-import io.netty.channel.unix.UnixChannel;
-import io.netty.channel.unix.UnixChannelOption;
+import io.netty.channel.epoll.LinuxSocket;
+import io.netty.channel.unix.Socket;
 import io.onelog.core.HostPort;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
@@ -13,29 +10,28 @@ import io.onelog.core.net.Network;
 import io.onelog.core.net.ReceiveBuffer;
 import io.onelog.core.net.ReceiveBufferPool;
 import java.io.IOException;
-import java.net.ConnectException;
+import java.io.UncheckedIOException;
+import java.net.Inet6Address;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The TCP sockets of one {@link NettyEventLoop}. Call it on that loop. */
-@SuppressWarnings(
-    "FutureReturnValueIgnored") // Failures arrive through listeners and channel events.
 public final class NettyNetwork implements Network {
-  private static final long MAX_IDLE_RECEIVE_BYTES = 32 << 20;
-
-  private final ReceiveBufferPool receiveBufferPool = new ReceiveBufferPool(MAX_IDLE_RECEIVE_BYTES);
-  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  static final int BACKLOG = 65_535;
   private static final int READ_BUFFER_BYTES = 256 << 10;
+  private static final int STAGING_BYTES = 1 << 20;
+  private static final long MAX_IDLE_RECEIVE_BYTES = 32 << 20;
 
   private final NettyEventLoop loop;
   private final boolean sharesPorts;
   private final @Nullable HostPort clusterAddress;
-  private final RecvByteBufAllocator readBuffer = new SharedReadBuffer(READ_BUFFER_BYTES);
-  private final Queue<NettyConnection> unflushedConnections = new ArrayDeque<>();
+  private final ReceiveBufferPool receiveBufferPool = new ReceiveBufferPool(MAX_IDLE_RECEIVE_BYTES);
+  private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(READ_BUFFER_BYTES);
+  private final OutputStaging staging;
 
   /**
    * With {@code sharesPorts}, several loops may listen on one address and the kernel spreads
@@ -47,9 +43,10 @@ public final class NettyNetwork implements Network {
 
   private NettyNetwork(
       NettyEventLoop loop, boolean sharesPorts, @Nullable HostPort clusterAddress) {
+    this.clusterAddress = clusterAddress;
     this.loop = loop;
     this.sharesPorts = sharesPorts;
-    this.clusterAddress = clusterAddress;
+    this.staging = new OutputStaging(loop, STAGING_BYTES);
   }
 
   /**
@@ -62,27 +59,25 @@ public final class NettyNetwork implements Network {
 
   @Override
   public Listener listen(HostPort address, Function<Connection, ConnectionHandler> acceptor) {
-    Channel channel = loop.getTransport().serverChannels().get();
-    if (sharesPorts) {
-      channel.config().setOption(UnixChannelOption.SO_REUSEPORT, true);
+    InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+    boolean closesFirst = address.equals(clusterAddress);
+    Socket socket = null;
+    try {
+      socket = openSocket(resolved, closesFirst);
+      socket.setReuseAddress(true);
+      socket.setReusePort(sharesPorts);
+      socket.bind(resolved);
+      socket.listen(BACKLOG);
+      return new SocketListener(
+          loop,
+          socket,
+          accepted ->
+              openConnection(
+                  closesFirst ? HighDescriptors.moveSocket(accepted) : accepted, acceptor));
+    } catch (IOException e) {
+      SocketHandle.closeSocket(socket);
+      throw new UncheckedIOException("cannot listen on " + address + ": " + e.getMessage(), e);
     }
-    boolean isClusterListener = address.equals(clusterAddress);
-    NettyListener listener =
-        new NettyListener(
-            loop,
-            channel,
-            accepted -> {
-              registerChannel(accepted);
-              if (isClusterListener) {
-                prioritizeClose(accepted);
-              }
-              NettyConnection.attach(this, accepted, acceptor);
-            });
-    listener.bind(address);
-    if (isClusterListener) {
-      prioritizeClose(channel);
-    }
-    return listener;
   }
 
   @Override
@@ -94,88 +89,40 @@ public final class NettyNetwork implements Network {
     Thread.startVirtualThread(
         () -> {
           InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
-          loop.execute(() -> connectResolved(resolved, onConnected, onFailure));
+          loop.execute(
+              () -> {
+                try {
+                  new SocketConnector(
+                          loop,
+                          openSocket(resolved, clusterAddress != null),
+                          socket -> openConnection(socket, onConnected),
+                          onFailure)
+                      .start(resolved);
+                } catch (IOException e) {
+                  onFailure.accept(e);
+                }
+              });
         });
   }
 
-  private void connectResolved(
-      InetSocketAddress address,
-      Function<Connection, ConnectionHandler> onConnected,
-      Consumer<IOException> onFailure) {
-    Channel channel;
+  private void openConnection(
+      Socket socket, Function<Connection, ConnectionHandler> handlerFactory) {
+    new SocketConnection(loop, socket, readBuffer, staging, new ReceiveBuffer(receiveBufferPool))
+        .start(handlerFactory);
+  }
+
+  /** Accepted sockets inherit {@code TCP_NODELAY} from their listener. */
+  private static Socket openSocket(InetSocketAddress address, boolean closesFirst)
+      throws IOException {
+    if (address.isUnresolved()) {
+      throw new UnknownHostException(address.getHostString());
+    }
     try {
-      channel = loop.getTransport().clientChannels().get();
+      Socket socket = LinuxSocket.newSocketStream(address.getAddress() instanceof Inet6Address);
+      socket.setTcpNoDelay(true);
+      return closesFirst ? HighDescriptors.moveSocket(socket) : socket;
     } catch (io.netty.channel.ChannelException e) {
-      onFailure.accept(new IOException("cannot open a socket for " + address, e));
-      return;
+      throw new IOException("cannot open a socket for " + address, e);
     }
-    channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
-    registerChannel(channel);
-    channel
-        .connect(address)
-        .addListener(
-            future ->
-                loop.runGuarded(
-                    () -> {
-                      if (future.isSuccess()) {
-                        if (clusterAddress != null) {
-                          prioritizeClose(channel);
-                        }
-                        NettyConnection.attach(this, channel, onConnected);
-                      } else {
-                        channel.close();
-                        onFailure.accept(translateConnectFailure(address, future.cause()));
-                      }
-                    }));
-  }
-
-  /**
-   * Netty reports timeouts and unreachable hosts as {@link ConnectException} too; only a refusal
-   * may stay one.
-   */
-  private static IOException translateConnectFailure(InetSocketAddress address, Throwable cause) {
-    return cause instanceof ConnectException refusal
-            && String.valueOf(cause.getMessage()).contains("refused")
-        ? refusal
-        : new IOException("cannot connect to " + address, cause);
-  }
-
-  private static void prioritizeClose(Channel channel) {
-    if (channel instanceof UnixChannel unixChannel && channel.isOpen()) {
-      HighDescriptors.duplicateDescriptor(unixChannel);
-    }
-  }
-
-  private void registerChannel(Channel channel) {
-    if (SocketTransport.USES_IO_URING) {
-      channel
-          .config()
-          .setOption(
-              io.netty.channel.uring.IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, (short) 1);
-    } else {
-      channel.config().setRecvByteBufAllocator(readBuffer);
-    }
-    loop.getNettyLoop().register(channel);
-  }
-
-  ReceiveBuffer createReceiveBuffer() {
-    return new ReceiveBuffer(receiveBufferPool);
-  }
-
-  void scheduleFlush(NettyConnection connection) {
-    if (unflushedConnections.isEmpty()) {
-      loop.execute(this::flushConnections);
-    }
-    unflushedConnections.add(connection);
-  }
-
-  private void flushConnections() {
-    for (NettyConnection next; (next = unflushedConnections.poll()) != null; ) {
-      next.flush();
-    }
-  }
-
-  NettyEventLoop getLoop() {
-    return loop;
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.onelog.core.HostPort;
+import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.Listener;
 import java.io.IOException;
@@ -14,12 +15,14 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -135,6 +138,43 @@ class NettyNetworkTest {
       for (int expected = 1; expected <= 3; expected++) {
         assertThat(socket.getInputStream().readNBytes(replyBytes)[0]).isEqualTo((byte) expected);
       }
+    }
+  }
+
+  @Test
+  void shouldKeepInterleavedWritesOfEachConnectionInOrder() throws Exception {
+    List<Connection> accepted = new ArrayList<>();
+    CountDownLatch bothAccepted = new CountDownLatch(2);
+    loop.call(
+        () ->
+            network.listen(
+                address,
+                connection -> {
+                  accepted.add(connection);
+                  bothAccepted.countDown();
+                  return createHandler(_ -> {}, () -> {});
+                }));
+    byte[] expected = new byte[12 << 20];
+    Random random = new Random(2);
+    random.nextBytes(expected);
+    try (Socket first = openSocket();
+        Socket second = openSocket()) {
+      bothAccepted.await();
+      loop.execute(
+          () -> {
+            for (int index = 0, length; index < expected.length; index += length) {
+              length =
+                  Math.min(
+                      1 + random.nextInt(index % 997 == 0 ? 2 << 20 : 300),
+                      expected.length - index);
+              for (Connection connection : accepted) {
+                connection.write(ByteBuffer.wrap(expected, index, length));
+              }
+            }
+            accepted.forEach(Connection::close);
+          });
+      assertThat(Arrays.mismatch(first.getInputStream().readAllBytes(), expected)).isEqualTo(-1);
+      assertThat(Arrays.mismatch(second.getInputStream().readAllBytes(), expected)).isEqualTo(-1);
     }
   }
 

@@ -1,0 +1,143 @@
+package io.onelog.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.unix.Buffer;
+import io.netty.channel.unix.IovArray;
+import io.netty.channel.unix.Limits;
+import io.netty.channel.unix.Socket;
+import io.onelog.core.loop.EventLoop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Holds what all connections of a loop write during one cycle, so that each connection makes one
+ * system call and needs no buffer of its own. A connection's bytes are a linked list of fragments
+ * of one shared buffer.
+ */
+final class OutputStaging {
+  static final int NO_FRAGMENT = -1;
+
+  private final EventLoop loop;
+  private final ByteBuffer buffer;
+  private final ByteBuf bufferView;
+  private final long bufferAddress;
+  private final IovArray vector = new IovArray(Limits.IOV_MAX);
+  private final IntArrayList fragmentStarts = new IntArrayList();
+  private final IntArrayList nextFragments = new IntArrayList();
+  private final List<SocketConnection> writers = new ArrayList<>();
+  private final Queue<SocketConnection> flushedWriters = new ArrayDeque<>();
+  private final Runnable cycleEnd = this::endCycle;
+  private boolean cycleEndScheduled;
+
+  OutputStaging(EventLoop loop, int capacity) {
+    this.loop = loop;
+    this.buffer = ByteBuffer.allocateDirect(capacity);
+    this.bufferView = Unpooled.wrappedBuffer(buffer.duplicate());
+    this.bufferAddress = Buffer.memoryAddress(buffer);
+  }
+
+  /** Returns the room that is left, after flushing every connection if there is none. */
+  int makeRoom() {
+    if (!buffer.hasRemaining()) {
+      flushWriters();
+    }
+    return buffer.remaining();
+  }
+
+  /**
+   * Adds bytes that fit after {@code lastFragment} of {@code writer}, and returns its new last
+   * fragment.
+   */
+  int append(SocketConnection writer, int lastFragment, ByteBuffer data, int index, int length) {
+    int start = buffer.position();
+    buffer.put(start, data, index, length).position(start + length);
+    int fragment = fragmentStarts.size();
+    if (lastFragment == NO_FRAGMENT) {
+      writers.add(writer);
+      scheduleCycleEnd();
+    } else if (lastFragment == fragment - 1) {
+      return lastFragment;
+    } else {
+      nextFragments.setInt(lastFragment, fragment);
+    }
+    fragmentStarts.addInt(start);
+    nextFragments.addInt(NO_FRAGMENT);
+    return fragment;
+  }
+
+  /**
+   * Sends the list that starts at {@code firstFragment}, and gives {@code overflow} what the kernel
+   * does not take.
+   */
+  void send(Socket socket, int firstFragment, Consumer<ByteBuffer> overflow) throws IOException {
+    long sentBytes =
+        nextFragments.getInt(firstFragment) == NO_FRAGMENT
+            ? socket.sendAddress(
+                bufferAddress, fragmentStarts.getInt(firstFragment), getEnd(firstFragment))
+            : sendVector(socket, firstFragment);
+    for (int fragment = firstFragment;
+        fragment != NO_FRAGMENT;
+        fragment = nextFragments.getInt(fragment)) {
+      int end = getEnd(fragment);
+      int length = end - fragmentStarts.getInt(fragment);
+      int unsentBytes = Math.clamp(length - sentBytes, 0, length);
+      if (unsentBytes > 0) {
+        overflow.accept(buffer.slice(end - unsentBytes, unsentBytes));
+      }
+      sentBytes -= length;
+    }
+  }
+
+  private long sendVector(Socket socket, int firstFragment) throws IOException {
+    vector.clear();
+    for (int fragment = firstFragment;
+        fragment != NO_FRAGMENT;
+        fragment = nextFragments.getInt(fragment)) {
+      int start = fragmentStarts.getInt(fragment);
+      if (!vector.add(bufferView, start, getEnd(fragment) - start)) {
+        break;
+      }
+    }
+    return socket.writevAddresses(vector.memoryAddress(0), vector.count());
+  }
+
+  private int getEnd(int fragment) {
+    return fragment + 1 < fragmentStarts.size()
+        ? fragmentStarts.getInt(fragment + 1)
+        : buffer.position();
+  }
+
+  private void scheduleCycleEnd() {
+    if (!cycleEndScheduled) {
+      cycleEndScheduled = true;
+      loop.execute(cycleEnd);
+    }
+  }
+
+  /** Calls no handler, because it also runs inside {@link SocketConnection#write}. */
+  private void flushWriters() {
+    for (SocketConnection writer : writers) {
+      writer.sendStagedBytes();
+      flushedWriters.add(writer);
+    }
+    writers.clear();
+    fragmentStarts.clear();
+    nextFragments.clear();
+    buffer.clear();
+  }
+
+  private void endCycle() {
+    cycleEndScheduled = false;
+    flushWriters();
+    for (int count = flushedWriters.size(); count > 0; count--) {
+      flushedWriters.remove().checkDrained();
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package io.onelog.transport.netty;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.Socket;
+import io.onelog.core.HostPort;
+import io.onelog.core.loop.Cancellable;
+import io.onelog.core.net.Connection;
+import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.ReceiveBuffer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connected socket. It owns a buffer only for an incomplete frame, or while the peer reads too
+ * slowly.
+ */
+final class SocketConnection extends SocketHandle implements Connection {
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_READS_PER_CYCLE = 8;
+  private static final int NO_FRAGMENT = OutputStaging.NO_FRAGMENT;
+
+  private final ByteBuffer readBuffer;
+  private final OutputStaging staging;
+  private final ReceiveBuffer receiveBuffer;
+  private @Nullable ConnectionHandler handler;
+  private @Nullable OverflowQueue overflow;
+  private @Nullable Cancellable closeTimeout;
+  private int firstFragment = NO_FRAGMENT;
+  private int lastFragment = NO_FRAGMENT;
+  private int stagedBytes;
+  private boolean readEnabled = true;
+  private boolean closing;
+
+  /** {@code readBuffer} and {@code staging} are shared by the connections of {@code loop}. */
+  SocketConnection(
+      NettyEventLoop loop,
+      Socket socket,
+      ByteBuffer readBuffer,
+      OutputStaging staging,
+      ReceiveBuffer receiveBuffer) {
+    super(loop, socket);
+    this.receiveBuffer = receiveBuffer;
+    this.readBuffer = readBuffer;
+    this.staging = staging;
+  }
+
+  void start(Function<Connection, ConnectionHandler> handlerFactory) {
+    handler = handlerFactory.apply(this);
+    updateInterest();
+  }
+
+  @Override
+  public void write(ByteBuffer data) {
+    int index = data.position();
+    while (index < data.limit()) {
+      int length = Math.min(data.limit() - index, staging.makeRoom());
+      if (closing) {
+        return;
+      } else if (overflow != null) {
+        overflow.append(data.slice(index, length));
+      } else {
+        lastFragment = staging.append(this, lastFragment, data, index, length);
+        firstFragment = stagedBytes == 0 ? lastFragment : firstFragment;
+        stagedBytes += length;
+      }
+      index += length;
+    }
+  }
+
+  void sendStagedBytes() {
+    try {
+      if (socket.isOpen()) {
+        staging.send(socket, firstFragment, this::addOverflow);
+      }
+    } catch (IOException _) {
+      abort();
+    }
+    lastFragment = NO_FRAGMENT;
+    stagedBytes = 0;
+  }
+
+  private void addOverflow(ByteBuffer unsent) {
+    if (overflow == null) {
+      overflow = new OverflowQueue();
+    }
+    overflow.append(unsent);
+    updateInterest();
+  }
+
+  void checkDrained() {
+    if (getQueuedBytes() > 0 || !socket.isOpen()) {
+      return;
+    }
+    if (!closing) {
+      requireNonNull(handler).onDrained();
+      return;
+    }
+    try {
+      socket.shutdown(false, true);
+    } catch (IOException _) {
+      abort();
+    }
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return stagedBytes + (overflow == null ? 0 : overflow.getSize());
+  }
+
+  @Override
+  public void setReadEnabled(boolean enabled) {
+    if (enabled && !readEnabled) {
+      loop.execute(
+          () -> {
+            if (readEnabled && !closing) {
+              receiveBuffer.redeliver(requireNonNull(handler));
+            }
+          });
+    }
+    readEnabled = enabled;
+    updateInterest();
+  }
+
+  private void updateInterest() {
+    setInterest(readEnabled || closing, overflow != null);
+  }
+
+  @Override
+  void onReady(EpollIoOps operations) {
+    boolean readable = operations.contains(EpollIoOps.EPOLLIN);
+    boolean writable = operations.contains(EpollIoOps.EPOLLOUT);
+    try {
+      if (writable && overflow != null) {
+        sendOverflow(overflow);
+      }
+      if (readable) {
+        readInput();
+      } else if (!writable) {
+        abort();
+      }
+    } catch (IOException _) {
+      abort();
+    }
+  }
+
+  private void sendOverflow(OverflowQueue queue) throws IOException {
+    queue.send(socket);
+    if (queue.getSize() == 0) {
+      overflow = null;
+      updateInterest();
+      checkDrained();
+    }
+  }
+
+  private void readInput() throws IOException {
+    for (int count = 0;
+        count < MAX_READS_PER_CYCLE && (readEnabled || closing) && socket.isOpen();
+        count++) {
+      int length = socket.recv(readBuffer, 0, readBuffer.capacity());
+      if (length < 0) {
+        abort();
+      } else if (length > 0 && !closing) {
+        receiveBuffer.deliver(readBuffer.clear().limit(length), requireNonNull(handler));
+      }
+      if (length < readBuffer.capacity()) {
+        return;
+      }
+    }
+  }
+
+  /**
+   * Closing with unread input sends a reset, which can destroy the last reply. So the input is
+   * discarded until the peer has seen the end of the output and closes too.
+   */
+  @Override
+  public void close() {
+    if (!closing) {
+      closing = true;
+      closeTimeout = loop.schedule(CLOSE_TIMEOUT, this::abort);
+      updateInterest();
+      checkDrained();
+    }
+  }
+
+  @Override
+  public void abort() {
+    if (!socket.isOpen()) {
+      return;
+    }
+    closing = true;
+    closeHandle();
+    if (closeTimeout != null) {
+      closeTimeout.cancel();
+    }
+    if (overflow != null) {
+      overflow.release();
+      overflow = null;
+    }
+    loop.execute(() -> requireNonNull(handler).onClosed());
+  }
+
+  @Override
+  public HostPort getRemoteAddress() {
+    InetSocketAddress address = socket.isOpen() ? socket.remoteAddress() : null;
+    return address == null
+        ? new HostPort("unknown", 0)
+        : new HostPort(address.getHostString(), address.getPort());
+  }
+}
