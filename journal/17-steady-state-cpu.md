@@ -1,0 +1,74 @@
+# 17: CPU per reading in the steady state
+
+## The problem
+
+The [baseline](00-baseline.md) used 4.5 cores at 50,000 readings/s and 5.2 at 100,000/s, where it was
+saturated. A cost that barely grows with the rate is a cost per cycle, not per reading. Its one
+gateway thread per node was the limit, at about 35,000 readings/s.
+
+Unless a row says "idle sandbox", the figures come from `dense` at 100,000/s on a 32-vCPU machine with
+a load average of 45 to 75 from builds and tests. That inflates CPU time by up to a factor of two, so
+only neighbouring rows compare, and each is one run of 8 to 16 s.
+
+## Where a reading's time goes
+
+A profile of one node with kernel stacks, before the socket changes below, in microseconds of CPU per
+reading that the node's gateways received:
+
+| Thread | Part | µs |
+|---|---|---|
+| gateways | `send` of acknowledgments, with the loopback delivery to the generator | 24.0 |
+| | of which waking a generator thread | 5.3 |
+| | `recv` and `epoll_wait` | 4.7 |
+| | Netty's channel, pipeline and outbound buffer | about 5 |
+| | MQTT, mapping, batching, acknowledgment order | 4.0 |
+| main loop | leader, two followers' share, sessions, five Fetch streams | 15.2 |
+| storage | write-ahead log, segments | 4.7 |
+
+The product's own code on the gateway is a tenth of the thread. The profile of the main loop is flat:
+no method has more than 4%.
+
+## Changes
+
+| Change | Result |
+|---|---|
+| Two gateway threads instead of one | Still saturated: acknowledgment p50 508 ms, with the generator lagging too |
+| Busy loops sleep on a 1 ms timer instead of on their sockets (`PollPacer`), with a higher scheduling priority for the run | p50 11 ms, p99 26 ms, 6.2 cores. The two causes were not separated |
+| The same with four threads, idle sandbox | 6.6 cores, p99 12.2 ms, command p99 22.5 ms |
+| Group commit 3 ms, gateway poll 2 ms, no batch timers, huge pages; idle sandbox | 6.15 cores, p99 14.5 ms, command p99 24.6 ms |
+| The generator polls on a 400 µs timer | System time of the gateways 1.03 to 0.85 cores per node, across the two machines |
+| Sockets registered with epoll directly, with huge pages | User time of the gateways 0.45 to 0.32 cores per node; 6.6-6.9 to 6.0 cores in all |
+
+**Pacing** removes wake-ups, and costs half an interval per hop. It applies only above two events
+per interval, so a lightly loaded cluster answers at once.
+
+**The generator's timer** is a correction of the measurement, not a gain of the product. On loopback
+the sender runs the receiver's TCP input and wakes its thread, so the broker paid for waking a dozen
+mostly idle generator loops. It applies to every system under test, and the comparison with the
+baseline uses the new generator on both sides.
+
+**Direct sockets** also remove the pooled buffer per acknowledgment: all connections of a loop write
+into one staging buffer. The price is that a node needs Linux. A second implementation on the JDK's
+selector would have been code that production never runs.
+
+## epoll against io_uring
+
+Commit 668885d runs the broker on Netty's io_uring channels with a provided buffer ring
+(`-Donelog.io_uring=true`). Alternating runs, both on channels:
+
+| | Cores | Acknowledgment p50 |
+|---|---|---|
+| epoll | 6.93, 6.61 | 11.2, 9.6 ms |
+| io_uring | 7.13, 6.95 | 12.1, 12.2 ms |
+
+The bare server gains 11% from io_uring ([13](13-peers-and-roofline.md)), but the cost of a send is
+the TCP stack and not the system call, and Netty's completion handling takes the gain back. epoll
+stays; it also works where containers forbid io_uring.
+
+## What failed
+
+- Nine variants were first compared in a sandbox that turned out to have 7% to 53% steal time. Runs
+  at 50% steal looked *cheaper* per reading than good ones, because a starved loop batches more. No
+  conclusion was drawn from them.
+- Wrong guess: that more gateway threads are nearly free when paced. Each wake-up from the timer
+  costs about 25 µs here, so four threads at 1 ms spend 0.08 cores per node on sleeping.
