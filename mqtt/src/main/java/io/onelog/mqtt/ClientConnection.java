@@ -46,6 +46,7 @@ final class ClientConnection implements ConnectionHandler {
   private @Nullable DeferredPackets deferred;
   private int tableIndex;
   private int keepAliveSeconds;
+  private int incompletePacketBytes;
   private long lastPacketNanos;
   private long suspendedSinceNanos;
   private boolean isSuspended;
@@ -67,8 +68,10 @@ final class ClientConnection implements ConnectionHandler {
     this.tableIndex = tableIndex;
   }
 
-  long getQueuedBytes() {
-    return socket.getQueuedBytes();
+  long getBufferedBytes() {
+    return socket.getQueuedBytes()
+        + incompletePacketBytes
+        + (deferred == null ? 0 : deferred.getSizeBytes());
   }
 
   boolean isEstablished() {
@@ -87,6 +90,7 @@ final class ClientConnection implements ConnectionHandler {
     } catch (ProtocolViolationException violation) {
       reject(violation);
     }
+    trackIncompletePacket(data.remaining());
     if (isClosed()) {
       data.position(data.limit());
     } else if (data.position() != startPosition) {
@@ -214,6 +218,12 @@ final class ClientConnection implements ConnectionHandler {
     return deadlineNanos;
   }
 
+  private void trackIncompletePacket(int sizeBytes) {
+    context.bufferBudget.addBytes(Math.max(0, sizeBytes - incompletePacketBytes));
+    incompletePacketBytes = sizeBytes;
+    context.bufferBudget.enforceLimit();
+  }
+
   private void receivePackets(ByteBuffer data) {
     MqttConfig.ClientLimits limits = context.config.client();
     while (!isClosed()) {
@@ -265,6 +275,7 @@ final class ClientConnection implements ConnectionHandler {
       deferred = new DeferredPackets(context.deferralBudget);
     }
     deferred.add(data, packetBytes);
+    context.bufferBudget.addBytes(packetBytes);
     context.metrics.deferredPackets.increment();
   }
 
@@ -298,8 +309,8 @@ final class ClientConnection implements ConnectionHandler {
     if (reason != null) {
       output.sendCloseReason(previousState == State.ESTABLISHED, reason, description);
     }
-    // A closed connection is outside the output budget, so it must not keep a long queue.
-    if (cause == CloseCause.OUTPUT_OVERLOAD || output.isCongested()) {
+    // A closed connection is outside the buffer budget, so it must not keep a long queue.
+    if (cause == CloseCause.BUFFER_OVERLOAD || output.isCongested()) {
       socket.abort();
     } else {
       socket.close();

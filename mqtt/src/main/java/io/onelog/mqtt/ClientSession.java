@@ -138,7 +138,7 @@ final class ClientSession implements SessionListener {
         handle.discard(delivery.packetId());
       }
     }
-    context.outputBudget.enforceLimit();
+    context.bufferBudget.enforceLimit();
     connection.updateFlowControl();
   }
 
@@ -180,7 +180,7 @@ final class ClientSession implements SessionListener {
     for (Subscription subscription : packet.subscriptions()) {
       if (!isAllowed(subscription)) {
         context.metrics.refusedFilters.increment();
-        reasons.add(ReasonCode.NOT_AUTHORIZED);
+        reasons.add(ReasonCode.UNSPECIFIED_ERROR);
         continue;
       }
       reasons.add(

@@ -49,6 +49,10 @@ final class DeferredPackets {
     account(-sizeBytes);
   }
 
+  int getSizeBytes() {
+    return sizeBytes;
+  }
+
   boolean isEmpty() {
     return packets.isEmpty();
   }

@@ -24,7 +24,7 @@ final class GatewayContext {
   final ControlDecoder controlDecoder;
   final PacketEncoder encoder = new PacketEncoder();
   final ConnectionTable connections = new ConnectionTable();
-  final OutputBudget outputBudget;
+  final BufferBudget bufferBudget;
   final ConnectAdmission admission;
   final DeferredPackets.Budget deferralBudget;
   final CapacityWaiters capacityWaiters;
@@ -50,7 +50,7 @@ final class GatewayContext {
     connectDecoder = new ConnectDecoder(topicSyntax);
     publishDecoder = new PublishDecoder(topicSyntax);
     controlDecoder = new ControlDecoder(topicSyntax);
-    outputBudget = new OutputBudget(connections, config.capacity().maxTotalOutputBytes());
+    bufferBudget = new BufferBudget(connections, config.capacity().maxBufferedBytes());
     deferralBudget = new DeferredPackets.Budget(config.capacity());
     capacityWaiters = new CapacityWaiters(publishClient);
     pauseDetector = new PauseDetector(loop, config.timeouts(), onPause);

@@ -57,8 +57,8 @@ public record MqttConfig(
    *     packets wait for their turn
    * @param maxDeferredBytes above this total, no connection with a waiting packet is read
    * @param maxQueuedOutputBytes deliveries to a connection pause at this many unsent bytes
-   * @param maxTotalOutputBytes above this many unsent bytes in all, the connections with the most
-   *     are closed
+   * @param maxBufferedBytes above this many bytes of unsent output and unhandled input in all, the
+   *     connections with the most are closed
    */
   public record Capacity(
       int maxConnections,
@@ -67,7 +67,7 @@ public record MqttConfig(
       int maxDeferredBytesPerConnection,
       long maxDeferredBytes,
       int maxQueuedOutputBytes,
-      long maxTotalOutputBytes) {
+      long maxBufferedBytes) {
     public static final Capacity DEFAULT =
         new Capacity(18_500, 4096, 65_536, 64 << 10, 32 << 20, 256 << 10, 128 << 20);
 
@@ -126,7 +126,7 @@ public record MqttConfig(
             capacity.maxDeferredBytesPerConnection(),
             capacity.maxDeferredBytes(),
             capacity.maxQueuedOutputBytes(),
-            capacity.maxTotalOutputBytes()),
+            capacity.maxBufferedBytes()),
         timeouts,
         features);
   }

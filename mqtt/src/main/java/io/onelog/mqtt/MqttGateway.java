@@ -95,7 +95,7 @@ public final class MqttGateway {
   private void sweep() {
     context.pauseDetector.check();
     context.connections.sweep(context.loop.getMonotonicNanos());
-    context.outputBudget.enforceLimit();
+    context.bufferBudget.enforceLimit();
   }
 
   private void handlePause() {

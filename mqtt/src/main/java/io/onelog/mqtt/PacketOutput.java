@@ -171,7 +171,7 @@ final class PacketOutput {
   }
 
   private void accountWrite(int packetBytes) {
-    context.outputBudget.addBytes(packetBytes);
+    context.bufferBudget.addBytes(packetBytes);
     if (congestion != null) {
       congestion.unreadBytes += packetBytes;
     } else if (socket.getQueuedBytes() >= context.config.capacity().maxQueuedOutputBytes()) {

@@ -131,7 +131,7 @@ class DeliveryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"MQTT_5, 'SUBACK [135, 1, 135]'", "MQTT_3_1_1, 'SUBACK [128, 1, 128]'"})
+  @CsvSource({"MQTT_5, 'SUBACK [128, 1, 128]'", "MQTT_3_1_1, 'SUBACK [128, 1, 128]'"})
   void shouldRefuseConfiguredFilters(ProtocolVersion version, String subAck) {
     TestClient client = fixture.connect(version);
 

@@ -180,6 +180,6 @@ class FlowControlTest {
     assertThat(stalled)
         .map(TestClient::takeEvents)
         .containsExactly(List.of("PUBLISH 1"), List.of("closed"), List.of("PUBLISH 1"));
-    assertThat(limited.getCount("connections.closed", "cause", "output_overload")).isOne();
+    assertThat(limited.getCount("connections.closed", "cause", "buffer_overload")).isOne();
   }
 }

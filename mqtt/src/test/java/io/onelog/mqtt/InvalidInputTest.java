@@ -18,6 +18,16 @@ class InvalidInputTest {
           """
           reserved type,              00 00,                                  81
           PUBREL without flags,       60 02 0001,                             81
+          SUBSCRIBE without flags,    80 07 0001 00 0001 61 00,               81
+          UNSUBSCRIBE without flags,  a0 06 0001 00 0001 61,                  81
+          DISCONNECT with flags,      e1 00,                                  81
+          AUTH with flags,            f1 00,                                  81
+          surrogate in filter,        82 09 0001 00 0003 eda080 00,           81
+          U+0000 in UNSUBSCRIBE,      a2 06 0001 00 0001 00,                  81
+          U+0000 in user property,    30 0a 0001 61 06 26 0000 0001 00,       81
+          U+0000 in content type,     30 08 0001 61 04 03 0001 00,            81
+          empty filter,               82 06 0001 00 0000 00,                  8F
+          subscription at QoS 3,      82 07 0001 00 0001 61 03,               82
           five length bytes,          30 ff ff ff ff,                         81
           claimed length of 256 MiB,  30 ff ff ff 7f,                         95
           one byte over the limit,    30 ce 0f,                               95
@@ -101,6 +111,15 @@ class InvalidInputTest {
           password without user, MQTT_3_1_1, 10 0e 0004 4d515454 04 42 0000 0000 0000,
           persistent without id, MQTT_3_1_1, 10 0c 0004 4d515454 04 00 0000 0000, 02
           will QoS without will, MQTT_5, 10 0d 0004 4d515454 05 0a 0000 00 0000, 81
+          will retain without will, MQTT_5, 10 0d 0004 4d515454 05 22 0000 00 0000, 81
+          will at QoS 3,         MQTT_5, 10 13 0004 4d515454 05 1e 0000 00 0000 00 000161 0000, 81
+          will flag without will, MQTT_5, 10 0d 0004 4d515454 05 06 0000 00 0000, 81
+          user flag without user, MQTT_5, 10 0d 0004 4d515454 05 82 0000 00 0000, 81
+          password flag alone,   MQTT_5, 10 0d 0004 4d515454 05 42 0000 00 0000, 81
+          no client id,          MQTT_5, 10 0b 0004 4d515454 05 02 0000 00, 81
+          invalid UTF-8 in id,   MQTT_5, 10 0e 0004 4d515454 05 02 0000 00 0001ff, 81
+          invalid UTF-8 in user, MQTT_5, 10 10 0004 4d515454 05 82 0000 00 0000 0001ff, 81
+          invalid UTF-8 in will, MQTT_5, 10 13 0004 4d515454 05 06 0000 00 0000 00 0001ff 0000, 81
           trailing byte,         MQTT_5, 10 0e 0004 4d515454 05 02 0000 00 0000 00, 81
           receive maximum 0,     MQTT_5, 10 10 0004 4d515454 05 02 0000 03 210000 0000, 82
           authentication method, MQTT_5, 10 11 0004 4d515454 05 02 0000 04 15000161 0000, 8C

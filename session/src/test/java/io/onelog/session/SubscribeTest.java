@@ -207,4 +207,30 @@ class SubscribeTest {
     assertThat(device.payloads).containsExactly("kept");
     assertThat(cluster.getCount("onelog.session.messages.dropped", "reason", "deleted")).isOne();
   }
+
+  @Test
+  void shouldReplaceSubscriptionWithoutLosingMessages() {
+    device.subscribe("a", 2);
+    cluster.publish("a", 2, "before");
+    device.subscribe("a", 1);
+    cluster.publish("a", 2, "after");
+    cluster.settle();
+
+    assertThat(device.payloads).containsExactly("before", "after");
+    assertThat(device.deliveries.getLast().qos()).isOne();
+  }
+
+  @Test
+  void shouldFinishStartedExchangeAfterUnsubscribe() {
+    device.subscribe("a", 2).acknowledging = false;
+    cluster.publish("a", 2, "started");
+    cluster.settle();
+
+    device.handle.unsubscribe(List.of("a"), _ -> {});
+    cluster.settle();
+    device.handle.markReceived(device.deliveries.getFirst().packetId(), true);
+    cluster.settle();
+
+    assertThat(device.releases).containsExactly(device.deliveries.getFirst().packetId());
+  }
 }

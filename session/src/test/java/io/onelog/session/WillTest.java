@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -126,5 +128,19 @@ class WillTest {
 
     assertThat(wills).hasSize(1);
     assertThat(cluster.getStreams().getOpenSessions()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldRetainWillOnlyIfAsked(boolean retain) {
+    device.will =
+        new Will(new MqttMessage("status/d1", 1, retain, new byte[1], MessageProperties.NONE), 0);
+    device.connect(0).dropConnection();
+    cluster.settle();
+
+    Device watcher = new Device(cluster, "watcher").connect(1).subscribe("status/+", 1);
+    cluster.settle();
+
+    assertThat(watcher.deliveries).hasSize(retain ? 1 : 0);
   }
 }

@@ -23,6 +23,9 @@ import java.util.List;
  * </pre>
  */
 public final class ControlDecoder {
+  /** A decoded filter takes some 30 times the bytes of the shortest encoded one. */
+  private static final int MAX_FILTERS_PER_PACKET = 2048;
+
   private static final int QOS_MASK = 0x03;
   private static final int NO_LOCAL_FLAG = 0x04;
   private static final int RETAIN_AS_PUBLISHED_FLAG = 0x08;
@@ -82,6 +85,7 @@ public final class ControlDecoder {
     requireFilter();
     List<Subscription> subscriptions = new ArrayList<>();
     while (fields.hasRemaining()) {
+      checkFilterCount(subscriptions.size());
       subscriptions.add(readSubscription(version, identifier));
     }
     return new SubscribePacket(packetId, subscriptions);
@@ -95,6 +99,7 @@ public final class ControlDecoder {
     requireFilter();
     List<String> filters = new ArrayList<>();
     while (fields.hasRemaining()) {
+      checkFilterCount(filters.size());
       filters.add(topicSyntax.readFilter(fields));
     }
     return new UnsubscribePacket(packetId, filters);
@@ -109,6 +114,13 @@ public final class ControlDecoder {
       properties.read(version, allowedProperties);
     }
     fields.requireEnd();
+  }
+
+  private static void checkFilterCount(int decodedCount) {
+    if (decodedCount == MAX_FILTERS_PER_PACKET) {
+      throw new ProtocolViolationException(
+          ReasonCode.QUOTA_EXCEEDED, "packet exceeds maxFilterCount=" + MAX_FILTERS_PER_PACKET);
+    }
   }
 
   private void requireFilter() {

@@ -76,6 +76,13 @@ public abstract class Device implements AutoCloseable {
     return takeMessages(count).stream().map(Message::payload).toList();
   }
 
+  /** Returns the payloads that have arrived so far. */
+  public final List<String> drainPayloads() {
+    List<Message> drained = new ArrayList<>();
+    messages.drainTo(drained);
+    return drained.stream().map(Message::payload).toList();
+  }
+
   /** Waits until the connection has ended without a call of {@link #disconnect}. */
   public final void awaitConnectionLoss() throws InterruptedException {
     assertThat(connectionLosses.tryAcquire(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))

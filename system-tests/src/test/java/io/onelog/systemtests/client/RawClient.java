@@ -22,6 +22,16 @@ public final class RawClient implements AutoCloseable {
     socket.getOutputStream().write(HexFormat.of().parseHex(hex.replace(" ", "")));
   }
 
+  /** Writes {@code bytes}, and returns false if the server closes the connection first. */
+  public boolean writeUnlessClosed(byte[] bytes) throws IOException {
+    try {
+      socket.getOutputStream().write(bytes);
+      return true;
+    } catch (SocketException _) {
+      return false;
+    }
+  }
+
   /** Reads one MQTT packet whose remaining length fits in one byte. */
   public byte[] readShortPacket() throws IOException {
     ByteArrayOutputStream packet = new ByteArrayOutputStream();

@@ -1,0 +1,128 @@
+package io.onelog.stream.retained;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.codec.WireReader;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.mapping.RecordEncoder;
+import io.onelog.stream.mapping.TopicFilter;
+import io.onelog.stream.mapping.TopicResolver;
+import io.onelog.stream.record.BatchWriter;
+import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.record.Slice;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RetainedTableTest {
+  private static final RetainedTable.Policy UNLIMITED = new RetainedTable.Policy(0, Long.MAX_VALUE);
+
+  private final ClusterMetadata metadata =
+      new ClusterMetadataBuilder().addNodes(3).addInitialStreams(1).build();
+  private final MutableMetadataView view = new MutableMetadataView();
+  private final RetainedTable table = new RetainedTable();
+  private long endOffset;
+
+  private void append(
+      String topic, String payload, long expirySeconds, RetainedTable.Policy policy) {
+    view.publish(metadata);
+    Publication publication =
+        new Publication()
+            .setMessage(
+                new MqttMessage(
+                    topic,
+                    1,
+                    true,
+                    payload.getBytes(UTF_8),
+                    MessageProperties.NONE.withExpirySeconds(expirySeconds)));
+    new TopicResolver(view).resolve(publication);
+    WireWriter body = new WireWriter();
+    new RecordEncoder().writeBody(publication, body);
+    BatchWriter batch = new BatchWriter();
+    batch.reset(endOffset++, 1);
+    batch.appendRecord(0, new Slice().wrap(body.toByteArray()));
+    table.addRecords(
+        requireNonNull(metadata.getStreamByName("mqtt")).config().template(),
+        new RecordReader((_, _) -> InputStream.nullInputStream()).wrap(batch.finish()),
+        policy);
+  }
+
+  private void append(String topic, String payload) {
+    append(topic, payload, MessageProperties.NO_EXPIRY, UNLIMITED);
+  }
+
+  /** Scans two topics at a time. */
+  private static List<String> listPayloads(RetainedTable source, String filter) {
+    List<String> payloads = new ArrayList<>();
+    for (String afterTopic = ""; afterTopic != null; ) {
+      afterTopic =
+          source.scanMessages(
+              filter,
+              afterTopic,
+              Long.MAX_VALUE,
+              2,
+              retained -> payloads.add(new String(retained.message().payload(), UTF_8)));
+    }
+    return payloads;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#", "+", "a", "a/#", "a/+", "+/b", "a/b/#", "a/+/c", "$a/#", "/#", "b"})
+  void shouldScanExactlyTheMatchingTopics(String filter) {
+    List<String> topics = List.of("$a", "/", "a", "a-", "a/", "a/b", "a/b/c", "a/bb", "a0", "c/b");
+    topics.forEach(topic -> append(topic, topic));
+    table.commitChanges(endOffset);
+
+    assertThat(listPayloads(table, filter))
+        .isEqualTo(topics.stream().filter(topic -> TopicFilter.matches(filter, topic)).toList());
+  }
+
+  @Test
+  void shouldHideUncommittedChangesButSnapshotThem() {
+    append("a", "old");
+    append("b", "deleted");
+    append("a", "new");
+    append("b", "");
+    table.commitChanges(2);
+    WireWriter snapshot = new WireWriter();
+    table.writeSnapshot(snapshot);
+    RetainedTable restored = new RetainedTable();
+    restored.readSnapshot(new WireReader(snapshot.getView()));
+
+    assertThat(listPayloads(table, "#")).containsExactly("old", "deleted");
+    assertThat(listPayloads(restored, "#")).containsExactly("new");
+    assertThat(restored.findMessage(0)).isNull();
+    assertThat(restored.findMessage(2)).isNotNull();
+  }
+
+  @Test
+  void shouldRemoveStaleValueWhenNewOneDoesNotFit() {
+    append("a", "small");
+    append("a", "x".repeat(1000), MessageProperties.NO_EXPIRY, new RetainedTable.Policy(0, 1000));
+
+    assertThat(table.commitChanges(endOffset)).isOne();
+    assertThat(table.getCount()).isZero();
+  }
+
+  @Test
+  void shouldRemoveExpiredMessagesByLoggedTime() {
+    append("a", "expired", 1, UNLIMITED);
+    append("b", "current", 9, UNLIMITED);
+    append(
+        "c", "later", MessageProperties.NO_EXPIRY, new RetainedTable.Policy(5000, Long.MAX_VALUE));
+    table.commitChanges(endOffset);
+
+    assertThat(listPayloads(table, "#")).containsExactly("current", "later");
+  }
+}
