@@ -41,7 +41,7 @@ public record ClusterShape(
   public static ClusterShape drawShape(RandomGenerator random) {
     int storageCount = Draws.drawValue(random, 3, 3, 3, 3, 4, 5);
     int gatewayCount = Draws.drawValue(random, 0, 1, 1, 2);
-    int controllerCount = Draws.drawChance(random, 20) ? VOTER_COUNT : 0;
+    int controllerCount = Draws.drawChance(random, 35) ? VOTER_COUNT : 0;
     int storageVoterCount =
         controllerCount > 0
             ? 0

@@ -72,7 +72,9 @@ public final class SimulatedNode {
     return process;
   }
 
-  /** Returns the node, or null unless it has started and is alive. */
+  public boolean isRunning() { return process.isAlive() && !process.isPaused(); }
+
+/** Returns the node, or null unless it has started and is alive. */
   public @Nullable Node getNode() {
     return process.isAlive() ? node : null;
   }

@@ -45,7 +45,8 @@ public final class FaultInjector {
   /** Each kind appears as often as its weight. */
   private final List<Fault> weightedFaults = new ArrayList<>();
 
-  private final Duration networkDelay;
+  private final int reconnectPercent;
+private final Duration networkDelay;
   private final Duration diskLatency;
 
   public FaultInjector(
@@ -61,21 +62,23 @@ public final class FaultInjector {
             cluster.getNodes().stream()
                 .filter(node -> node.hasRole(NodeRole.STORAGE) || node.hasRole(NodeRole.CONTROLLER))
                 .toList());
-    int enabledPercent = Draws.drawValue(random, 20, 50, 100);
+    int enabledPercent = Draws.drawValue(random, 15, 30, 50, 100);
     for (Fault fault : Fault.values()) {
       coverage.add(getCoverageName(fault), 0);
       if (Draws.drawChance(random, enabledPercent)) {
         weightedFaults.addAll(Collections.nCopies(Draws.drawValue(random, 1, 1, 4), fault));
       }
     }
-    weightedFaults.addAll(List.of(Fault.CRASH, Fault.CLIENT_RECONNECT));
+    weightedFaults.add(Fault.CRASH);
+reconnectPercent = Draws.drawValue(random, 5, 30, 100);
     networkDelay = Duration.ofMillis(Draws.drawValue(random, 1, 1, 5));
     diskLatency = Duration.ofMillis(Draws.drawValue(random, 1, 1, 8));
     simulator.getNetwork().setWindowBytes(Draws.drawValue(random, 4 << 10, 256 << 10));
   }
 
   public void injectRandomFault() {
-    injectFault(Draws.drawElement(random, weightedFaults), drawNode());
+    if (Draws.drawChance(random, reconnectPercent)) { injectFault(Fault.CLIENT_RECONNECT, drawNode()); }
+injectFault(Draws.drawElement(random, weightedFaults), drawNode());
   }
 
   /** Injects {@code fault}, at {@code node} if the fault is one whose target can be chosen. */
@@ -93,7 +96,7 @@ public final class FaultInjector {
     LogContext.setLabel(simulator.getNowNanos(), "faults");
     List<SimulatedNode> stopped =
         cluster.getNodes().stream()
-            .filter(node -> !node.getProcess().isAlive() || node.getProcess().isPaused())
+            .filter(node -> !node.isRunning())
             .toList();
     if (!stopped.isEmpty() && Draws.drawChance(random, 70)) {
       runNode(Draws.drawElement(random, stopped));
@@ -166,7 +169,10 @@ public final class FaultInjector {
       case POWER_LOSS -> host.losePower();
       case POWER_LOSS_DURING_WRITE -> disk.losePowerAfter(random.nextInt(40));
       case POWER_LOSS_EVERYWHERE -> cluster.getNodes().forEach(each -> each.getHost().losePower());
-      case NETWORK_DELAY ->
+      case AVAILABILITY_SWAP -> swapAvailability();
+case STORAGE_PARTITION -> cutOffFromRole(host, NodeRole.STORAGE);
+case CONTROLLER_PARTITION -> cutOffFromRole(host, NodeRole.CONTROLLER);
+case NETWORK_DELAY ->
           simulator
               .getNetwork()
               .setDelay(
@@ -203,7 +209,16 @@ public final class FaultInjector {
     return node;
   }
 
-  private String blockLinks(Fault fault, String hostName) {
+  /** Leaves the shards to the replicas that are most likely to lag. */
+private void swapAvailability() {
+for (SimulatedNode node : cluster.getNodes(NodeRole.STORAGE)) {
+if (!node.isRunning()) { runNode(node); } else if (Draws.drawChance(random, 67)) { injectFault(Draws.drawElement(random, List.of(Fault.CRASH, Fault.POWER_LOSS, Fault.PAUSE)), node); } }
+repairNetwork(); }
+
+private void cutOffFromRole(SimulatedHost host, NodeRole role) {
+simulator.getNetwork().partition(List.of(host.getName()), cluster.getNodes(role).stream().map(node -> node.getHost().getName()).toList()); }
+
+private String blockLinks(Fault fault, String hostName) {
     List<String> others = new ArrayList<>();
     cluster.getNodes().forEach(node -> others.add(node.getHost().getName()));
     // Clients still reach an isolated node, which is when a deposed leader can mislead them.

@@ -1,5 +1,6 @@
 package io.onelog.simulation.client.mqtt;
 
+import io.onelog.simulation.history.Subscription;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.core.codec.WireWriter;
@@ -29,7 +30,9 @@ final class Packets {
   /** The topics of wills. Their deliveries are acknowledged and not checked. */
   static final String STATUS_PREFIX = "status/";
 
-  private static final int CLEAN_START_FLAG = 0b10;
+  static final int RETAIN_FLAG = 1;
+
+private static final int CLEAN_START_FLAG = 0b10;
   private static final int QOS_1_WILL_FLAGS = 0b1100;
   private static final int KEEP_ALIVE_SECONDS = 10;
 
@@ -66,7 +69,7 @@ final class Packets {
     }
     writeEmptyProperties(body, isVersion5).writeRaw(message.createPayload());
     return encodePacket(
-        PUBLISH, (message.getTransmissionCount() > 0 ? 0b1000 : 0) | origin.qos() << 1, body);
+        PUBLISH, (message.getTransmissionCount() > 0 ? 0b1000 : 0) | origin.qos() << 1 | (message.isRetained() ? RETAIN_FLAG : 0), body);
   }
 
   static ByteBuffer encodeSubscribe(boolean isVersion5, String filter, int qos, int packetId) {
@@ -89,7 +92,9 @@ final class Packets {
     return encodePacket(type, 0, new WireWriter(0));
   }
 
-  static String formatTopic(String stream, String key) {
+  static String formatFilter(Subscription.Filter filter) { return (filter.isShared() ? "$share/workers/" : "") + formatTopic(filter.topic(), filter.key()) + "/#"; }
+
+static String formatTopic(String stream, String key) {
     return "devices/" + key + "/" + stream;
   }
 

@@ -1,5 +1,6 @@
 package io.onelog.simulation.client.mqtt;
 
+import java.util.BitSet;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.history.Event;
@@ -27,7 +28,9 @@ final class Subscriber {
   /** By the index of the filter in the profile. */
   private final List<Subscription> subscriptions = new ArrayList<>();
 
-  /** The QoS 2 messages that await PUBREL, by packet id. */
+  private final BitSet confirmedIndexes = new BitSet();
+
+/** The QoS 2 messages that await PUBREL, by packet id. */
   private final Map<Integer, Receipt> unreleased = new TreeMap<>();
 
   /** When each unanswered SUBSCRIBE or UNSUBSCRIBE was sent, by packet id. */
@@ -47,12 +50,12 @@ final class Subscriber {
       }
       int packetId = Publisher.FIRST_SUBSCRIBE_ID + index;
       boolean isDue =
-          !subscriptions.get(index).isConfirmed() || Draws.drawChance(context.getRandom(), 30);
+          !confirmedIndexes.get(index) || Draws.drawChance(context.getRandom(), 30);
       if (isDue && startCall(packetId)) {
         connection.sendPacket(
             Packets.encodeSubscribe(
                 profile.isVersion5(),
-                Packets.formatTopic(filter.topic(), filter.key()) + "/#",
+                Packets.formatFilter(filter),
                 filter.qos(),
                 packetId));
       }
@@ -75,7 +78,7 @@ final class Subscriber {
     unansweredCalls.clear();
     if (!profile.isPersistent()) {
       subscriptions.forEach(Subscription::markEnded);
-      subscriptions.clear();
+      subscriptions.clear(); confirmedIndexes.clear();
       unreleased.clear();
     }
   }
@@ -93,7 +96,8 @@ final class Subscriber {
       context.reportInvalidResponse(
           "unexpected SUBACK with packetId=" + packetId + ", code=" + grantedQos);
     }
-    subscriptions.get(index).markConfirmed(context.getNowNanos());
+    confirmedIndexes.set(index);
+subscriptions.get(index).markConfirmed(context.getNowNanos());
   }
 
   void onPublish(DeviceConnection connection, int flags, ByteBuffer body) {
@@ -112,7 +116,7 @@ final class Subscriber {
     Receipt previous =
         qos == 2 ? unreleased.put(packetId, new Receipt(message, context.getNowNanos())) : null;
     if (previous == null) {
-      deliverMessage(connection, topic, message, qos);
+      deliverMessage(connection, topic, message, qos, (flags & Packets.RETAIN_FLAG) != 0);
     } else if (previous.message().equals(message)) {
       context.coverage().increment("mqtt.qos2_delivery_deduplicated");
     } else {
@@ -155,13 +159,13 @@ final class Subscriber {
     return unansweredCalls.putIfAbsent(packetId, context.getNowNanos()) == null;
   }
 
-  private void deliverMessage(DeviceConnection connection, String topic, Message message, int qos) {
+  private void deliverMessage(DeviceConnection connection, String topic, Message message, int qos, boolean isRetained) {
     Message.Origin origin = message.getOrigin();
     for (Subscription subscription : subscriptions) {
       if (subscription.matches(message)
           && subscription.getDeliveryQos(message) == qos
           && topic.equals(Packets.formatTopic(origin.partition().topic(), origin.key()))) {
-        context.recordEvent(new Event.Delivered(subscription, message, qos, connection.getId()));
+        context.recordEvent(isRetained ? new Event.RetainedDelivered(subscription, message) : new Event.Delivered(subscription, message, qos, connection.getId()));
         return;
       }
     }
