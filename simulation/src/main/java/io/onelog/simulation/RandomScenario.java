@@ -139,7 +139,7 @@ final class RandomScenario {
     simulation.getCoverage().increment("phase.quorum_loss");
     List<SimulatedNode> victims = new ArrayList<>(cluster.getNodes(NodeRole.STORAGE));
     Collections.shuffle(victims, random);
-    // A damaged record cannot be served while its other copies are down.
+    // A damaged replica can neither serve nor vote while the other copies are down.
     SimulatedNode survivor =
         victims.stream().filter(node -> !faults.hasLatentDamage(node)).findFirst().orElseThrow();
     victims.remove(survivor);
@@ -160,7 +160,9 @@ final class RandomScenario {
     readFromSurvivor(endOffsets);
     if (victims.size() == 2) {
       history.recordEvent(new Event.FaultsRepaired());
-      faults.runNode(Draws.drawElement(random, victims));
+      faults.runNode(
+          Draws.drawElement(
+              random, victims.stream().filter(node -> !faults.hasLatentDamage(node)).toList()));
       simulation.waitUntilResolved("P5", simulation::findSlowRequest);
     }
   }

@@ -1,6 +1,5 @@
 package io.onelog.testkit;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -98,9 +97,7 @@ public final class SimulatedDisk {
    * pattern}.
    */
   public boolean containsSyncedBytes(byte[] pattern) {
-    String text = new String(pattern, ISO_8859_1);
-    return syncedFiles.values().stream()
-        .anyMatch(file -> new String(file.copySyncedBytes(), ISO_8859_1).contains(text));
+    return syncedFiles.values().stream().anyMatch(file -> file.containsSyncedBytes(pattern));
   }
 
   /** Returns the paths of all files, sorted. */

@@ -88,6 +88,17 @@ final class SimulatedFile {
     return Arrays.copyOf(copy, syncedSize);
   }
 
+  boolean containsSyncedBytes(byte[] pattern) {
+    byte[] synced = syncedSectors.isEmpty() ? bytes : copySyncedBytes();
+    for (int start = 0; start + pattern.length <= syncedSize; start++) {
+      if (synced[start] == pattern[0]
+          && Arrays.equals(synced, start, start + pattern.length, pattern, 0, pattern.length)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void saveSectors(int start, int end) {
     for (int sector = start / SECTOR_BYTES; sector * SECTOR_BYTES < end; sector++) {
       syncedSectors.computeIfAbsent(

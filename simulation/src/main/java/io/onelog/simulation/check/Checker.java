@@ -29,7 +29,8 @@ public abstract class Checker {
         new ExactlyOnceChecker(history),
         new ResumptionChecker(history),
         new QuorumChecker(history, coverage),
-        new NodeLossChecker(history), new RetainedChecker(history));
+        new NodeLossChecker(history),
+        new RetainedChecker(history));
   }
 
   public final String getName() {

@@ -56,8 +56,10 @@ final class OrderChecker extends Checker {
                   " received ",
                   message,
                   ", which is not in the log"));
-      if (subscription.isShared()) { continue; }
-// Which copy of a duplicate was delivered is unknown. MQTT orders each QoS by itself.
+      if (subscription.isShared()) {
+        continue;
+      }
+      // Which copy of a duplicate was delivered is unknown. MQTT orders each QoS by itself.
       checkOrder(
           "the deliveries to " + subscription,
           delivered.stream().filter(message -> message.getOffsets().size() == 1).toList(),

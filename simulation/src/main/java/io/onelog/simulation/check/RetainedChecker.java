@@ -1,14 +1,15 @@
 package io.onelog.simulation.check;
 
-import java.util.ArrayList;
 import io.onelog.simulation.history.Event;
-import java.util.HashSet;
 import io.onelog.simulation.history.History;
-import java.util.List;
 import io.onelog.simulation.history.Message;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import io.onelog.simulation.history.Subscription;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A new subscription gets the retained message of each topic, and it is no older than the last one
  * that was acknowledged before SUBSCRIBE.
@@ -28,7 +29,10 @@ final class RetainedChecker extends Checker {
   @Override
   public void onEvent(Event event) {
     if (event instanceof Event.RetainedDelivered delivered) {
-      require(delivered.message().isRetained() && !delivered.subscription().isShared(), delivered, " is not due");
+      require(
+          delivered.message().isRetained() && !delivered.subscription().isShared(),
+          delivered,
+          " is not due");
       receipts.add(new Receipt(delivered.subscription(), delivered.message().getOrigin().key()));
       deliveries.add(delivered);
     }
@@ -41,7 +45,9 @@ final class RetainedChecker extends Checker {
         continue;
       }
       for (Message message : findEarlierRetained(subscription)) {
-        if (subscription.getDeliveryQos(message) > 0 && !receipts.contains(new Receipt(subscription, message.getOrigin().key())) && !isReplacedByLiveDelivery(subscription, message)) {
+        if (subscription.getDeliveryQos(message) > 0
+            && !receipts.contains(new Receipt(subscription, message.getOrigin().key()))
+            && !isReplacedByLiveDelivery(subscription, message)) {
           return subscription + " has not received the retained " + message + " or a later one";
         }
       }
@@ -56,20 +62,32 @@ final class RetainedChecker extends Checker {
       require(!received.getOffsets().isEmpty(), delivered, " is not in the log");
       for (Message earlier : findEarlierRetained(delivered.subscription())) {
         require(
-            !earlier.getOrigin().key().equals(received.getOrigin().key()) || earlier.getOffsets().getFirst() <= received.getOffsets().getLast(),
-            delivered, " was replaced by ", earlier);
+            !earlier.getOrigin().key().equals(received.getOrigin().key())
+                || earlier.getOffsets().getFirst() <= received.getOffsets().getLast(),
+            delivered,
+            " was replaced by ",
+            earlier);
       }
     }
   }
 
-  /** A retained message that is replaced after SUBSCRIBE may be left out, as its successor arrives live. */
+  /**
+   * A retained message that is replaced after SUBSCRIBE may be left out, as its successor arrives
+   * live.
+   */
   private static boolean isReplacedByLiveDelivery(Subscription subscription, Message message) {
-    return subscription.getDeliveryCounts().keySet().stream().anyMatch(live -> live.isRetained() && live.getOrigin().key().equals(message.getOrigin().key()));
+    return subscription.getDeliveryCounts().keySet().stream()
+        .anyMatch(
+            live -> live.isRetained() && live.getOrigin().key().equals(message.getOrigin().key()));
   }
 
   private List<Message> findEarlierRetained(Subscription subscription) {
     return history.getMessages().stream()
-        .filter(message -> message.isRetained() && subscription.matches(message) && message.getAcknowledgedNanos() < subscription.getRequestedNanos())
+        .filter(
+            message ->
+                message.isRetained()
+                    && subscription.matches(message)
+                    && message.getAcknowledgedNanos() < subscription.getRequestedNanos())
         .toList();
   }
 }

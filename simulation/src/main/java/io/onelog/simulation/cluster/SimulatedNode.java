@@ -72,9 +72,11 @@ public final class SimulatedNode {
     return process;
   }
 
-  public boolean isRunning() { return process.isAlive() && !process.isPaused(); }
+  public boolean isRunning() {
+    return process.isAlive() && !process.isPaused();
+  }
 
-/** Returns the node, or null unless it has started and is alive. */
+  /** Returns the node, or null unless it has started and is alive. */
   public @Nullable Node getNode() {
     return process.isAlive() ? node : null;
   }

@@ -10,17 +10,17 @@ public enum Fault {
   POWER_LOSS,
   POWER_LOSS_DURING_WRITE,
   POWER_LOSS_EVERYWHERE,
-/** The storage nodes that are unavailable return, and most of the others stop. */
-AVAILABILITY_SWAP,
+  /** The storage nodes that are unavailable return, and most of the others stop. */
+  AVAILABILITY_SWAP,
   NETWORK_DELAY,
   CONNECTION_RESET,
   FULL_PARTITION,
   NODE_ISOLATION,
   PARTIAL_PARTITION,
-/** A node cannot reach the storage nodes, but still reaches the rest. */
-STORAGE_PARTITION,
-/** A node cannot reach the voters, but still reaches the rest. */
-CONTROLLER_PARTITION,
+  /** A node cannot reach the storage nodes, but still reaches the rest. */
+  STORAGE_PARTITION,
+  /** A node cannot reach the voters, but still reaches the rest. */
+  CONTROLLER_PARTITION,
   ONE_WAY_PARTITION,
   SLOW_DISK,
   SYNC_ERROR,

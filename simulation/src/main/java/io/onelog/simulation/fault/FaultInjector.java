@@ -46,7 +46,7 @@ public final class FaultInjector {
   private final List<Fault> weightedFaults = new ArrayList<>();
 
   private final int reconnectPercent;
-private final Duration networkDelay;
+  private final Duration networkDelay;
   private final Duration diskLatency;
 
   public FaultInjector(
@@ -70,15 +70,17 @@ private final Duration networkDelay;
       }
     }
     weightedFaults.add(Fault.CRASH);
-reconnectPercent = Draws.drawValue(random, 5, 30, 100);
+    reconnectPercent = Draws.drawValue(random, 5, 30, 100);
     networkDelay = Duration.ofMillis(Draws.drawValue(random, 1, 1, 5));
     diskLatency = Duration.ofMillis(Draws.drawValue(random, 1, 1, 8));
     simulator.getNetwork().setWindowBytes(Draws.drawValue(random, 4 << 10, 256 << 10));
   }
 
   public void injectRandomFault() {
-    if (Draws.drawChance(random, reconnectPercent)) { injectFault(Fault.CLIENT_RECONNECT, drawNode()); }
-injectFault(Draws.drawElement(random, weightedFaults), drawNode());
+    if (Draws.drawChance(random, reconnectPercent)) {
+      injectFault(Fault.CLIENT_RECONNECT, drawNode());
+    }
+    injectFault(Draws.drawElement(random, weightedFaults), drawNode());
   }
 
   /** Injects {@code fault}, at {@code node} if the fault is one whose target can be chosen. */
@@ -95,9 +97,7 @@ injectFault(Draws.drawElement(random, weightedFaults), drawNode());
   public void repairRandomFault() {
     LogContext.setLabel(simulator.getNowNanos(), "faults");
     List<SimulatedNode> stopped =
-        cluster.getNodes().stream()
-            .filter(node -> !node.isRunning())
-            .toList();
+        cluster.getNodes().stream().filter(node -> !node.isRunning()).toList();
     if (!stopped.isEmpty() && Draws.drawChance(random, 70)) {
       runNode(Draws.drawElement(random, stopped));
     } else {
@@ -170,9 +170,9 @@ injectFault(Draws.drawElement(random, weightedFaults), drawNode());
       case POWER_LOSS_DURING_WRITE -> disk.losePowerAfter(random.nextInt(40));
       case POWER_LOSS_EVERYWHERE -> cluster.getNodes().forEach(each -> each.getHost().losePower());
       case AVAILABILITY_SWAP -> swapAvailability();
-case STORAGE_PARTITION -> cutOffFromRole(host, NodeRole.STORAGE);
-case CONTROLLER_PARTITION -> cutOffFromRole(host, NodeRole.CONTROLLER);
-case NETWORK_DELAY ->
+      case STORAGE_PARTITION -> cutOffFromRole(host, NodeRole.STORAGE);
+      case CONTROLLER_PARTITION -> cutOffFromRole(host, NodeRole.CONTROLLER);
+      case NETWORK_DELAY ->
           simulator
               .getNetwork()
               .setDelay(
@@ -210,15 +210,27 @@ case NETWORK_DELAY ->
   }
 
   /** Leaves the shards to the replicas that are most likely to lag. */
-private void swapAvailability() {
-for (SimulatedNode node : cluster.getNodes(NodeRole.STORAGE)) {
-if (!node.isRunning()) { runNode(node); } else if (Draws.drawChance(random, 67)) { injectFault(Draws.drawElement(random, List.of(Fault.CRASH, Fault.POWER_LOSS, Fault.PAUSE)), node); } }
-repairNetwork(); }
+  private void swapAvailability() {
+    for (SimulatedNode node : cluster.getNodes(NodeRole.STORAGE)) {
+      if (!node.isRunning()) {
+        runNode(node);
+      } else if (Draws.drawChance(random, 67)) {
+        injectFault(
+            Draws.drawElement(random, List.of(Fault.CRASH, Fault.POWER_LOSS, Fault.PAUSE)), node);
+      }
+    }
+    repairNetwork();
+  }
 
-private void cutOffFromRole(SimulatedHost host, NodeRole role) {
-simulator.getNetwork().partition(List.of(host.getName()), cluster.getNodes(role).stream().map(node -> node.getHost().getName()).toList()); }
+  private void cutOffFromRole(SimulatedHost host, NodeRole role) {
+    simulator
+        .getNetwork()
+        .partition(
+            List.of(host.getName()),
+            cluster.getNodes(role).stream().map(node -> node.getHost().getName()).toList());
+  }
 
-private String blockLinks(Fault fault, String hostName) {
+  private String blockLinks(Fault fault, String hostName) {
     List<String> others = new ArrayList<>();
     cluster.getNodes().forEach(node -> others.add(node.getHost().getName()));
     // Clients still reach an isolated node, which is when a deposed leader can mislead them.

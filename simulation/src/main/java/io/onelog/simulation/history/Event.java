@@ -56,9 +56,9 @@ public sealed interface Event {
       implements Event {}
 
   /** A PUBLISH with the RETAIN flag has reached the application. */
-record RetainedDelivered(Subscription subscription, Message message) implements Event {}
+  record RetainedDelivered(Subscription subscription, Message message) implements Event {}
 
-/** A response breaks the protocol, or refuses a valid request with an error that is final. */
+  /** A response breaks the protocol, or refuses a valid request with an error that is final. */
   record InvalidResponse(String client, String description) implements Event {}
 
   /** From here until {@link FaultsRepaired}, the loss of {@code nodeId} is the only fault. */

@@ -42,10 +42,18 @@ public final class History {
     return messages.getLast();
   }
 
-  /** Returns a subscription whose first SUBSCRIBE is about to be sent. There is one shared subscription, which all its members get. */
+  /**
+   * Returns a subscription whose first SUBSCRIBE is about to be sent. There is one shared
+   * subscription, which all its members get.
+   */
   public Subscription createSubscription(String device, Subscription.Filter filter) {
-    for (Subscription existing : subscriptions) { if (filter.isShared() && existing.isShared()) { return existing; } }
-subscriptions.add(new Subscription(device, filter, getNowNanos())); return subscriptions.getLast();
+    for (Subscription existing : subscriptions) {
+      if (filter.isShared() && existing.isShared()) {
+        return existing;
+      }
+    }
+    subscriptions.add(new Subscription(device, filter, getNowNanos()));
+    return subscriptions.getLast();
   }
 
   /** Returns the message with exactly this payload. Any other payload is a violation. */

@@ -12,7 +12,7 @@ public final class Message {
   public static final long NEVER = Long.MAX_VALUE;
 
   private static final int RETAINED_INTERVAL = 7;
-private static final int MARKER_BYTES = 8;
+  private static final int MARKER_BYTES = 8;
   private static final int MARKER_PREFIX = 0x9E3779B9;
 
   /** A payload that is split once, or has one damaged bit, still holds a whole marker. */
@@ -55,10 +55,15 @@ private static final int MARKER_BYTES = 8;
     return origin;
   }
 
-  /** Returns whether it is published with the RETAIN flag, as a fixed share of acknowledged MQTT messages is. */
-public boolean isRetained() { return origin.isMqtt() && origin.qos() > 0 && id % RETAINED_INTERVAL == 0; }
+  /**
+   * Returns whether it is published with the RETAIN flag, as a fixed share of acknowledged MQTT
+   * messages is.
+   */
+  public boolean isRetained() {
+    return origin.isMqtt() && origin.qos() > 0 && id % RETAINED_INTERVAL == 0;
+  }
 
-public byte[] createMarker() {
+  public byte[] createMarker() {
     return ByteBuffer.allocate(MARKER_BYTES).putInt(MARKER_PREFIX).putInt(id).array();
   }
 

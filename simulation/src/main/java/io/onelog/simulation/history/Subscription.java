@@ -3,7 +3,10 @@ package io.onelog.simulation.history;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** One topic filter of one MQTT session, or of all members of a shared subscription, with what the application received through it. */
+/**
+ * One topic filter of one MQTT session, or of all members of a shared subscription, with what the
+ * application received through it.
+ */
 public final class Subscription {
   private final String device;
   private final Filter filter;
@@ -13,9 +16,12 @@ public final class Subscription {
   private boolean ended;
 
   /** The records of {@code topic} with {@code key}, or with any key if that is {@code "+"}. */
-  public record Filter(String topic, String key, int qos, boolean isShared) { public static final String ANY_KEY = "+";
+  public record Filter(String topic, String key, int qos, boolean isShared) {
+    public static final String ANY_KEY = "+";
 
-public Filter(String topic, String key, int qos) { this(topic, key, qos, false); }
+    public Filter(String topic, String key, int qos) {
+      this(topic, key, qos, false);
+    }
   }
 
   Subscription(String device, Filter filter, long requestedNanos) {
@@ -24,9 +30,11 @@ public Filter(String topic, String key, int qos) { this(topic, key, qos, false);
     this.requestedNanos = requestedNanos;
   }
 
-  public boolean isShared() { return filter.isShared(); }
+  public boolean isShared() {
+    return filter.isShared();
+  }
 
-public boolean matches(Message message) {
+  public boolean matches(Message message) {
     Message.Origin origin = message.getOrigin();
     return origin.partition().topic().equals(filter.topic())
         && (filter.key().equals(Filter.ANY_KEY) || filter.key().equals(origin.key()));

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class Device implements Client {
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofMillis(400);
   private static final Duration MAX_ABSENCE = Duration.ofSeconds(8);
-private static final int LONG_ABSENCE_PERCENT = 20;
-private static final int MAX_BACKLOG_SIZE = 20;
+  private static final int LONG_ABSENCE_PERCENT = 20;
+  private static final int MAX_BACKLOG_SIZE = 20;
   private static final int FIRST_ERROR_CODE = 0x80;
 
   /** Server unavailable in 3.1.1 and 5; busy; shutting down; keep-alive timeout; taken over. */
@@ -192,9 +192,12 @@ private static final int MAX_BACKLOG_SIZE = 20;
   }
 
   private void scheduleConnect() {
-RandomGenerator random = context.getRandom();
-Duration maxDelay = Draws.drawChance(random, LONG_ABSENCE_PERCENT) ? MAX_ABSENCE : MAX_RECONNECT_DELAY;
-context.process().schedule(Draws.drawDuration(random, maxDelay.dividedBy(64), maxDelay), this::connect);
+    RandomGenerator random = context.getRandom();
+    Duration maxDelay =
+        Draws.drawChance(random, LONG_ABSENCE_PERCENT) ? MAX_ABSENCE : MAX_RECONNECT_DELAY;
+    context
+        .process()
+        .schedule(Draws.drawDuration(random, maxDelay.dividedBy(64), maxDelay), this::connect);
   }
 
   private void connect() {

@@ -44,8 +44,11 @@ public record DeviceProfile(
           new Subscription.Filter(ClusterShape.COMMANDS, key, Draws.drawValue(random, 1, 2, 2)));
     }
     boolean isPersistent = Draws.drawChance(random, 80);
-// A member whose session ends may lose a QoS 2 message for the whole group, as MQTT allows.
-if (isPersistent && Draws.drawChance(random, 20)) { filters.add(new Subscription.Filter(ClusterShape.READINGS, Subscription.Filter.ANY_KEY, 2, true)); } else if (Draws.drawChance(random, 30)) {
+    // A member whose session ends may lose a QoS 2 message for the whole group, as MQTT allows.
+    if (isPersistent && Draws.drawChance(random, 20)) {
+      filters.add(
+          new Subscription.Filter(ClusterShape.READINGS, Subscription.Filter.ANY_KEY, 2, true));
+    } else if (Draws.drawChance(random, 30)) {
       String filterKey =
           Draws.drawChance(random, 70)
               ? Subscription.Filter.ANY_KEY
@@ -54,7 +57,7 @@ if (isPersistent && Draws.drawChance(random, 20)) { filters.add(new Subscription
           new Subscription.Filter(
               ClusterShape.READINGS, filterKey, Draws.drawValue(random, 0, 1, 1, 2, 2, 2)));
     }
-    
+
     return new DeviceProfile(
         random.nextBoolean(),
         isPersistent,

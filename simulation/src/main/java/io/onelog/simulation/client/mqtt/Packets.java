@@ -1,10 +1,10 @@
 package io.onelog.simulation.client.mqtt;
 
-import io.onelog.simulation.history.Subscription;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.core.codec.WireWriter;
 import io.onelog.simulation.history.Message;
+import io.onelog.simulation.history.Subscription;
 import java.nio.ByteBuffer;
 
 /** Encodes the packets that a device sends. The constants are the packet types. */
@@ -32,7 +32,7 @@ final class Packets {
 
   static final int RETAIN_FLAG = 1;
 
-private static final int CLEAN_START_FLAG = 0b10;
+  private static final int CLEAN_START_FLAG = 0b10;
   private static final int QOS_1_WILL_FLAGS = 0b1100;
   private static final int KEEP_ALIVE_SECONDS = 10;
 
@@ -69,7 +69,11 @@ private static final int CLEAN_START_FLAG = 0b10;
     }
     writeEmptyProperties(body, isVersion5).writeRaw(message.createPayload());
     return encodePacket(
-        PUBLISH, (message.getTransmissionCount() > 0 ? 0b1000 : 0) | origin.qos() << 1 | (message.isRetained() ? RETAIN_FLAG : 0), body);
+        PUBLISH,
+        (message.getTransmissionCount() > 0 ? 0b1000 : 0)
+            | origin.qos() << 1
+            | (message.isRetained() ? RETAIN_FLAG : 0),
+        body);
   }
 
   static ByteBuffer encodeSubscribe(boolean isVersion5, String filter, int qos, int packetId) {
@@ -92,9 +96,13 @@ private static final int CLEAN_START_FLAG = 0b10;
     return encodePacket(type, 0, new WireWriter(0));
   }
 
-  static String formatFilter(Subscription.Filter filter) { return (filter.isShared() ? "$share/workers/" : "") + formatTopic(filter.topic(), filter.key()) + "/#"; }
+  static String formatFilter(Subscription.Filter filter) {
+    return (filter.isShared() ? "$share/workers/" : "")
+        + formatTopic(filter.topic(), filter.key())
+        + "/#";
+  }
 
-static String formatTopic(String stream, String key) {
+  static String formatTopic(String stream, String key) {
     return "devices/" + key + "/" + stream;
   }
 

@@ -1,6 +1,5 @@
 package io.onelog.simulation.client.mqtt;
 
-import java.util.BitSet;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.history.Event;
@@ -8,6 +7,7 @@ import io.onelog.simulation.history.Message;
 import io.onelog.simulation.history.Subscription;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,7 +30,7 @@ final class Subscriber {
 
   private final BitSet confirmedIndexes = new BitSet();
 
-/** The QoS 2 messages that await PUBREL, by packet id. */
+  /** The QoS 2 messages that await PUBREL, by packet id. */
   private final Map<Integer, Receipt> unreleased = new TreeMap<>();
 
   /** When each unanswered SUBSCRIBE or UNSUBSCRIBE was sent, by packet id. */
@@ -49,15 +49,11 @@ final class Subscriber {
         subscriptions.add(context.history().createSubscription(context.name(), filter));
       }
       int packetId = Publisher.FIRST_SUBSCRIBE_ID + index;
-      boolean isDue =
-          !confirmedIndexes.get(index) || Draws.drawChance(context.getRandom(), 30);
+      boolean isDue = !confirmedIndexes.get(index) || Draws.drawChance(context.getRandom(), 30);
       if (isDue && startCall(packetId)) {
         connection.sendPacket(
             Packets.encodeSubscribe(
-                profile.isVersion5(),
-                Packets.formatFilter(filter),
-                filter.qos(),
-                packetId));
+                profile.isVersion5(), Packets.formatFilter(filter), filter.qos(), packetId));
       }
     }
   }
@@ -78,7 +74,8 @@ final class Subscriber {
     unansweredCalls.clear();
     if (!profile.isPersistent()) {
       subscriptions.forEach(Subscription::markEnded);
-      subscriptions.clear(); confirmedIndexes.clear();
+      subscriptions.clear();
+      confirmedIndexes.clear();
       unreleased.clear();
     }
   }
@@ -97,7 +94,7 @@ final class Subscriber {
           "unexpected SUBACK with packetId=" + packetId + ", code=" + grantedQos);
     }
     confirmedIndexes.set(index);
-subscriptions.get(index).markConfirmed(context.getNowNanos());
+    subscriptions.get(index).markConfirmed(context.getNowNanos());
   }
 
   void onPublish(DeviceConnection connection, int flags, ByteBuffer body) {
@@ -159,13 +156,17 @@ subscriptions.get(index).markConfirmed(context.getNowNanos());
     return unansweredCalls.putIfAbsent(packetId, context.getNowNanos()) == null;
   }
 
-  private void deliverMessage(DeviceConnection connection, String topic, Message message, int qos, boolean isRetained) {
+  private void deliverMessage(
+      DeviceConnection connection, String topic, Message message, int qos, boolean isRetained) {
     Message.Origin origin = message.getOrigin();
     for (Subscription subscription : subscriptions) {
       if (subscription.matches(message)
           && subscription.getDeliveryQos(message) == qos
           && topic.equals(Packets.formatTopic(origin.partition().topic(), origin.key()))) {
-        context.recordEvent(isRetained ? new Event.RetainedDelivered(subscription, message) : new Event.Delivered(subscription, message, qos, connection.getId()));
+        context.recordEvent(
+            isRetained
+                ? new Event.RetainedDelivered(subscription, message)
+                : new Event.Delivered(subscription, message, qos, connection.getId()));
         return;
       }
     }
