@@ -27,6 +27,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Forwards what Ratis applies to a listener on the main loop, in order, and stores the listener's
@@ -40,6 +41,7 @@ final class ListenerStateMachine extends BaseStateMachine {
   private final Events events;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private volatile long configurationTerm;
+  private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
 
   /** Changes of the voter's role. Each runs on the main loop, in order with the entries. */
   interface Events {
@@ -68,6 +70,12 @@ final class ListenerStateMachine extends BaseStateMachine {
   @Override
   public StateMachineStorage getStateMachineStorage() {
     return storage;
+  }
+
+  /** Called for every heartbeat. The default lists a directory as long as there is no snapshot. */
+  @Override
+  public @Nullable SingleFileSnapshotInfo getLatestSnapshot() {
+    return latestSnapshot;
   }
 
   /**
@@ -111,7 +119,7 @@ final class ListenerStateMachine extends BaseStateMachine {
     Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     MD5FileUtil.computeAndSaveMd5ForFile(path.toFile());
     VoterDirectories.syncPath(requireNonNull(path.getParent()));
-    storage.loadLatestSnapshot();
+    latestSnapshot = storage.loadLatestSnapshot();
     return applied.getIndex();
   }
 
@@ -139,6 +147,7 @@ final class ListenerStateMachine extends BaseStateMachine {
 
   private void loadSnapshot() throws IOException {
     SingleFileSnapshotInfo info = storage.loadLatestSnapshot();
+    latestSnapshot = info;
     if (info == null) {
       return;
     }
