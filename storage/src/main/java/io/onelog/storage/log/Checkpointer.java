@@ -48,6 +48,7 @@ final class Checkpointer {
   private final Counter writtenBytes;
   private boolean running;
   private int stepsAwaitingSpace;
+  private long withheldBytes;
 
   Checkpointer(
       Environment environment,
@@ -73,6 +74,15 @@ final class Checkpointer {
 
   boolean isAwaitingSpace() {
     return stepsAwaitingSpace > 0;
+  }
+
+  /**
+   * Returns the free bytes of the write-ahead log that appends may not use yet. Half of the free
+   * space is released in step with the running checkpoint, so that an overloaded store refuses
+   * writes for many short intervals, not for one that lasts until the checkpoint ends.
+   */
+  long getWithheldBytes() {
+    return withheldBytes;
   }
 
   void startIfDue() {
@@ -107,6 +117,9 @@ final class Checkpointer {
     private final long startNanos = loop.getMonotonicNanos();
     private final Manifest manifest;
     private final ArrayDeque<SegmentRun> unwrittenRuns;
+    private final int runCount;
+    private final long initialWithheldBytes = Math.max(0, wal.getFreeBytes()) / 2;
+    private int writtenRunCount;
     private int busyWorkerCount;
 
     Checkpoint(int walBytes) {
@@ -115,9 +128,11 @@ final class Checkpointer {
           new ArrayDeque<>(
               state.getFiles().takeWalRuns(wal.getBuffer(), fileSystem.getBlockSize()));
       unwrittenRuns.forEach(run -> state.getFiles().retain(run.file()));
+      runCount = unwrittenRuns.size();
     }
 
     void start() {
+      withheldBytes = initialWithheldBytes;
       wal.sync();
       int usefulCount = Math.max(MIN_WORKER_COUNT, unwrittenRuns.size() / RUNS_PER_WORKER);
       busyWorkerCount = Math.min(workers.size(), usefulCount);
@@ -148,6 +163,8 @@ final class Checkpointer {
           byteCount -> {
             writtenBytes.increment((double) byteCount);
             batch.forEach(run -> state.getFiles().release(run.file()));
+            writtenRunCount += batch.size();
+            withheldBytes = initialWithheldBytes * (runCount - writtenRunCount) / runCount;
             writeNextBatch(worker);
           },
           disk.handleWriteFailure(() -> retryWhenSpaceReturns(() -> writeBatch(worker, batch))));
@@ -167,6 +184,7 @@ final class Checkpointer {
 
     private void complete() {
       running = false;
+      withheldBytes = 0;
       timer.record(loop.getMonotonicNanos() - startNanos, TimeUnit.NANOSECONDS);
       wal.completeCheckpoint(manifest.cursor());
       state.getFiles().trimMemory(wal.getBuffer());

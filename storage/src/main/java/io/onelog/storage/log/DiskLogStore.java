@@ -112,7 +112,8 @@ public final class DiskLogStore implements LogStore {
     return disk.isInService()
         && !disk.isLowOnSpace()
         && !journal.getCheckpointer().isAwaitingSpace()
-        && wal.getFreeBytes() >= wal.getCapacity() / RESERVE_DIVISOR;
+        && wal.getFreeBytes() - journal.getCheckpointer().getWithheldBytes()
+            >= wal.getCapacity() / RESERVE_DIVISOR;
   }
 
   @Override

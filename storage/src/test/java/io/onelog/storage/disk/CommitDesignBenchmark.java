@@ -80,6 +80,8 @@ public final class CommitDesignBenchmark {
   private long nextCommitNanos = System.nanoTime();
   private long appendedBytes;
   private long refusedBytes;
+  private long lastAppendNanos;
+  private long longestRefusalNanos;
 
   private CommitDesignBenchmark(
       CallerThreadLoop loop, Store store, int shardCount, int megabytesPerSecond) {
@@ -124,17 +126,19 @@ public final class CommitDesignBenchmark {
     latencyNanos.clear();
     appendedBytes = 0;
     refusedBytes = 0;
+    longestRefusalNanos = 0;
     Duration cpuAtStart = getProcessCpuTime();
     runFor(MEASUREMENT);
     long[] sorted = latencyNanos.longStream().sorted().toArray();
     double millis = (double) MEASUREMENT.toMillis();
     System.out.printf(
-        "append=%.0f refused=%.0f MB/s p50=%.1f p99=%.1f ms cores=%.2f%n",
+        "append=%.0f refused=%.0f MB/s p50=%.1f p99=%.1f ms cores=%.2f longestRefusal=%.0f ms%n",
         appendedBytes / 1e3 / millis,
         refusedBytes / 1e3 / millis,
         sorted[sorted.length / 2] / 1e6,
         sorted[sorted.length * 99 / 100] / 1e6,
-        getProcessCpuTime().minus(cpuAtStart).toMillis() / millis);
+        getProcessCpuTime().minus(cpuAtStart).toMillis() / millis,
+        longestRefusalNanos / 1e6);
   }
 
   private void runFor(Duration duration) throws InterruptedException {
@@ -178,11 +182,13 @@ public final class CommitDesignBenchmark {
             entry.encode(
                 scratch.clear(), EntryType.DATA, 1, index, index - 1, 1, index, noState, payload));
         appendedBytes += length;
+        lastAppendNanos = nextCommitNanos;
         if (offeredBytes == 0) {
           pendingSamples.add(new Sample(nextCommitNanos, shard, index));
         }
       } else {
         refusedBytes += length;
+        longestRefusalNanos = Math.max(longestRefusalNanos, nextCommitNanos - lastAppendNanos);
       }
       offeredBytes += length;
     }

@@ -5,6 +5,7 @@ import static io.onelog.storage.TestCallbacks.adaptWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.micrometer.core.instrument.Timer;
 import io.onelog.core.ShardId;
 import io.onelog.core.disk.DiskFile;
 import io.onelog.storage.Entry;
@@ -273,6 +274,27 @@ class DiskLogStoreTest {
 
     assertThat(store.getShardIds()).hasSize(shardCount);
     assertThat(store.getShardIds()).allMatch(id -> store.openLog(id).getLastIndex() == 1);
+  }
+
+  @Test
+  void shouldResumeWritesInStepsDuringCheckpoint() {
+    int shardCount = 400;
+    fixture.losePower();
+    store = fixture.start(StorageConfig.SMALL.withSizes(2 << 20, 16 << 10));
+    Timer checkpoints =
+        fixture.getProcess().getEnvironment().metrics().timer("onelog.storage.checkpoint");
+    for (int index = 0; index < shardCount; index++) {
+      log = store.openLog(new ShardId(2, index));
+      appendEntries(2);
+    }
+    store.sync();
+    while (store.isAcceptingWrites()) {
+      appendEntries(1);
+    }
+
+    fixture.runUntil(store::isAcceptingWrites);
+
+    assertThat(checkpoints.count()).isZero();
   }
 
   @Test
