@@ -199,16 +199,6 @@ public final class WorkloadOptions {
     return this;
   }
 
-  public WorkloadOptions setBroadcast(boolean broadcast) {
-    this.broadcast = broadcast;
-    return this;
-  }
-
-  public WorkloadOptions setMqttSubscriber(boolean mqttSubscriber) {
-    this.mqttSubscriber = mqttSubscriber;
-    return this;
-  }
-
   public WorkloadOptions setGroupCount(int groupCount) {
     this.groupCount = groupCount;
     return this;

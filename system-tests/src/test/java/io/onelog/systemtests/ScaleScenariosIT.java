@@ -17,8 +17,7 @@ import org.junit.jupiter.api.Test;
 class ScaleScenariosIT {
   private static final int CLUSTER_BASE_PORT = 7070;
   private static final int PORT_COUNT = 25;
-  private static final String SIZES =
-      "--devices=2000 --rate=2000 --command-rate=500 --groups=1 --warmup=1";
+  private static final String SIZES = "--devices=2000 --rate=2000 --groups=1 --warmup=1";
 
   /** The write-ahead log is also the tail cache, so a small one leaves the backlog on disk only. */
   private static final String WAL_BYTES = "16MiB";
@@ -26,7 +25,9 @@ class ScaleScenariosIT {
   @Test
   void shouldResumeEverySessionWhenControllerLeaderAndGatewayDieTogether() throws Exception {
     String output =
-        runScenario("storm", "--target=controller --gateways=2 --fault-delay=2 --duration=6");
+        runScenario(
+            "storm",
+            "--command-rate=500 --target=controller --gateways=2 --fault-delay=2 --duration=6");
 
     assertThat(output)
         .containsPattern("Devices: +([1-9][0-9,]*) disconnects, \\1 sessions resumed, 0 lost");
@@ -38,13 +39,22 @@ class ScaleScenariosIT {
     String output =
         runScenario(
             "follower",
-            "--follower-disk=erased --backlog=200000 --scanners=2 --gateways=1 --fault-delay=1 --duration=25");
+            "--command-rate=500 --follower-disk=erased --backlog=200000 --scanners=2 --gateways=1 --fault-delay=1 --duration=25");
 
     assertThat(output)
         .contains("Follower: in sync", " 0 disconnects")
         .containsPattern("Scanners: +[1-9]");
     assertThat(Files.readString(getOutputDirectory("follower").resolve("node-0.end.metrics")))
         .containsPattern("onelog_kafka_fetch_bytes_total\\{source=\"disk\"} [1-9]");
+  }
+
+  @Test
+  void shouldDeliverBroadcastsToAllDevicesAndAllReadingsToOneSubscriber() throws Exception {
+    String output =
+        runScenario(
+            "steady", "--command-rate=1 --broadcast --mqtt-subscriber --gateways=1 --duration=2");
+
+    assertThat(output).containsPattern("subscriber +[1-9]").containsPattern("commands +6,000 ");
   }
 
   /** Returns the output of a successful run. */

@@ -46,6 +46,12 @@ class NodeConfigReaderTest {
   }
 
   @Test
+  void shouldReadCommitQuorum() throws IOException {
+    NodeConfig config = readConfig(MINIMAL + "cluster.commit_quorum = 3", Map.of());
+    assertThat(config.modules().metadata().clusterSettings().commitQuorum()).isEqualTo(3);
+  }
+
+  @Test
   void shouldPreferEnvironmentToFile() throws IOException {
     NodeConfig config =
         readConfig(
