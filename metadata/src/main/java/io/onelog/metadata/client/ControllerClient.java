@@ -273,6 +273,9 @@ public final class ControllerClient implements MetadataClient {
     isRegistering = false;
     if (result.isOk()) {
       registeredIncarnation = result.value();
+      if (identityKeeper != null) {
+        identityKeeper.setIncarnation(registeredIncarnation);
+      }
       LOG.info(
           "Registered nodeId={} in incarnation={} with clusterId={}",
           node.id(),

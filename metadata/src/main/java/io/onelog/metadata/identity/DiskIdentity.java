@@ -31,6 +31,11 @@ public record DiskIdentity(
    */
   private static final long REPLACEMENT_GENERATION_STEP = 1L << 32;
 
+  /**
+   * The generations of an incarnation start at its number times this, above any replacement steps.
+   */
+  private static final long INCARNATION_GENERATION_STEP = 1L << 40;
+
   static DiskIdentity createEmpty(int nodeId, RandomGenerator random) {
     return new DiskIdentity(
         nodeId, 0, createId(random), createId(random), 0, 0, Map.of(), Map.of());
@@ -70,13 +75,19 @@ public record DiskIdentity(
         nodeId, clusterId, diskId, createId(random), generation, 0, founders, witnessedGenerations);
   }
 
-  DiskIdentity withNextGeneration(long appliedIndex, Map<Integer, Long> newWitnessedGenerations) {
+  /**
+   * Returns the next version of the file. A committed {@code incarnation} lifts the generation
+   * above those of all earlier disks, including any that the voters who verified this one never
+   * heard of.
+   */
+  DiskIdentity withNextGeneration(
+      long incarnation, long appliedIndex, Map<Integer, Long> newWitnessedGenerations) {
     return new DiskIdentity(
         nodeId,
         clusterId,
         diskId,
         voterId,
-        generation + 1,
+        Math.max(generation + 1, incarnation * INCARNATION_GENERATION_STEP),
         Math.max(consensusIndex, appliedIndex),
         founders,
         new TreeMap<>(newWitnessedGenerations));

@@ -61,6 +61,7 @@ public final class IdentityKeeper {
   private boolean hasLoggedWriteFailure;
   private boolean isWriting;
   private long appliedIndex;
+  private long incarnation;
 
   /** {@code voterNodeIds} is in ascending order. */
   public IdentityKeeper(
@@ -122,6 +123,11 @@ public final class IdentityKeeper {
     if (generation > 0) {
       witnessedGenerations.merge(nodeId, generation, Math::max);
     }
+  }
+
+  /** Records that the controller has committed {@code newIncarnation} for this process. */
+  public void setIncarnation(long newIncarnation) {
+    incarnation = newIncarnation;
   }
 
   /** Records that the local voter has applied {@code index}. */
@@ -216,7 +222,7 @@ public final class IdentityKeeper {
     }
     isWriting = true;
     DiskIdentity next =
-        requireNonNull(current).withNextGeneration(appliedIndex, witnessedGenerations);
+        requireNonNull(current).withNextGeneration(incarnation, appliedIndex, witnessedGenerations);
     current = next;
     executor.submit(() -> file.write(next), this::onWritten, this::onWriteFailed);
   }

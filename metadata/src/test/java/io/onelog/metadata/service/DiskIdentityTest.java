@@ -84,6 +84,33 @@ class DiskIdentityTest extends ClusterTestBase {
   }
 
   @Test
+  void shouldKeepDiskWhoseWitnessMissedEarlierReplacements() {
+    startAndRun();
+    crashNode(2);
+    simulator.runFor(Duration.ofSeconds(2));
+    int leaderId = cluster.getControllerLeaderId();
+    simulator.getNetwork().partition(List.of("node2"), List.of("node" + (1 - leaderId)));
+    for (int round = 0; round < 2; round++) {
+      getDisk(2).erase();
+      startAndRegister(2);
+      simulator.runFor(Duration.ofSeconds(1));
+      crashNode(2);
+    }
+    simulator.getNetwork().heal();
+    simulator.getNetwork().partition(List.of("node2"), List.of("node" + leaderId));
+    getDisk(2).erase();
+    cluster.startNode(2);
+    simulator.runFor(Duration.ofSeconds(2));
+    simulator.getNetwork().heal();
+    simulator.runFor(TIMEOUT);
+
+    crashNode(2);
+    startAndRegister(2);
+
+    assertThat(sumCounter("onelog.metadata.disk.replacements")).isZero();
+  }
+
+  @Test
   void shouldTreatUnreadableIdentityAsErasedDisk() {
     startAndRun();
     crashNode(2);
