@@ -5,12 +5,16 @@ import static java.util.Objects.requireNonNullElse;
 import io.onelog.core.ShardId;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.ClientState;
+import io.onelog.kafka.protocol.CloseReason;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.Request;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.GroupInfo;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -70,6 +74,7 @@ final class OffsetCommitHandler {
       }
     }
     commitOffsets(
+        request,
         body,
         offsets,
         error -> {
@@ -80,6 +85,7 @@ final class OffsetCommitHandler {
   }
 
   private void commitOffsets(
+      Request request,
       OffsetCommitRequestData body,
       Map<ShardId, CommittedOffset> offsets,
       Consumer<Errors> callback) {
@@ -92,10 +98,40 @@ final class OffsetCommitHandler {
       callback.accept(error);
       return;
     }
+    if (isSuperseded(request.getClientState(), body.groupId(), offsets)) {
+      request.closeConnection(CloseReason.SUPERSEDED_COMMIT, "groupId=" + body.groupId());
+      return;
+    }
+    Map<ShardId, Long> submitted = new HashMap<>();
+    offsets.forEach((shardId, offset) -> submitted.put(shardId, offset.offset()));
+    request.getClientState().setLastCommittedOffsets(submitted);
     CoordinatedGroup group = coordinator.loadGroup(body.groupId());
     Command commit =
         new Command.CommitOffsets(body.groupId(), group.getCommitGeneration(body), offsets);
     cluster.getClient().submit(commit, result -> callback.accept(toError(result, group)));
+  }
+
+  /**
+   * Returns whether {@code offsets} would lower an offset that was saved through another
+   * connection. TCP may deliver a commit after its client has abandoned the connection and
+   * committed later offsets. A client that means to rewind retries, and a connection's first commit
+   * is accepted.
+   */
+  private boolean isSuperseded(
+      ClientState client, String groupId, Map<ShardId, CommittedOffset> offsets) {
+    Map<ShardId, Long> previous = client.getLastCommittedOffsets();
+    GroupInfo group = cluster.getClient().getGroups().getGroup(groupId);
+    if (group == null || previous.isEmpty()) {
+      return false;
+    }
+    return offsets.entrySet().stream()
+        .anyMatch(
+            entry -> {
+              CommittedOffset saved = group.offsets().get(entry.getKey());
+              return saved != null
+                  && entry.getValue().offset() < saved.offset()
+                  && !Long.valueOf(saved.offset()).equals(previous.get(entry.getKey()));
+            });
   }
 
   private static Errors toError(CommandResult result, CoordinatedGroup group) {

@@ -10,6 +10,7 @@ import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.CloseReason;
 import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.ErrorMessages;
@@ -196,7 +197,8 @@ public final class ProduceHandler {
       } else if (lastError == Errors.NONE) {
         request.complete();
       } else {
-        request.closeConnection("acks=0, error=" + lastError);
+        request.closeConnection(
+            CloseReason.FAILED_UNACKNOWLEDGED_PRODUCE, "acks=0, error=" + lastError);
       }
     }
   }

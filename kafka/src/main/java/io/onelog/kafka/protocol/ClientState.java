@@ -1,10 +1,25 @@
 package io.onelog.kafka.protocol;
 
+import io.onelog.core.ShardId;
+import java.util.Map;
+
 /** What handlers remember about a connection from one request to the next. */
 public final class ClientState {
   private long earliestFetchResponseNanos;
   private int exhaustedFetchCount;
   private boolean redirectRequested;
+  private Map<ShardId, Long> lastCommittedOffsets = Map.of();
+
+  /**
+   * Returns the offsets of the connection's last OffsetCommit, which are empty before its first.
+   */
+  public Map<ShardId, Long> getLastCommittedOffsets() {
+    return lastCommittedOffsets;
+  }
+
+  public void setLastCommittedOffsets(Map<ShardId, Long> offsets) {
+    lastCommittedOffsets = offsets;
+  }
 
   /** Returns the time before which the next Fetch is not answered. */
   public long getEarliestFetchResponseNanos() {

@@ -66,9 +66,9 @@ public final class Request {
     connection.writeCompletedResponses();
   }
 
-  /** Closes the connection, which is the only way to report an error when there is no response. */
-  public void closeConnection(String detail) {
-    connection.close(CloseReason.FAILED_UNACKNOWLEDGED_PRODUCE, detail);
+  /** Closes the connection, and so discards the requests that follow this one. */
+  public void closeConnection(CloseReason reason, String detail) {
+    connection.close(reason, detail);
   }
 
   int getMemoryBytes() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.GroupClient;
 import io.onelog.kafka.testing.KafkaCluster;
+import io.onelog.kafka.testing.WireClient;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
@@ -59,6 +60,29 @@ class CoordinatorFailoverTest {
     cluster.runFor(Duration.ofSeconds(3));
 
     assertGroupContinues(50);
+  }
+
+  @Test
+  void shouldDiscardCommitsThatArriveLateOnAbandonedConnection() {
+    WireClient abandoned = first.getConnection();
+    first.connectTo(coordinatorId);
+    assertThat(first.commitOffset(50)).isEqualTo(Errors.NONE);
+
+    abandoned.send(first.createCommit(43), 8);
+    abandoned.send(first.createCommit(44), 8);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(abandoned.isClosed()).isTrue();
+    assertGroupContinues(50);
+  }
+
+  @Test
+  void shouldAllowRewindOnSameOrNewConnection() {
+    assertThat(first.commitOffset(30)).isEqualTo(Errors.NONE);
+    first.connectTo(coordinatorId);
+    assertThat(first.commitOffset(20)).isEqualTo(Errors.NONE);
+
+    assertGroupContinues(20);
   }
 
   @Test
