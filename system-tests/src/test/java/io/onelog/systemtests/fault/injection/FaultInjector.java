@@ -39,6 +39,13 @@ public final class FaultInjector {
   private final Load load;
   private final History history;
   private final Random random;
+
+  /**
+   * The only node whose segments are corrupted. Damage stays until it is read, and cannot be
+   * repaired during an outage, so this node is never the one that is read during an outage.
+   */
+  private final ClusterNode segmentCorruptionTarget;
+
   private int scanCount;
 
   public FaultInjector(LocalCluster cluster, Load load, History history, long seed) {
@@ -46,6 +53,8 @@ public final class FaultInjector {
     this.load = load;
     this.history = history;
     this.random = new Random(seed);
+    this.segmentCorruptionTarget =
+        cluster.getNode(Math.floorMod(seed, LocalCluster.STORAGE_NODE_COUNT));
   }
 
   /** Injects {@code faultCount} faults, in rounds that contain each of {@code kinds} once. */
@@ -66,6 +75,10 @@ public final class FaultInjector {
   private void injectFault(FaultKind kind) throws Exception {
     List<ClusterNode> storage = new ArrayList<>(cluster.getStorageNodes());
     Collections.shuffle(storage, random);
+    if ((kind == FaultKind.KILL_TWO || kind == FaultKind.FILL_ALL_DISKS)
+        && storage.getLast() == segmentCorruptionTarget) {
+      Collections.reverse(storage);
+    }
     ClusterNode anyNode = cluster.getNode(random.nextInt(cluster.getNodes().size()));
     List<ClusterNode> affected =
         switch (kind) {
@@ -73,6 +86,7 @@ public final class FaultInjector {
           case KILL_CONTROLLER_LEADER, FREEZE_CONTROLLER_LEADER ->
               List.of(cluster.getNode(anyNode.fetchControllerId()));
           case KILL_IN_SUCCESSION, KILL_TWO, KILL_ALL, FILL_ALL_DISKS -> cluster.getNodes();
+          case CORRUPT_SEGMENTS -> List.of(segmentCorruptionTarget);
           case CUT_LINK -> storage.subList(0, 2);
           default -> storage.subList(0, 1);
         };
@@ -185,7 +199,7 @@ public final class FaultInjector {
       Sandbox.fillDisk(node);
     }
     Thread.sleep(FULL_DISK_DETECTION_TIME);
-    scanDuringOutage(nodes.getFirst());
+    scanDuringOutage(nodes.getLast());
     for (ClusterNode node : nodes) {
       Sandbox.freeDisk(node);
     }
