@@ -32,6 +32,10 @@ final class FinalLog {
     }
   }
 
+  boolean isEmpty() {
+    return messages.isEmpty();
+  }
+
   boolean contains(Message message) {
     return messages.contains(message);
   }

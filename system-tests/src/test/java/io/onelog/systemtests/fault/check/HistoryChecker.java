@@ -1,5 +1,6 @@
 package io.onelog.systemtests.fault.check;
 
+import io.onelog.systemtests.fault.history.Event;
 import io.onelog.systemtests.fault.history.History.Entry;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,6 +12,12 @@ public final class HistoryChecker {
   public static Violations checkHistory(List<Entry> entries) {
     FinalLog log = new FinalLog(entries);
     Violations violations = new Violations();
+    if (log.isEmpty()
+        && entries.stream().anyMatch(entry -> entry.event() instanceof Event.Stalled)) {
+      // The final read failed, which the stall reports. Whether messages were lost is unknown.
+      entries.forEach(new AvailabilityChecker(violations)::checkEntry);
+      return violations;
+    }
     List<Consumer<Entry>> checkers =
         List.of(
             new WriteChecker(log, violations)::checkEntry,
