@@ -27,6 +27,20 @@ class RecoveryTest {
   private final SimulatedDisk followerDisk = cluster.getHost(followerId).getDisk();
 
   @Test
+  void shouldTakeSnapshotAfterManySmallEntries() {
+    Options defaults = Options.DEFAULT;
+    TestCluster small =
+        new TestCluster(
+            new Options(defaults.settings(), defaults.storage(), ReplicationConfig.DEFAULT, true));
+
+    small.writeBatches(4096);
+    small.runFor(Duration.ofSeconds(1));
+
+    assertThat(small.getEventCount(small.getLeaderId(), ReplicationEvent.SNAPSHOTS_WRITTEN))
+        .isOne();
+  }
+
+  @Test
   void shouldCatchUpOnBulkLaneWhileWritesContinue() {
     cluster.crashNode(followerId);
     cluster.writeBatches(COLD_BATCH_COUNT);

@@ -44,6 +44,7 @@ final class FollowerLink {
   private boolean pending;
   private boolean responsive;
   private boolean probingSlowly;
+  private boolean hasMismatched;
   private long incarnation;
   private long nextIndex;
   private long durableIndex;
@@ -180,10 +181,7 @@ final class FollowerLink {
     confirmedRound = Math.max(confirmedRound, ack.round());
     switch (ack.status()) {
       case MATCHED -> onMatched(ack.index(), ack.detail());
-      case MISMATCHED -> {
-        beginProbing(EpochHistories.findPossibleMatch(log, ack.index(), (int) ack.detail()));
-        requestSection();
-      }
+      case MISMATCHED -> onMismatched(ack.index(), (int) ack.detail());
       case SNAPSHOT_REQUIRED -> beginTransfer(true);
       case SNAPSHOT_CHUNK_RECEIVED -> {
         if (transfer != null) {
@@ -266,6 +264,25 @@ final class FollowerLink {
         sentCommitIndex,
         log.getCommitOffset(),
         leadership.getLog().getLogStartOffset());
+  }
+
+  /**
+   * A new leader's first probe names its epoch-start entry, so it always fails. If the leader has
+   * the entry that the follower names instead, the logs are equal up to there, and a second probe
+   * would only delay the failover. The follower checks each section in any case.
+   */
+  private void onMismatched(long followerIndex, int followerEpoch) {
+    long possibleMatch = EpochHistories.findPossibleMatch(log, followerIndex, followerEpoch);
+    beginProbing(possibleMatch);
+    requestSection();
+    if (!hasMismatched
+        && !leadership.isReady()
+        && leadership.isIntactMember(this)
+        && possibleMatch == followerIndex
+        && log.getEpochAt(possibleMatch) == followerEpoch) {
+      chooseLane();
+    }
+    hasMismatched = true;
   }
 
   private void onMatched(long matchedIndex, long followerDurableIndex) {
