@@ -6,6 +6,7 @@ fault_target=leader
 fault_delay_seconds=3
 fault_duration_seconds=5
 fault_nodes=()
+fault_node_term_count=0
 
 # Stores the value $2 of the option $1.
 set_fault_option() {
@@ -26,7 +27,7 @@ configure_fault() {
   fi
   [[ $fault_target != all || $fault == restart ]] || fail "--fault-target=all needs --fault=restart"
   if [[ $fault_target == follower ]]; then
-    # Otherwise the target would take its leaderships back after the restart in select_fault_nodes.
+    # Otherwise the target would take its leaderships back after the restart in prepare_fault.
     export ONELOG_TUNING_REPLICATION_TIMEOUTS_PREFERRED_LEADER_DELAY=3600s
   fi
 }
@@ -52,26 +53,31 @@ get_time_ms() {
   date +%s%3N
 }
 
-# Sets fault_nodes and observer_node. Runs before the load starts.
+# Sets fault_nodes and observer_node from the controller's current leader.
 select_fault_nodes() {
-  local controller_node other_node
+  local controller_node
   controller_node=$(fetch_resource 0 /v1/cluster | jq .controller_id)
-  other_node=$(((controller_node + 1) % 3))
   observer_node=$(((controller_node + 2) % 3))
   case $fault_target in
     controller) fault_nodes=("$controller_node") ;;
     all) fault_nodes=("${!pid_files[@]}") ;;
-    *) fault_nodes=("$other_node") ;;
+    *) fault_nodes=($(((controller_node + 1) % 3))) ;;
   esac
+}
+
+# Runs before the load starts.
+prepare_fault() {
+  select_fault_nodes
   if [[ $fault_target == follower ]]; then
+    local node=${fault_nodes[0]}
     signal_fault_nodes TERM
-    wait_until "node $other_node to stop" is_node_stopped "$other_node"
-    start_nodes "$other_node"
-    wait_until "node $other_node to be ready" is_node_ready "$other_node"
-    wait_until "node $other_node to be in sync" is_fully_replicated "$other_node"
+    wait_until "node $node to stop" is_node_stopped "$node"
+    start_nodes "$node"
+    wait_until "node $node to be ready" is_node_ready "$node"
+    wait_until "node $node to be in sync" is_fully_replicated "$node"
   fi
   fetch_resource "$observer_node" /v1/cluster >"$directory/before-load.json"
-  initial_term_count=$(count_controller_terms)
+  initial_term_count=$(count_controller_terms "${!http_addresses[@]}")
 }
 
 signal_fault_nodes() {
@@ -93,11 +99,11 @@ is_stopped_by_fault() {
   [[ $fault == kill || $fault == stop ]] && is_fault_node "$1"
 }
 
-# Prints how many controller terms the nodes outside fault_nodes have led.
+# Prints how many controller terms the running processes of the nodes $@ have led.
 count_controller_terms() {
   local node
-  for node in "${!http_addresses[@]}"; do
-    is_fault_node "$node" || fetch_resource "$node" /metrics
+  for node; do
+    fetch_resource "$node" /metrics
   done | awk '/^onelog_metadata_controller_terms_total/ { count += $2 } END { print count + 0 }'
 }
 
@@ -105,8 +111,10 @@ inject_single_fault() {
   local node start_time_ms
   wait_for_measurement || return 0
   sleep "$fault_delay_seconds"
+  [[ $fault != none ]] || return 0
+  [[ $fault_target == follower ]] || select_fault_nodes
+  fault_node_term_count=$(count_controller_terms "${fault_nodes[@]}")
   case $fault in
-    none) return ;;
     kill | restart) signal_fault_nodes KILL ;;
     stop) signal_fault_nodes TERM ;;
     freeze) signal_fault_nodes STOP ;;
@@ -138,12 +146,13 @@ get_longest_stall() {
 # A shard's election is needless if no node in fault_nodes led it, and so is every controller term
 # but the one that replaces such a node.
 report_fault() {
-  local node mqtt_addresses other_addresses=() node_ids=() shard_elections controller_elections
+  local node mqtt_addresses other_nodes=() other_addresses=() node_ids=() shard_elections controller_elections
   mapfile -t mqtt_addresses < <(read_node_field mqtt)
   for node in "${!mqtt_addresses[@]}"; do
     if is_fault_node "$node"; then
       node_ids+=("$node")
     else
+      other_nodes+=("$node")
       other_addresses+=("${mqtt_addresses[node]}")
     fi
   done
@@ -151,7 +160,7 @@ report_fault() {
     jq --slurpfile before "$directory/before-load.json" --argjson nodes "[$(IFS=,; echo "${node_ids[*]}")]" '
       [[$before[0].streams[].shards[]], [.streams[].shards[]]] | transpose
       | map(select(.[0].leader | IN($nodes[]) | not) | .[1].epoch - .[0].epoch) | add // 0')
-  controller_elections=$(($(count_controller_terms) - initial_term_count))
+  controller_elections=$(($(count_controller_terms "${other_nodes[@]}") + fault_node_term_count - initial_term_count))
   if [[ $fault != none && $fault_target == controller ]]; then
     controller_elections=$((controller_elections - 1))
   fi
