@@ -45,7 +45,7 @@ public record RatisConfig(
     RaftServerConfigKeys.Rpc.setTimeoutMax(properties, minTimeout.multiply(1.25));
     // A starting voter has no leader to disturb, or one whose followers refuse its pre-vote.
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, minTimeout.multiply(0.25));
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, minTimeout.multiply(0.5));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, minTimeout);
     RaftServerConfigKeys.Rpc.setSleepTime(properties, minTimeout.multiply(0.25));
     // By default a leader that lost its majority does not run again for 10 s.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, minTimeout);
