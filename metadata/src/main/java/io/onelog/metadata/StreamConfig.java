@@ -10,23 +10,29 @@ import java.time.Duration;
  * @param retentionBytes the size per shard above which records may be deleted, or {@link
  *     #UNLIMITED}
  * @param deleteUnread whether retention may delete records that a known reader has yet to read
+ * @param messageExpirySeconds the MQTT message expiry of records that have none, or {@link
+ *     #UNLIMITED}
  */
 public record StreamConfig(
     TopicTemplate template,
     long retentionMs,
     long retentionBytes,
     boolean deleteUnread,
-    CleanupConfig cleanup) {
+    CleanupConfig cleanup,
+    long messageExpirySeconds) {
 
   /** The value of a retention limit that is switched off. */
   public static final long UNLIMITED = -1;
+
+  /** The greatest interval that MQTT can carry. */
+  public static final long MAX_MESSAGE_EXPIRY_SECONDS = 0xFFFF_FFFFL;
 
   public static final long DEFAULT_RETENTION_MS = Duration.ofDays(7).toMillis();
 
   /** Creates the settings of a stream that is not compacted. */
   public StreamConfig(
       TopicTemplate template, long retentionMs, long retentionBytes, boolean deleteUnread) {
-    this(template, retentionMs, retentionBytes, deleteUnread, CleanupConfig.DEFAULT);
+    this(template, retentionMs, retentionBytes, deleteUnread, CleanupConfig.DEFAULT, UNLIMITED);
   }
 
   /** Returns the default settings, with the template {@code $streams/NAME/{key}/#}. */
@@ -36,22 +42,32 @@ public record StreamConfig(
   }
 
   public StreamConfig withRetentionMs(long newRetentionMs) {
-    return new StreamConfig(template, newRetentionMs, retentionBytes, deleteUnread, cleanup);
+    return new StreamConfig(
+        template, newRetentionMs, retentionBytes, deleteUnread, cleanup, messageExpirySeconds);
   }
 
   public StreamConfig withRetentionBytes(long newRetentionBytes) {
-    return new StreamConfig(template, retentionMs, newRetentionBytes, deleteUnread, cleanup);
+    return new StreamConfig(
+        template, retentionMs, newRetentionBytes, deleteUnread, cleanup, messageExpirySeconds);
   }
 
   public StreamConfig withDeleteUnread(boolean newDeleteUnread) {
-    return new StreamConfig(template, retentionMs, retentionBytes, newDeleteUnread, cleanup);
+    return new StreamConfig(
+        template, retentionMs, retentionBytes, newDeleteUnread, cleanup, messageExpirySeconds);
   }
 
   public StreamConfig withTemplate(TopicTemplate newTemplate) {
-    return new StreamConfig(newTemplate, retentionMs, retentionBytes, deleteUnread, cleanup);
+    return new StreamConfig(
+        newTemplate, retentionMs, retentionBytes, deleteUnread, cleanup, messageExpirySeconds);
   }
 
   public StreamConfig withCleanup(CleanupConfig newCleanup) {
-    return new StreamConfig(template, retentionMs, retentionBytes, deleteUnread, newCleanup);
+    return new StreamConfig(
+        template, retentionMs, retentionBytes, deleteUnread, newCleanup, messageExpirySeconds);
+  }
+
+  public StreamConfig withMessageExpirySeconds(long newSeconds) {
+    return new StreamConfig(
+        template, retentionMs, retentionBytes, deleteUnread, cleanup, newSeconds);
   }
 }

@@ -148,4 +148,17 @@ class ConformanceTest {
   private static ByteBuffer parseHex(String hex) {
     return ByteBuffer.wrap(HexFormat.of().parseHex(hex));
   }
+
+  @Test
+  void shouldTreatRefusedPacketIdAsNewMessage() {
+    TestClient client = fixture.connect(MQTT_5);
+    fixture.publisher.maxPayloadBytes = 0;
+    client.publish("a", 2, 7);
+    assertThat(client.takeEvents()).containsExactly("PUBREC 7 0x97");
+
+    fixture.publisher.maxPayloadBytes = Integer.MAX_VALUE;
+    client.publish("a", 2, 7);
+
+    assertThat(fixture.publisher.getTopics()).containsExactly("a");
+  }
 }

@@ -189,4 +189,35 @@ class DeliveryTest {
     assertThat(cluster.getCount("onelog.session.messages.dropped", "reason", "offline-qos0"))
         .isOne();
   }
+
+  @Test
+  void shouldApplyDefaultExpiryOfStreamUnlessMessageHasItsOwn() {
+    cluster.setMessageExpiry(SessionCluster.COMMANDS, 10);
+    device.disconnect();
+    produce(createMessage(TOPIC, 2, "stale"), createExpiringMessage(2, "own", 60));
+    cluster.runForSeconds(8);
+    produce(createMessage(TOPIC, 2, "fresh"));
+    cluster.runForSeconds(3);
+
+    device.connect(0);
+    cluster.settle();
+
+    assertThat(device.payloads).containsExactly("own", "fresh");
+    assertThat(device.deliveries.getLast().message().properties().expirySeconds()).isEqualTo(7);
+  }
+
+  @Test
+  void shouldAnswerRequestsWhileReceiveMaximumIsReached() {
+    device.receiveMaximum = 1;
+    device.acknowledging = false;
+    device.connect(0);
+    produce(createMessage(TOPIC, 2, "sent"), createMessage(TOPIC, 2, "held"));
+
+    device.handle.markReceived(device.deliveries.getFirst().packetId(), true);
+
+    assertThat(device.subscribe(Subscription.of("other", 1)))
+        .containsExactly(SubscribeResult.GRANTED);
+    assertThat(device.releases).hasSize(1);
+    assertThat(device.payloads).containsExactly("sent");
+  }
 }

@@ -9,6 +9,7 @@ import io.onelog.systemtests.client.MqttLibrary;
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -153,5 +154,28 @@ class JavaClientsIT {
       }
     }
     return expected;
+  }
+
+  @Test
+  void shouldExpireCommandByDefaultOfItsStream() throws Exception {
+    try (Admin admin = kafka.createAdmin();
+        Device device = MqttLibrary.PAHO_3.createDevice();
+        var producer = kafka.createProducer("none")) {
+      admin
+          .createTopics(
+              List.of(
+                  new NewTopic("expiring", 1, (short) 3)
+                      .configs(Map.of("mqtt.message.expiry.seconds", "600"))))
+          .all()
+          .get();
+      device.connect(CLUSTER.getNode(GATEWAY_ID));
+      device.subscribe("$streams/expiring/#", 2);
+
+      producer.send(
+          new ProducerRecord<>("expiring", 0, System.currentTimeMillis() - 601_000, "k", "stale"));
+      producer.send(new ProducerRecord<>("expiring", "k", "fresh")).get();
+
+      assertThat(device.takePayloads(1)).containsExactly("fresh");
+    }
   }
 }

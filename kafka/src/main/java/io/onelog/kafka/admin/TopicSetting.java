@@ -16,6 +16,7 @@ enum TopicSetting {
   RETENTION_BYTES("retention.bytes", Type.LONG),
   DELETE_UNREAD("retention.delete.unread", Type.BOOLEAN),
   MQTT_TEMPLATE("mqtt.topic.template", Type.STRING),
+  MQTT_MESSAGE_EXPIRY("mqtt.message.expiry.seconds", Type.LONG),
   CLEANUP_POLICY("cleanup.policy", Type.LIST),
   SEGMENT_BYTES("segment.bytes", Type.LONG),
   TOMBSTONE_RETENTION_MS("delete.retention.ms", Type.LONG),
@@ -103,6 +104,7 @@ enum TopicSetting {
       case RETENTION_BYTES -> Long.toString(config.retentionBytes());
       case DELETE_UNREAD -> Boolean.toString(config.deleteUnread());
       case MQTT_TEMPLATE -> config.template().toString();
+      case MQTT_MESSAGE_EXPIRY -> Long.toString(config.messageExpirySeconds());
       case CLEANUP_POLICY -> SettingValues.formatPolicy(config.cleanup().policy());
       case SEGMENT_BYTES -> Long.toString(config.cleanup().segmentBytes());
       case TOMBSTONE_RETENTION_MS -> Long.toString(config.cleanup().tombstoneRetentionMs());
@@ -127,6 +129,7 @@ enum TopicSetting {
       case RETENTION_BYTES -> config.withRetentionBytes(parseLimit(text));
       case DELETE_UNREAD -> config.withDeleteUnread(SettingValues.parseBoolean(key, text));
       case MQTT_TEMPLATE -> config.withTemplate(TopicTemplate.parse(text));
+      case MQTT_MESSAGE_EXPIRY -> config.withMessageExpirySeconds(parseMessageExpiry(text));
       case CLEANUP_POLICY ->
           config.withCleanup(cleanup.withPolicy(SettingValues.parsePolicy(key, text)));
       case SEGMENT_BYTES -> config.withCleanup(cleanup.withSegmentBytes(parseSegmentBytes(text)));
@@ -153,6 +156,16 @@ enum TopicSetting {
 
   private long parseLimit(String text) {
     return SettingValues.parseLong(key, text, StreamConfig.UNLIMITED);
+  }
+
+  private long parseMessageExpiry(String text) {
+    long seconds = parseLimit(text);
+    if (seconds == 0 || seconds > StreamConfig.MAX_MESSAGE_EXPIRY_SECONDS) {
+      throw new IllegalArgumentException(
+          "%s must be -1 or from 1 to %d, got '%s'"
+              .formatted(key, StreamConfig.MAX_MESSAGE_EXPIRY_SECONDS, text));
+    }
+    return seconds;
   }
 
   private long parseSegmentBytes(String text) {

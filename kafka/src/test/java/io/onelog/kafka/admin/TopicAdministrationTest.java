@@ -85,6 +85,7 @@ class TopicAdministrationTest {
     "retention.ms, soon, retention.ms must be",
     "retention.bytes, -2, retention.bytes must be",
     "retention.delete.unread, yes, true or false",
+    "mqtt.message.expiry.seconds, 0, from 1 to",
     "min.insync.replicas, 3, only min.insync.replicas=2",
     "mqtt.topic.template, devices/{key}/#, overlaps",
   })

@@ -1,13 +1,23 @@
 package io.onelog.session.protocol;
 
 import io.onelog.metadata.StreamConfig;
+import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 
 /** A committed record of a stream shard, in its MQTT view. */
 public record SourceMessage(long offset, long timestampMs, MqttMessage message) {
-  /** Returns the view of a record of {@code stream}. */
+  /** Gives {@code message} the default expiry of its {@code stream}, unless it has its own. */
   public static SourceMessage of(
       StreamConfig stream, long offset, long timestampMs, MqttMessage message) {
-    return new SourceMessage(offset, timestampMs, message);
+    MessageProperties properties = message.properties();
+    boolean takesDefault =
+        stream.messageExpirySeconds() != StreamConfig.UNLIMITED
+            && properties.expirySeconds() == MessageProperties.NO_EXPIRY;
+    return new SourceMessage(
+        offset,
+        timestampMs,
+        takesDefault
+            ? message.withProperties(properties.withExpirySeconds(stream.messageExpirySeconds()))
+            : message);
   }
 }

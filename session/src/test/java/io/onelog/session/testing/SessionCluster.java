@@ -135,6 +135,18 @@ public final class SessionCluster {
     createShards(latestView.getMetadata().getStream(streamId));
   }
 
+  public void setMessageExpiry(int streamId, long seconds) {
+    StreamInfo stream = latestView.getMetadata().getStream(streamId);
+    metadata.putStream(
+        new StreamInfo(
+            streamId,
+            stream.uuid(),
+            stream.name(),
+            stream.config().withMessageExpirySeconds(seconds),
+            stream.shards()));
+    publishMetadata();
+  }
+
   public void deleteStream(int streamId) {
     metadata.removeStream(streamId);
     publishMetadata();
