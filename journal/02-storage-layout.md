@@ -5,7 +5,7 @@
 A node must sync appends to 48 (or 3,000) shards about a thousand times a second, serve the tail to followers and five
 consumer groups from memory, and lose nothing at a power cut. On the test machine a 64 KiB append with `fdatasync` runs
 at 550/s on a growing file and 5,900/s overwriting a preallocated one with `O_DIRECT`, so syncing each shard's own file
-at every commit is out of reach. That rival design has not been built or measured beyond these two figures.
+at every commit is out of reach. [Entry 20](20-write-ahead-log-and-commit-quorum.md) measures that rival design.
 
 ## Decisions
 
