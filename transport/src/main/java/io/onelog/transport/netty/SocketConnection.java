@@ -12,6 +12,7 @@ import io.onelog.core.net.ReceiveBuffer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.NotYetConnectedException;
 import java.time.Duration;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +79,7 @@ final class SocketConnection extends SocketHandle implements Connection {
       if (socket.isOpen()) {
         staging.send(socket, firstFragment, this::addOverflow);
       }
-    } catch (IOException _) {
+    } catch (IOException | NotYetConnectedException _) {
       abort();
     }
     lastFragment = NO_FRAGMENT;
@@ -103,7 +104,8 @@ final class SocketConnection extends SocketHandle implements Connection {
     }
     try {
       socket.shutdown(false, true);
-    } catch (IOException _) {
+    } catch (IOException | NotYetConnectedException _) {
+      // After a reset by the peer, shutdown fails with ENOTCONN, which Netty throws unchecked.
       abort();
     }
   }
@@ -144,7 +146,7 @@ final class SocketConnection extends SocketHandle implements Connection {
       } else if (!writable) {
         abort();
       }
-    } catch (IOException _) {
+    } catch (IOException | NotYetConnectedException _) {
       abort();
     }
   }

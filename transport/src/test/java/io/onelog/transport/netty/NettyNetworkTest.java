@@ -96,6 +96,36 @@ class NettyNetworkTest {
   }
 
   @Test
+  void shouldCloseConnectionThatPeerHasAlreadyReset() throws Exception {
+    CompletableFuture<Connection> accepted = new CompletableFuture<>();
+    loop.call(
+        () ->
+            network.listen(
+                address,
+                connection -> {
+                  accepted.complete(connection);
+                  return createHandler(_ -> {}, () -> {});
+                }));
+    Socket socket = openSocket();
+    socket.setSoLinger(true, 0);
+    Connection connection = accepted.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+
+    // Both steps run in one task, so the loop cannot notice the reset between them.
+    loop.call(
+        () -> {
+          try {
+            socket.close();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          connection.close();
+          return true;
+        });
+
+    assertThat(loop.call(connection::getRemoteAddress).port()).isZero();
+  }
+
+  @Test
   void shouldKeepPartialFramesAndSendQueuedBytesBeforeClosing() throws IOException {
     byte[] frame = new byte[20 << 20];
     new Random(1).nextBytes(frame);
