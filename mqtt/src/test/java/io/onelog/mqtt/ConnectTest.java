@@ -9,6 +9,7 @@ import static io.netty.handler.codec.mqtt.MqttProperties.TOPIC_ALIAS_MAXIMUM;
 import static io.onelog.mqtt.codec.NettyCodec.createConnect;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_3_1_1;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -218,5 +219,20 @@ class ConnectTest {
 
     assertThat(established.takeEvents()).containsExactly("DISCONNECT 0x8B", "closed");
     assertThat(waiting.takeEvents()).containsExactly("CONNACK 0x88", "closed");
+  }
+
+  @Test
+  void shouldAcceptConnectOnlyBehindProxyHeader() {
+    GatewayFixture proxied =
+        new GatewayFixture(
+            GatewayFixture.CONFIG.withFeatures(new MqttConfig.Features(true, true, List.of())));
+    assertThat(proxied.sendConnect(MQTT_5, "direct").takeEvents()).containsExactly("closed");
+
+    TestClient client = proxied.openSocket(MQTT_5);
+    client.send(UTF_8.encode("PROXY TCP4 192.0.2.1 192.0.2.2 40000 1883\r\n"));
+    client.send(createConnect(MQTT_5, "d42").build());
+    proxied.getSession().accept();
+
+    assertThat(client.takeEvents()).containsExactly("CONNACK");
   }
 }

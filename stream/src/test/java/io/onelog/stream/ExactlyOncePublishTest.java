@@ -5,17 +5,22 @@ import static io.onelog.stream.StreamCluster.SECOND_GATEWAY;
 import static io.onelog.stream.client.PublishClient.NO_PACKET_ID;
 import static io.onelog.stream.client.PublishOutcome.COMMITTED;
 import static io.onelog.stream.client.PublishOutcome.FENCED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.stream.StreamCluster.Connection;
 import io.onelog.stream.client.FenceClient;
 import io.onelog.stream.client.PublishOutcome;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.stream.mapping.Publication;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Inbound QoS 2 exchanges under faults. */
 class ExactlyOncePublishTest {
@@ -169,6 +174,38 @@ class ExactlyOncePublishTest {
     assertThat(connection.publish("late", 1)).isEqualTo(FENCED);
     assertThat(connection.release(1)).isEqualTo(FENCED);
     assertThat(cluster.readValues()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldAppendWillOnceWhicheverSessionLeaderIsFirst(boolean isDeposedFirst) {
+    StreamCluster cluster = createCluster();
+    FenceClient deposed = cluster.getService(0).createFenceClient(0, 2);
+    FenceClient current = cluster.getService(1).createFenceClient(0, 3);
+
+    publishWill(cluster, isDeposedFirst ? deposed : current);
+    publishWill(cluster, isDeposedFirst ? current : deposed);
+    cluster.waitForResult(
+        done -> current.closeSession(cluster.shard, SESSION_ID, () -> done.accept(1)));
+    publishWill(cluster, deposed);
+
+    assertThat(cluster.readValues()).containsExactly("will");
+  }
+
+  private static void publishWill(StreamCluster cluster, FenceClient fences) {
+    Publication will =
+        new Publication()
+            .setMessage(
+                new MqttMessage(
+                    "devices/d42/readings",
+                    1,
+                    false,
+                    "will".getBytes(UTF_8),
+                    MessageProperties.NONE));
+    fences.getPublishClient().resolve(will);
+    fences.openSession(cluster.shard, SESSION_ID, 1, () -> {});
+    fences.getPublishClient().publish(cluster.shard, will, SESSION_ID, 1, 1, (_, _) -> {}, 0);
+    cluster.simulator.runFor(Duration.ofSeconds(2));
   }
 
   @Test

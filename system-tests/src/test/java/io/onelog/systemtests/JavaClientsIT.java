@@ -13,7 +13,9 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -176,6 +178,32 @@ class JavaClientsIT {
       producer.send(new ProducerRecord<>("expiring", "k", "fresh")).get();
 
       assertThat(device.takePayloads(1)).containsExactly("fresh");
+    }
+  }
+
+  @Test
+  void shouldRetainKafkaRecordsBeyondDeletionOfTheLog() throws Exception {
+    try (Admin admin = kafka.createAdmin();
+        Device device = MqttLibrary.PAHO_5.createDevice();
+        var producer = kafka.createProducer("zstd")) {
+      admin.createTopics(List.of(new NewTopic("tariffs", 1, (short) 3))).all().get();
+      for (String keyAndValue : List.of("day=old", "day=new", "night=deleted", "night=")) {
+        String[] parts = keyAndValue.split("=", -1);
+        ProducerRecord<String, String> tariff = new ProducerRecord<>("tariffs", parts[0], parts[1]);
+        tariff.headers().add("mqtt.retain", new byte[] {'1'});
+        producer.send(tariff);
+      }
+      producer.flush();
+      admin
+          .deleteRecords(Map.of(new TopicPartition("tariffs", 0), RecordsToDelete.beforeOffset(4)))
+          .all()
+          .get();
+
+      device.connect(CLUSTER.getNode(GATEWAY_ID));
+      device.subscribe("$streams/tariffs/+", 2);
+      device.publish("$streams/tariffs/day", 2, "live");
+
+      assertThat(device.takePayloads(2)).containsExactly("new", "live");
     }
   }
 }
