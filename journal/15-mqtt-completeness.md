@@ -1,0 +1,99 @@
+# Retained messages, shared subscriptions, wills and gateway memory
+
+The first gateway refused retained messages and shared subscriptions, could publish a will twice, and
+bounded its buffers only per connection. None of the additions may cost a plain reading anything.
+The options below were compared by reasoning; only the chosen ones were built and timed.
+
+## Retained messages
+
+**Storage.** Copying the message into a state change would write each payload twice, and one
+compressed Kafka batch could expand into more state than an entry holds. So the change only marks the
+entry, and replicas decode its records. The gateway uses a separate operation type for a retained
+publish, so the leader still parses nothing, and an unmarked entry costs a null check.
+
+Shard state normally reflects the end of the log. Here that is wrong: a subscriber that reads during
+an uncommitted replacement gets neither value if the replacement is truncated. Changes therefore wait
+for their commit.
+
+**Delivery.**
+
+| Option | Outcome |
+|---|---|
+| Send matches straight from the stream shard | No committed packet id, so no QoS 2, and `#` has no backpressure. |
+| Ask the stream shard before logging each subscription | One read per SUBSCRIBE, and a message between the answer and the start is missed. |
+| A scan inside the session's backlog cursor (chosen) | Paging, failover and ordering against live messages already exist there. |
+
+The subscribe barrier reports which shards have retained messages, so a stream without any costs no
+read and no write. The price: an unchanged subscription now waits for a barrier too.
+
+Scanning in offset order would have suited the payload reader, but makes one device's subscription
+cost the whole shard. Topic order allows a prefix range; each page is then sorted by offset.
+
+**At the size limit** the message is published but not retained. Refusing it would be better, but the
+publish path has no outcome for that, and 3.1.1 has no way to say it.
+
+## Shared subscriptions
+
+A group's queue is a session without a client, which reuses routing, backlogs and retention. The hard
+part is that members are in other session shards.
+
+- *Moving* a reference between shards leaves a moment in which retention's query sees it in neither.
+  With *leases* the group keeps it until the member has finished.
+- Leaving leased entries in the queue lets one stalled member block its head, so a lease takes them out.
+- Reports carry the member's whole committed state, so no exchange has to survive a failover.
+- Expiring silent members by a timer would let a long outage end a group and lose its queue. A logged
+  leader epoch per member shard stops a deposed leader from rejoining, and there is no timer.
+- A member that resubscribes gets a new id. With the old id, a grant in flight could cross its leave.
+
+## Wills
+
+A will is now the only QoS 2 message of a session of its own, written by the session leader's fenced
+writer. That fixes the repetition and the late copy with no new state in stream shards, for two more
+small operations per will.
+
+## Gateway memory
+
+The plan was a bound on output. Writing the small-heap test showed that input is worse: every
+connection may hold an incomplete packet of 1 MiB, and a 1 MiB SUBSCRIBE decodes into 262,144 objects.
+Both are bounded now. Pausing all deliveries at the limit would let clients that never read stall the
+others, so the largest buffers are closed instead. Exact accounting needs a callback per socket write;
+an upper bound that is corrected when it passes the limit needs one addition.
+
+## WebSocket
+
+It shares the MQTT port, told apart by the first byte, so there is no second listener to configure.
+It is off by default because a web page can open a WebSocket to an unauthenticated loopback broker.
+
+## Timings
+
+Three local nodes with 48 shards, one Python client, QoS 1, 40-byte payloads. Two runs, on 32 cores
+that other work kept at a load average of about 50 and 150. They show scaling, not capacity.
+
+| | 1,000 topics | 1,000,000 topics |
+|---|---|---|
+| Publish them on one connection, not retained | 0.02 s, 0.02 s | 4.2 s, 9.9 s |
+| The same, retained | 0.10 s, 0.31 s | 21 s, 30 s |
+| SUBSCRIBE to first message, exact topic, median | 11 ms, 27 ms | 7 ms, 10 ms |
+| 100 topics under one prefix, median | 65 ms, 105 ms | 61 ms, 78 ms |
+| `site/+/7`, which examines all and matches 1% | 0.07 s, 0.17 s | 0.49 s, 0.57 s |
+| All of them | 0.07 s, 0.18 s | 13 s, 16 s |
+| Live heap of a node | | 246 MB |
+
+| Shared subscription | Publish and receive |
+|---|---|
+| 100 messages, 1 member | 0.09 s, 0.28 s |
+| 100,000 messages, 1 member | 5.5 s, 6.7 s |
+| 100,000 messages, 8 members | 1.6 s, 5.7 s |
+
+A subscription's cost does not grow with the table. A wildcard visits the 48 shards one after another,
+which is the floor of about 60 ms. Publishing a million new retained topics is 3 to 5 times slower
+than publishing plain ones; this was not profiled. WebSocket, aliases and expiry were not timed.
+
+## Test runs
+
+| Run | Result |
+|---|---|
+| Paho's 3.1.1 suite, three times | 10 of 10 each |
+| Paho's MQTT 5 suite, first | 26 of 27: a refused filter got 0x87, and the suite accepts only 0x80. Changed. |
+| Second and third | 25 and 27 of 27; docs/compatibility.md explains the two timing failures |
+| Jazzer, 60 s each | gateway 871,000 inputs, WebSocket 134,000, PROXY 1,744,000; no finding |
