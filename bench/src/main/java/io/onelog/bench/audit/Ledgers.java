@@ -18,7 +18,7 @@ public record Ledgers(
   /**
    * The sender's side of a flow. Each device's sequence numbers start at 0 and have no gaps.
    *
-   * @param acknowledgedCounts the length of the longest prefix that was entirely acknowledged
+   * @param acknowledgedCounts the number of acknowledgments; N of them promise the first N messages
    * @param retransmissionCounts PUBLISH packets resent with DUP
    * @param disconnectCounts established MQTT connections that were lost
    */
