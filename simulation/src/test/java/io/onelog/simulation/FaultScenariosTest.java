@@ -91,7 +91,8 @@ class FaultScenariosTest {
             .findFirst()
             .orElseThrow();
 
-    disk.flipBit(path, Byte.SIZE * (long) Entry.HEADER_BYTES);
+    // One bit could fall in padding, or in an entry without records, which no consumer reads.
+for (long position = 0; position < disk.getFileSize(path); position += SimulatedDisk.SECTOR_BYTES) { disk.flipBit(path, Byte.SIZE * position); }
     scenario.addGroupMember();
 
     scenario.finishExactlyOnce();

@@ -73,7 +73,11 @@ final class FixedScenario {
     GroupMember member =
         simulation
             .getWorkload()
-            .addClient("consumer", context -> new GroupMember(context, "billing", REQUEST_TIMEOUT));
+            .addClient(
+                "consumer",
+                context ->
+                    new GroupMember(
+                        context, "billing", GroupMember.Protocol.CLASSIC, REQUEST_TIMEOUT));
     simulation.recover();
     return member;
   }

@@ -16,6 +16,7 @@ import io.onelog.testkit.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -69,10 +70,13 @@ public final class Workload {
     for (int index = random.nextInt(2); index >= 0; index--) {
       addClient("producer" + index, context -> new Producer(context, keys, drawRequestTimeout()));
     }
-    for (int index = Draws.drawValue(random, 0, 0, 1, 2); index >= 0; index--) {
-      String groupId = "group" + random.nextInt(2);
+    for (int index = Draws.drawValue(random, 0, 1, 2, 2); index >= 0; index--) {
+      GroupMember.Protocol protocol =
+          Draws.drawElement(random, List.of(GroupMember.Protocol.values()));
+      String groupId = protocol.name().toLowerCase(Locale.ROOT) + "-group";
       addClient(
-          "consumer" + index, context -> new GroupMember(context, groupId, drawRequestTimeout()));
+          "consumer" + index,
+          context -> new GroupMember(context, groupId, protocol, drawRequestTimeout()));
     }
     addClient("probe", LatestOffsetProbe::new);
     if (Draws.drawChance(random, 40)) {

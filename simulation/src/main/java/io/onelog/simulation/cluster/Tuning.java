@@ -61,7 +61,8 @@ final class Tuning {
           new Choice("kafka.produce.producer_id_block_size", "1000", "1"),
           new Choice("kafka.fetch.max_response_bytes", "64KiB", "2KiB"),
           new Choice("kafka.fetch.max_cold_fetches", "4", "1"),
-          new Choice("kafka.groups.initial_rebalance_delay", "100ms"));
+          new Choice("kafka.groups.initial_rebalance_delay", "100ms"),
+          new Choice("kafka.groups.consumer_session_timeout", "6s"));
 
   private static final Map<String, String> SHORT_TIMEOUTS =
       Map.of(

@@ -3,6 +3,7 @@ package io.onelog.simulation.client.kafka;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.simulation.client.ClientContext;
+import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.Draws;
 import java.time.Duration;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -33,6 +35,7 @@ final class Brokers {
   private final Duration requestTimeout;
   private final Map<Integer, BrokerConnection> connections = new TreeMap<>();
   private final Map<TopicPartition, Leader> leaders = new HashMap<>();
+  private final Map<String, Uuid> topicIds = new TreeMap<>();
   private boolean isRefreshing;
 
   Brokers(ClientContext context, Duration requestTimeout) {
@@ -48,6 +51,11 @@ final class Brokers {
       return null;
     }
     return leader;
+  }
+
+  /** Returns the ids of the clients' topics by name, or nothing until metadata has named them. */
+  Map<String, Uuid> getTopicIds() {
+    return topicIds;
   }
 
   /** Returns a broker for a request that any may answer, preferably a connected one. */
@@ -118,6 +126,9 @@ final class Brokers {
   private void onMetadata(MetadataResponseData response) {
     isRefreshing = false;
     for (var topic : response.topics()) {
+      if (ClusterShape.TOPICS.contains(topic.name())) {
+        topicIds.put(topic.name(), topic.topicId());
+      }
       for (var partition : topic.partitions()) {
         leaders.merge(
             new TopicPartition(topic.name(), partition.partitionIndex()),

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
@@ -25,7 +26,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** A consumer of both streams in a classic group. It has one coordinator request at a time. */
+/** A consumer of both streams in a group. It has one coordinator request at a time. */
 public final class GroupMember implements Client {
   private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(4);
@@ -34,7 +35,14 @@ public final class GroupMember implements Client {
   private static final int SYNC_VERSION = 5;
   private static final int HEARTBEAT_VERSION = 4;
   private static final int OFFSET_FETCH_VERSION = 7;
-  private static final int OFFSET_COMMIT_VERSION = 8;
+  private static final int OFFSET_COMMIT_VERSION = 9;
+  private static final int CONSUMER_HEARTBEAT_VERSION = 1;
+
+  /** The group protocol. All members of a group use the same one. */
+  public enum Protocol {
+    CLASSIC,
+    CONSUMER
+  }
 
   private enum State {
     JOINING,
@@ -43,6 +51,7 @@ public final class GroupMember implements Client {
   }
 
   private final ClientContext context;
+  private final Protocol protocol;
   private final GroupRequests requests;
   private final Brokers dataBrokers;
   private final Brokers coordinators;
@@ -62,7 +71,9 @@ public final class GroupMember implements Client {
    */
   private @Nullable Event suspectedReset;
 
-  public GroupMember(ClientContext context, String groupId, Duration requestTimeout) {
+  public GroupMember(
+      ClientContext context, String groupId, Protocol protocol, Duration requestTimeout) {
+    this.protocol = protocol;
     this.context = context;
     this.requests = new GroupRequests(groupId);
     this.dataBrokers = new Brokers(context, requestTimeout);
@@ -127,6 +138,10 @@ public final class GroupMember implements Client {
           this::forgetCoordinator);
       return;
     }
+    if (protocol == Protocol.CONSUMER && state != State.FETCHING_OFFSETS) {
+      sendConsumerHeartbeat();
+      return;
+    }
     switch (state) {
       case JOINING ->
           sendRequest(
@@ -148,6 +163,47 @@ public final class GroupMember implements Client {
               HEARTBEAT_VERSION,
               HeartbeatResponseData.class,
               this::onHeartbeat);
+    }
+  }
+
+  private void sendConsumerHeartbeat() {
+    if (dataBrokers.getTopicIds().isEmpty()) {
+      dataBrokers.refreshMetadata();
+      coordinators.scheduleRetry(this::sendNextRequest);
+      return;
+    }
+    if (memberId.isEmpty()) {
+      memberId = context.name() + "-" + context.getNowNanos();
+    }
+    sendRequest(
+        requests.createConsumerHeartbeat(
+            memberId,
+            state == State.JOINING ? 0 : generation,
+            assignment,
+            dataBrokers.getTopicIds()),
+        CONSUMER_HEARTBEAT_VERSION,
+        ConsumerGroupHeartbeatResponseData.class,
+        this::onConsumerHeartbeat);
+  }
+
+  /**
+   * Any change of the assignment makes the member resume all partitions from their committed
+   * offsets.
+   */
+  private void onConsumerHeartbeat(ConsumerGroupHeartbeatResponseData response) {
+    if (!checkSuccess(response.errorCode())) {
+      return;
+    }
+    generation = response.memberEpoch();
+    List<TopicPartition> assigned =
+        response.assignment() == null
+            ? assignment
+            : GroupRequests.readAssignment(response.assignment(), dataBrokers.getTopicIds());
+    if (state == State.JOINING || !assigned.equals(assignment)) {
+      revokeAssignment();
+      adoptAssignment(assigned);
+    } else {
+      commitPositions();
     }
   }
 
@@ -181,10 +237,14 @@ public final class GroupMember implements Client {
 
   private void onSynced(SyncGroupResponseData response) {
     if (checkSuccess(response.errorCode())) {
-      assignment = GroupRequests.readAssignment(response);
-      state = assignment.isEmpty() ? State.CONSUMING : State.FETCHING_OFFSETS;
-      sendNextRequest();
+      adoptAssignment(GroupRequests.readAssignment(response));
     }
+  }
+
+  private void adoptAssignment(List<TopicPartition> assigned) {
+    assignment = assigned;
+    state = assignment.isEmpty() ? State.CONSUMING : State.FETCHING_OFFSETS;
+    sendNextRequest();
   }
 
   private void onOffsets(OffsetFetchResponseData response, long sentNanos) {
@@ -213,9 +273,13 @@ public final class GroupMember implements Client {
   }
 
   private void onHeartbeat(HeartbeatResponseData response) {
-    if (!checkSuccess(response.errorCode())) {
-      return;
+    if (checkSuccess(response.errorCode())) {
+      commitPositions();
     }
+  }
+
+  /** Runs after a successful heartbeat. */
+  private void commitPositions() {
     confirmedNanos = context.getNowNanos();
     Map<TopicPartition, Long> positions = fetcher.getPositions();
     if (positions.equals(committedOffsets) && suspectedReset == null) {
@@ -262,7 +326,8 @@ public final class GroupMember implements Client {
       case NONE -> {
         return true;
       }
-      case REBALANCE_IN_PROGRESS, ILLEGAL_GENERATION, UNKNOWN_MEMBER_ID -> {
+      case STALE_MEMBER_EPOCH -> coordinators.scheduleRetry(this::sendNextRequest);
+      case REBALANCE_IN_PROGRESS, ILLEGAL_GENERATION, UNKNOWN_MEMBER_ID, FENCED_MEMBER_EPOCH -> {
         context.recordEvent(new Event.RebalanceStarted(context.name(), error));
         memberId = error == Errors.UNKNOWN_MEMBER_ID ? "" : memberId;
         revokeAssignment();

@@ -9,6 +9,9 @@ import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -18,7 +21,7 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.utils.Utils;
 
-/** Builds the requests of the classic group protocol, with round-robin assignment. */
+/** Builds the requests of both group protocols. A classic leader assigns round-robin. */
 record GroupRequests(String groupId) {
   private static final String PROTOCOL_NAME = "roundrobin";
   private static final int SESSION_TIMEOUT_MS = 6_000;
@@ -82,6 +85,46 @@ record GroupRequests(String groupId) {
         .setGroupId(groupId)
         .setMemberId(memberId)
         .setGenerationId(generation);
+  }
+
+  /** Returns a KIP-848 heartbeat with every field set. Epoch 0 joins. */
+  ConsumerGroupHeartbeatRequestData createConsumerHeartbeat(
+      String memberId, int memberEpoch, List<TopicPartition> owned, Map<String, Uuid> topicIds) {
+    List<ConsumerGroupHeartbeatRequestData.TopicPartitions> topics = new ArrayList<>();
+    topicIds.forEach(
+        (name, topicId) -> {
+          List<Integer> indexes =
+              owned.stream()
+                  .filter(partition -> partition.topic().equals(name))
+                  .map(TopicPartition::partition)
+                  .toList();
+          if (!indexes.isEmpty()) {
+            topics.add(
+                new ConsumerGroupHeartbeatRequestData.TopicPartitions()
+                    .setTopicId(topicId)
+                    .setPartitions(indexes));
+          }
+        });
+    return new ConsumerGroupHeartbeatRequestData()
+        .setGroupId(groupId)
+        .setMemberId(memberId)
+        .setMemberEpoch(memberEpoch)
+        .setRebalanceTimeoutMs(REBALANCE_TIMEOUT_MS)
+        .setSubscribedTopicNames(ClusterShape.TOPICS)
+        .setTopicPartitions(topics);
+  }
+
+  static List<TopicPartition> readAssignment(
+      ConsumerGroupHeartbeatResponseData.Assignment assignment, Map<String, Uuid> topicIds) {
+    List<TopicPartition> partitions = new ArrayList<>();
+    topicIds.forEach(
+        (name, topicId) ->
+            assignment.topicPartitions().stream()
+                .filter(topic -> topic.topicId().equals(topicId))
+                .flatMap(topic -> topic.partitions().stream())
+                .sorted()
+                .forEach(index -> partitions.add(new TopicPartition(name, index))));
+    return partitions;
   }
 
   OffsetFetchRequestData createOffsetFetch(List<TopicPartition> partitions) {
