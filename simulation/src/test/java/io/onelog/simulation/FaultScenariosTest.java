@@ -10,7 +10,6 @@ import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.fault.Fault;
 import io.onelog.simulation.history.Event;
-import io.onelog.storage.Entry;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -92,7 +91,11 @@ class FaultScenariosTest {
             .orElseThrow();
 
     // One bit could fall in padding, or in an entry without records, which no consumer reads.
-for (long position = 0; position < disk.getFileSize(path); position += SimulatedDisk.SECTOR_BYTES) { disk.flipBit(path, Byte.SIZE * position); }
+    for (long position = 0;
+        position < disk.getFileSize(path);
+        position += SimulatedDisk.SECTOR_BYTES) {
+      disk.flipBit(path, Byte.SIZE * position);
+    }
     scenario.addGroupMember();
 
     scenario.finishExactlyOnce();
