@@ -52,9 +52,9 @@ class KafkaWithoutQuorumIT {
       victims.forEach(ClusterNode::kill);
       Future<RecordMetadata> delayed = producer.send(new ProducerRecord<>(TOPIC, key, "delayed"));
 
+      assertThat(Program.run(formatKcat(survivorId, "-C -e -q"))).containsSequence(backlog);
       assertThat(KafkaClients.pollValues(consumer, key, backlog.size())).isEqualTo(backlog);
       awaitLeadership(survivorId);
-      assertThat(Program.run(formatKcat(survivorId, "-C -e -q"))).containsSequence(backlog);
       assertThat(delayed).isNotDone();
 
       victims.getFirst().restart();

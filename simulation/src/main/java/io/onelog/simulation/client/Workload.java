@@ -1,5 +1,7 @@
 package io.onelog.simulation.client;
 
+import io.onelog.simulation.client.kafka.CompactedTableClient;
+import io.onelog.simulation.client.kafka.ConsumerProtocolMember;
 import io.onelog.simulation.client.kafka.GroupMember;
 import io.onelog.simulation.client.kafka.LatestOffsetProbe;
 import io.onelog.simulation.client.kafka.Producer;
@@ -81,6 +83,15 @@ public final class Workload {
     addClient("probe", LatestOffsetProbe::new);
     if (Draws.drawChance(random, 40)) {
       MeterClients.addClients(this);
+    }
+    if (Draws.drawChance(random, 30)) {
+      addClient("table", CompactedTableClient::new);
+    }
+    if (Draws.drawChance(random, 30)) {
+      List<ConsumerProtocolMember> group = new ArrayList<>();
+      for (int index = 0; index < 3; index++) {
+        addClient("member" + index, context -> new ConsumerProtocolMember(context, group));
+      }
     }
   }
 

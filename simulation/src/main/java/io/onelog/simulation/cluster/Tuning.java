@@ -43,6 +43,8 @@ final class Tuning {
           new Choice("replication.timeouts.admission_delay", "500ms", "2s"),
           new Choice("replication.timeouts.retention_interval", "500ms", "2s"),
           new Choice("stream.shards.entry_bytes", "4KiB", "256"),
+          new Choice("stream.compaction.chunk_bytes", "1KiB", "128"),
+          new Choice("stream.compaction.max_key_bytes", "1MiB", "3KiB"),
           new Choice("publish.frame_bytes", "8KiB", "256"),
           new Choice("publish.max_shard_buffer_bytes", "16KiB", "1KiB"),
           new Choice("publish.max_buffer_bytes", "32KiB", "4KiB"),

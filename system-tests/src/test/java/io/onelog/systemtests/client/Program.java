@@ -42,6 +42,24 @@ public final class Program implements AutoCloseable {
     }
   }
 
+  public void writeLine(String line) throws IOException {
+    process.getOutputStream().write((line + "\n").getBytes(UTF_8));
+    process.getOutputStream().flush();
+  }
+
+  public void closeInput() throws IOException {
+    process.getOutputStream().close();
+  }
+
+  /** Returns the output so far of a program that must still be running. */
+  public List<String> readOutput() throws IOException {
+    if (!process.isAlive()) {
+      throw new IllegalStateException(
+          "`" + commandLine + "` has exited; stderr: " + Files.readString(errorFile));
+    }
+    return Files.readAllLines(outputFile);
+  }
+
   /** Waits for a successful exit and returns the output lines. */
   public List<String> awaitOutput() throws IOException, InterruptedException {
     boolean hasSucceeded = process.waitFor(LocalCluster.TIMEOUT) && process.exitValue() == 0;

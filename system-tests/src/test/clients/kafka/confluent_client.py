@@ -1,0 +1,33 @@
+"""The confluent-kafka-python client of KafkaLibrariesIT, which describes the arguments."""
+
+import sys
+
+from confluent_kafka import Consumer, KafkaException, Producer
+
+
+def check_delivery(error, _message):
+    if error is not None:
+        raise KafkaException(error)
+
+
+def produce_lines(brokers, topic):
+    producer = Producer({"bootstrap.servers": brokers, "enable.idempotence": True})
+    for line in sys.stdin:
+        producer.produce(topic, key=line.strip(), value=line.strip(), on_delivery=check_delivery)
+        producer.poll(0)
+    producer.flush()
+
+
+def consume_lines(brokers, topic):
+    consumer = Consumer(
+        {"bootstrap.servers": brokers, "group.id": topic, "auto.offset.reset": "earliest"}
+    )
+    consumer.subscribe([topic])
+    while True:
+        message = consumer.poll(1)
+        if message is not None and message.error() is None:
+            print(message.value().decode(), flush=True)
+
+
+if __name__ == "__main__":
+    {"produce": produce_lines, "consume": consume_lines}[sys.argv[1]](*sys.argv[2:])

@@ -1,0 +1,63 @@
+package io.onelog.systemtests.kafka;
+
+import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.systemtests.client.Program;
+import io.onelog.systemtests.cluster.LocalCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The command-line tools of Kafka's distribution. */
+class KafkaToolsIT {
+  /** kafka-topics refuses the template setting itself, so the nodes supply {@code none}. */
+ @RegisterExtension static final LocalCluster CLUSTER = new LocalCluster(0, Map.of("ONELOG_TUNING_KAFKA_TOPICS_MQTT_ENABLED", "false"));
+
+  private static final String GROUPS_TOOL = "consumer.group.ConsumerGroupCommand";
+
+  @Test
+  void shouldAdministerTopicAndItsSettings() throws Exception {
+    runTool(
+        "TopicCommand", "--create --topic orders --partitions 2 --config cleanup.policy=compact");
+    runTool("TopicCommand", "--alter --topic orders --partitions 3");
+    runTool("ConfigCommand", "--alter --topic orders --add-config retention.ms=60000");
+
+    assertThat(runTool("ConfigCommand", "--describe --topic orders"))
+        .contains("retention.ms=60000", "mqtt.topic.template=none");
+    assertThat(runTool("TopicCommand", "--describe --topic orders"))
+        .contains("PartitionCount: 3", "ReplicationFactor: 3");
+    runTool("TopicCommand", "--delete --topic orders");
+    assertThat(runTool("TopicCommand", "--list"))
+        .contains("readings")
+        .doesNotContainPattern("(?m)^orders$");
+  }
+
+  @Test
+  void shouldRunPerformanceToolsAndAdministerTheirGroup() throws Exception {
+    assertThat(
+            runTool(
+                "ProducerPerformance",
+                "--topic commands --num-records 5000 --record-size 100 --throughput -1"))
+        .contains("5000 records sent");
+    assertThat(
+            runTool(
+                "ConsumerPerformance",
+                "--topic commands --num-records 5000 --group perf --timeout 60000"))
+        .contains(", 5000, ");
+
+    assertThat(runTool(GROUPS_TOOL, "--list")).containsPattern("(?m)^perf$");
+    runTool(GROUPS_TOOL, "--group perf --reset-offsets --to-earliest --topic commands --execute");
+    assertThat(runTool(GROUPS_TOOL, "--group perf --describe"))
+        .containsPattern("perf +commands +0 +0 +");
+    assertThat(runTool(GROUPS_TOOL, "--group perf --delete")).contains("successful");
+  }
+
+  private static String runTool(String className, String arguments) throws Exception {
+    return String.join(
+        "\n",
+        Program.run(
+            Programs.formatJava(
+                "org.apache.kafka.tools.%s --bootstrap-server %s %s"
+                    .formatted(className, CLUSTER.getBootstrapServers(), arguments))));
+  }
+}
