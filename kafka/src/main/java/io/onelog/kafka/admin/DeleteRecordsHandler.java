@@ -26,6 +26,9 @@ import org.apache.kafka.common.protocol.Errors;
 public final class DeleteRecordsHandler {
   private static final long HIGH_WATERMARK = -1;
 
+  /** For a request without a timeout, which could otherwise never succeed. */
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
+
   private final EventLoop loop;
   private final ClusterView cluster;
   private final ShardResolver shards;
@@ -69,7 +72,8 @@ public final class DeleteRecordsHandler {
         }
       }
     }
-    completion.seal(loop, Duration.ofMillis(body.timeoutMs()));
+    completion.seal(
+        loop, body.timeoutMs() > 0 ? Duration.ofMillis(body.timeoutMs()) : DEFAULT_TIMEOUT);
   }
 
   private void deleteRecords(

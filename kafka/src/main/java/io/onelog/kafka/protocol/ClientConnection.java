@@ -14,9 +14,11 @@ import org.apache.kafka.common.protocol.Errors;
 /**
  * Cuts a connection's bytes into requests and writes the responses in request order.
  *
- * <p>Consecutive Produce requests run concurrently. Any other request runs alone, so it observes
- * the effects of all earlier ones. A frame that may not start yet stays in the receive buffer with
- * reading disabled, which pushes back on the client.
+ * <p>Consecutive Produce requests run concurrently, up to a count and a total size. Without the
+ * size, one producer could fill the queue of held batches, and the retries of refused batches would
+ * reorder its records. Any other request runs alone, so it observes the effects of all earlier
+ * ones. A frame that may not start yet stays in the receive buffer with reading disabled, which
+ * pushes back on the client.
  *
  * <pre>
  * int32 size | int16 apiKey | int16 apiVersion | int32 correlationId | rest of header | body
@@ -37,6 +39,7 @@ final class ClientConnection implements ConnectionHandler {
   private long stalledSinceNanos;
   private long receivedBytes;
   private long requestBytes;
+  private long pipelinedFrameBytes;
   private long chargedBytes;
   private long rateWindowEndNanos;
   private int rateWindowRequestCount;
@@ -129,6 +132,7 @@ final class ClientConnection implements ConnectionHandler {
     while (!startedRequests.isEmpty() && startedRequests.getFirst().isCompleted()) {
       Request request = startedRequests.removeFirst();
       requestBytes -= request.getMemoryBytes();
+      pipelinedFrameBytes -= request.getFrameBytes();
       try {
         request.writeResponse(socket);
       } catch (RuntimeException e) { // A value that the request's version cannot represent.
@@ -200,7 +204,8 @@ final class ClientConnection implements ConnectionHandler {
     return startedRequests.isEmpty()
         || (nextIsProduce
             && startedRequests.getLast().isProduce()
-            && startedRequests.size() < limits.maxPipelinedProduces());
+            && startedRequests.size() < limits.maxPipelinedProduces()
+            && pipelinedFrameBytes < limits.maxRequestBytes());
   }
 
   private void resumeIfPossible() {
@@ -234,8 +239,12 @@ final class ClientConnection implements ConnectionHandler {
     // The batches of a Produce request are borrowed; other requests copy their bytes.
     Request request =
         new Request(
-            this, header, reader.estimateObjectBytes() + (nextIsProduce ? 0 : frame.limit()));
+            this,
+            header,
+            frame.limit(),
+            reader.estimateObjectBytes() + (nextIsProduce ? 0 : frame.limit()));
     requestBytes += request.getMemoryBytes();
+    pipelinedFrameBytes += request.getFrameBytes();
     startedRequests.addLast(request);
     acceptor.recordRequest(api.key());
     api.handleRequest(request, body);

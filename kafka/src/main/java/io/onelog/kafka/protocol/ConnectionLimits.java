@@ -6,7 +6,8 @@ import java.time.Duration;
  * The bounds on client connections.
  *
  * @param maxConnections the number of connections to one node
- * @param maxRequestBytes the size of a request frame
+ * @param maxRequestBytes the size of a request frame, and of the Produce requests in progress on a
+ *     connection
  * @param maxRequestFields the number of integers, byte arrays and UUIDs in a request, with each
  *     string counted as ten
  * @param maxPipelinedProduces the number of Produce requests in progress on a connection

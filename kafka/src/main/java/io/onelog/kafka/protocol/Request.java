@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
 public final class Request {
   private final ClientConnection connection;
   private final RequestHeaderData header;
+  private final int frameBytes;
   private final int memoryBytes;
   private @Nullable ApiMessage response;
   private @Nullable Runnable closeListener;
   private boolean completed;
 
-  Request(ClientConnection connection, RequestHeaderData header, int memoryBytes) {
+  Request(ClientConnection connection, RequestHeaderData header, int frameBytes, int memoryBytes) {
+    this.frameBytes = frameBytes;
     this.memoryBytes = memoryBytes;
     this.connection = connection;
     this.header = header;
@@ -69,6 +71,10 @@ public final class Request {
   /** Closes the connection, and so discards the requests that follow this one. */
   public void closeConnection(CloseReason reason, String detail) {
     connection.close(reason, detail);
+  }
+
+  int getFrameBytes() {
+    return frameBytes;
   }
 
   int getMemoryBytes() {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.PrimitiveIterator;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -86,6 +87,19 @@ class CompactionTest {
                             .getFirst()
                             .baseOffset())
                     .isGreaterThan(history.size() / 2));
+  }
+
+  @Test
+  void shouldFinishCompactingIdleLogThatNeedsSeveralPasses() {
+    createTopic("min.cleanable.dirty.ratio", "0.01");
+    PrimitiveIterator.OfInt keys = IntStream.range(0, 10_000).iterator();
+    writeKeys(10_000, () -> "k" + keys.nextInt() % 2_000);
+
+    cluster.runFor(Duration.ofMinutes(10));
+
+    assertConsistent(readAll());
+    // The last segment is never compacted, and holds fewer than 2,000 of these compressed records.
+    assertThat(readAll().size()).isLessThan(4_000);
   }
 
   @Test

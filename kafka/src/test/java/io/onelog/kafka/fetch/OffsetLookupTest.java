@@ -75,8 +75,7 @@ class OffsetLookupTest {
     topic.partitions().add(new DeleteRecordsPartition().setOffset(1));
 
     DeleteRecordsResponseData response =
-        leader.call(
-            new DeleteRecordsRequestData().setTopics(List.of(topic)).setTimeoutMs(5_000), 2);
+        leader.call(new DeleteRecordsRequestData().setTopics(List.of(topic)), 2);
 
     assertThat(response.topics().find(TOPIC).partitions().find(0).lowWatermark()).isEqualTo(1);
     assertThat(listOffset(leader, EARLIEST).offset()).isEqualTo(1);

@@ -144,6 +144,22 @@ class ClientConnectionTest {
   }
 
   @Test
+  void shouldStopReadingProducerWithTooManyBytesInProgress() {
+    int leaderId = cluster.getShard(0).leaderId();
+    WireClient leader = cluster.connect(leaderId);
+    cluster.getShard(0).replicas().stream()
+        .filter(id -> id != leaderId)
+        .forEach(id -> cluster.getProcess(id).pause());
+
+    for (int count = 0; count < 3; count++) {
+      leader.send(createProduce(0, createBatch("x".repeat(35_000))), PRODUCE_VERSION);
+    }
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(cluster.getCount(leaderId, "onelog.kafka.requests", "api", "Produce")).isEqualTo(2);
+  }
+
+  @Test
   void shouldStopServingClientThatDoesNotRead() {
     int leaderId = cluster.getShard(0).leaderId();
     WireClient leader = cluster.connect(leaderId);

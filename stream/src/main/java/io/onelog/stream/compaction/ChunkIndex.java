@@ -38,8 +38,12 @@ public record ChunkIndex(long endOffset, TombstoneMark tombstoneMark, List<Chunk
     }
   }
 
-  long getSizeBytes() {
-    return chunks.stream().mapToLong(Chunk::sizeBytes).sum();
+  /** Returns the size of the chunks in the entries up to {@code lastIndex}. */
+  long sumBytesUpTo(long lastIndex) {
+    return chunks.stream()
+        .filter(chunk -> chunk.entryIndex() <= lastIndex)
+        .mapToLong(Chunk::sizeBytes)
+        .sum();
   }
 
   /** Returns the first chunk with a record at or after {@code offset}, or null if there is none. */

@@ -64,7 +64,8 @@ public final class Compactor {
   private long findEndOffset(Replica replica, ChunkIndex compacted, CleanupConfig cleanup) {
     long newestMillis = environment.loop().getWallClockMillis() - cleanup.minCompactionLagMs();
     long endOffset = 0;
-    long totalBytes = 0;
+    long lastIndex = 0;
+    long segmentBytes = 0;
     for (SegmentSummary segment : replica.getSegments()) {
       if (segment.endOffset() >= replica.getCommitOffset()
           || (cleanup.minCompactionLagMs() > 0 && segment.maxTimestamp() > newestMillis)) {
@@ -72,11 +73,13 @@ public final class Compactor {
       }
       if (segment.endOffset() > compacted.endOffset()) {
         endOffset = segment.endOffset();
-        totalBytes += segment.sizeBytes();
+        lastIndex = segment.lastIndex();
+        segmentBytes += segment.sizeBytes();
       }
     }
-    // The segments also hold the chunks of the last pass.
-    long dirtyBytes = totalBytes - compacted.getSizeBytes();
+    // The segments may also hold chunks of the last pass.
+    long dirtyBytes = Math.max(0, segmentBytes - compacted.sumBytesUpTo(lastIndex));
+    long totalBytes = dirtyBytes + compacted.sumBytesUpTo(Long.MAX_VALUE);
     return dirtyBytes >= cleanup.minDirtyRatio() * totalBytes ? endOffset : 0;
   }
 }

@@ -176,8 +176,7 @@ class KafkaFrameworksIT {
             consumer.session.timeout.ms=6000
             """
                 .formatted(CLUSTER.getBootstrapServers(), port));
-    return new Program(
-        Programs.formatConnectWorker(settings));
+    return new Program(Programs.formatConnectWorker(settings));
   }
 
   private static void createFileSink(int port, Path archive) {

@@ -1,17 +1,19 @@
 package io.onelog.systemtests.kafka;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.systemtests.client.Program;
 import io.onelog.systemtests.cluster.LocalCluster;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The command-line tools of Kafka's distribution. */
 class KafkaToolsIT {
   /** kafka-topics refuses the template setting itself, so the nodes supply {@code none}. */
- @RegisterExtension static final LocalCluster CLUSTER = new LocalCluster(0, Map.of("ONELOG_TUNING_KAFKA_TOPICS_MQTT_ENABLED", "false"));
+  @RegisterExtension
+  static final LocalCluster CLUSTER =
+      new LocalCluster(0, Map.of("ONELOG_TUNING_KAFKA_TOPICS_MQTT_ENABLED", "false"));
 
   private static final String GROUPS_TOOL = "consumer.group.ConsumerGroupCommand";
 

@@ -1,9 +1,9 @@
 package io.onelog.systemtests.kafka;
 
-import java.util.stream.Collectors;
-import java.util.Arrays;
 import java.io.File;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Collectors;
 
 /** Builds the command lines of client programs. */
 final class Programs {
@@ -26,12 +26,20 @@ final class Programs {
         mainAndArguments);
   }
 
-  /** Runs a distributed worker with Connect's own Kafka jars, and the other libraries of the tests. */
- static String formatConnectWorker(Path settings) {
- String classPath = Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1)).filter(jar -> !jar.contains("/org/apache/kafka/")).collect(Collectors.joining(File.pathSeparator));
- return formatJava(MODULE_DIRECTORY.resolve("target/kafka-connect") + "/*" + File.pathSeparator + classPath, "org.apache.kafka.connect.cli.ConnectDistributed " + settings); }
+  /**
+   * Runs a distributed worker with Connect's own Kafka jars, and the other libraries of the tests.
+   */
+  static String formatConnectWorker(Path settings) {
+    String classPath =
+        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+            .filter(jar -> !jar.contains("/org/apache/kafka/"))
+            .collect(Collectors.joining(File.pathSeparator));
+    return formatJava(
+        MODULE_DIRECTORY.resolve("target/kafka-connect") + "/*" + File.pathSeparator + classPath,
+        "org.apache.kafka.connect.cli.ConnectDistributed " + settings);
+  }
 
- /** Debian's packages are installed for its own interpreter, which is the default here. */
+  /** Debian's packages are installed for its own interpreter, which is the default here. */
   static String formatPython(String script) {
     return System.getProperty("python", "/usr/bin/python3") + " " + getScript(script);
   }
