@@ -24,12 +24,12 @@ write-ahead log again at every pass, uncompressed.
 | Input, 100-byte values | Passes | Copied | Full read before, after (Python client) |
 |---|---|---|---|
 | 200,000 records, 1,000 keys | 1 | 0.1 MB | 0.9 s, 0.6 s |
-| 2,000,000 records, 1,000,000 keys | 5 in 24 s, then stalled (below) | 412 MB | 4.9 s, 7.6 s |
+| 2,000,000 records, 1,000,000 keys | 9 in 47 s | 891 MB | 3.1 s, 1.5 s |
 
 What went wrong or remains:
 
 - The first dirty ratio subtracted the size of the last result from the closed segments. On an idle log that result lies
-  *after* those segments, so the ratio went negative and the large run stalled with 780,000 superseded records left. Only
+  *after* those segments, so the ratio went negative and the first large run stalled after 5 passes, with 780,000 superseded records left. Only
   chunks inside the counted segments are subtracted now. The small tests had missed it.
 - A pass notes about 250,000 keys in its 32 MiB, and copies everything that is kept. So the copying is quadratic in the
   number of distinct keys. Hashing keys would fit five times as many, at the risk of losing a record to a collision.
@@ -65,6 +65,11 @@ because a backtracking matcher would let one client stop the main loop.
 Making a request wait for memory lets a client that sends half a request block all others. Closing the largest holder punishes
 a healthy consumer with a big response. The budget closes by bytes times time without progress, and shrinks Fetch responses
 first, so healthy overload closes nobody.
+
+librdkafka's test 0038 read records out of order once, at a load average of 140. Its producer is not idempotent and pipelines
+1 MB requests, so a refused batch is retried after later ones. One connection could have 256 of them in progress, four times
+the queue of held batches. A connection now stops reading at 16 MiB. The test passed afterwards, on a less busy machine, so this
+cause is likely but not proven: a shard that refuses writes for over 1 s has the same effect.
 
 ## `kcat -C -e` after the loss of two nodes
 
