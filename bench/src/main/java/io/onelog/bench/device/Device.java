@@ -146,7 +146,7 @@ final class Device implements Connection.Listener {
     }
     long delayNanos =
         ThreadLocalRandom.current().nextLong(TimeUnit.MILLISECONDS.toNanos(windowMs) + 1);
-    context.connector().schedule(delayNanos, this::connect);
+    context.reconnects().scheduleConnect(delayNanos, this::connect);
   }
 
   private void connect() {
