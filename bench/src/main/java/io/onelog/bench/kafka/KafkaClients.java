@@ -31,6 +31,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 public final class KafkaClients {
   private static final int MAX_POLL_RECORDS = 5_000;
   private static final int MAX_REQUEST_BYTES = 32 << 20;
+  private static final long BUFFERED_BATCH_COUNT = 256;
 
   private KafkaClients() {}
 
@@ -99,6 +100,10 @@ public final class KafkaClients {
     config.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
     config.put(ProducerConfig.LINGER_MS_CONFIG, plan.workload().lingerMs());
     config.put(ProducerConfig.BATCH_SIZE_CONFIG, plan.workload().batchBytes());
+    // Equals the client's default at the default batch size, and holds as many larger batches.
+    config.put(
+        ProducerConfig.BUFFER_MEMORY_CONFIG,
+        Math.max(MAX_REQUEST_BYTES, BUFFERED_BATCH_COUNT * plan.workload().batchBytes()));
     config.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, MAX_REQUEST_BYTES);
     // An outage appears as latency; only the end of the run abandons a message.
     config.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, Integer.MAX_VALUE);
