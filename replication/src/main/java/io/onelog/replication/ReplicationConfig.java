@@ -15,7 +15,7 @@ public record ReplicationConfig(Duration groupCommitInterval, Limits limits, Tim
 
   public static final ReplicationConfig DEFAULT =
       new ReplicationConfig(
-          Duration.ofMillis(2),
+          Duration.ofMillis(1),
           new Limits(MIB, 32 * MIB, 8 * MIB, 256, 2 * MIB, 256 * KIB, 4, 16 * MIB),
           new Timeouts(
               Duration.ofMillis(100),

@@ -44,6 +44,7 @@ class RecoveryTest {
   void shouldCatchUpOnBulkLaneWhileWritesContinue() {
     cluster.crashNode(followerId);
     cluster.writeBatches(COLD_BATCH_COUNT);
+    cluster.runUntil(() -> !cluster.getShard().isr().contains(followerId));
     Replica leader = cluster.waitForWritableLeader();
 
     cluster.getCluster().startNode(followerId);

@@ -46,7 +46,8 @@ public record SessionConfig(Limits limits, Timeouts timeouts, Routing routing) {
   /**
    * Intervals and timeouts.
    *
-   * @param batchInterval the least time between two frames from a gateway to a storage node
+   * @param batchInterval the least time between two frames from a gateway to a storage node; zero
+   *     sends once per loop cycle
    * @param tickInterval the resolution of a storage node's timers, and the longest time for which a
    *     PUBACK or PUBCOMP stays out of the log
    * @param retryDelay the wait before a refused request is repeated
@@ -66,7 +67,7 @@ public record SessionConfig(Limits limits, Timeouts timeouts, Routing routing) {
       Duration maxSessionExpiry) {
     public static final Timeouts DEFAULT =
         new Timeouts(
-            Duration.ofMillis(1),
+            Duration.ZERO,
             Duration.ofMillis(100),
             Duration.ofMillis(25),
             Duration.ofSeconds(1),

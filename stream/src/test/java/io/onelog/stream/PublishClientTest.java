@@ -180,7 +180,7 @@ class PublishClientTest {
 
     // The first frame starts a group commit, so the other two share the next one.
     first.submitPublish("a", NO_PACKET_ID, _ -> {});
-    cluster.simulator.runFor(StreamCluster.PUBLISH_CONFIG.batchInterval());
+    cluster.simulator.runFor(ReplicationConfig.DEFAULT.groupCommitInterval().dividedBy(2));
     first.submitPublish("b", NO_PACKET_ID, _ -> {});
     second.publish("c", NO_PACKET_ID);
 

@@ -21,7 +21,7 @@ public record TransportConfig(
     Duration mainPollInterval,
     Duration gatewayPollInterval,
     Duration maxGatewayPollInterval) {
-  private static final int GATEWAYS_PER_POLL_INTERVAL = 16;
+  private static final int GATEWAYS_PER_POLL_INTERVAL = 32;
 
   public static final TransportConfig DEFAULT =
       new TransportConfig(
@@ -29,8 +29,8 @@ public record TransportConfig(
           Duration.ofSeconds(3),
           Duration.ofMillis(50),
           128 << 20,
-          Duration.ofMillis(1),
-          Duration.ofMillis(1),
+          Duration.ofNanos(500_000),
+          Duration.ofMillis(2),
           Duration.ofMillis(8));
 
   /**

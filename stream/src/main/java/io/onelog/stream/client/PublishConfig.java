@@ -6,7 +6,7 @@ import java.time.Duration;
  * Limits of the clients of one endpoint.
  *
  * @param batchInterval the least time between two frames to a node; the first frame after an idle
- *     period is not delayed
+ *     period is not delayed. Zero sends once per loop cycle, which a paced loop already spaces out.
  * @param resendTimeout how long a shard may leave operations unanswered before they are resent
  * @param minRetryBackoff the delay after a first refusal; it doubles with each further one
  * @param maxRetryBackoff the greatest delay after a refusal
@@ -30,7 +30,7 @@ public record PublishConfig(
     int inFlightBytesPerNode) {
   public static final PublishConfig DEFAULT =
       new PublishConfig(
-          Duration.ofMillis(1),
+          Duration.ZERO,
           Duration.ofSeconds(1),
           Duration.ofMillis(2),
           Duration.ofMillis(100),
