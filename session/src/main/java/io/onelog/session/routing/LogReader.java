@@ -88,7 +88,7 @@ public final class LogReader {
   /**
    * Gives {@code callback} a chunk that covers at least the first offset of {@code selection}. A
    * deleted stream reads as empty. The callback never runs during this call, nor once {@code
-   * isNeeded} is false. The queue is bounded by the callers: one read of each kind per connection.
+   * isNeeded} is false. The queue is bounded by the callers: a few reads per connection.
    */
   public void readRecords(
       ShardId source, Selection selection, BooleanSupplier isNeeded, Consumer<Chunk> callback) {

@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refills the inboxes of connected sessions from their own cursors, one source at a time in
+ * Refills the inboxes of connected sessions from their own cursors, a few sources at a time in
  * rotation, until each cursor reaches the position of the shard and live routing takes over.
  */
 final class BacklogReader<T extends InboxOwner> {
@@ -34,6 +34,9 @@ final class BacklogReader<T extends InboxOwner> {
   interface MessageSink<T> {
     void offerMessage(T owner, long sequence, SourceMessage message);
   }
+
+  /** Reads per inbox. With one, a wide subscription gets a single reply per round trip. */
+  private static final int MAX_CONCURRENT_READS = 4;
 
   private final ShardContext context;
   private final Replica replica;
@@ -71,13 +74,21 @@ final class BacklogReader<T extends InboxOwner> {
     due.stream().filter(InboxOwner::isActive).forEach(this::refillInbox);
   }
 
-  /** Starts a read if the session has a backlog, its inbox has room and no read is running. */
+  /**
+   * Starts reads, which share the free space, if the session has a backlog and its inbox has room.
+   */
   void refillInbox(T owner) {
     Session session = owner.session;
-    if (owner.readingBacklog || !policy.needsRefill(session)) {
+    if (!policy.needsRefill(session)) {
       return;
     }
-    BacklogCursor cursor = session.getBacklog().iterator().next();
+    int freeCount = policy.getFreeCount(session);
+    int maxReadCount =
+        Math.min(MAX_CONCURRENT_READS, Math.min(freeCount, session.getBacklog().size()));
+    BacklogCursor cursor = owner.getReadCount() < maxReadCount ? owner.findIdleCursor() : null;
+    if (cursor == null) {
+      return;
+    }
     ShardId source = cursor.source();
     StreamInterest interest = context.router().getInterests().findInterest(source.streamId());
     if (interest == null || !replica.isWritable()) {
@@ -85,20 +96,23 @@ final class BacklogReader<T extends InboxOwner> {
       return;
     }
     if (!cursor.retainedScans().isEmpty()) {
-      readRetained(owner, source, cursor.retainedScans().getFirst());
-      return;
-    }
-    if (cursor.offset() >= cursors.getPosition(source)) {
+      readRetained(owner, source, cursor.retainedScans().getFirst(), freeCount / maxReadCount);
+    } else if (cursor.offset() >= cursors.getPosition(source)) {
       appendRefill(session, source, List.of(), cursor.offset());
-      refillInbox(owner);
-      return;
+    } else {
+      readLog(owner, cursor, interest, freeCount / maxReadCount);
     }
-    owner.readingBacklog = true;
+    refillInbox(owner);
+  }
+
+  private void readLog(T owner, BacklogCursor cursor, StreamInterest interest, int maxMessages) {
+    Session session = owner.session;
+    ShardId source = cursor.source();
+    owner.beginRead(source);
     List<ActiveSubscription> subscriptions = session.getSubscriptions();
     KeyFilter filter = interest.createKeyFilter(subscriptions);
     // The read has no end offset, because the position moves on while it runs.
-    Selection selection =
-        Selection.ofRange(cursor.offset(), Long.MAX_VALUE, filter, policy.getFreeCount(session));
+    Selection selection = Selection.ofRange(cursor.offset(), Long.MAX_VALUE, filter, maxMessages);
     context
         .logReader()
         .readRecords(
@@ -106,7 +120,7 @@ final class BacklogReader<T extends InboxOwner> {
             selection,
             owner::isActive,
             chunk -> {
-              owner.readingBacklog = false;
+              owner.endRead(source);
               BacklogCursor current = session.findBacklogCursor(source);
               // A subscription added meanwhile may name keys that the read did not ask for.
               if (current != null
@@ -119,13 +133,13 @@ final class BacklogReader<T extends InboxOwner> {
             });
   }
 
-  private void readRetained(T owner, ShardId source, RetainedScan scan) {
-    owner.readingBacklog = true;
+  private void readRetained(T owner, ShardId source, RetainedScan scan, int maxMessages) {
+    owner.beginRead(source);
     Selection selection =
         Selection.ofRetained(
             new Selection.Retained(scan.filter(), scan.afterTopic()),
             scan.endOffset(),
-            policy.getFreeCount(owner.session));
+            maxMessages);
     context
         .logReader()
         .readRecords(
@@ -133,7 +147,7 @@ final class BacklogReader<T extends InboxOwner> {
             selection,
             owner::isActive,
             chunk -> {
-              owner.readingBacklog = false;
+              owner.endRead(source);
               BacklogCursor current = owner.session.findBacklogCursor(source);
               if (current != null && current.retainedScans().indexOf(scan) == 0) {
                 appendRetained(owner, current, chunk);

@@ -1,6 +1,11 @@
 package io.onelog.session.shard;
 
+import io.onelog.core.ShardId;
+import io.onelog.session.state.BacklogCursor;
 import io.onelog.session.state.Session;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's in-memory side of an inbox that is being emptied: by a connection, or by a share
@@ -8,10 +13,39 @@ import io.onelog.session.state.Session;
  */
 abstract class InboxOwner {
   final Session session;
-  boolean readingBacklog;
+
+  /** The sources whose backlog is being read; null if there is none. */
+  private @Nullable List<ShardId> sourcesInRead;
 
   InboxOwner(Session session) {
     this.session = session;
+  }
+
+  int getReadCount() {
+    return sourcesInRead == null ? 0 : sourcesInRead.size();
+  }
+
+  /** Returns the first backlog cursor whose source is not being read, or null. */
+  @Nullable BacklogCursor findIdleCursor() {
+    for (BacklogCursor cursor : session.getBacklog()) {
+      if (sourcesInRead == null || !sourcesInRead.contains(cursor.source())) {
+        return cursor;
+      }
+    }
+    return null;
+  }
+
+  void beginRead(ShardId source) {
+    if (sourcesInRead == null) {
+      sourcesInRead = new ArrayList<>(1);
+    }
+    sourcesInRead.add(source);
+  }
+
+  void endRead(ShardId source) {
+    if (sourcesInRead != null && sourcesInRead.remove(source) && sourcesInRead.isEmpty()) {
+      sourcesInRead = null;
+    }
   }
 
   /** Returns whether the inbox still needs refills. */
