@@ -65,6 +65,39 @@ The bare server gains 11% from io_uring ([13](13-peers-and-roofline.md)), but th
 the TCP stack and not the system call, and Netty's completion handling takes the gain back. epoll
 stays; it also works where containers forbid io_uring.
 
+## Choosing the defaults
+
+Commit 08c6bb8 on an idle 32-vCPU machine with at most 0.1% steal time; `dense` at 100,000/s, one run of
+8 s after 14 s of warm-up each. All rows but the first have publish and session batch intervals of 0
+instead of 1 ms, and a pre-touched heap of 1 GiB; "fixed" is a young generation of 256 MiB.
+
+| Gateway threads | Gateway poll, ms | Main poll, ms | Group commit, ms | Collector | Cores | of which gateways, main loops | Acknowledgment p99, ms | Command p99, ms | Longest pause, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| 4 | 1 | 1 | 2 | G1, defaults | 6.28 | 3.47, 1.47 | 18.2 | 28.2 | 39 |
+| 2 | 1 | 1 | 2 | G1, fixed | 5.49 | 2.84, 1.28 | 13.4 | 23.6 | 6 |
+| 2 | 2 | 1 | 2 | Parallel, fixed | 5.08 | 2.66, 1.22 | 15.9 | 23.9 | 17 |
+| 4 | 2 | 0.5 | 2 | ZGC | 6.56 | 3.38, 2.31 | 18.2 | 31.5 | under 1 |
+| 3 | 2 | 1 | 3 | G1, fixed | 5.25 | 2.81, 1.20 | 14.1 | 23.8 | 5 |
+| **2** | **2** | **0.5** | **1** | **G1, fixed** | 4.75 | 2.30, 1.33 | 10.8 | 16.9 | 5 |
+
+Several settings change between rows, so the times per thread are the only way to separate them, and
+they are noisy: the gateways of rows 3 and 6 have the same settings and differ by 15%.
+
+- **Gateway threads and their poll interval** set the number of cycles, and each cycle costs a wake-up
+  and a frame to every storage node. 12,000 cycles/s took 3.5 cores, 6,000 took 2.8 (3.4 with ZGC), and
+  3,000 took 2.3 to 2.7. Two threads halve a node's peak rate; the default favours cores at the
+  expected load, and `mqtt.threads` restores the peak.
+- **Main poll and group commit** set the command latency, because a command commits twice: in its
+  stream and in its session. Halving both took 7 ms off the p99, for about 0.1 cores in the main loops
+  and 0.1 in the write-ahead log.
+- **G1 with a bounded young generation** has the shortest pauses of the two stop-the-world
+  collectors. ZGC has none, but the main loops' system time rose from 0.4 to 1.3 cores and the p99 was
+  the worst; the cause was not profiled. The parallel collector would also compact a large session heap
+  in one pause.
+- The shipped options are only `-XX:MaxNewSize=256m` and four collector threads. `-Xms` would refuse to
+  start below a smaller `-Xmx`, and pre-touching moves page faults into the pause that grows the heap.
+  The [final figures](../docs/performance.md) use the shipped options.
+
 ## What failed
 
 - Nine variants were first compared in a sandbox that turned out to have 7% to 53% steal time. Runs
