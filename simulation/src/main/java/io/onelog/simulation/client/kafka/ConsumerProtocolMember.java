@@ -20,13 +20,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A member of a group in the consumer protocol (KIP-848), which leaves and joins again. It checks
- * that no partition ever has two owners, and that all have one in the end. Its heartbeats go to a
- * freshly looked up coordinator, so they also reach nodes that are deposed or isolated.
+ * that no partition has two owners whose sessions are valid, and that all have one in the end. Its
+ * heartbeats go to a freshly looked up coordinator, so they also reach nodes that are deposed or
+ * isolated.
  */
 public final class ConsumerProtocolMember implements Client {
   private static final String GROUP_ID = "consumer-protocol";
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MAX_HEARTBEAT_INTERVAL = Duration.ofMillis(800);
+
+  /**
+   * A silent member may be expelled, so its partitions count only this long after it sent a
+   * heartbeat that was answered with an assignment. It is the simulated session timeout of 6 s,
+   * less the time for which a deposed coordinator may still answer. An isolated one sends no
+   * assignment.
+   */
+  private static final Duration OWNERSHIP_DURATION = Duration.ofSeconds(4);
 
   private final ClientContext context;
   private final List<ConsumerProtocolMember> group;
@@ -34,6 +43,7 @@ public final class ConsumerProtocolMember implements Client {
   private final Map<Uuid, List<Integer>> owned = new TreeMap<>();
   private int epoch;
   private int incarnation;
+  private long ownershipEndNanos;
 
   /** Adds this member to {@code group}, which all members share. */
   public ConsumerProtocolMember(ClientContext context, List<ConsumerProtocolMember> group) {
@@ -110,6 +120,7 @@ public final class ConsumerProtocolMember implements Client {
                     new ConsumerGroupHeartbeatRequestData.TopicPartitions()
                         .setTopicId(topicId)
                         .setPartitions(partitions)));
+    long sentNanos = context.getNowNanos();
     brokers.sendRequest(
         coordinator.nodeId(),
         request,
@@ -117,14 +128,14 @@ public final class ConsumerProtocolMember implements Client {
         ConsumerGroupHeartbeatResponseData.class,
         response -> {
           if (request.memberEpoch() == epoch) {
-            onResponse(response);
+            onResponse(response, sentNanos);
           }
           scheduleHeartbeat();
         },
         this::scheduleHeartbeat);
   }
 
-  private void onResponse(ConsumerGroupHeartbeatResponseData response) {
+  private void onResponse(ConsumerGroupHeartbeatResponseData response, long sentNanos) {
     Errors error = Errors.forCode(response.errorCode());
     if (epoch < 0 && error == Errors.NONE) {
       incarnation++;
@@ -137,6 +148,7 @@ public final class ConsumerProtocolMember implements Client {
     } else {
       epoch = response.memberEpoch();
       if (response.assignment() != null) {
+        ownershipEndNanos = sentNanos + OWNERSHIP_DURATION.toNanos();
         owned.clear();
         response
             .assignment()
@@ -148,7 +160,8 @@ public final class ConsumerProtocolMember implements Client {
 
   private void takePartitions(Uuid topicId, List<Integer> partitions) {
     for (ConsumerProtocolMember other : group) {
-      if (!Collections.disjoint(other.owned.getOrDefault(topicId, List.of()), partitions)) {
+      if (context.getNowNanos() < Math.min(ownershipEndNanos, other.ownershipEndNanos)
+          && !Collections.disjoint(other.owned.getOrDefault(topicId, List.of()), partitions)) {
         context.reportInvalidResponse(
             "got partitions=%s while %s owns %s"
                 .formatted(partitions, other.context.name(), other.owned.get(topicId)));
