@@ -81,10 +81,10 @@ after the timeout. Loop stalls of 0.7 to 1.4 s, on a starved machine, still elec
 ## Restart
 
 A restart of all nodes on the loaded machine took 2.5 s to start the JVM and open the store, 2 s to
-start Ratis and elect, and 3.5 s to replay. The replay was mostly the tiny entries of session and
-command shards, which took hours to reach the snapshot interval of 16 MiB. A snapshot is now also due
-after 4,096 entries. That lowers the bound from about 200,000 entries per shard; the gain was not
-timed. The first CONNACK after 17 s was CPU starvation of the same cold code.
+start Ratis and elect, and 3.5 s until every leader was ready. The most frequent samples in that last
+phase replayed the tiny entries of session shards, of which about 200,000 fit into the snapshot interval
+of 16 MiB. A snapshot is now also due after 4,096 entries; that gain was not timed. A first CONNACK
+after 17 s, as in [entry 0](00-baseline.md), did not recur at this lower load: it took 6 to 10 s.
 
 The five rebalances after a restart of all nodes are requested by the Java consumers, with the reason
 "cached metadata has changed". The likely cause is that the client discards its metadata when no broker
