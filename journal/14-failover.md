@@ -54,7 +54,7 @@ interpreter. `bin/storage.options` makes C2 compile those branches. Side by side
 | 30,000 | 960 ms | 441 ms | 4.22 | 3.84 |
 
 A first, unpaired run had shown these options as much worse, which was noise. Their cost at saturation
-is not measured.
+is not measured. With them, and a whole idle machine for one cluster, the stall was 150, 186 and 264 ms.
 
 ## Round trips
 
