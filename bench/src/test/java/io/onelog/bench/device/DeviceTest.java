@@ -176,7 +176,7 @@ class DeviceTest implements Connector {
   void shouldRetryRefusedConnection() {
     startDevice(1);
     channel.close();
-    timers.remove().run();
+    runTimers();
 
     channel.writeInbound(
         MqttMessageBuilders.connAck()
@@ -209,8 +209,14 @@ class DeviceTest implements Connector {
 
   private void reconnect(boolean sessionPresent, int receiveMaximum) {
     channel.close();
-    timers.remove().run();
+    runTimers();
     acceptConnection(sessionPresent, receiveMaximum);
+  }
+
+  private void runTimers() {
+    while (!timers.isEmpty()) {
+      timers.remove().run();
+    }
   }
 
   private void acceptConnection(boolean sessionPresent, int receiveMaximum) {
