@@ -8,8 +8,10 @@ import java.time.Duration;
  * @param groupCommitInterval the least time between group commits; an idle node commits at once
  * @param limits the sizes of messages, windows and snapshot intervals
  * @param timeouts the durations of failure detection and maintenance
+ * @param scrub the rate of the background verification of stored entries
  */
-public record ReplicationConfig(Duration groupCommitInterval, Limits limits, Timeouts timeouts) {
+public record ReplicationConfig(
+    Duration groupCommitInterval, Limits limits, Timeouts timeouts, Scrub scrub) {
   private static final int KIB = 1024;
   private static final int MIB = 1024 * KIB;
 
@@ -25,7 +27,8 @@ public record ReplicationConfig(Duration groupCommitInterval, Limits limits, Tim
               Duration.ofSeconds(3),
               Duration.ofSeconds(2),
               Duration.ofSeconds(5),
-              Duration.ofSeconds(5)));
+              Duration.ofSeconds(5)),
+          new Scrub(MIB, Duration.ofHours(1)));
 
   /** Sizes for tests and simulation, which reach every limit quickly. */
   public static final ReplicationConfig SMALL =
@@ -77,7 +80,15 @@ public record ReplicationConfig(Duration groupCommitInterval, Limits limits, Tim
       Duration preferredLeaderDelay,
       Duration retentionInterval) {}
 
+  /**
+   * Background verification. The first pass begins when the node starts.
+   *
+   * @param readBytes the size of a read, of which there is at most one per tick
+   * @param passDelay the time between the end of one pass over all replicas and the next pass
+   */
+  public record Scrub(int readBytes, Duration passDelay) {}
+
   public ReplicationConfig withLimits(Limits newLimits) {
-    return new ReplicationConfig(groupCommitInterval, newLimits, timeouts);
+    return new ReplicationConfig(groupCommitInterval, newLimits, timeouts, scrub);
   }
 }

@@ -165,6 +165,55 @@ class RecoveryTest {
   }
 
   @Test
+  void shouldRepairDamageThatNoClientReads() {
+    cluster.writeBatches(COLD_BATCH_COUNT);
+    cluster.damageFiles(followerId, ".segment", 3);
+
+    cluster.runFor(ReplicationConfig.DEFAULT.scrub().passDelay());
+    cluster.runUntil(() -> cluster.getEventCount(followerId, ReplicationEvent.SCRUB_PASSES) == 2);
+
+    assertThat(cluster.getEventCount(followerId, ReplicationEvent.SCRUB_DAMAGED_READS))
+        .isEqualTo(3);
+    assertFollowerReadsLogAlone();
+  }
+
+  @Test
+  void shouldEndScrubPassOnlyWhenPeerHasReturnedForRepair() {
+    cluster.writeBatches(COLD_BATCH_COUNT);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getShard().replicas().forEach(cluster::crashNode);
+    cluster.damageFiles(followerId, ".segment", 1);
+    cluster.getCluster().startNode(followerId);
+
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.getEventCount(followerId, ReplicationEvent.SCRUB_PASSES)).isZero();
+    cluster.getCluster().startNode(leaderId);
+    cluster.runUntil(() -> cluster.getEventCount(followerId, ReplicationEvent.SCRUB_PASSES) == 1);
+
+    assertFollowerReadsLogAlone();
+  }
+
+  @Test
+  void shouldScrubPastDamageOfWhichNoPeerHasCopy() {
+    cluster.writeBatches(COLD_BATCH_COUNT);
+    for (int nodeId : cluster.getShard().replicas()) {
+      String path = cluster.listFiles(nodeId, ".segment").getFirst();
+      cluster.getHost(nodeId).getDisk().flipBit(path, 0);
+    }
+
+    cluster.runFor(ReplicationConfig.DEFAULT.scrub().passDelay());
+    cluster.runUntil(() -> cluster.getEventCount(followerId, ReplicationEvent.SCRUB_PASSES) == 2);
+
+    assertThat(cluster.getEventCount(followerId, ReplicationEvent.REPAIR_FAILURES)).isPositive();
+  }
+
+  private void assertFollowerReadsLogAlone() {
+    cluster.isolateNode(followerId);
+    assertThat(cluster.readCommittedValues(cluster.getReplica(followerId)))
+        .isEqualTo(cluster.getHistory(TestCluster.SHARD).getAcknowledgedValues());
+  }
+
+  @Test
   void shouldRepairSegmentWhoseStartPeersHaveDeleted() {
     damageObsoleteStartOfLeaderSegment();
     cluster

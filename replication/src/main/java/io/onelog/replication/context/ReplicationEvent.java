@@ -24,6 +24,10 @@ public enum ReplicationEvent {
   DAMAGE_REPORTS,
   REPAIRS,
   REPAIR_FAILURES,
+  SCRUB_BYTES,
+  SCRUB_DAMAGED_READS,
+  /** Passes that have verified or repaired every entry of which a live replica has a copy. */
+  SCRUB_PASSES,
   /** Records that retention deleted before a consumer group had read them. */
   UNREAD_RECORDS_DELETED;
 

@@ -46,6 +46,7 @@ public final class ReplicationService implements ReplicaManager {
   private final CommitDispatcher commitDispatcher;
   private final MessageRouter router;
   private final ReplicationGauges gauges;
+  private final LogScrubber scrubber;
   private long retentionCheckedAtNanos;
   private long sampledAtNanos;
   private List<Integer> knownStreamIds = List.of();
@@ -61,6 +62,7 @@ public final class ReplicationService implements ReplicaManager {
     ackSender = new AckSender(context);
     commitDispatcher = new CommitDispatcher(environment.loop());
     gauges = new ReplicationGauges(environment.metrics());
+    scrubber = new LogScrubber(context, config.scrub(), replicas);
     router = new MessageRouter(context, replicas, groupCommit);
     router.registerWith(messenger);
   }
@@ -193,6 +195,7 @@ public final class ReplicationService implements ReplicaManager {
       }
     }
     ackSender.sendFrames();
+    scrubber.onTick();
     if (context.hasElapsed(retentionCheckedAtNanos, context.getTimeouts().retentionInterval())) {
       retentionCheckedAtNanos = context.getTickNanos();
       enforceRetention();

@@ -42,6 +42,8 @@ final class Tuning {
           new Choice("replication.limits.snapshot_interval_bytes", "8KiB", "1KiB", "1MiB"),
           new Choice("replication.timeouts.admission_delay", "500ms", "2s"),
           new Choice("replication.timeouts.retention_interval", "500ms", "2s"),
+          new Choice("replication.scrub.read_bytes", "8KiB", "512"),
+          new Choice("replication.scrub.pass_delay", "3600s", "1s"),
           new Choice("stream.shards.entry_bytes", "4KiB", "256"),
           new Choice("stream.compaction.chunk_bytes", "1KiB", "128"),
           new Choice("stream.compaction.max_key_bytes", "1MiB", "3KiB"),

@@ -39,13 +39,6 @@ public final class FaultInjector {
   private final Load load;
   private final History history;
   private final Random random;
-
-  /**
-   * The only node whose segments are corrupted. Damage stays until it is read, and cannot be
-   * repaired during an outage, so this node is never the one that is read during an outage.
-   */
-  private final ClusterNode segmentCorruptionTarget;
-
   private int scanCount;
 
   public FaultInjector(LocalCluster cluster, Load load, History history, long seed) {
@@ -53,8 +46,6 @@ public final class FaultInjector {
     this.load = load;
     this.history = history;
     this.random = new Random(seed);
-    this.segmentCorruptionTarget =
-        cluster.getNode(Math.floorMod(seed, LocalCluster.STORAGE_NODE_COUNT));
   }
 
   /** Injects {@code faultCount} faults, in rounds that contain each of {@code kinds} once. */
@@ -75,10 +66,6 @@ public final class FaultInjector {
   private void injectFault(FaultKind kind) throws Exception {
     List<ClusterNode> storage = new ArrayList<>(cluster.getStorageNodes());
     Collections.shuffle(storage, random);
-    if ((kind == FaultKind.KILL_TWO || kind == FaultKind.FILL_ALL_DISKS)
-        && storage.getLast() == segmentCorruptionTarget) {
-      Collections.reverse(storage);
-    }
     ClusterNode anyNode = cluster.getNode(random.nextInt(cluster.getNodes().size()));
     List<ClusterNode> affected =
         switch (kind) {
@@ -86,7 +73,6 @@ public final class FaultInjector {
           case KILL_CONTROLLER_LEADER, FREEZE_CONTROLLER_LEADER ->
               List.of(cluster.getNode(anyNode.fetchControllerId()));
           case KILL_IN_SUCCESSION, KILL_TWO, KILL_ALL, FILL_ALL_DISKS -> cluster.getNodes();
-          case CORRUPT_SEGMENTS -> List.of(segmentCorruptionTarget);
           case CUT_LINK -> storage.subList(0, 2);
           default -> storage.subList(0, 1);
         };
@@ -177,7 +163,10 @@ public final class FaultInjector {
                     + DataFiles.corruptFiles(node, pattern, CORRUPTED_FILE_COUNT, random)));
   }
 
-  /** Damage is found only by reads, so the whole log is read once the node leads shards again. */
+  /**
+   * A consumer reads the shards that the node leads, and the node's scrubber reads the others. Any
+   * later outage may leave this node as the only one to read from.
+   */
   private void corruptSegments(ClusterNode node) throws Exception {
     corruptFiles(node, "log/shards/[12]-.*\\.segment");
     cluster.awaitRecovery();
@@ -185,6 +174,9 @@ public final class FaultInjector {
         .atMost(LocalCluster.TIMEOUT)
         .until(node::isLeadingPreferredShards);
     load.scanLog("scan-" + scanCount++);
+    await("a scrub pass of " + node)
+        .atMost(LocalCluster.TIMEOUT)
+        .until(() -> node.fetchMetric("onelog_replication_scrub_passes_total") > 0);
   }
 
   private void fillDisk(ClusterNode node) throws Exception {
@@ -199,7 +191,7 @@ public final class FaultInjector {
       Sandbox.fillDisk(node);
     }
     Thread.sleep(FULL_DISK_DETECTION_TIME);
-    scanDuringOutage(nodes.getLast());
+    scanDuringOutage(nodes.getFirst());
     for (ClusterNode node : nodes) {
       Sandbox.freeDisk(node);
     }

@@ -1,0 +1,128 @@
+package io.onelog.replication.node;
+
+import io.onelog.core.ShardId;
+import io.onelog.replication.ReplicationConfig;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.log.EntryCursor;
+import io.onelog.replication.log.LogRepairer;
+import io.onelog.replication.log.ReplicaLog;
+import io.onelog.storage.IoClass;
+import io.onelog.storage.ReadCallback;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * Reads every replica's committed entries in the background, so that damage is repaired while the
+ * peers' copies are intact. The store verifies the checksums. At most one read starts per tick.
+ */
+final class LogScrubber {
+  /** A shard, and its commit index when the pass began. */
+  private record Target(ShardId shardId, long lastIndex) {}
+
+  private final ReplicationContext context;
+  private final ReplicationConfig.Scrub config;
+  private final ReplicaTable replicas;
+  private final Queue<Target> remainingTargets = new ArrayDeque<>();
+  private long nextIndex;
+  private long nextReadNanos;
+  private boolean isBusy;
+
+  LogScrubber(ReplicationContext context, ReplicationConfig.Scrub config, ReplicaTable replicas) {
+    this.context = context;
+    this.config = config;
+    this.replicas = replicas;
+  }
+
+  void onTick() {
+    if (isBusy || context.getTickNanos() < nextReadNanos || replicas.getReplicas().isEmpty()) {
+      return;
+    }
+    if (remainingTargets.isEmpty()) {
+      startPass();
+    }
+    while (!remainingTargets.isEmpty()) {
+      if (tryStartRead(remainingTargets.element())) {
+        return;
+      }
+      remainingTargets.remove();
+      nextIndex = 0;
+    }
+    context.countEvent(ReplicationEvent.SCRUB_PASSES);
+    delayNextRead(config.passDelay());
+  }
+
+  /** Progress is not stored. A random order keeps restarts from always omitting the same shards. */
+  private void startPass() {
+    List<ShardReplica> shuffled = new ArrayList<>(replicas.getReplicas());
+    Collections.shuffle(shuffled, context.getLoop().getRandom());
+    for (ShardReplica replica : shuffled) {
+      remainingTargets.add(new Target(replica.getShardId(), replica.getCommitIndex()));
+    }
+  }
+
+  /** Returns false if {@code target} has no entry left to read. */
+  private boolean tryStartRead(Target target) {
+    ShardReplica replica = replicas.getReplica(target.shardId());
+    if (replica == null) {
+      return false;
+    }
+    ReplicaLog log = replica.getLog();
+    nextIndex = Math.max(nextIndex, log.getStoredLog().getFirstIndex());
+    if (nextIndex > Math.min(target.lastIndex(), log.getCommitIndex())) {
+      return false;
+    }
+    isBusy = true;
+    log.getStoredLog()
+        .readByIndex(
+            nextIndex, config.readBytes(), IoClass.HISTORICAL, new ScrubRead(log.getRepairer()));
+    return true;
+  }
+
+  private void delayNextRead(Duration delay) {
+    nextReadNanos = context.getTickNanos() + delay.toNanos();
+  }
+
+  private final class ScrubRead implements ReadCallback {
+    private final LogRepairer repairer;
+
+    ScrubRead(LogRepairer repairer) {
+      this.repairer = repairer;
+    }
+
+    @Override
+    public void onEntries(ByteBuffer entries) {
+      isBusy = false;
+      context.countEvents(ReplicationEvent.SCRUB_BYTES, entries.remaining());
+      for (EntryCursor cursor = new EntryCursor(entries); cursor.advance(); ) {
+        nextIndex = cursor.getEntry().getIndex() + 1;
+      }
+    }
+
+    @Override
+    public void onNotFound() {
+      isBusy = false;
+    }
+
+    @Override
+    public void onDamaged(long firstIndex, long lastIndex) {
+      context.countEvent(ReplicationEvent.SCRUB_DAMAGED_READS);
+      repairer.repairEntries(
+          firstIndex,
+          lastIndex,
+          outcome -> {
+            isBusy = false;
+            switch (outcome) {
+              case REPAIRED -> {}
+              case UNAVAILABLE -> delayNextRead(context.getTimeouts().responseTimeout());
+              case NO_COPY -> nextIndex = lastIndex + 1;
+            }
+          });
+    }
+  }
+}
