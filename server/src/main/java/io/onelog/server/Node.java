@@ -85,13 +85,14 @@ public final class Node {
   }
 
   /**
-   * Returns whether the node has registered, every shard has a live leader, and those led here
-   * accept writes.
+   * Returns whether the node has registered, its voter is current, every shard has a live leader,
+   * and those led here accept writes.
    */
   public boolean isReady() {
     MetadataClient client = metadata.getClient();
     ClusterMetadata cluster = client.getMetadata();
     return client.isControllerReachable()
+        && !metadata.isVoterLagging()
         && cluster.getSessionStream() != null
         && cluster.getStreams().stream()
             .flatMap(stream -> stream.shards().stream())

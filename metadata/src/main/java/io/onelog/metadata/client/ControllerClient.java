@@ -163,6 +163,11 @@ public final class ControllerClient implements MetadataClient {
     }
   }
 
+  /** Returns the consensus index of the last update from the controller's leader. */
+  public long getReceivedVersion() {
+    return version;
+  }
+
   private boolean isRegistered() {
     return registeredIncarnation > 0;
   }

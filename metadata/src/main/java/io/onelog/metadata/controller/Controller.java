@@ -99,6 +99,11 @@ public final class Controller implements ConsensusLog.Listener {
     return active != null;
   }
 
+  /** Returns the index of the last entry that this voter has applied. */
+  public long getAppliedVersion() {
+    return stateMachine.getVersion();
+  }
+
   @Override
   public void onOpened() {
     Runnable callback = startCallback;

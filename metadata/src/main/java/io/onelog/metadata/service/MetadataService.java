@@ -25,6 +25,7 @@ public final class MetadataService {
   private final @Nullable IdentityKeeper identityKeeper;
   private final @Nullable Controller controller;
   private final @Nullable ConsensusLog log;
+  private final @Nullable VoterLagMonitor lagMonitor;
 
   /**
    * Creates the components. The service keeps the addresses in {@code messenger} up to date.
@@ -67,6 +68,14 @@ public final class MetadataService {
                 environment, config, voterNodeIds, messenger, requireNonNull(identityKeeper), log);
     this.client =
         new ControllerClient(environment, config, node, voterNodeIds, messenger, identityKeeper);
+    this.lagMonitor =
+        controller == null
+            ? null
+            : new VoterLagMonitor(
+                environment.loop(),
+                config,
+                controller::getAppliedVersion,
+                client::getReceivedVersion);
   }
 
   /** Returns the client. It may be used before {@link #start}. */
@@ -77,6 +86,11 @@ public final class MetadataService {
   /** Returns whether this node leads the controller. */
   public boolean isControllerLeader() {
     return controller != null && controller.isLeader();
+  }
+
+  /** Returns whether this node has a voter that is behind the controller's leader. */
+  public boolean isVoterLagging() {
+    return lagMonitor != null && lagMonitor.isLagging();
   }
 
   /**
