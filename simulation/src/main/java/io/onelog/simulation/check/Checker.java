@@ -25,7 +25,7 @@ public abstract class Checker {
         new ProtocolChecker(),
         new ConvergenceChecker(history, cluster),
         new DurabilityChecker(history, cluster, coverage),
-        new OrderChecker(history),
+        new OrderChecker(history, cluster.getShape().hasRetention()),
         new ExactlyOnceChecker(history),
         new ResumptionChecker(history),
         new QuorumChecker(history, coverage),

@@ -9,16 +9,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * P2: each shard has one order, which every reader sees without gaps, and nothing in it vanishes.
  */
 final class OrderChecker extends Checker {
-  private final History history;
+  private record GroupPartition(String group, TopicPartition partition) {}
 
-  OrderChecker(History history) {
+  private final History history;
+  private final boolean hasRetention;
+  private final Map<GroupPartition, Long> maxSentCommits = new HashMap<>();
+
+  OrderChecker(History history, boolean hasRetention) {
     super("P2");
     this.history = history;
+    this.hasRetention = hasRetention;
   }
 
   @Override
@@ -36,6 +42,21 @@ final class OrderChecker extends Checker {
           require(consumed.offset() == consumed.position(), consumed, " skips records");
       case Event.LatestOffsetListed listed ->
           require(listed.offset() >= listed.knownEndOffset(), listed, " goes backwards");
+      case Event.CommitSent sent ->
+          sent.offsets()
+              .forEach(
+                  (partition, offset) ->
+                      maxSentCommits.merge(
+                          new GroupPartition(sent.group(), partition), offset, Math::max));
+      case Event.MemberReset(String group, Event.ConsumerReset reset) ->
+          require(
+              hasRetention
+                  && reset.position()
+                      < maxSentCommits.getOrDefault(
+                          new GroupPartition(group, reset.partition()), -1L),
+              reset,
+              " is not explained by retention behind a later commit of ",
+              group);
       default -> require(!(event instanceof Event.ConsumerReset), event);
     }
   }

@@ -24,6 +24,9 @@ public sealed interface Event {
   record ConsumerReset(String consumer, TopicPartition partition, long position, String reason)
       implements Event {}
 
+  /** A reset of a member of {@code group}, which may have been expelled without knowing it. */
+  record MemberReset(String group, ConsumerReset reset) implements Event {}
+
   /**
    * ListOffsets has answered. The log ended at {@code knownEndOffset} or later when it was sent.
    */

@@ -20,22 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A member of a group in the consumer protocol (KIP-848), which leaves and joins again. It checks
- * that no partition has two owners whose sessions are valid, and that all have one in the end. Its
- * heartbeats go to a freshly looked up coordinator, so they also reach nodes that are deposed or
- * isolated.
+ * that no partition ever belongs to two members, and that all have one in the end. Its heartbeats
+ * go to a freshly looked up coordinator, so they also reach nodes that are deposed or isolated.
  */
 public final class ConsumerProtocolMember implements Client {
   private static final String GROUP_ID = "consumer-protocol";
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MAX_HEARTBEAT_INTERVAL = Duration.ofMillis(800);
-
-  /**
-   * A silent member may be expelled, so its partitions count only this long after it sent a
-   * heartbeat that was answered with an assignment. It is the simulated session timeout of 6 s,
-   * less the time for which a deposed coordinator may still answer. An isolated one sends no
-   * assignment.
-   */
-  private static final Duration OWNERSHIP_DURATION = Duration.ofSeconds(4);
 
   private final ClientContext context;
   private final List<ConsumerProtocolMember> group;
@@ -43,7 +34,13 @@ public final class ConsumerProtocolMember implements Client {
   private final Map<Uuid, List<Integer>> owned = new TreeMap<>();
   private int epoch;
   private int incarnation;
-  private long ownershipEndNanos;
+  private @Nullable Overlap suspectedOverlap;
+
+  /**
+   * A member in {@code groupEpoch} had a partition of this one. That is correct only if this one
+   * had been expelled without knowing it, in which case it never reaches that epoch.
+   */
+  private record Overlap(int groupEpoch, String description) {}
 
   /** Adds this member to {@code group}, which all members share. */
   public ConsumerProtocolMember(ClientContext context, List<ConsumerProtocolMember> group) {
@@ -120,7 +117,6 @@ public final class ConsumerProtocolMember implements Client {
                     new ConsumerGroupHeartbeatRequestData.TopicPartitions()
                         .setTopicId(topicId)
                         .setPartitions(partitions)));
-    long sentNanos = context.getNowNanos();
     brokers.sendRequest(
         coordinator.nodeId(),
         request,
@@ -128,27 +124,31 @@ public final class ConsumerProtocolMember implements Client {
         ConsumerGroupHeartbeatResponseData.class,
         response -> {
           if (request.memberEpoch() == epoch) {
-            onResponse(response, sentNanos);
+            onResponse(response);
           }
           scheduleHeartbeat();
         },
         this::scheduleHeartbeat);
   }
 
-  private void onResponse(ConsumerGroupHeartbeatResponseData response, long sentNanos) {
+  private void onResponse(ConsumerGroupHeartbeatResponseData response) {
     Errors error = Errors.forCode(response.errorCode());
     if (epoch < 0 && error == Errors.NONE) {
       incarnation++;
       epoch = 0;
+      suspectedOverlap = null;
     } else if (error == Errors.UNKNOWN_MEMBER_ID || error == Errors.FENCED_MEMBER_EPOCH) {
       owned.clear();
       epoch = 0;
+      suspectedOverlap = null;
     } else if (error != Errors.NONE) {
       brokers.requireRetriable(error, GROUP_ID);
     } else {
       epoch = response.memberEpoch();
+      if (suspectedOverlap != null && epoch >= suspectedOverlap.groupEpoch()) {
+        context.reportInvalidResponse(suspectedOverlap.description());
+      }
       if (response.assignment() != null) {
-        ownershipEndNanos = sentNanos + OWNERSHIP_DURATION.toNanos();
         owned.clear();
         response
             .assignment()
@@ -160,11 +160,20 @@ public final class ConsumerProtocolMember implements Client {
 
   private void takePartitions(Uuid topicId, List<Integer> partitions) {
     for (ConsumerProtocolMember other : group) {
-      if (context.getNowNanos() < Math.min(ownershipEndNanos, other.ownershipEndNanos)
-          && !Collections.disjoint(other.owned.getOrDefault(topicId, List.of()), partitions)) {
-        context.reportInvalidResponse(
-            "got partitions=%s while %s owns %s"
-                .formatted(partitions, other.context.name(), other.owned.get(topicId)));
+      if (!Collections.disjoint(other.owned.getOrDefault(topicId, List.of()), partitions)) {
+        context.coverage().increment("kafka.consumer_protocol_overlaps");
+        ConsumerProtocolMember older = epoch < other.epoch ? this : other;
+        if (older.suspectedOverlap == null) {
+          older.suspectedOverlap =
+              new Overlap(
+                  Math.max(epoch, other.epoch),
+                  "%s got partitions=%s while %s owned %s"
+                      .formatted(
+                          context.name(),
+                          partitions,
+                          other.context.name(),
+                          other.owned.get(topicId)));
+        }
       }
     }
     owned.put(topicId, partitions);

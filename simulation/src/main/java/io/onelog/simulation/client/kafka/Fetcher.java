@@ -43,7 +43,7 @@ final class Fetcher {
   private final ClientContext context;
   private final Brokers brokers;
   private final OffsetQueries queries;
-  private final Consumer<Event> onOutOfRange;
+  private final Consumer<Event.ConsumerReset> onOutOfRange;
   private final int maxPartitionBytes;
   private final Map<TopicPartition, Cursor> cursors = new LinkedHashMap<>();
   private final Set<Integer> fetchingNodeIds = new HashSet<>();
@@ -53,7 +53,7 @@ final class Fetcher {
    * {@code onOutOfRange} is called when a partition is given up because its position is not in the
    * log.
    */
-  Fetcher(ClientContext context, Brokers brokers, Consumer<Event> onOutOfRange) {
+  Fetcher(ClientContext context, Brokers brokers, Consumer<Event.ConsumerReset> onOutOfRange) {
     this.onOutOfRange = onOutOfRange;
     this.context = context;
     this.brokers = brokers;
@@ -198,7 +198,7 @@ final class Fetcher {
     }
   }
 
-  private Event createReset(Cursor cursor, String reason) {
+  private Event.ConsumerReset createReset(Cursor cursor, String reason) {
     return new Event.ConsumerReset(context.name(), cursor.partition, cursor.position, reason);
   }
 

@@ -67,7 +67,8 @@ public final class GroupMember implements Client {
 
   /**
    * Retention may overtake a member that was expelled and does not know it yet. So an offset that
-   * is out of range counts as a reset only if a later commit proves the membership.
+   * is out of range, and that the group has passed, is a violation only if a later commit proves
+   * the membership.
    */
   private @Nullable Event suspectedReset;
 
@@ -78,7 +79,7 @@ public final class GroupMember implements Client {
     this.requests = new GroupRequests(groupId);
     this.dataBrokers = new Brokers(context, requestTimeout);
     this.coordinators = new Brokers(context, COORDINATOR_TIMEOUT);
-    this.fetcher = new Fetcher(context, dataBrokers, reset -> suspectedReset = reset);
+    this.fetcher = new Fetcher(context, dataBrokers, this::onOutOfRange);
     sendNextRequest();
   }
 
@@ -339,6 +340,12 @@ public final class GroupMember implements Client {
       }
     }
     return false;
+  }
+
+  private void onOutOfRange(Event.ConsumerReset reset) {
+    context.coverage().increment("kafka.member_out_of_range");
+    context.recordEvent(new Event.MemberReset(getGroupId(), reset));
+    suspectedReset = reset;
   }
 
   private void revokeAssignment() {
