@@ -95,5 +95,7 @@ is reachable. No fault of a single node caused a rebalance.
 - A planned stop stalled devices for 778 ms (loaded) and 851 ms (quiet), both with tracing, the latter
   before the JIT options. Its resignations leave in three waves, because a node has one command batch in
   flight, and its devices reconnect at the same time. Pausing writes only for the next wave is the fix to try.
+  Without tracing and with the JIT options, at a load average near 30, two runs stalled for 136 and 218 ms.
+  Disconnecting the devices only after the handover gained nothing (273, 152 and 173 ms) and was dropped.
 - Snapshots still run on the main loop. A session shard of a fleet of 2 million would block it for an
   estimated 100 ms.
