@@ -9,7 +9,7 @@ The options below were compared by reasoning; only the chosen ones were built an
 **Storage.** Copying the message into a state change would write each payload twice, and one
 compressed Kafka batch could expand into more state than an entry holds. So the change only marks the
 entry, and replicas decode its records. The gateway uses a separate operation type for a retained
-publish, so the leader still parses nothing, and an unmarked entry costs a null check.
+publish, so the leader parses no other record, and an unmarked entry costs a null check.
 
 Shard state normally reflects the end of the log. Here that is wrong: a subscriber that reads during
 an uncommitted replacement gets neither value if the replacement is truncated. Changes therefore wait
@@ -29,8 +29,18 @@ read and no write. The price: an unchanged subscription now waits for a barrier 
 Scanning in offset order would have suited the payload reader, but makes one device's subscription
 cost the whole shard. Topic order allows a prefix range; each page is then sorted by offset.
 
-**At the size limit** the message is published but not retained. Refusing it would be better, but the
-publish path has no outcome for that, and 3.1.1 has no way to say it.
+**At the size limit** the first version acknowledged a message and did not retain it, which a publisher
+cannot detect. Now the leader refuses it before the append.
+
+| Option | Outcome |
+|---|---|
+| Keep only references, and hold back retention | One old retained message would pin the whole log, and topics still take heap. |
+| Refuse everything while the table is full | Devices could no longer update their own topics. |
+| Count every uncommitted record as growth | A few large replacements in flight would be refused in an almost empty table. |
+| Track uncommitted sizes by topic (chosen) | The leader parses retained records once more. Plain readings are untouched. |
+
+Replacements get a quarter of headroom, since `9.9` followed by `10.0` must not fail. A will has no
+client left to refuse, so it keeps the old behavior at twice the quota.
 
 ## Shared subscriptions
 

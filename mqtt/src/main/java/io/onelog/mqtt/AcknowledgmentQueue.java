@@ -56,6 +56,21 @@ final class AcknowledgmentQueue {
     entries[toIndex(token)] -= ONE_COMMIT;
   }
 
+  /** Makes the acknowledgment {@code token} negative. */
+  void setReason(int token, ReasonCode reason) {
+    int index = toIndex(token);
+    entries[index] = (entries[index] & ~(0xFFL << 24)) | (long) reason.ordinal() << 24;
+  }
+
+  /** Gives the head's reason to the acknowledgments of its duplicates. */
+  void copyHeadReasonToDuplicates() {
+    for (int i = 1; i < size; i++) {
+      if (((entries[toIndex(headToken + i)] ^ getHead()) & 0xFF_FFFF) == 0) {
+        setReason(headToken + i, getHeadReason());
+      }
+    }
+  }
+
   boolean isHeadReady() {
     return size > 0 && getHead() < ONE_COMMIT;
   }

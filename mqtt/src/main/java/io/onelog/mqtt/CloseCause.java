@@ -18,6 +18,8 @@ enum CloseCause {
   CONNECT_OVERLOAD(ReasonCode.SERVER_BUSY),
   HOLD_TIMEOUT(ReasonCode.SERVER_BUSY),
   STREAM_DELETED(ReasonCode.SERVER_BUSY),
+  /** A retained message was refused, and no negative acknowledgment can say so. */
+  RETAINED_QUOTA_EXCEEDED(ReasonCode.QUOTA_EXCEEDED),
   SESSION_LOST(ReasonCode.SERVER_BUSY),
   /** A stream shard has seen a newer connection of the session, or the end of the session. */
   PUBLISH_FENCED(ReasonCode.SESSION_TAKEN_OVER),

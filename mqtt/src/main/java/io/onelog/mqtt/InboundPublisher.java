@@ -152,7 +152,12 @@ final class InboundPublisher implements PublishListener {
     } else if (outcome == PublishOutcome.STREAM_DELETED && !isRelease) {
       // The client resends after it has reconnected, to whichever stream covers the topic then.
       connection.close(CloseCause.STREAM_DELETED);
+    } else if (outcome == PublishOutcome.RETAINED_QUOTA_EXCEEDED && !isVersion5()) {
+      connection.close(CloseCause.RETAINED_QUOTA_EXCEEDED);
     } else {
+      if (outcome == PublishOutcome.RETAINED_QUOTA_EXCEEDED) {
+        acknowledgments.setReason(token, ReasonCode.QUOTA_EXCEEDED);
+      }
       acknowledgments.complete(token);
       sendReadyAcknowledgments();
       if (isWaitingForWindow && !isWindowFull()) {
@@ -207,7 +212,7 @@ final class InboundPublisher implements PublishListener {
             sessionId,
             connectionEpoch,
             qos == 2 && isDurable ? packetId : NO_PACKET_ID,
-            qos == 0 ? context.unacknowledgedListener : this,
+            qos == 0 ? getUnacknowledgedListener(publication) : this,
             acknowledgments.getNextToken());
     if (!isAppended) {
       refuseOversizedRecord(qos, packetId);
@@ -223,6 +228,19 @@ final class InboundPublisher implements PublishListener {
       heldPacketIds.put(packetId, context.publishDecoder.isResent() ? ANY_USED_SHARD : shard);
       enqueueAcknowledgment(PacketType.PUBREC, packetId, SUCCESS, 1);
     }
+  }
+
+  /** Closing the connection is the only way to refuse a retained QoS 0 message. */
+  private PublishListener getUnacknowledgedListener(Publication publication) {
+    if (!publication.isRetain()) {
+      return context.unacknowledgedListener;
+    }
+    return (token, outcome) -> {
+      context.unacknowledgedListener.onComplete(token, outcome);
+      if (outcome == PublishOutcome.RETAINED_QUOTA_EXCEEDED) {
+        connection.close(CloseCause.RETAINED_QUOTA_EXCEEDED);
+      }
+    };
   }
 
   /** The fault is permanent, so MQTT 5 gets a negative acknowledgment, which ends the retries. */
@@ -266,6 +284,12 @@ final class InboundPublisher implements PublishListener {
       PacketType type = acknowledgments.getHeadType();
       if (type == PacketType.PUBACK) {
         pendingPubAckCount--;
+      } else if (type == PacketType.PUBREC
+          && acknowledgments.getHeadReason() != SUCCESS
+          && heldPacketIds != null) {
+        // A negative PUBREC ends the exchange without PUBREL.
+        heldPacketIds.remove(acknowledgments.getHeadPacketId());
+        acknowledgments.copyHeadReasonToDuplicates();
       }
       output.sendAcknowledgment(
           type, acknowledgments.getHeadPacketId(), acknowledgments.getHeadReason());

@@ -76,7 +76,9 @@ final class StreamCluster {
         new StreamService(
             node.getEnvironment(),
             new StreamServiceConfig(
-                ShardConfig.DEFAULT.withEntryBytes(300), PUBLISH_CONFIG, CompactionConfig.DEFAULT),
+                ShardConfig.DEFAULT.withEntryBytes(300).withMaxRetainedBytes(1000),
+                PUBLISH_CONFIG,
+                CompactionConfig.DEFAULT),
             node.messenger(),
             node.metadataClient(),
             node.replication(),

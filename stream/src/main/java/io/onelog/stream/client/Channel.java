@@ -151,8 +151,7 @@ final class Channel {
             getConfig().maxShardBufferBytes(), Math.max(2 * windowBytes, getConfig().frameBytes()));
     resetBackoff();
     while (!isClosed && buffer.getFirstSequence() < result.endSequence()) {
-      boolean isFenced = result.fenced().contains(buffer.getFirstSequence());
-      completeFirst(isFenced ? PublishOutcome.FENCED : PublishOutcome.COMMITTED);
+      completeFirst(getOutcome(result, buffer.getFirstSequence()));
     }
     while (!capacityWaiters.isEmpty() && hasCapacity()) {
       capacityWaiters.remove().run();
@@ -160,6 +159,13 @@ final class Channel {
     if (sendSequence < buffer.getEndSequence()) {
       requestSend();
     }
+  }
+
+  private static PublishOutcome getOutcome(SectionResult.Committed result, long sequence) {
+    if (result.overQuota().contains(sequence)) {
+      return PublishOutcome.RETAINED_QUOTA_EXCEEDED;
+    }
+    return result.fenced().contains(sequence) ? PublishOutcome.FENCED : PublishOutcome.COMMITTED;
   }
 
   void onRefused(long refusedAttempt) {

@@ -6,6 +6,8 @@ public enum PublishOutcome {
   COMMITTED,
   /** Nothing was written, because the session has a newer connection or has ended. */
   FENCED,
+  /** Nothing was written, because the shard has no space for the retained message. */
+  RETAINED_QUOTA_EXCEEDED,
   /** The stream no longer exists. */
   STREAM_DELETED
 }

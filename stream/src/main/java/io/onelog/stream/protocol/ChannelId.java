@@ -25,6 +25,11 @@ public record ChannelId(ShardId shard, long writerId, long writerEpoch) {
     return (long) sessionShardIndex << 1 | 1;
   }
 
+  /** Returns whether the writer is a session shard, whose only publishes are wills. */
+  public boolean isFromSessionShard() {
+    return (writerId & 1) == 1;
+  }
+
   static ChannelId read(WireReader input) {
     ShardId shard = new ShardId((int) input.readUnsignedVarint(), (int) input.readUnsignedVarint());
     return new ChannelId(shard, input.readUnsignedVarint(), input.readUnsignedVarint());

@@ -8,7 +8,7 @@ public enum OperationType {
   RELEASE(1),
   OPEN_SESSION(2),
   CLOSE_SESSION(3),
-  /** A publish with the RETAIN flag, which the leader thus knows without parsing the record. */
+  /** A publish with the RETAIN flag. It is the only type whose record the leader parses. */
   PUBLISH_RETAINED(4);
 
   private static final OperationType[] BY_CODE = values();

@@ -8,7 +8,7 @@ import io.onelog.core.codec.WireWriter;
  *
  * <pre>
  * ChannelId, int8 isCommitted
- * committed: unsigned varint endSequence, sequence list
+ * committed: unsigned varint endSequence, sequence list fenced, sequence list overQuota
  * refused:   unsigned varint attempt
  * </pre>
  */
@@ -20,7 +20,8 @@ public sealed interface SectionResult {
   static SectionResult read(WireReader input) {
     ChannelId channel = ChannelId.read(input);
     return input.readBoolean()
-        ? new Committed(channel, input.readUnsignedVarint(), SequenceList.read(input))
+        ? new Committed(
+            channel, input.readUnsignedVarint(), SequenceList.read(input), SequenceList.read(input))
         : new Refused(channel, input.readUnsignedVarint());
   }
 
@@ -29,12 +30,14 @@ public sealed interface SectionResult {
    * result is repaired by the next.
    *
    * @param fenced includes every fenced operation whose outcome the writer may not know yet
+   * @param overQuota likewise, the retained publishes that were refused
    */
-  record Committed(ChannelId channel, long endSequence, SequenceList fenced)
+  record Committed(ChannelId channel, long endSequence, SequenceList fenced, SequenceList overQuota)
       implements SectionResult {
     @Override
     public void write(WireWriter output) {
       fenced.write(channel.write(output).writeBoolean(true).writeUnsignedVarint(endSequence));
+      overQuota.write(output);
     }
   }
 

@@ -39,6 +39,10 @@ public final class SequenceList {
     }
   }
 
+  public boolean isEmpty() {
+    return sequences.length == 0;
+  }
+
   public boolean contains(long sequence) {
     return Arrays.binarySearch(sequences, sequence) >= 0;
   }

@@ -12,6 +12,8 @@ public enum ProduceError {
   NOT_ENOUGH_REPLICAS(19),
   INVALID_TIMESTAMP(32),
   UNSUPPORTED_FOR_MESSAGE_FORMAT(43),
+  /** The retained records of the batch exceed the shard's quota. Nothing was appended. */
+  POLICY_VIOLATION(44),
   OUT_OF_ORDER_SEQUENCE_NUMBER(45),
   INVALID_PRODUCER_EPOCH(47),
   UNSUPPORTED_COMPRESSION_TYPE(76),

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * alone: each change carries the leader's clock and limit.
  */
 public final class RetainedTable {
-  /** The heap cost of a message beyond its topic and encoding. */
+  /** The heap cost of a message beyond its topic and record. */
   private static final int OVERHEAD_BYTES = 200;
 
   private static final long NEVER = Long.MAX_VALUE;
@@ -41,16 +41,13 @@ public final class RetainedTable {
    * The conditions under which the leader accepted a retained record.
    *
    * @param nowMs messages that had expired by then are removed first
-   * @param maxBytes the size of the table above which the record is not stored
+   * @param maxBytes the size of the table above which the record is not stored. {@link
+   *     RetainedQuota} lets only wills reach it.
    */
   public record Policy(long nowMs, long maxBytes) {}
 
   /** An empty {@code encoded} removes the topic's message. */
-  record Stored(String topic, long offset, long expiresAtMs, byte[] encoded) {
-    long getSizeBytes() {
-      return (long) OVERHEAD_BYTES + topic.length() + encoded.length;
-    }
-  }
+  record Stored(String topic, long offset, long expiresAtMs, long sizeBytes, byte[] encoded) {}
 
   private record Change(Stored stored, Policy policy) {}
 
@@ -62,8 +59,43 @@ public final class RetainedTable {
   private final Queue<Change> uncommittedChanges = new ArrayDeque<>();
   private long sizeBytes;
 
+  /** The time for which {@link #expiredBytes} was computed, or {@link #NEVER} if it is stale. */
+  private long expiredBytesTimeMs = NEVER;
+
+  private long expiredBytes;
+
   public int getCount() {
     return messagesByTopic.size();
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns the size of the committed message of {@code topic}, or 0. */
+  long getSizeBytes(String topic) {
+    Stored stored = messagesByTopic.get(topic);
+    return stored == null ? 0 : stored.sizeBytes();
+  }
+
+  /** Returns the size of the messages that a change at {@code nowMs} removes as expired. */
+  long getExpiredBytes(long nowMs) {
+    if (nowMs != expiredBytesTimeMs) {
+      expiredBytesTimeMs = nowMs;
+      expiredBytes =
+          expiringMessages.stream()
+              .takeWhile(stored -> stored.expiresAtMs() < nowMs)
+              .mapToLong(Stored::sizeBytes)
+              .sum();
+    }
+    return expiredBytes;
+  }
+
+  /** Returns the size that the current record takes in a table, which is 0 for a deletion. */
+  static long measureRecord(String topic, RecordReader record) {
+    return record.getValue().getLength() == 0
+        ? 0
+        : (long) OVERHEAD_BYTES + topic.length() + record.getBody().getLength();
   }
 
   /** Queues the change of each retained record that {@code records} has yet to read. */
@@ -74,7 +106,8 @@ public final class RetainedTable {
       if (message != null) {
         RetainedMessage retained =
             new RetainedMessage(records.getOffset(), records.getTimestamp(), message);
-        uncommittedChanges.add(new Change(encodeMessage(retained), policy));
+        Stored stored = encodeMessage(retained, measureRecord(message.topic(), records));
+        uncommittedChanges.add(new Change(stored, policy));
       }
     }
   }
@@ -168,7 +201,7 @@ public final class RetainedTable {
     }
   }
 
-  private static Stored encodeMessage(RetainedMessage retained) {
+  private static Stored encodeMessage(RetainedMessage retained, long sizeBytes) {
     MqttMessage message = retained.message();
     long expirySeconds = message.properties().expirySeconds();
     return new Stored(
@@ -177,11 +210,13 @@ public final class RetainedTable {
         expirySeconds == MessageProperties.NO_EXPIRY
             ? NEVER
             : retained.timestampMs() + expirySeconds * 1000,
+        sizeBytes,
         message.payload().length == 0 ? new byte[0] : MESSAGE_CODEC.encode(retained));
   }
 
   /** A message that does not fit still removes its predecessor, which would otherwise be stale. */
   private boolean applyChange(Change change) {
+    expiredBytesTimeMs = NEVER;
     while (!expiringMessages.isEmpty()
         && expiringMessages.first().expiresAtMs() < change.policy().nowMs()) {
       removeMessage(expiringMessages.first().topic());
@@ -191,7 +226,7 @@ public final class RetainedTable {
     if (stored.encoded().length == 0) {
       return true;
     }
-    if (sizeBytes + stored.getSizeBytes() > change.policy().maxBytes()) {
+    if (sizeBytes + stored.sizeBytes() > change.policy().maxBytes()) {
       return false;
     }
     putMessage(stored);
@@ -204,7 +239,7 @@ public final class RetainedTable {
     if (stored.expiresAtMs() != NEVER) {
       expiringMessages.add(stored);
     }
-    sizeBytes += stored.getSizeBytes();
+    sizeBytes += stored.sizeBytes();
   }
 
   private void removeMessage(String topic) {
@@ -212,7 +247,7 @@ public final class RetainedTable {
     if (stored != null) {
       messagesByOffset.remove(stored.offset());
       expiringMessages.remove(stored);
-      sizeBytes -= stored.getSizeBytes();
+      sizeBytes -= stored.sizeBytes();
     }
   }
 }

@@ -2,6 +2,7 @@ package io.onelog.stream.shard;
 
 import io.onelog.replication.Replica;
 import io.onelog.stream.record.BatchWriter;
+import io.onelog.stream.retained.RetainedQuota;
 import io.onelog.stream.retained.RetainedTable;
 import io.onelog.stream.shard.EntryBufferPool.EntryBuffer;
 import java.nio.ByteBuffer;
@@ -45,7 +46,8 @@ final class EntryAppender {
     EntryBuffer entry = getOpenEntry();
     RetainedTable.Policy policy =
         new RetainedTable.Policy(
-            context.loop().getWallClockMillis(), context.config().maxRetainedBytes());
+            context.loop().getWallClockMillis(),
+            RetainedQuota.getCapacityBytes(context.config().maxRetainedBytes()));
     state.markRetainedRecords(entry.batches().getEndOffset(), policy, entry.changes());
   }
 

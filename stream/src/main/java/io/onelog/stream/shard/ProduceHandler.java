@@ -5,6 +5,7 @@ import io.onelog.stream.mapping.ProducedRecordCheck;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
+import io.onelog.stream.retained.RetainedQuota;
 import io.onelog.stream.shard.EntryBufferPool.EntryBuffer;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,7 @@ final class ProduceHandler {
   private final ShardState state;
   private final EntryAppender appender;
   private final ProducedRecordCheck recordCheck;
+  private final RetainedQuota retainedQuota;
   private final RecordBatch batch = new RecordBatch();
   private final long epochStartLoggedTimeMs;
   private final long epochStartNanos;
@@ -42,7 +44,9 @@ final class ProduceHandler {
       Replica replica,
       ShardState state,
       EntryAppender appender,
-      ProducedRecordCheck recordCheck) {
+      ProducedRecordCheck recordCheck,
+      RetainedQuota retainedQuota) {
+    this.retainedQuota = retainedQuota;
     this.context = context;
     this.replica = replica;
     this.state = state;
@@ -96,6 +100,16 @@ final class ProduceHandler {
     EntryBuffer entry = appender.getOpenEntry();
     long baseOffset = entry.batches().getEndOffset();
     if (recordCheck.takeRetainedFlag()) {
+      if (!retainedQuota.tryReserve(
+          context.recordReader().wrap(source),
+          baseOffset + batch.getRecordCount(),
+          context.loop().getWallClockMillis())) {
+        context.refuseBatch(
+            callback,
+            ProduceError.POLICY_VIOLATION,
+            "retained messages exceed maxRetainedBytes=" + context.config().maxRetainedBytes());
+        return;
+      }
       appender.markRetainedRecord();
     }
     entry.batches().appendBatch(source, maxTimestamp);

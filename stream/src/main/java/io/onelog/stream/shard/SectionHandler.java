@@ -1,5 +1,6 @@
 package io.onelog.stream.shard;
 
+import io.micrometer.core.instrument.Counter;
 import io.onelog.core.codec.WireReader;
 import io.onelog.replication.Replica;
 import io.onelog.stream.protocol.ChannelId;
@@ -9,6 +10,9 @@ import io.onelog.stream.protocol.OperationType;
 import io.onelog.stream.protocol.Section;
 import io.onelog.stream.protocol.SectionResult;
 import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.record.BatchWriter;
+import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.retained.RetainedQuota;
 import io.onelog.stream.shard.EntryBufferPool.EntryBuffer;
 import io.onelog.stream.shard.ShardMetrics.SectionRefusal;
 import io.onelog.transport.Endpoint;
@@ -23,8 +27,10 @@ final class SectionHandler {
   private final Replica replica;
   private final ShardState state;
   private final EntryAppender appender;
+  private final RetainedQuota retainedQuota;
   private final Operation operation = new Operation();
   private final LongArrayList newlyFenced = new LongArrayList();
+  private final LongArrayList newlyOverQuota = new LongArrayList();
 
   private record Reply(FrameBatcher responses, Endpoint sender, SectionResult.Committed result)
       implements CommitWaiter {
@@ -38,7 +44,13 @@ final class SectionHandler {
     public void onAborted() {}
   }
 
-  SectionHandler(ShardContext context, Replica replica, ShardState state, EntryAppender appender) {
+  SectionHandler(
+      ShardContext context,
+      Replica replica,
+      ShardState state,
+      EntryAppender appender,
+      RetainedQuota retainedQuota) {
+    this.retainedQuota = retainedQuota;
     this.context = context;
     this.replica = replica;
     this.state = state;
@@ -49,7 +61,7 @@ final class SectionHandler {
     ChannelId channel = section.channel();
     WriterState writer = state.findWriter(channel.writerId());
     if (writer == null || writer.epoch() < channel.writerEpoch()) {
-      writer = new WriterState(channel.writerEpoch(), 0, SequenceList.EMPTY);
+      writer = new WriterState(channel.writerEpoch(), 0, SequenceList.EMPTY, SequenceList.EMPTY);
     }
     if (writer.epoch() > channel.writerEpoch()) {
       context.refuseSection(sender, section, SectionRefusal.STALE_WRITER);
@@ -68,6 +80,7 @@ final class SectionHandler {
     long sequence = section.firstSequence();
     long endSequence = initialWriter.endSequence();
     SequenceList fenced = initialWriter.fenced().withoutBefore(section.completedSequence());
+    SequenceList overQuota = initialWriter.overQuota().withoutBefore(section.completedSequence());
     for (; input.hasRemaining() && sequence < endSequence; sequence++) {
       operation.read(input);
       context.metrics().duplicateOperations.increment();
@@ -77,55 +90,77 @@ final class SectionHandler {
       EntryBuffer entry = appender.getOpenEntry();
       for (; input.hasRemaining() && !appender.isFull(); endSequence++) {
         operation.read(input);
-        if (!executeOperation(entry)) {
-          newlyFenced.addLong(endSequence);
-        }
+        executeOperation(entry, channel, endSequence);
       }
-      fenced = drainNewlyFenced(fenced);
+      fenced = drainSequences(newlyFenced, fenced, context.metrics().fencedOperations);
+      overQuota =
+          drainSequences(newlyOverQuota, overQuota, context.metrics().refusedRetainedMessages);
       state.putWriter(
           channel.writerId(),
-          new WriterState(channel.writerEpoch(), endSequence, fenced),
+          new WriterState(channel.writerEpoch(), endSequence, fenced, overQuota),
           entry.changes());
       appender.awaitCommit(
           new Reply(
               context.responses(),
               sender,
-              new SectionResult.Committed(channel, endSequence, fenced)));
+              new SectionResult.Committed(channel, endSequence, fenced, overQuota)));
       if (appender.isFull()) {
         appender.flush();
       }
     } while (input.hasRemaining());
   }
 
-  private SequenceList drainNewlyFenced(SequenceList fenced) {
-    if (newlyFenced.isEmpty()) {
-      return fenced;
+  private static SequenceList drainSequences(
+      LongArrayList added, SequenceList known, Counter counter) {
+    if (added.isEmpty()) {
+      return known;
     }
-    context.metrics().fencedOperations.increment(newlyFenced.size());
-    SequenceList joined = fenced.withAppended(newlyFenced.toLongArray());
-    newlyFenced.clear();
+    counter.increment(added.size());
+    SequenceList joined = known.withAppended(added.toLongArray());
+    added.clear();
     return joined;
   }
 
-  /** Returns false if the operation is fenced. */
-  private boolean executeOperation(EntryBuffer entry) {
+  private void executeOperation(EntryBuffer entry, ChannelId channel, long sequence) {
     long sessionId = operation.getSessionId();
     OperationType type = operation.getType();
     if ((type.isPublish() || type == OperationType.RELEASE) && !passFence(entry)) {
-      return false;
+      newlyFenced.addLong(sequence);
+      return;
     }
     switch (type) {
       case PUBLISH -> appendUnlessHeld(entry);
       case PUBLISH_RETAINED -> {
-        appender.markRetainedRecord();
-        appendUnlessHeld(entry);
+        if (isPacketIdHeld() || reserveRetainedSpace(entry, channel)) {
+          appender.markRetainedRecord();
+          appendUnlessHeld(entry);
+        } else {
+          newlyOverQuota.addLong(sequence);
+        }
       }
       case RELEASE -> state.releasePacketId(sessionId, operation.getPacketId(), entry.changes());
       case OPEN_SESSION ->
           state.raiseSessionEpoch(sessionId, operation.getConnectionEpoch(), entry.changes());
       case CLOSE_SESSION -> state.closeSession(sessionId, entry.changes());
     }
-    return true;
+  }
+
+  private boolean isPacketIdHeld() {
+    SessionFence session = state.findSession(operation.getSessionId());
+    return session != null && session.isPacketIdHeld(operation.getPacketId());
+  }
+
+  private boolean reserveRetainedSpace(EntryBuffer entry, ChannelId channel) {
+    BatchWriter batch = context.scratchBatch();
+    batch.reset(0, 0);
+    batch.appendRecord(operation.getTimestamp(), operation.getBody());
+    RecordReader record = context.recordReader().wrap(batch.finish());
+    long endOffset = entry.batches().getEndOffset() + 1;
+    if (channel.isFromSessionShard()) {
+      retainedQuota.forceReserve(record, endOffset);
+      return true;
+    }
+    return retainedQuota.tryReserve(record, endOffset, context.loop().getWallClockMillis());
   }
 
   /** Returns whether the operation's connection may write, and raises the fence to its epoch. */

@@ -23,10 +23,15 @@ final class SessionFence {
     connectionEpoch = Math.max(connectionEpoch, epoch);
   }
 
+  boolean isPacketIdHeld(int packetId) {
+    return packetId != NO_PACKET_ID
+        && (packetId == inlinePacketId
+            || (otherPacketIds != null && otherPacketIds.contains(packetId)));
+  }
+
   /** Holds {@code packetId} and returns whether it was free. */
   boolean holdPacketId(int packetId) {
-    if (packetId == inlinePacketId
-        || (otherPacketIds != null && otherPacketIds.contains(packetId))) {
+    if (isPacketIdHeld(packetId)) {
       return false;
     }
     if (inlinePacketId == NO_PACKET_ID) {

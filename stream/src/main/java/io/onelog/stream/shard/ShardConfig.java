@@ -12,7 +12,8 @@ import java.time.Duration;
  *     back retention
  * @param producerExpiry how long a shard remembers a Kafka producer that has stopped writing
  * @param maxProducerCount the producers per shard above which the least recent one expires early
- * @param maxRetainedBytes the heap per shard above which a message is published but not retained
+ * @param maxRetainedBytes the heap per shard above which retained messages on new topics are
+ *     refused
  */
 public record ShardConfig(
     int entryBytes,
@@ -35,5 +36,16 @@ public record ShardConfig(
         producerExpiry,
         maxProducerCount,
         maxRetainedBytes);
+  }
+
+  public ShardConfig withMaxRetainedBytes(long newMaxRetainedBytes) {
+    return new ShardConfig(
+        entryBytes,
+        maxBatchBytes,
+        maxDecompressedBytes,
+        maxTimestampLead,
+        producerExpiry,
+        maxProducerCount,
+        newMaxRetainedBytes);
   }
 }

@@ -7,6 +7,7 @@ import io.onelog.stream.protocol.FrameBatcher;
 import io.onelog.stream.protocol.Section;
 import io.onelog.stream.protocol.SectionResult;
 import io.onelog.stream.record.BatchValidator;
+import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.shard.ShardMetrics.SectionRefusal;
@@ -21,6 +22,7 @@ record ShardContext(
     EntryBufferPool bufferPool,
     BatchValidator validator,
     RecordReader recordReader,
+    BatchWriter scratchBatch,
     TopicResolver resolver,
     FrameBatcher responses,
     Compactor compactor) {

@@ -16,6 +16,7 @@ final class ShardMetrics {
   final Counter fencedOperations;
   final Counter expiredProducers;
   final Counter refusedRetainedMessages;
+  final Counter unretainedWills;
   private final MeterRegistry registry;
 
   /** Why a section was not accepted. */
@@ -29,6 +30,7 @@ final class ShardMetrics {
   ShardMetrics(MeterRegistry registry) {
     this.registry = registry;
     refusedRetainedMessages = registry.counter("onelog.stream.refused.retained");
+    unretainedWills = registry.counter("onelog.stream.unretained.wills");
     receivedFrames = registry.counter("onelog.stream.received.frames");
     appendedEntries = registry.counter("onelog.stream.appended.entries");
     appendedRecords = registry.counter("onelog.stream.appended.records");

@@ -16,6 +16,7 @@ import io.onelog.stream.protocol.Section;
 import io.onelog.stream.protocol.WriteRequest;
 import io.onelog.stream.protocol.WriteResponse;
 import io.onelog.stream.record.BatchValidator;
+import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordReader;
@@ -56,6 +57,7 @@ public final class ShardServer {
             new EntryBufferPool(),
             new BatchValidator(decompressor, config.maxBatchBytes(), config.maxDecompressedBytes()),
             new RecordReader(decompressor),
+            new BatchWriter(),
             new TopicResolver(view),
             responses,
             compactor);

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * 7 PRODUCER_EXPIRED  producerId
  * 8 RETAINED_RECORDS  firstOffset, nowMs, maxBytes (the entry has retained records from there on)
  * 9 RETAINED_TABLE    0, the table's own encoding (only in snapshots)
+ * 10 WRITER_OVER_QUOTA as WRITER, then SequenceList overQuota (used only if that is not empty)
  * 20 CHUNK            length, then a record batch that compaction has kept (changes nothing)
  * 21 CHUNK_INDEX      0, then a ChunkIndex
  * </pre>
@@ -45,6 +46,7 @@ final class ShardState {
   private static final byte PRODUCER_EXPIRED = 7;
   private static final byte RETAINED_RECORDS = 8;
   private static final byte RETAINED_TABLE = 9;
+  private static final byte WRITER_OVER_QUOTA = 10;
 
   private static final byte CHUNK = 20;
   private static final byte CHUNK_INDEX = 21;
@@ -171,13 +173,14 @@ final class ShardState {
 
   private void applyChange(byte type, long id, WireReader input) {
     switch (type) {
-      case WRITER ->
+      case WRITER, WRITER_OVER_QUOTA ->
           writers.put(
               id,
               new WriterState(
                   input.readUnsignedVarint(),
                   input.readUnsignedVarint(),
-                  SequenceList.read(input)));
+                  SequenceList.read(input),
+                  type == WRITER ? SequenceList.EMPTY : SequenceList.read(input)));
       case SESSION_EPOCH -> getOrCreateSession(id).raiseEpoch(input.readUnsignedVarint());
       case SESSION_CLOSED -> sessions.remove(id);
       case ID_HELD -> getSession(id).holdPacketId((int) input.readUnsignedVarint());
@@ -250,10 +253,14 @@ final class ShardState {
   }
 
   private static void logWriter(long writerId, WriterState writer, WireWriter log) {
-    startChange(WRITER, writerId, log)
+    boolean isOverQuota = !writer.overQuota().isEmpty();
+    startChange(isOverQuota ? WRITER_OVER_QUOTA : WRITER, writerId, log)
         .writeUnsignedVarint(writer.epoch())
         .writeUnsignedVarint(writer.endSequence());
     writer.fenced().write(log);
+    if (isOverQuota) {
+      writer.overQuota().write(log);
+    }
   }
 
   private static void logProducerBatch(ProducerTable.Batch batch, WireWriter log) {

@@ -9,6 +9,7 @@ import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
 import io.onelog.stream.compaction.CompactedRecords;
 import io.onelog.stream.mapping.ProducedRecordCheck;
+import io.onelog.stream.retained.RetainedQuota;
 import io.onelog.stream.retained.RetainedSource;
 import io.onelog.stream.retained.RetainedTable;
 import java.nio.ByteBuffer;
@@ -32,7 +33,11 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
   private @Nullable Leadership leadership;
 
   /** The parts that exist only while this replica is a ready leader. */
-  record Leadership(EntryAppender appender, SectionHandler sections, ProduceHandler batches) {}
+  record Leadership(
+      EntryAppender appender,
+      SectionHandler sections,
+      ProduceHandler batches,
+      RetainedQuota retainedQuota) {}
 
   /** {@code leadershipListener} runs each time that the replica has become a ready leader. */
   StreamShard(
@@ -86,11 +91,14 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
   @Override
   public void onLeadershipAcquired() {
     EntryAppender appender = new EntryAppender(context, replica, state, this::applyRetainedRecords);
+    RetainedQuota quota =
+        new RetainedQuota(getRetainedTable(), template, context.config().maxRetainedBytes());
     leadership =
         new Leadership(
             appender,
-            new SectionHandler(context, replica, state, appender),
-            new ProduceHandler(context, replica, state, appender, recordCheck));
+            new SectionHandler(context, replica, state, appender, quota),
+            new ProduceHandler(context, replica, state, appender, recordCheck, quota),
+            quota);
     leadershipListener.run();
   }
 
@@ -137,9 +145,12 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
   }
 
   private void commitRetainedChanges() {
-    int refusedCount = state.getRetainedTable().commitChanges(replica.getCommitOffset());
-    if (refusedCount > 0 && leadership != null) {
-      context.metrics().refusedRetainedMessages.increment(refusedCount);
+    int unretainedCount = state.getRetainedTable().commitChanges(replica.getCommitOffset());
+    if (leadership != null) {
+      leadership.retainedQuota().releaseCommitted(replica.getCommitOffset());
+      if (unretainedCount > 0) {
+        context.metrics().unretainedWills.increment(unretainedCount);
+      }
     }
   }
 }

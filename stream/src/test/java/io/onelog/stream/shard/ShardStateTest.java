@@ -117,7 +117,10 @@ class ShardStateTest {
     switch (random.nextInt(isOpen ? 12 : 5)) {
       case 0 -> {
         SequenceList fenced = SequenceList.EMPTY.withAppended(new long[] {number, 300});
-        leader.putWriter(id, new WriterState(number, 301, fenced), log);
+        leader.putWriter(
+            id,
+            new WriterState(number, 301, fenced, number % 2 == 0 ? fenced : SequenceList.EMPTY),
+            log);
       }
       case 1 -> leader.raiseSessionEpoch(id, number, log);
       case 2 -> leader.closeSession(id, log);

@@ -1,0 +1,170 @@
+package io.onelog.stream;
+
+import static io.onelog.stream.StreamCluster.FIRST_GATEWAY;
+import static io.onelog.stream.client.PublishClient.NO_PACKET_ID;
+import static io.onelog.stream.client.PublishOutcome.COMMITTED;
+import static io.onelog.stream.client.PublishOutcome.RETAINED_QUOTA_EXCEEDED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.stream.client.PublishClient;
+import io.onelog.stream.client.PublishOutcome;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.record.Compression;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.retained.RetainedSource;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+/** The quota of {@link StreamCluster} fits two messages of {@link #PAYLOAD_BYTES}. */
+class RetainedQuotaTest {
+  private static final int PAYLOAD_BYTES = 230;
+  private static final long SESSION_ID = 7;
+
+  private StreamCluster cluster = new StreamCluster(1);
+  private MessageProperties properties = MessageProperties.NONE;
+
+  @Test
+  void shouldKeepEachOutcomeWhenLeaderCrashesAtEveryStep() {
+    boolean isCompleteBeforeCrash = false;
+    for (int cutEventCount = 0; !isCompleteBeforeCrash; cutEventCount++) {
+      cluster = new StreamCluster(1);
+      int leaderId = cluster.waitForLeader();
+      List<PublishOutcome> outcomes = new ArrayList<>();
+      for (String key : List.of("a", "b", "a", "c")) {
+        submit(getGateway(), key, PAYLOAD_BYTES, NO_PACKET_ID, outcomes::add);
+      }
+      submit(getGateway(), "a", 0, NO_PACKET_ID, outcomes::add);
+      long cutAtEvent = cluster.simulator.getEventCount() + cutEventCount;
+      cluster.waitUntil(() -> cluster.simulator.getEventCount() >= cutAtEvent);
+      isCompleteBeforeCrash = outcomes.size() == 5;
+
+      cluster.getProcess(leaderId).crash();
+      cluster.waitUntil(() -> outcomes.size() == 5);
+
+      assertThat(outcomes)
+          .containsExactly(COMMITTED, COMMITTED, COMMITTED, RETAINED_QUOTA_EXCEEDED, COMMITTED);
+      assertThat(cluster.readValues()).hasSize(4);
+      assertThat(getRetainedCount()).isOne();
+    }
+  }
+
+  @Test
+  void shouldLetReplacementsGrowIntoTheHeadroomOnly() {
+    publish("a", PAYLOAD_BYTES, NO_PACKET_ID);
+    publish("b", PAYLOAD_BYTES, NO_PACKET_ID);
+
+    assertThat(publish("a", PAYLOAD_BYTES + 200, NO_PACKET_ID)).isEqualTo(COMMITTED);
+    assertThat(publish("a", PAYLOAD_BYTES + 400, NO_PACKET_ID)).isEqualTo(RETAINED_QUOTA_EXCEEDED);
+    assertThat(getRetainedCount()).isEqualTo(2);
+  }
+
+  @Test
+  void shouldAcceptDuplicateAndNotHoldRefusedPacketId() {
+    cluster.openSession(SESSION_ID, 1, 1);
+    publish("a", PAYLOAD_BYTES, 1);
+    publish("b", PAYLOAD_BYTES, 2);
+
+    assertThat(publish("c", PAYLOAD_BYTES, 2)).isEqualTo(COMMITTED);
+    assertThat(publish("c", PAYLOAD_BYTES, 3)).isEqualTo(RETAINED_QUOTA_EXCEEDED);
+    assertThat(publish("a", 0, 3)).isEqualTo(COMMITTED);
+    assertThat(cluster.readValues()).hasSize(3);
+  }
+
+  @Test
+  void shouldReuseSpaceOfExpiredMessages() {
+    properties = MessageProperties.NONE.withExpirySeconds(5);
+    publish("a", PAYLOAD_BYTES + 200, NO_PACKET_ID);
+    assertThat(publish("b", PAYLOAD_BYTES, NO_PACKET_ID)).isEqualTo(RETAINED_QUOTA_EXCEEDED);
+
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+
+    assertThat(publish("b", PAYLOAD_BYTES, NO_PACKET_ID)).isEqualTo(COMMITTED);
+    assertThat(getRetainedCount()).isOne();
+  }
+
+  @Test
+  void shouldRetainWillAboveTheQuota() {
+    publish("a", PAYLOAD_BYTES, NO_PACKET_ID);
+    publish("b", PAYLOAD_BYTES, NO_PACKET_ID);
+    PublishClient willClient =
+        cluster.getService(cluster.waitForLeader()).createFenceClient(0, 1).getPublishClient();
+
+    PublishOutcome outcome =
+        cluster.waitForResult(done -> submit(willClient, "c", PAYLOAD_BYTES, NO_PACKET_ID, done));
+
+    assertThat(outcome).isEqualTo(COMMITTED);
+    assertThat(getRetainedCount()).isEqualTo(3);
+  }
+
+  @Test
+  void shouldRefuseWholeKafkaBatchAndReserveNothingForIt() {
+    assertThat(produce("a", "b", "c")).isEqualTo(ProduceError.POLICY_VIOLATION);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(produce("c", "d", "c")).isEqualTo(ProduceError.NONE);
+    assertThat(cluster.readValues()).hasSize(3);
+    assertThat(getRetainedCount()).isEqualTo(2);
+  }
+
+  private PublishClient getGateway() {
+    return cluster.getClient(FIRST_GATEWAY);
+  }
+
+  private int getRetainedCount() {
+    return ((RetainedSource) cluster.getReplica(cluster.waitForLeader()).getStateMachine())
+        .getRetainedTable()
+        .getCount();
+  }
+
+  private PublishOutcome publish(String key, int payloadBytes, int packetId) {
+    return cluster.waitForResult(done -> submit(getGateway(), key, payloadBytes, packetId, done));
+  }
+
+  private void submit(
+      PublishClient client,
+      String key,
+      int payloadBytes,
+      int packetId,
+      Consumer<PublishOutcome> callback) {
+    String topic = "devices/" + key + "/readings";
+    Publication publication =
+        new Publication()
+            .setMessage(new MqttMessage(topic, 1, true, new byte[payloadBytes], properties));
+    assertThat(client.resolve(publication)).isEqualTo(cluster.shard);
+    boolean isAccepted =
+        client.publish(
+            cluster.shard,
+            publication,
+            SESSION_ID,
+            1,
+            packetId,
+            (_, outcome) -> callback.accept(outcome),
+            0);
+    assertThat(isAccepted).isTrue();
+  }
+
+  private ProduceError produce(String... keys) {
+    Header[] headers = {new RecordHeader("mqtt.retain", "1".getBytes(UTF_8))};
+    ByteBuffer batch =
+        KafkaBatches.createBatch(
+            Compression.GZIP,
+            Arrays.stream(keys)
+                .map(
+                    key ->
+                        new SimpleRecord(1, key.getBytes(UTF_8), new byte[PAYLOAD_BYTES], headers))
+                .toArray(SimpleRecord[]::new));
+    StreamService leader = cluster.getService(cluster.waitForLeader());
+    return cluster.waitForResult(
+        done -> leader.produce(cluster.shard, batch, (error, _, _) -> done.accept(error)));
+  }
+}
