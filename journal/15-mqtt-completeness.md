@@ -69,6 +69,13 @@ Both are bounded now. Pausing all deliveries at the limit would let clients that
 others, so the largest buffers are closed instead. Exact accounting needs a callback per socket write;
 an upper bound that is corrected when it passes the limit needs one addition.
 
+## Packet rate
+
+Backpressure bounded publishes, but nothing bounded PINGREQ. One rate cannot serve both a concentrator
+(200,000 packets/s at QoS 2) and a flood of cheap packets, so data and control packets have one each.
+A token bucket needs the time at every refill. Counting one second's allowance and only then reading
+the clock costs an increment per packet, and lets a burst after an idle period use two allowances.
+
 ## WebSocket
 
 It shares the MQTT port, told apart by the first byte, so there is no second listener to configure.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.RateLimiter;
 import io.onelog.mqtt.codec.ConnectPacket;
 import io.onelog.mqtt.codec.FixedHeader;
 import io.onelog.mqtt.codec.PacketType;
@@ -40,6 +41,7 @@ final class ClientConnection implements ConnectionHandler {
   private final GatewayContext context;
   private final Connection socket;
   private final PacketOutput output;
+  private final RateLimiter rateLimiter;
   private State state = State.AWAITING_CONNECT;
   private @Nullable ConnectRequest queuedRequest;
   private @Nullable ClientSession session;
@@ -58,6 +60,8 @@ final class ClientConnection implements ConnectionHandler {
     this.socket = socket;
     this.output = new PacketOutput(context, socket);
     this.lastPacketNanos = context.loop.getMonotonicNanos();
+    this.rateLimiter =
+        new RateLimiter(context.rateLimiting, lastPacketNanos, this::updateFlowControl);
   }
 
   int getTableIndex() {
@@ -156,12 +160,17 @@ final class ClientConnection implements ConnectionHandler {
     updateFlowControl();
   }
 
-  /** Pauses or resumes reading and deliveries to match the queues of the connection. */
+  /**
+   * Pauses or resumes reading and deliveries to match the queues and packet rate of the connection.
+   */
   void updateFlowControl() {
     if (isClosed()) {
       return;
     }
-    boolean shouldRead = !output.isReplyQueueFull() && (deferred == null || !deferred.isFull());
+    boolean shouldRead =
+        !rateLimiter.checkThrottled()
+            && !output.isReplyQueueFull()
+            && (deferred == null || !deferred.isFull());
     if (shouldRead != isReading) {
       isReading = shouldRead;
       lastPacketNanos = context.loop.getMonotonicNanos();
@@ -234,6 +243,7 @@ final class ClientConnection implements ConnectionHandler {
         return;
       }
       PacketType type = FixedHeader.getType(data);
+      rateLimiter.countPacket(isDataPacket(type));
       if (isFirstPacket) {
         receiveConnect(type, data, packetBytes);
       } else if (isSuspended && !(isEstablished() && ClientSession.isUnordered(type))) {
@@ -244,6 +254,13 @@ final class ClientConnection implements ConnectionHandler {
       }
       data.position(data.position() + packetBytes);
     }
+  }
+
+  private static boolean isDataPacket(PacketType type) {
+    return switch (type) {
+      case PUBLISH, PUBACK, PUBREC, PUBREL, PUBCOMP -> true;
+      default -> false;
+    };
   }
 
   private void receiveConnect(PacketType type, ByteBuffer data, int packetBytes) {

@@ -2,6 +2,7 @@ package io.onelog.mqtt;
 
 import io.onelog.core.Environment;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.core.net.RateLimiter;
 import io.onelog.mqtt.codec.ConnectDecoder;
 import io.onelog.mqtt.codec.ControlDecoder;
 import io.onelog.mqtt.codec.PacketEncoder;
@@ -29,6 +30,7 @@ final class GatewayContext {
   final DeferredPackets.Budget deferralBudget;
   final CapacityWaiters capacityWaiters;
   final PauseDetector pauseDetector;
+  final RateLimiter.Shared rateLimiting;
 
   /** Receives the outcomes of QoS 0 publishes, for which no connection waits. */
   final PublishListener unacknowledgedListener;
@@ -54,6 +56,8 @@ final class GatewayContext {
     deferralBudget = new DeferredPackets.Budget(config.capacity());
     capacityWaiters = new CapacityWaiters(publishClient);
     pauseDetector = new PauseDetector(loop, config.timeouts(), onPause);
+    rateLimiting =
+        new RateLimiter.Shared(loop, config.client().rate(), metrics.throttledConnections);
     admission = new ConnectAdmission(loop, config.capacity(), pauseDetector);
     unacknowledgedListener =
         (token, outcome) -> {

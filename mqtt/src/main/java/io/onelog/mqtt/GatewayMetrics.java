@@ -13,6 +13,7 @@ final class GatewayMetrics {
 
   final Counter acceptedConnections;
   final Counter establishedConnections;
+  final Counter throttledConnections;
   final Counter receivedPublishes;
   final Counter refusedPublishes;
   final Counter sentPublishes;
@@ -29,6 +30,7 @@ final class GatewayMetrics {
     this.registry = registry;
     acceptedConnections = registry.counter(PREFIX + "connections.accepted");
     establishedConnections = registry.counter(PREFIX + "connections.established");
+    throttledConnections = registry.counter(PREFIX + "connections.throttled");
     receivedPublishes = registry.counter(PREFIX + "publishes.received");
     refusedPublishes = registry.counter(PREFIX + "publishes.refused");
     sentPublishes = registry.counter(PREFIX + "publishes.sent");

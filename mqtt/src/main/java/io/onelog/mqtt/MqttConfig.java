@@ -1,5 +1,6 @@
 package io.onelog.mqtt;
 
+import io.onelog.core.net.RateLimit;
 import java.time.Duration;
 import java.util.List;
 
@@ -26,6 +27,8 @@ public record MqttConfig(
    *     earlier connection and can then never resume its session. Raise it if no client does that;
    *     see journal/12-fault-audit.md.
    * @param maxKeepAliveSeconds replaces an MQTT 5 client's keep-alive if that is longer or 0
+   * @param rate the packet rates of a connection, where PUBLISH and its acknowledgments count as
+   *     data
    */
   public record ClientLimits(
       int maxPacketBytes,
@@ -35,9 +38,11 @@ public record MqttConfig(
       int maxTopicLevels,
       int receiveMaximum,
       int topicAliasMaximum,
-      int maxKeepAliveSeconds) {
+      int maxKeepAliveSeconds,
+      RateLimit rate) {
     public static final ClientLimits DEFAULT =
-        new ClientLimits((1 << 20) + (64 << 10), 128 << 10, 256, 4096, 64, 1024, 0, 1800);
+        new ClientLimits(
+            (1 << 20) + (64 << 10), 128 << 10, 256, 4096, 64, 1024, 0, 1800, RateLimit.DEFAULT);
 
     public ClientLimits {
       requireRange("receiveMaximum", receiveMaximum, 1, MAX_UNSIGNED_SHORT);

@@ -7,6 +7,7 @@ import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
+import io.onelog.core.net.RateLimit;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.mqtt.codec.NettyCodec;
@@ -23,7 +24,8 @@ final class GatewayFixture {
   static final int MAX_CONNECTIONS = 6;
   static final MqttConfig CONFIG =
       new MqttConfig(
-          new MqttConfig.ClientLimits(2000, 500, 20, 40, 5, RECEIVE_MAXIMUM, 2, 600),
+          new MqttConfig.ClientLimits(
+              2000, 500, 20, 40, 5, RECEIVE_MAXIMUM, 2, 600, RateLimit.DEFAULT),
           new MqttConfig.Capacity(MAX_CONNECTIONS, 2, 2, 2000, 3000, 10_000, 10_000_000),
           MqttConfig.Timeouts.DEFAULT,
           new MqttConfig.Features(false, false, List.of("forbidden")));

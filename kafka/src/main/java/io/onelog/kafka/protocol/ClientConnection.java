@@ -2,8 +2,8 @@ package io.onelog.kafka.protocol;
 
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.RateLimiter;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -28,11 +28,11 @@ final class ClientConnection implements ConnectionHandler {
   private static final int API_VERSION_OFFSET = 2;
   private static final int CORRELATION_ID_OFFSET = 4;
   private static final int MIN_REQUEST_BYTES = 8;
-  private static final long RATE_WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final ConnectionAcceptor acceptor;
   private final Connection socket;
   private final ConnectionLimits limits;
+  private final RateLimiter rateLimiter;
   private final ClientState clientState = new ClientState();
   private final Deque<Request> startedRequests = new ArrayDeque<>();
   private long lastActivityNanos;
@@ -41,9 +41,6 @@ final class ClientConnection implements ConnectionHandler {
   private long requestBytes;
   private long pipelinedFrameBytes;
   private long chargedBytes;
-  private long rateWindowEndNanos;
-  private int rateWindowRequestCount;
-  private boolean throttled;
   private boolean paused;
   private boolean nextIsProduce;
   private boolean closed;
@@ -53,6 +50,8 @@ final class ClientConnection implements ConnectionHandler {
     this.socket = socket;
     this.limits = limits;
     this.lastActivityNanos = acceptor.getMonotonicNanos();
+    this.rateLimiter =
+        new RateLimiter(acceptor.getRateLimiting(), lastActivityNanos, this::resumeIfPossible);
   }
 
   @Override
@@ -172,23 +171,6 @@ final class ClientConnection implements ConnectionHandler {
     acceptor.checkMemory();
   }
 
-  private void countRequest() {
-    long nowNanos = acceptor.getMonotonicNanos();
-    if (nowNanos >= rateWindowEndNanos) {
-      rateWindowEndNanos = nowNanos + RATE_WINDOW_NANOS;
-      rateWindowRequestCount = 0;
-    }
-    if (++rateWindowRequestCount >= limits.maxRequestsPerSecond()) {
-      throttled = true;
-      acceptor.throttleConnection(
-          rateWindowEndNanos - nowNanos,
-          () -> {
-            throttled = false;
-            resumeIfPossible();
-          });
-    }
-  }
-
   private void abandonRequests() {
     closed = true;
     measureMemory();
@@ -198,7 +180,7 @@ final class ClientConnection implements ConnectionHandler {
   }
 
   private boolean canStartNextRequest() {
-    if (throttled || socket.getQueuedBytes() > limits.maxQueuedResponseBytes()) {
+    if (rateLimiter.checkThrottled() || socket.getQueuedBytes() > limits.maxQueuedResponseBytes()) {
       return false;
     }
     return startedRequests.isEmpty()
@@ -218,9 +200,7 @@ final class ClientConnection implements ConnectionHandler {
   private void startRequest(ByteBuffer frame) {
     short apiId = frame.getShort(0);
     short version = frame.getShort(API_VERSION_OFFSET);
-    if (apiId != ApiKeys.PRODUCE.id && apiId != ApiKeys.FETCH.id) {
-      countRequest();
-    }
+    rateLimiter.countPacket(apiId == ApiKeys.PRODUCE.id || apiId == ApiKeys.FETCH.id);
     ApiRegistry.Api<?> api = acceptor.getRegistry().findApi(apiId);
     if (api == null || !api.supportsVersion(version)) {
       refuseUnsupported(apiId, version, frame.getInt(CORRELATION_ID_OFFSET));

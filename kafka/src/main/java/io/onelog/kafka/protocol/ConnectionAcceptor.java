@@ -5,6 +5,7 @@ import io.onelog.core.Environment;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.RateLimiter;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -28,6 +29,7 @@ public final class ConnectionAcceptor {
   private final Map<ApiKeys, Counter> requestCounters = new EnumMap<>(ApiKeys.class);
   private final Cancellable idleTimer;
   private final MemoryBudget memory;
+  private final RateLimiter.Shared rateLimiting;
   private long earliestLogNanos;
   private boolean memoryCheckQueued;
 
@@ -36,6 +38,11 @@ public final class ConnectionAcceptor {
     this.environment = environment;
     this.limits = limits;
     this.registry = registry;
+    this.rateLimiting =
+        new RateLimiter.Shared(
+            environment.loop(),
+            limits.rate(),
+            environment.metrics().counter("onelog.kafka.connections.throttled"));
     environment.metrics().gauge("onelog.kafka.connections", connections, Set::size);
     this.memory = new MemoryBudget(limits.maxMemoryBytes(), connections);
     environment
@@ -87,10 +94,8 @@ public final class ConnectionAcceptor {
     }
   }
 
-  /** Runs {@code action} after {@code delayNanos}, and counts the delay. */
-  void throttleConnection(long delayNanos, Runnable action) {
-    environment.metrics().counter("onelog.kafka.connections.throttled").increment();
-    environment.loop().schedule(Duration.ofNanos(delayNanos), action);
+  RateLimiter.Shared getRateLimiting() {
+    return rateLimiting;
   }
 
   long getMonotonicNanos() {

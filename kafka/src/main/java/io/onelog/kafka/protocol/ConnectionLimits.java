@@ -1,5 +1,6 @@
 package io.onelog.kafka.protocol;
 
+import io.onelog.core.net.RateLimit;
 import java.time.Duration;
 
 /**
@@ -13,7 +14,7 @@ import java.time.Duration;
  * @param maxPipelinedProduces the number of Produce requests in progress on a connection
  * @param maxQueuedResponseBytes the unsent bytes above which a connection starts no request
  * @param maxMemoryBytes the received bytes, decoded requests and unsent bytes of all connections
- * @param maxRequestsPerSecond the rate of requests other than Produce and Fetch on a connection
+ * @param rate the request rates of a connection, where Produce and Fetch count as data
  * @param idleTimeout how long a connection may go without starting or completing a request
  */
 public record ConnectionLimits(
@@ -23,9 +24,16 @@ public record ConnectionLimits(
     int maxPipelinedProduces,
     int maxQueuedResponseBytes,
     long maxMemoryBytes,
-    int maxRequestsPerSecond,
+    RateLimit rate,
     Duration idleTimeout) {
   public static final ConnectionLimits DEFAULT =
       new ConnectionLimits(
-          4_096, 16 << 20, 100_000, 256, 256 << 10, 128 << 20, 2_000, Duration.ofMinutes(10));
+          4_096,
+          16 << 20,
+          100_000,
+          256,
+          256 << 10,
+          128 << 20,
+          RateLimit.DEFAULT,
+          Duration.ofMinutes(10));
 }

@@ -16,6 +16,7 @@ import static io.onelog.kafka.testing.Requests.getValues;
 import static io.onelog.kafka.testing.Requests.listOffset;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.net.RateLimit;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.WireClient;
 import java.nio.ByteBuffer;
@@ -40,7 +41,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ClientConnectionTest {
   private static final ConnectionLimits LIMITS =
-      new ConnectionLimits(4, 64 << 10, 1_000, 4, 1 << 10, 120 << 10, 100, Duration.ofMinutes(1));
+      new ConnectionLimits(
+          4,
+          64 << 10,
+          1_000,
+          4,
+          1 << 10,
+          120 << 10,
+          new RateLimit(1_000, 100),
+          Duration.ofMinutes(1));
 
   private final KafkaCluster cluster = new KafkaCluster(LIMITS);
   private final WireClient client = cluster.connect(0);
@@ -192,12 +201,12 @@ class ClientConnectionTest {
   @Test
   void shouldDelayRequestsAboveTheRateLimit() {
     List<WireClient.Call<MetadataResponseData>> calls = new ArrayList<>();
-    for (int count = 0; count < 3 * LIMITS.maxRequestsPerSecond(); count++) {
+    for (int count = 0; count < 3 * LIMITS.rate().controlPerSecond(); count++) {
       calls.add(client.send(createMetadata(TOPIC), 12));
     }
     cluster.runFor(Duration.ofMillis(900));
 
-    assertThat(calls).filteredOn(WireClient.Call::isDone).hasSize(LIMITS.maxRequestsPerSecond());
+    assertThat(calls).filteredOn(WireClient.Call::isDone).hasSize(LIMITS.rate().controlPerSecond());
     assertThat(calls.getLast().awaitResponse().topics()).hasSize(1);
   }
 

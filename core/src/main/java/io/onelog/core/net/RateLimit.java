@@ -1,0 +1,19 @@
+package io.onelog.core.net;
+
+/**
+ * The rates at which one connection may send packets or requests.
+ *
+ * @param dataPerSecond the rate of those that carry, fetch or acknowledge messages
+ * @param controlPerSecond the rate of all others
+ */
+public record RateLimit(int dataPerSecond, int controlPerSecond) {
+  public static final RateLimit DEFAULT = new RateLimit(500_000, 2_000);
+
+  public RateLimit {
+    if (dataPerSecond < 1 || controlPerSecond < 1) {
+      throw new IllegalArgumentException(
+          "dataPerSecond=%d and controlPerSecond=%d must be positive"
+              .formatted(dataPerSecond, controlPerSecond));
+    }
+  }
+}

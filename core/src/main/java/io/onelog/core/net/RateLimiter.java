@@ -1,0 +1,74 @@
+package io.onelog.core.net;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.loop.EventLoop;
+import java.time.Duration;
+
+/**
+ * Tells a connection when to stop reading, so that it stays within a {@link RateLimit}.
+ *
+ * <p>A window ends when one second's allowance is used, and only then is the clock read. If that
+ * took less time than the rate allows, the connection is throttled for the difference. A caller may
+ * count a whole socket read before it checks, since an excess lengthens the delay. After an idle
+ * period, a burst can use two allowances.
+ */
+public final class RateLimiter {
+  private static final double NANOS_PER_SECOND = 1e9;
+
+  /** What the limiters of one loop share. {@code throttleCounter} counts the delays. */
+  public record Shared(EventLoop loop, RateLimit limit, Counter throttleCounter) {}
+
+  private final Shared shared;
+  private final Runnable onResume;
+  private long windowStartNanos;
+  private int dataCount;
+  private int controlCount;
+  private boolean isThrottled;
+
+  /** {@code onResume} runs at the end of each delay, even if the connection has been closed. */
+  public RateLimiter(Shared shared, long nowNanos, Runnable onResume) {
+    this.shared = shared;
+    this.windowStartNanos = nowNanos;
+    this.onResume = onResume;
+  }
+
+  public void countPacket(boolean isData) {
+    if (isData) {
+      dataCount++;
+    } else {
+      controlCount++;
+    }
+  }
+
+  /** Returns whether the connection must not read, and starts a delay if one is due. */
+  public boolean checkThrottled() {
+    RateLimit limit = shared.limit();
+    if (!isThrottled
+        && (dataCount >= limit.dataPerSecond() || controlCount >= limit.controlPerSecond())) {
+      endWindow(limit);
+    }
+    return isThrottled;
+  }
+
+  private void endWindow(RateLimit limit) {
+    double windowSeconds =
+        Math.max(
+            (double) dataCount / limit.dataPerSecond(),
+            (double) controlCount / limit.controlPerSecond());
+    long nowNanos = shared.loop().getMonotonicNanos();
+    windowStartNanos =
+        Math.max(nowNanos, windowStartNanos + (long) (windowSeconds * NANOS_PER_SECOND));
+    dataCount = 0;
+    controlCount = 0;
+    if (windowStartNanos > nowNanos) {
+      isThrottled = true;
+      shared.throttleCounter().increment();
+      shared.loop().schedule(Duration.ofNanos(windowStartNanos - nowNanos), this::endDelay);
+    }
+  }
+
+  private void endDelay() {
+    isThrottled = false;
+    onResume.run();
+  }
+}

@@ -1,0 +1,77 @@
+package io.onelog.mqtt;
+
+import static io.onelog.mqtt.GatewayFixture.CONFIG;
+import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.net.RateLimit;
+import io.onelog.mqtt.codec.NettyCodec;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RateLimitTest {
+  private static final String PINGREQ = "c000";
+  private static final RateLimit RATE = new RateLimit(100, 10);
+
+  private final GatewayFixture fixture =
+      new GatewayFixture(
+          new MqttConfig(
+              new MqttConfig.ClientLimits(2000, 500, 20, 40, 5, 4, 2, 600, RATE),
+              CONFIG.capacity(),
+              CONFIG.timeouts(),
+              CONFIG.features()));
+
+  @Test
+  void shouldPauseInProportionToTheExcessWithoutKeepAliveTimeout() {
+    TestClient client =
+        fixture.connect(MQTT_5, NettyCodec.createConnect(MQTT_5, "d42").keepAlive(2).build());
+    int pingCount = 5 * RATE.controlPerSecond();
+    client.sendHex(PINGREQ.repeat(pingCount));
+    // The network may split the write, and the gateway handles all of its first read.
+    int answeredCount = client.takeEvents().size();
+    assertThat(answeredCount).isGreaterThan(3 * RATE.controlPerSecond());
+
+    client.sendHex(PINGREQ);
+    TestClient otherClient = fixture.connect(MQTT_5);
+    otherClient.sendHex(PINGREQ);
+    assertThat(otherClient.takeEvents()).containsExactly("PINGRESP");
+    fixture.simulator.runFor(
+        Duration.ofSeconds(answeredCount).dividedBy(RATE.controlPerSecond()).minusSeconds(1));
+    assertThat(client.takeEvents()).isEmpty();
+
+    fixture.advanceSeconds(1);
+    assertThat(client.packets).hasSizeGreaterThan(1 + answeredCount);
+
+    fixture.advanceSeconds(2);
+    assertThat(client.takeEvents()).hasSize(pingCount + 1 - answeredCount).containsOnly("PINGRESP");
+    assertThat(fixture.getCount("connections.throttled")).isPositive();
+  }
+
+  @Test
+  void shouldDelayPublishesAndLoseNone() {
+    TestClient client = fixture.connect(MQTT_5);
+    List<String> topics = IntStream.range(0, 500).mapToObj(index -> "a/" + index).toList();
+    for (String topic : topics) {
+      client.socket.write(client.codec.encode(TestClient.createPublish(topic, 0, 0).build()));
+    }
+    fixture.settleNetwork();
+    assertThat(fixture.publisher.writes)
+        .hasSizeBetween(RATE.dataPerSecond(), 2 * RATE.dataPerSecond());
+
+    fixture.advanceSeconds(6);
+    assertThat(fixture.publisher.getTopics()).isEqualTo(topics);
+  }
+
+  @Test
+  void shouldNotThrottleBelowTheRate() {
+    TestClient client = fixture.connect(MQTT_5);
+    for (int second = 0; second < 10; second++) {
+      fixture.advanceSeconds(1);
+      client.sendHex(PINGREQ.repeat(RATE.controlPerSecond() - 1));
+    }
+
+    assertThat(fixture.getCount("connections.throttled")).isZero();
+  }
+}
