@@ -61,6 +61,17 @@ A will is now the only QoS 2 message of a session of its own, written by the ses
 writer. That fixes the repetition and the late copy with no new state in stream shards, for two more
 small operations per will.
 
+## Review for lost and duplicated messages
+
+A separate reading of these three features found two faults that the random tests had missed. Each now has
+a test that failed before its fix.
+
+- A retained scan ran before the session's backlog. A device that reconnected with a long backlog and
+  repeated its SUBSCRIBE got the latest value and then older ones. The backlog now goes first.
+- Any answer from a group ended a disconnected member's reports, even the answer to an earlier report.
+  If the group's leader then failed with a lease logged but unsent, that message waited until the
+  member came back. Answers now name their report.
+
 ## Gateway memory
 
 The plan was a bound on output. Writing the small-heap test showed that input is worse: every

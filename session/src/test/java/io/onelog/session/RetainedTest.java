@@ -115,6 +115,25 @@ class RetainedTest {
     assertThat(device.payloads).hasSize(5).endsWith("live");
   }
 
+  @Test
+  void shouldDeliverBacklogBeforeRetainedMessageOfRepeatedSubscribe() {
+    cluster = new SessionCluster(1, SessionCluster.TINY_CONFIG);
+    device = new Device(cluster, "d1").connect(0).subscribe("t", 1);
+    device.disconnect();
+    IntStream.range(0, 50).forEach(version -> cluster.publishRetained("t", 1, "" + version));
+    cluster.settle();
+
+    device.acknowledging = false;
+    device.connect(0).subscribe("t", 1);
+    device.acknowledging = true;
+    List.copyOf(device.deliveries)
+        .forEach(delivery -> device.handle.acknowledge(delivery.packetId()));
+    cluster.runForSeconds(2);
+
+    assertThat(device.payloads.stream().map(Integer::valueOf).toList()).hasSize(51).isSorted();
+    assertThat(device.deliveries.getLast().retain()).isTrue();
+  }
+
   /**
    * Each topic's values must arrive once each, in order, without a gap, and end with the latest.
    */

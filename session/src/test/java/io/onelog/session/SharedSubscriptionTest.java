@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
 import io.onelog.session.testing.Device;
+import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -147,6 +149,38 @@ class SharedSubscriptionTest {
 
     assertThat(existed).containsExactly(true, false);
     assertThat(member.payloads).containsExactly("job1");
+  }
+
+  /**
+   * The answer to a heartbeat crosses the report of the disconnect. The group's leader then fails
+   * with a lease that it has logged but not sent.
+   */
+  @Test
+  void shouldReclaimUnsentLeaseOfDisconnectedMemberAtEveryHeartbeatPhase() {
+    for (int phaseMs = 0; phaseMs < 1200; phaseMs += 40) {
+      cluster = new SessionCluster();
+      published.clear();
+      InMemoryShard groupShard = cluster.getSessionShard(SharedFilter.getGroupId(FILTER));
+      String remoteClientId =
+          Stream.of("a", "b", "c", "d", "e")
+              .filter(id -> cluster.getSessionShard(id).getLeaderId() != groupShard.getLeaderId())
+              .findFirst()
+              .orElseThrow();
+      Device lost = joinGroup(remoteClientId, 1);
+      cluster.getSimulator().getNetwork().setDelay(Duration.ofMillis(50), Duration.ofMillis(51));
+      cluster.getSimulator().runFor(Duration.ofMillis(1000 + phaseMs));
+
+      groupShard.setCommitsHeld(true);
+      publishJob();
+      lost.dropConnection();
+      cluster.settle();
+      cluster.failOver(groupShard, groupShard.getUncommittedCount());
+      groupShard.setCommitsHeld(false);
+      Device survivor = joinGroup("survivor", 1);
+      cluster.runForSeconds(5);
+
+      assertThat(survivor.payloads).as("phaseMs=%d", phaseMs).isEqualTo(published);
+    }
   }
 
   @ParameterizedTest

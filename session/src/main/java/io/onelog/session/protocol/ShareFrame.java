@@ -18,6 +18,7 @@ public record ShareFrame(List<Report> reports) implements Message {
    * that is neither held nor returned is finished.
    *
    * @param leaderEpoch of the member's shard; a deposed leader's report must not join again
+   * @param number rises with each report of the member, also across leader epochs
    * @param maxLease the highest lease number that the member has room for
    * @param leaving whether the member holds nothing and will accept nothing
    */
@@ -25,6 +26,7 @@ public record ShareFrame(List<Report> reports) implements Message {
       String sharedFilter,
       long memberId,
       int leaderEpoch,
+      long number,
       long acceptedLease,
       List<Long> heldLeases,
       List<Long> returnedLeases,
@@ -37,11 +39,17 @@ public record ShareFrame(List<Report> reports) implements Message {
   /**
    * A group's answer, which it also sends unasked when it has new leases.
    *
+   * @param reportNumber the number of the latest report that the group has handled
    * @param leases all that the member has not reported as accepted, in ascending order
    * @param returnedLeases the returns that the member may now forget
    * @param left whether the group has removed the member
    */
-  public record Grant(long memberId, List<Lease> leases, List<Long> returnedLeases, boolean left) {}
+  public record Grant(
+      long memberId,
+      long reportNumber,
+      List<Lease> leases,
+      List<Long> returnedLeases,
+      boolean left) {}
 
   /** The grants that became ready together. */
   @TypeId(417)

@@ -95,7 +95,7 @@ final class BacklogReader<T extends InboxOwner> {
       scheduleRefill(owner);
       return;
     }
-    if (!cursor.retainedScans().isEmpty()) {
+    if (cursor.offset() >= cursor.getNextScanOffset()) {
       readRetained(owner, source, cursor.retainedScans().getFirst(), freeCount / maxReadCount);
     } else if (cursor.offset() >= cursors.getPosition(source)) {
       appendRefill(session, source, List.of(), cursor.offset());
@@ -125,7 +125,6 @@ final class BacklogReader<T extends InboxOwner> {
               // A subscription added meanwhile may name keys that the read did not ask for.
               if (current != null
                   && current.offset() == chunk.fromOffset()
-                  && current.retainedScans().isEmpty()
                   && subscriptions.equals(session.getSubscriptions())) {
                 appendChunk(owner, current, chunk);
               }
@@ -196,7 +195,9 @@ final class BacklogReader<T extends InboxOwner> {
   private void appendChunk(T owner, BacklogCursor cursor, Chunk chunk) {
     Session session = owner.session;
     ShardId source = cursor.source();
-    long nextOffset = Math.min(chunk.nextOffset(), cursors.getPosition(source));
+    long nextOffset =
+        Math.min(
+            Math.min(chunk.nextOffset(), cursors.getPosition(source)), cursor.getNextScanOffset());
     long firstSequence = session.getInbox().getEndSequence();
     int freeCount = policy.getFreeCount(session);
     List<InboxEntry> entries = new ArrayList<>();

@@ -270,7 +270,8 @@ final class ShareGroups {
   private void sendGrant(Reporter reporter, List<ShareFrame.Lease> leases) {
     ShareFrame.Report report = reporter.report();
     ShareFrame.Grant grant =
-        new ShareFrame.Grant(report.memberId(), leases, report.returnedLeases(), report.leaving());
+        new ShareFrame.Grant(
+            report.memberId(), report.number(), leases, report.returnedLeases(), report.leaving());
     log.runAfterCommit(() -> context.shareTransport().sendGrant(reporter.peer(), grant));
   }
 

@@ -32,6 +32,8 @@ final class ShareMembers {
   /** The most leases that one member holds, and so the most that a stalled member delays. */
   private static final int MAX_HELD_LEASES = 256;
 
+  private static final int REPORT_COUNTER_BITS = 40;
+
   private final ShardContext context;
   private final ShardState state;
   private final OperationLog log;
@@ -42,12 +44,16 @@ final class ShareMembers {
   private final CoalescingTimer reportTimer;
   private final SortedSet<Long> dueMemberIds = new TreeSet<>();
 
-  /** The members that have had no answer since their last report. */
-  private final SortedSet<Long> unansweredMemberIds = new TreeSet<>();
+  /**
+   * By member id, the number of the report that the group has yet to answer. The answer to an
+   * earlier report does not show that the group has stopped granting to a disconnected member.
+   */
+  private final Map<Long, Long> unansweredReportNumbers = new HashMap<>();
 
   /** By member id, the SUBACK that waits until the group knows the member. */
   private final Map<Long, Runnable> joinWaiters = new HashMap<>();
 
+  private long nextReportNumber;
   private long nextHeartbeatNanos;
   private boolean closed;
 
@@ -66,13 +72,15 @@ final class ShareMembers {
     this.policy = policy;
     this.onEntriesAdded = onEntriesAdded;
     this.leaderEpoch = leaderEpoch;
+    nextReportNumber = (long) leaderEpoch << REPORT_COUNTER_BITS;
     reportTimer =
         new CoalescingTimer(
             context.loop(), context.config().timeouts().batchInterval(), this::sendReports);
     state
         .getShares()
         .getMemberships()
-        .forEach(membership -> unansweredMemberIds.add(membership.getMemberId()));
+        .forEach(
+            membership -> unansweredReportNumbers.put(membership.getMemberId(), nextReportNumber));
   }
 
   /**
@@ -127,7 +135,7 @@ final class ShareMembers {
     }
     Runnable joinWaiter = joinWaiters.remove(memberId);
     if (grant.left()) {
-      unansweredMemberIds.remove(memberId);
+      unansweredReportNumbers.remove(memberId);
       appendChange(new ShareChange.RemoveMembership(memberId));
       return;
     }
@@ -139,8 +147,9 @@ final class ShareMembers {
     }
     // Once a member may have reported that it leaves, the group takes its open leases back.
     if (membership.isSubscribed() || !listHeldLeases(membership).isEmpty()) {
-      if (membership.getReturnedLeases().isEmpty()) {
-        unansweredMemberIds.remove(memberId);
+      if (membership.getReturnedLeases().isEmpty()
+          && grant.reportNumber() >= unansweredReportNumbers.getOrDefault(memberId, 0L)) {
+        unansweredReportNumbers.remove(memberId);
       }
       acceptLeases(
           membership,
@@ -159,7 +168,7 @@ final class ShareMembers {
     if (nowNanos >= nextHeartbeatNanos) {
       nextHeartbeatNanos = nowNanos + context.config().timeouts().heartbeatInterval().toNanos();
       for (Membership membership : state.getShares().getMemberships()) {
-        if (unansweredMemberIds.contains(membership.getMemberId())
+        if (unansweredReportNumbers.containsKey(membership.getMemberId())
             || findAttachment(membership) != null) {
           requestReport(membership.getMemberId());
         }
@@ -189,7 +198,7 @@ final class ShareMembers {
 
   private void requestReport(long memberId) {
     dueMemberIds.add(memberId);
-    unansweredMemberIds.add(memberId);
+    unansweredReportNumbers.put(memberId, nextReportNumber);
     reportTimer.request();
   }
 
@@ -204,6 +213,7 @@ final class ShareMembers {
             .map(this::createReport)
             .toList();
     dueMemberIds.clear();
+    nextReportNumber++;
     log.runAfterCommit(() -> reports.forEach(context.shareTransport()::sendReport));
   }
 
@@ -220,6 +230,7 @@ final class ShareMembers {
         membership.getSubscription().filter(),
         membership.getMemberId(),
         leaderEpoch,
+        nextReportNumber,
         membership.getAcceptedLease(),
         held,
         membership.getReturnedLeases(),

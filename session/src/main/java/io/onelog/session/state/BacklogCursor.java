@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param offset the first record that has not been matched against the session's subscriptions
  * @param startOffsets by filter, the first offset of each subscription that was added meanwhile
- * @param retainedScans what precedes the record at {@code offset}, in order
+ * @param retainedScans in order; each runs once {@code offset} has reached its end offset
  */
 public record BacklogCursor(
     ShardId source, long offset, Map<String, Long> startOffsets, List<RetainedScan> retainedScans) {
@@ -25,6 +25,14 @@ public record BacklogCursor(
   /** Returns whether the subscription to {@code filter} had started at {@code recordOffset}. */
   public boolean hasStarted(String filter, long recordOffset) {
     return recordOffset >= startOffsets.getOrDefault(filter, 0L);
+  }
+
+  /**
+   * Returns the offset before whose record the next scan runs, or {@link Long#MAX_VALUE}. The
+   * backlog below it goes first, since it may hold older messages of the scanned topics.
+   */
+  public long getNextScanOffset() {
+    return retainedScans.isEmpty() ? Long.MAX_VALUE : retainedScans.getFirst().endOffset();
   }
 
   BacklogCursor withOffset(long newOffset) {
