@@ -1,16 +1,18 @@
 """The confluent-kafka-python client of KafkaLibrariesIT, which describes the arguments."""
 
+from __future__ import annotations
+
 import sys
 
-from confluent_kafka import Consumer, KafkaException, Producer
+from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Producer
 
 
-def check_delivery(error, _message):
+def check_delivery(error: KafkaError | None, _message: Message) -> None:
     if error is not None:
         raise KafkaException(error)
 
 
-def produce_lines(brokers, topic):
+def produce_lines(brokers: str, topic: str) -> None:
     producer = Producer({"bootstrap.servers": brokers, "enable.idempotence": True})
     for line in sys.stdin:
         producer.produce(topic, key=line.strip(), value=line.strip(), on_delivery=check_delivery)
@@ -18,7 +20,7 @@ def produce_lines(brokers, topic):
     producer.flush()
 
 
-def consume_lines(brokers, topic):
+def consume_lines(brokers: str, topic: str) -> None:
     consumer = Consumer(
         {"bootstrap.servers": brokers, "group.id": topic, "auto.offset.reset": "earliest"}
     )

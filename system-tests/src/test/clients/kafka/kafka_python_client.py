@@ -5,7 +5,7 @@ import sys
 from kafka import KafkaConsumer, KafkaProducer
 
 
-def produce_lines(brokers, topic):
+def produce_lines(brokers: str, topic: str) -> None:
     producer = KafkaProducer(bootstrap_servers=brokers.split(","), acks="all", retries=1000)
     values = (line.strip().encode() for line in sys.stdin)
     results = [producer.send(topic, key=value, value=value) for value in values]
@@ -13,7 +13,7 @@ def produce_lines(brokers, topic):
         result.get()
 
 
-def consume_lines(brokers, topic):
+def consume_lines(brokers: str, topic: str) -> None:
     consumer = KafkaConsumer(
         topic, bootstrap_servers=brokers.split(","), group_id=topic, auto_offset_reset="earliest"
     )

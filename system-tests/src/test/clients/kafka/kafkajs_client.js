@@ -23,7 +23,7 @@ async function consumeLines() {
   const consumer = kafka.consumer({ groupId: topic, maxWaitTimeInMs: 500 });
   await consumer.connect();
   await consumer.subscribe({ topic, fromBeginning: true });
-  await consumer.run({ eachMessage: async ({ message }) => console.log(message.value.toString()) });
+  await consumer.run({ eachMessage: async ({ message }) => console.log(String(message.value)) });
 }
 
-({ produce: produceLines, consume: consumeLines })[mode]();
+(mode === "produce" ? produceLines : consumeLines)();

@@ -4,9 +4,15 @@
 "use strict";
 const mqtt = require("mqtt");
 
+/**
+ * @param {string} url
+ * @param {4 | 5} protocolVersion
+ * @param {string} clientId
+ */
 async function echoCommands(url, protocolVersion, clientId) {
   const properties = { sessionExpiryInterval: 3600, topicAliasMaximum: 4 };
   const client = await mqtt.connectAsync(url, { protocolVersion, clientId, clean: false, properties });
+  /** @param {string | Buffer} payload */
   const publishReading = (payload) => client.publishAsync(`devices/${clientId}/readings`, payload, { qos: 2 });
   const failOnClose = () => process.exit(1);
   client.on("close", failOnClose);
@@ -21,4 +27,4 @@ async function echoCommands(url, protocolVersion, clientId) {
   await publishReading("ready");
 }
 
-echoCommands(process.argv[2], Number(process.argv[3]), process.argv[4]);
+echoCommands(process.argv[2], process.argv[3] === "5" ? 5 : 4, process.argv[4]);
