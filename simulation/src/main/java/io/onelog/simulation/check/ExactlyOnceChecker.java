@@ -48,7 +48,9 @@ final class ExactlyOnceChecker extends Checker {
       Map<TopicPartition, Long> deliveredOffsets = findLastDeliveredOffsets(subscription);
       for (Message message : history.getMessages()) {
         if (isSkipped(subscription, message, deliveredOffsets)) {
-          return subscription + " has not received " + message;
+          // The count shows progress: a returned shared message waits behind the whole backlog.
+          return "%s has received messageCount=%d, but not %s"
+              .formatted(subscription, subscription.getDeliveryCounts().size(), message);
         }
       }
     }
