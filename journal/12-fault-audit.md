@@ -53,7 +53,42 @@ Each was diagnosed from the history before the test was changed. No rule or time
 | A joining consumer waited for minutes after a power loss | Inferred from the timing: its JoinGroup was pending on the node that lost power, and times out only after `max.poll.interval.ms` | 12 s for that group |
 | `kcat` did not finish during an outage | The sole survivor's segments had been corrupted earlier and not read since. It served nothing beyond the damage. | The corrupted node is never the survivor |
 
-The last one is also a weakness of the product: without a scrubber, a follower's damage lasts until it is needed.
+## An independent review of the test changes
+
+Every change that followed a failure was read again by someone who had not written it, against the promises.
+
+| Change | Verdict |
+|---|---|
+| The proxy cuts a second CONNECT | As strict. Only a device's packet triggers it, and `InvalidInputTest` covers the broker's refusal. |
+| Paho's token is awaited for 1 s | As strict. The attempt goes on, and the 60 s limit on progress is unchanged. |
+| `metadata.recovery.strategy=none` | Accepted. The client asks for that rebalance, and only when no node is reachable. The other group keeps the default. P4 states it. |
+| `max.poll.interval.ms` of 12 s | Accepted. A node without power can send nothing. It hides a stall of 5 minutes at default settings, which P4 states. |
+| The corrupted node is never the survivor | **It hid a product fault**: an in-sync replica could not serve P5, long after the damage. Reverted, and a scrubber added. The test waits for one pass before the next fault. |
+| A failed final read reports only the stall | As strict. The run still fails. |
+| Simulator: the P5 phase avoids nodes with a flipped bit | Accepted. Until it is found, the bit is a third failed copy, and it may be in a snapshot or the write-ahead log. |
+| Simulator: a reset counts only if a later commit proves the membership | **Too weak**: any rebalance excused a wrong "out of range". It now fails at once unless retention is on and the group has sent a higher commit. No product fault was behind it. |
+| Simulator: timeouts measure the lack of progress | As strict for stalls. Each extension needs a finite backlog to shrink. |
+| Simulator: the load drops 5 s into a recovery | Accepted, and listed as not covered. Without it 47 of 600 seeds fail: 44 whose clients churn or scan without end, 2 that catch up in chunks of at most 1 KiB, one at a time, and 1 whose node is not ready while it pushes back. |
+| Simulator: the network drops an abandoned OffsetCommit | **It hides a real limit**, which the protocol gives no means to remove. P4 understated it: the late commit also wins while the newer one is being saved. Corrected. |
+| Simulator: a partition's owner counts for 4 s after its heartbeat | **Replaced**, because it depended on timing. An overlap is now a violation if the older owner reaches the newer one's epoch without being fenced. Granting a partition that is being revoked fails at seed 36. |
+| Two module tests gained a precondition when intervals changed | As strict. Their assertions are unchanged. |
+
+The review made one such change itself, which nobody else has checked. Seeds 1300 and 4788, of 6,000, timed out on a shared
+message that a disconnect had returned to the end of a long queue. In seed 1300 it arrived 2 s after the timeout. Other
+deliveries to the subscription now count as progress; a skipped message still fails once they end.
+
+### The scrubber
+
+It is one loop over the existing read and repair paths, at one read per tick. A thread in the store would be faster, but
+only replication can repair. Skipping damage while no peer answers was rejected, since a completed pass would then mean
+nothing. Passes take the shards in random order, which is simpler than storing a position.
+
+### Why recovery from an isolated node took up to 46 s
+
+Three of six isolations took 34 to 40 s. In the two whose history was read, the devices on the isolated gateway were held for
+the 30 s hold timeout, and then disconnected. Their reconnects, which the test's proxy may send to the same gateway, and
+the rejoin took another 7 to 9 s. A shorter timeout was rejected: the gateway cannot tell isolation from an outage, in which
+the whole fleet would reconnect sooner to no purpose. P6 states the limit.
 
 ## Does the power loss test fsync?
 
@@ -91,11 +126,7 @@ Leaving out the last row, the clean runs had 390 faults and about 3.9 million ac
 
 ## Open
 
-- Nothing scrubs cold segments.
-- Readiness does not show whether a node's controller voter is up to date, so the Ratis bugs were visible only at the
-  next fault.
+- Readiness now fails for a lagging voter, but also, for a moment, whenever a shard pushes back.
 - An abandoned commit is still accepted if it is the first on its connection.
-- With one node isolated but reachable by clients, it took up to 46 s until every client had made progress and the node
-  was in sync again.
 - Not exercised on real processes: retention, clock jumps, `fsync` errors, wills, shared subscriptions, retained
   messages and the newer consumer protocol.
