@@ -115,7 +115,22 @@ that other work kept at a load average of about 50 and 150. They show scaling, n
 
 A subscription's cost does not grow with the table. A wildcard visits the 48 shards one after another,
 which is the floor of about 60 ms. Publishing a million new retained topics is 3 to 5 times slower
-than publishing plain ones; this was not profiled. WebSocket, aliases and expiry were not timed.
+than publishing plain ones; this was not profiled, and predates the quota check on the leader.
+
+WebSocket, aliases and expiry were timed in turn with plain TCP, at a load average of about 30. One Python
+client publishes at QoS 1 and another receives at QoS 0; aliases are used in both directions, and the
+WebSocket mask is zero. Each cell has three rounds. A warm-up round before them took up to 10 ms, 1.5 s and 0.95 s.
+
+| | One message of 40 bytes, median of 100 | 100,000 of 40 bytes | 200 of 256 KiB |
+|---|---|---|---|
+| Plain TCP | 2.9, 2.2, 2.2 ms | 0.66, 0.82, 0.60 s | 0.21, 0.30, 0.14 s |
+| WebSocket | 2.9, 2.6, 2.4 ms | 0.80, 0.68, 0.60 s | 0.28, 0.33, 0.24 s |
+| Topic alias | 2.7, 2.5, 2.6 ms | 0.84, 0.69, 0.64 s | 0.18, 0.22, 0.29 s |
+| Message expiry | 2.3, 2.4, 2.9 ms | 0.70, 0.88, 0.73 s | 0.23, 0.22, 0.26 s |
+
+Most differences are within the spread between rounds. WebSocket was slower than TCP with large messages in
+every round, by 1.1 to 1.7 times, which includes the client's own copying. One connection published 110,000
+to 170,000 messages/s, and the rate limit never paused it.
 
 ## Test runs
 
@@ -124,4 +139,9 @@ than publishing plain ones; this was not profiled. WebSocket, aliases and expiry
 | Paho's 3.1.1 suite, three times | 10 of 10 each |
 | Paho's MQTT 5 suite, first | 26 of 27: a refused filter got 0x87, and the suite accepts only 0x80. Changed. |
 | Second and third | 25 and 27 of 27; docs/compatibility.md explains the two timing failures |
+| Both suites after the quota, the rate limit and the review | 10 of 10, and 25 of 27: the two tests that publish before SUBACK |
+| Those two alone | one of them failed in each of three runs. With the wait corrected, 1 of 20 executions failed, and its assertion was not captured. |
+| Behind HAProxy 2.6.12: PROXY 1, 2, and 2 with TLVs, each over TCP and WebSocket | messages delivered, client addresses logged; a direct connection without a header is closed |
+| 10,001 PINGREQ on one connection | all answered, in 5.0 s |
+| 400 retained messages of 1,000 bytes, three shards with a quota of 100,000 bytes | 240 accepted and later served, 160 refused with 0x97; kcat got "Policy violation", and a 3.1.1 client was closed |
 | Jazzer, 60 s each | gateway 871,000 inputs, WebSocket 134,000, PROXY 1,744,000; no finding |
