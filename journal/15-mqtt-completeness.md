@@ -140,7 +140,7 @@ to 170,000 messages/s, and the rate limit never paused it.
 | Paho's MQTT 5 suite, first | 26 of 27: a refused filter got 0x87, and the suite accepts only 0x80. Changed. |
 | Second and third | 25 and 27 of 27; docs/compatibility.md explains the two timing failures |
 | Both suites after the quota, the rate limit and the review | 10 of 10, and 25 of 27: the two tests that publish before SUBACK |
-| Those two alone | one of them failed in each of three runs. With the wait corrected, 1 of 20 executions failed, and its assertion was not captured. |
+| Those two alone | one of them failed in four of six runs. With the wait corrected, 1 of 26 executions failed, and its assertion was not captured. |
 | Behind HAProxy 2.6.12: PROXY 1, 2, and 2 with TLVs, each over TCP and WebSocket | messages delivered, client addresses logged; a direct connection without a header is closed |
 | 10,001 PINGREQ on one connection | all answered, in 5.0 s |
 | 400 retained messages of 1,000 bytes, three shards with a quota of 100,000 bytes | 240 accepted and later served, 160 refused with 0x97; kcat got "Policy violation", and a 3.1.1 client was closed |
