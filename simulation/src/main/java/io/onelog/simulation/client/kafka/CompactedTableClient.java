@@ -46,7 +46,7 @@ public final class CompactedTableClient implements Client {
   private long acknowledgedEndOffset;
   private boolean isCreated;
   private boolean isScanning;
-  private long scanStartNanos;
+  private long scanProgressNanos;
 
   public CompactedTableClient(ClientContext context) {
     this.context = context;
@@ -69,7 +69,7 @@ public final class CompactedTableClient implements Client {
     }
     if (!isScanning) {
       isScanning = true;
-      scanStartNanos = context.getNowNanos();
+      scanProgressNanos = context.getNowNanos();
       scanOffset = 0;
       scanEndOffset = acknowledgedEndOffset;
       unseenKeys.putAll(lastOffsetsByKey);
@@ -84,7 +84,7 @@ public final class CompactedTableClient implements Client {
 
   @Override
   public @Nullable String findPendingWork(long sinceNanos) {
-    return isScanning && scanStartNanos < sinceNanos ? "scans at offset=" + scanOffset : null;
+    return isScanning && scanProgressNanos < sinceNanos ? "scans at offset=" + scanOffset : null;
   }
 
   private void createTopic() {
@@ -209,7 +209,10 @@ public final class CompactedTableClient implements Client {
       if (record.offset() > scanOffset) {
         context.coverage().increment("kafka.compacted_gaps");
       }
-      scanOffset = Math.max(scanOffset, record.offset() + 1);
+      if (record.offset() >= scanOffset) {
+        scanOffset = record.offset() + 1;
+        scanProgressNanos = context.getNowNanos();
+      }
     }
     continueScan();
   }
