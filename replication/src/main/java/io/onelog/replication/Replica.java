@@ -34,6 +34,12 @@ public interface Replica extends RecordSource {
    */
   boolean isWritable();
 
+  /**
+   * Like {@link #isWritable}, but ignores the limit on uncommitted bytes, which a healthy leader
+   * reaches under load. It signals nothing.
+   */
+  boolean isAvailableForWrites();
+
   /** Returns the greatest leader epoch that this replica knows. */
   int getLeaderEpoch();
 

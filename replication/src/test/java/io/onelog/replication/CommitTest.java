@@ -104,6 +104,7 @@ class CommitTest {
 
     assertThat(leader.getEndOffset() * HashingStateMachine.RECORD_BYTES)
         .isLessThan(ReplicationConfig.SMALL.limits().uncommittedBytes());
+    assertThat(leader.isAvailableForWrites()).isTrue();
     cluster.runUntil(() -> stateMachine.getWritableSignalCount() > signalCount);
     assertThat(leader.isWritable()).isTrue();
   }

@@ -79,7 +79,7 @@ final class StorageRole {
         });
     return ledShards.stream()
         .map(replication::getReplica)
-        .allMatch(replica -> replica != null && replica.isWritable());
+        .allMatch(replica -> replica != null && replica.isAvailableForWrites());
   }
 
   void drain(Runnable onDone) {

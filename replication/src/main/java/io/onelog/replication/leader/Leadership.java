@@ -75,13 +75,16 @@ public final class Leadership {
   /** See {@link io.onelog.replication.Replica#isWritable}. */
   public boolean isWritable() {
     boolean isWritable =
-        ready
-            && uncommittedBytes < context.getLimits().uncommittedBytes()
-            && !succession.isHandingOver()
-            && inSyncSet.countInSyncFollowers() > 0
-            && context.getStore().isAcceptingWrites();
+        uncommittedBytes < context.getLimits().uncommittedBytes() && isAvailableForWrites();
     writeRefused |= !isWritable;
     return isWritable;
+  }
+
+  public boolean isAvailableForWrites() {
+    return ready
+        && !succession.isHandingOver()
+        && inSyncSet.countInSyncFollowers() > 0
+        && context.getStore().isAcceptingWrites();
   }
 
   public void requestFlush() {

@@ -109,6 +109,12 @@ final class ShardReplica implements Replica {
   }
 
   @Override
+  public boolean isAvailableForWrites() {
+    Leadership leadership = role.getLeadership();
+    return leadership != null && leadership.isAvailableForWrites();
+  }
+
+  @Override
   public int getLeaderEpoch() {
     return role.getEpoch();
   }

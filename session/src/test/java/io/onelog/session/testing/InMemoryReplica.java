@@ -101,6 +101,11 @@ final class InMemoryReplica implements Replica {
   }
 
   @Override
+  public boolean isAvailableForWrites() {
+    return isWritable();
+  }
+
+  @Override
   public int getLeaderEpoch() {
     return shard.leaderEpoch;
   }
