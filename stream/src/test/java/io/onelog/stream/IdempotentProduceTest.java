@@ -106,6 +106,24 @@ class IdempotentProduceTest {
   }
 
   @Test
+  void shouldNotReportSequenceGapOnLeaderThatMayBeDeposed() {
+    int leaderId = cluster.waitForLeader();
+    cluster
+        .simulator
+        .getNetwork()
+        .partition(
+            List.of("node" + leaderId),
+            List.of(
+                "node" + (leaderId + 1) % STORAGE_NODE_COUNT,
+                "node" + (leaderId + 2) % STORAGE_NODE_COUNT));
+    ByteBuffer second = createIdempotentBatch(PRODUCER_ID, 0, 1, "second");
+
+    Result result = cluster.waitForResult(callback -> submit(leaderId, second, callback));
+
+    assertThat(result).isEqualTo(new Result(ProduceError.NOT_LEADER_OR_FOLLOWER, -1));
+  }
+
+  @Test
   void shouldRefuseOnFollowerAndBelowTwoReplicas() {
     int leaderId = cluster.waitForLeader();
     int followerId = (leaderId + 1) % STORAGE_NODE_COUNT;

@@ -70,7 +70,7 @@ final class ProduceHandler {
         }
       }
     } catch (InvalidBatchException e) {
-      context.refuseBatch(callback, e.getError(), e.getMessage());
+      refuseInvalidBatch(e, callback);
       return;
     }
     // Duplicates come first: NOT_ENOUGH_REPLICAS tells the client that nothing was appended.
@@ -84,6 +84,28 @@ final class ProduceHandler {
           ProduceError.NOT_ENOUGH_REPLICAS,
           "shard " + replica.getShardId() + " lacks in-sync replicas, disk space or buffer space");
     }
+  }
+
+  /**
+   * A deposed leader lacks the batches that its successor has acknowledged, and would report a gap
+   * where there is none. The client would then start a new epoch and write its open batches twice.
+   */
+  private void refuseInvalidBatch(InvalidBatchException cause, ProduceCallback callback) {
+    if (cause.getError() != ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER) {
+      context.refuseBatch(callback, cause.getError(), cause.getMessage());
+      return;
+    }
+    replica.confirmLeadership(
+        isLeader -> {
+          if (isLeader) {
+            context.refuseBatch(callback, cause.getError(), cause.getMessage());
+          } else {
+            context.refuseBatch(
+                callback,
+                ProduceError.NOT_LEADER_OR_FOLLOWER,
+                "no quorum confirmed the leadership");
+          }
+        });
   }
 
   private void answerDuplicate(ProducerTable.Batch original, ProduceCallback callback) {
