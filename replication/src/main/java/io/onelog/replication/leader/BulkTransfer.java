@@ -2,6 +2,7 @@ package io.onelog.replication.leader;
 
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.log.EntryCursor;
+import io.onelog.replication.log.LogRepairer;
 import io.onelog.replication.log.ReplicaLog;
 import io.onelog.replication.log.ShardSnapshot;
 import io.onelog.replication.protocol.Append;
@@ -106,7 +107,17 @@ final class BulkTransfer implements ReadCallback {
   @Override
   public void onDamaged(long firstIndex, long lastIndex) {
     if (!ended) {
-      replicaLog.getRepairer().repairEntries(firstIndex, lastIndex, outcome -> reportFailure());
+      replicaLog
+          .getRepairer()
+          .repairEntries(
+              firstIndex,
+              lastIndex,
+              outcome -> {
+                if (outcome == LogRepairer.Outcome.NO_COPY) {
+                  replicaLog.markEntryLost(firstIndex);
+                }
+                reportFailure();
+              });
     }
   }
 

@@ -21,6 +21,7 @@ public final class ReplicaLog {
   private final StateMachineDriver driver;
   private final SnapshotWriter snapshotWriter;
   private long logStartOffset;
+  private long lostIndex = ShardLog.NO_INDEX;
 
   /**
    * Creates the replica's log. {@link StateMachineDriver#restoreState} must follow.
@@ -114,6 +115,20 @@ public final class ReplicaLog {
     }
   }
 
+  /** Notes that entry {@code index} is damaged, and that no live peer has a copy. */
+  public void markEntryLost(long index) {
+    lostIndex = index;
+  }
+
+  public void clearLostEntry() {
+    lostIndex = ShardLog.NO_INDEX;
+  }
+
+  /** Returns whether the log holds an entry that can be neither replicated nor committed. */
+  public boolean hasLostUncommittedEntry() {
+    return lostIndex > getCommitIndex() && lostIndex <= getLastIndex();
+  }
+
   /** Removes the uncommitted entries after {@code index}, and their effect on the state. */
   public void truncateAfter(long index, long endOffset) {
     checkInvariant(
@@ -124,6 +139,7 @@ public final class ReplicaLog {
         getShardId());
     context.countEvent(ReplicationEvent.TRUNCATIONS);
     storedLog.truncateAfter(index, endOffset);
+    clearLostEntry();
     snapshotWriter.discardPendingSnapshot();
     driver.rollBackTo(index);
   }

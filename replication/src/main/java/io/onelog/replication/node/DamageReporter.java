@@ -42,7 +42,9 @@ final class DamageReporter {
     // The last intact replica keeps its vote and retries, since no other could supply a snapshot.
     boolean isStateLossDue =
         log.getDriver().isStateLost() && !stateLossReported && hasOtherIntactMember(shard);
-    if (submitting || !(isStateLossDue || log.getStoredLog().isDamaged())) {
+    // With its vote, a leader would win every election with a log that it cannot replicate.
+    boolean isEntryLossDue = log.hasLostUncommittedEntry() && hasOtherIntactMember(shard);
+    if (submitting || !(isStateLossDue || isEntryLossDue || log.getStoredLog().isDamaged())) {
       return;
     }
     submitting = true;
@@ -56,6 +58,7 @@ final class DamageReporter {
                 LOGGER.warn("Shard {} is damaged and recovers from its leader", log.getShardId());
                 context.countEvent(ReplicationEvent.DAMAGE_REPORTS);
                 stateLossReported |= isStateLossDue;
+                log.clearLostEntry();
                 log.getStoredLog().clearDamaged();
               }
             });
