@@ -207,6 +207,48 @@ class RecoveryTest {
     assertThat(cluster.getEventCount(followerId, ReplicationEvent.REPAIR_FAILURES)).isPositive();
   }
 
+  @Test
+  void shouldGiveUpVoteWhenOnlyCopyOfUncommittedEntryIsDamaged() {
+    Options defaults = Options.DEFAULT;
+    // The uncommitted entries must exceed the tail cache and the followers' windows.
+    ReplicationConfig config =
+        defaults
+            .replication()
+            .withLimits(
+                new ReplicationConfig.Limits(
+                    8 << 10, 16 << 10, 4 << 20, 8, 8 << 10, 2 << 10, 2, 4 << 20));
+    TestCluster stalled =
+        new TestCluster(new Options(defaults.settings(), defaults.storage(), config, true));
+    Replica leader = stalled.waitForWritableLeader();
+    int damagedId = stalled.getLeaderId();
+    stalled.partitionNode(damagedId, stalled.getFollowerIds());
+    SimulatedDisk disk = stalled.getHost(damagedId).getDisk();
+    writeUncommittedBatches(stalled, leader, 90);
+    for (String path : stalled.listFiles(damagedId, ".segment")) {
+      for (long position = 0;
+          position < disk.getFileSize(path);
+          position += SimulatedDisk.SECTOR_BYTES) {
+        disk.flipBit(path, Byte.SIZE * position);
+      }
+    }
+
+    writeUncommittedBatches(stalled, leader, 90);
+    stalled.getSimulator().getNetwork().heal();
+
+    stalled.runUntil(() -> stalled.getEventCount(damagedId, ReplicationEvent.DAMAGE_REPORTS) > 0);
+    stalled.writeBatches(1);
+    assertThat(stalled.getLeaderId()).isNotEqualTo(damagedId);
+  }
+
+  private static void writeUncommittedBatches(TestCluster target, Replica leader, int batchCount) {
+    for (int batch = 0; batch < batchCount; batch++) {
+      for (int i = 0; i < 10; i++) {
+        target.tryWrite(leader);
+      }
+      target.runFor(Duration.ofMillis(2));
+    }
+  }
+
   private void assertFollowerReadsLogAlone() {
     cluster.isolateNode(followerId);
     assertThat(cluster.readCommittedValues(cluster.getReplica(followerId)))
