@@ -103,6 +103,7 @@ final class RandomScenario {
 
   private void runNodeLoss() {
     simulation.getCoverage().increment("phase.node_loss");
+    simulation.waitForPendingEffects();
     SimulatedNode node = Draws.drawElement(random, cluster.getNodes(NodeRole.STORAGE));
     runIntoBurst();
     if (Draws.drawChance(random, 25)) {
@@ -137,6 +138,7 @@ final class RandomScenario {
   /** Stops all storage nodes but one, reads from it, and restarts one of the others. */
   void runQuorumLoss() {
     simulation.getCoverage().increment("phase.quorum_loss");
+    simulation.waitForPendingEffects();
     List<SimulatedNode> victims = new ArrayList<>(cluster.getNodes(NodeRole.STORAGE));
     Collections.shuffle(victims, random);
     // A damaged replica can neither serve nor vote while the other copies are down.

@@ -1,5 +1,6 @@
 package io.onelog.simulation;
 
+import io.onelog.core.ShardId;
 import io.onelog.simulation.check.Checker;
 import io.onelog.simulation.client.Client;
 import io.onelog.simulation.client.Workload;
@@ -13,6 +14,7 @@ import io.onelog.simulation.history.Violation;
 import io.onelog.testkit.Simulator;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,7 +91,8 @@ public final class Simulation {
     // With the tiniest chunks and windows, a replica cannot catch up with a heavy load.
     workload.reduceLoadAfter(FULL_LOAD_DURATION);
     int healthyPollCount = 0;
-    long missingEntryCount = 0;
+    Map<ShardId, Long> laggingEnds = Map.of();
+    long maxDeadlineNanos = simulator.getNowNanos() + DRAIN_TIMEOUT.toNanos();
     while (healthyPollCount < STABLE_DURATION.dividedBy(POLL_INTERVAL)) {
       simulator.runFor(POLL_INTERVAL);
       String problem = findHealthProblem();
@@ -97,11 +100,13 @@ public final class Simulation {
       if (healthyPollCount == 1) {
         faults.onHealthy();
       }
-      long previousCount = missingEntryCount;
-      missingEntryCount = cluster.countMissingEntries();
+      Map<ShardId, Long> previousEnds = laggingEnds;
+      laggingEnds = cluster.findLaggingLogEnds(MAX_HEALTHY_LAG_ENTRIES);
       // The time that a long catch-up takes, while it makes progress, is not a stall.
-      if (missingEntryCount > MAX_HEALTHY_LAG_ENTRIES && missingEntryCount < previousCount) {
-        deadlineNanos += POLL_INTERVAL.toNanos();
+      if (laggingEnds.entrySet().stream()
+          .anyMatch(
+              end -> end.getValue() > previousEnds.getOrDefault(end.getKey(), Long.MAX_VALUE))) {
+        deadlineNanos = Math.min(deadlineNanos + POLL_INTERVAL.toNanos(), maxDeadlineNanos);
       }
       if (problem != null) {
         checkDeadline("convergence", problem, deadlineNanos);
@@ -110,6 +115,17 @@ public final class Simulation {
     workload.restoreLoad();
     faults.onRecovered();
     LOG.info("Recovered");
+  }
+
+  /** Waits for the late effects of earlier faults, which a single-fault phase must not count. */
+  public void waitForPendingEffects() {
+    Supplier<@Nullable String> effect =
+        () -> cluster.findPendingEffect(workload.countGroupMembers());
+    if (effect.get() != null) {
+      coverage.increment("phase.delayed_start");
+      waitUntilResolved("convergence", effect);
+      recover();
+    }
   }
 
   /** Stops the load, waits until all that is owed has happened, and checks the whole history. */

@@ -117,6 +117,17 @@ public final class Workload {
     return clients;
   }
 
+  /** Returns the number of {@link GroupMember} clients by group id. */
+  public Map<String, Long> countGroupMembers() {
+    Map<String, Long> counts = new TreeMap<>();
+    for (Client client : clients) {
+      if (client instanceof GroupMember member) {
+        counts.merge(member.getGroupId(), 1L, Long::sum);
+      }
+    }
+    return counts;
+  }
+
   public List<String> getHostNames() {
     return HOST_NAMES;
   }

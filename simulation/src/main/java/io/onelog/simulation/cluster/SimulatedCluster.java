@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.testing.SimulatedConsensus;
@@ -23,6 +24,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -106,9 +108,9 @@ public final class SimulatedCluster {
     return null;
   }
 
-  /** Returns how many entries the running replicas have yet to copy from each other. */
-  public long countMissingEntries() {
-    List<Long> counts = new ArrayList<>();
+  /** Returns the shortest log's end in each shard whose replicas differ by over {@code minLag}. */
+  public Map<ShardId, Long> findLaggingLogEnds(long minLag) {
+    Map<ShardId, Long> logEnds = new TreeMap<>();
     getMetadata()
         .forEachShard(
             (shardId, _) -> {
@@ -118,9 +120,34 @@ public final class SimulatedCluster {
                       .filter(Objects::nonNull)
                       .mapToLong(Replica::getLastIndex)
                       .summaryStatistics();
-              counts.add(ends.getCount() * ends.getMax() - ends.getSum());
+              if (ends.getCount() > 0 && ends.getMax() - ends.getMin() > minLag) {
+                logEnds.put(shardId, ends.getMin());
+              }
             });
-    return counts.stream().mapToLong(Long::longValue).sum();
+    return logEnds;
+  }
+
+  /**
+   * Returns an effect of earlier faults that is still to come, or null. A follower that has not
+   * reconnected may yet leave the ISR, and the former id of a restarted member has yet to expire.
+   *
+   * @param memberCounts the number of running members by group id
+   */
+  public @Nullable String findPendingEffect(Map<String, Long> memberCounts) {
+    for (SimulatedNode node : getNodes(NodeRole.STORAGE)) {
+      Node running = requireNonNull(node.getNode());
+      if (!requireNonNull(running.getReplicaManager()).getReplicas().stream()
+          .allMatch(Replica::isLeaderReachable)) {
+        return "node " + node.getId() + " has no connection to a leader";
+      }
+      for (GroupInfo group : running.getMetadataService().getClient().getGroups().getGroups()) {
+        if (group.membership().members().size()
+            > memberCounts.getOrDefault(group.groupId(), Long.MAX_VALUE)) {
+          return "groupId=" + group.groupId() + " has a member that no longer exists";
+        }
+      }
+    }
+    return null;
   }
 
   /** Adds the counters of the running processes to the coverage. */
