@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -69,6 +70,7 @@ public final class Load implements AutoCloseable {
   private final List<LoadDevice> devices = new ArrayList<>();
   private final List<TopicPartition> shards = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
+  private int offsetQueryCount;
   private volatile boolean isWriting = true;
   private volatile boolean isRunning = true;
 
@@ -238,11 +240,19 @@ public final class Load implements AutoCloseable {
         committed::close);
   }
 
+  /**
+   * After a timeout the consumer keeps its request, and answers the next call for the same
+   * partitions from it. A new, unknown partition in each call forces a new request.
+   */
   private Map<TopicPartition, Long> fetchCommittedOffsets(KafkaConsumer<String, byte[]> consumer) {
+    TopicPartition marker = new TopicPartition(READINGS, shards.size() + offsetQueryCount++);
+    Set<TopicPartition> partitions = new HashSet<>(shards);
+    partitions.add(marker);
     Map<TopicPartition, Long> offsets = new HashMap<>();
     consumer
-        .committed(Set.copyOf(shards), KafkaSettings.REQUEST_TIMEOUT)
+        .committed(partitions, KafkaSettings.REQUEST_TIMEOUT)
         .forEach((shard, offset) -> offsets.put(shard, offset == null ? -1 : offset.offset()));
+    offsets.remove(marker);
     return offsets;
   }
 
