@@ -47,6 +47,21 @@ class RetainedTest {
   }
 
   @Test
+  void shouldNotSendLiveMessageAgainAsRetainedWhenSubscribeIsReplayed() {
+    cluster.settle();
+    cluster.getSessionShard("d1").setCommitsHeld(true);
+    device.handle.subscribe(List.of(Subscription.of("a", 2)), _ -> {});
+    cluster.settle();
+    cluster.publishRetained("a", 2, "value");
+    cluster.settle();
+
+    cluster.failOver(cluster.getSessionShard("d1"), 100);
+    cluster.runForSeconds(2);
+
+    assertThat(device.payloads).containsExactly("value");
+  }
+
+  @Test
   void shouldDeleteRetainedMessageAndForwardEmptyPayload() {
     cluster.publishRetained("a", 1, "value");
     subscribe(Subscription.of("a", 1));

@@ -145,7 +145,8 @@ final class SubscribeHandler {
       if (getsRetained && callNumber > session.getRetainedCallNumber()) {
         List<ShardId> sources =
             listRetainedSources(filter, requireNonNull(streamsByFilter.get(filter)));
-        if (!sources.isEmpty()) {
+        // Unless its call number is logged, a replay would scan what has since arrived live.
+        if (!sources.isEmpty() || existing == null) {
           operations.add(
               new Operation.StartRetainedScan(session.getSessionId(), callNumber, filter, sources));
         }
