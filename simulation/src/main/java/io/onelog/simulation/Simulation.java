@@ -120,7 +120,10 @@ public final class Simulation {
   /** Waits for the late effects of earlier faults, which a single-fault phase must not count. */
   public void waitForPendingEffects() {
     Supplier<@Nullable String> effect =
-        () -> cluster.findPendingEffect(workload.countGroupMembers());
+        () ->
+            faults.maySlowIoBeRunning()
+                ? "a slow disk operation may be running"
+                : cluster.findPendingEffect(workload.countGroupMembers());
     if (effect.get() != null) {
       coverage.increment("phase.delayed_start");
       waitUntilResolved("convergence", effect);

@@ -48,6 +48,8 @@ public final class FaultInjector {
   private final int reconnectPercent;
   private final Duration networkDelay;
   private final Duration diskLatency;
+  private long maxSlowIoNanos;
+  private long slowIoEndNanos;
 
   public FaultInjector(
       Simulator simulator, SimulatedCluster cluster, Workload workload, Coverage coverage) {
@@ -117,6 +119,11 @@ public final class FaultInjector {
     cluster.getNodes().forEach(this::runNode);
   }
 
+  /** Returns whether an operation that began on a slow disk may outlast its repair until now. */
+  public boolean maySlowIoBeRunning() {
+    return simulator.getNowNanos() < slowIoEndNanos;
+  }
+
   /** Call it when the cluster has become healthy. */
   public void onHealthy() {
     dataLoss.copyDisk();
@@ -181,9 +188,11 @@ public final class FaultInjector {
       case FULL_PARTITION, NODE_ISOLATION, PARTIAL_PARTITION, ONE_WAY_PARTITION -> {
         return blockLinks(fault, host.getName());
       }
-      case SLOW_DISK ->
-          disk.setLatency(
-              Duration.ZERO, Duration.ofMillis(Draws.drawValue(random, 50, 300, 3_000)));
+      case SLOW_DISK -> {
+        Duration latency = Duration.ofMillis(Draws.drawValue(random, 50, 300, 3_000));
+        disk.setLatency(Duration.ZERO, latency);
+        maxSlowIoNanos = Math.max(maxSlowIoNanos, latency.toNanos());
+      }
       case SYNC_ERROR -> disk.failNextSync();
       case FULL_DISK ->
           disk.setCapacityBytes(
@@ -301,6 +310,8 @@ public final class FaultInjector {
   }
 
   private void repairDisks() {
+    slowIoEndNanos = Math.max(slowIoEndNanos, simulator.getNowNanos() + maxSlowIoNanos);
+    maxSlowIoNanos = 0;
     LOG.info("Repairing the disks");
     for (SimulatedNode node : cluster.getNodes()) {
       SimulatedDisk disk = node.getHost().getDisk();
