@@ -47,8 +47,19 @@ given, against about 52 s for the others; its log was not kept, and the cause is
 | `kafka-fsync`, 48 partitions, 4 replica fetchers | did not finish within 70 s | | |
 
 Wrong guess: that the fewest partitions also suit `stream`. With 3 it did not sustain the rate, probably
-because a producer sends at most one 128 KiB batch per partition per request. `kafka-fsync` is therefore
-not yet tuned: 6 to 24 partitions, and larger `--batch-bytes` and `--linger-ms` for both sides, are untried.
+because a producer sends at most one 128 KiB batch per partition per request. A second round, one run each:
+
+| `kafka-fsync`, `stream` at 200,000/s | Acknowledged/s | Cores | p99 |
+|---|---|---|---|
+| 12 partitions, 128 KiB batches | 151,716 | 3.4 | 17 s |
+| 48 partitions, 1 MiB batches, with 1 and with 4 replica fetchers | neither finished within 90 s | | |
+| **6 partitions, 1 MiB batches** | 199,670 | 3.7 | 143 ms |
+
+The comparison uses the last row. Other partition counts with 1 MiB batches, and a longer `--linger-ms`, are untried.
+
+With the generator's later poll timer ([17](17-steady-state-cpu.md)), `hivemq-kafka` failed the audit in two of
+seven runs. The one whose log was read had one undelivered command. That would also explain the unfinished run
+above, which would have waited for the 60 s timeout.
 
 ## The limit
 

@@ -105,3 +105,25 @@ they are noisy: the gateways of rows 3 and 6 have the same settings and differ b
   conclusion was drawn from them.
 - Wrong guess: that more gateway threads are nearly free when paced. Each wake-up from the timer
   costs about 25 µs here, so four threads at 1 ms spend 0.08 cores per node on sleeping.
+- Wrong guess: that the chosen defaults would reach three times the peer. Their 4.75 cores were the
+  best of six single runs, and so partly luck. Three runs of the shipped commit took 5.1 to 5.8, a
+  ratio of 2.8. That commit also disables the compiler's branch pruning for
+  [failover](14-failover.md), and its main loops' user time is 1.1-1.3 cores instead of 0.9. The two
+  were not compared side by side.
+- The generator's timer made the bare server much cheaper too: 67,000 readings per CPU-second against
+  43,000 before. So the distance to the limit grew, to 3.5 times.
+- 400,000/s was acknowledged with four and five gateway threads, but with a median of 87 and 145 ms,
+  and the generator lagged. The first of these runs had pauses of up to 307 ms. It was not profiled.
+- In that first run a node exited, with a clean audit. Its log was not kept. The commit had a crash on
+  closing a connection that the peer had reset, fixed in dcf7073; no node exited in the later runs.
+
+## Result
+
+At 50,000/s, side by side and with the same generator, the baseline takes 4.5 cores and the final
+defaults 3.7, for 2 ms more on the acknowledgment p99. The larger gain is capacity: the baseline
+saturated at 100,000/s, and 150,000/s is now within the gates. [Performance](../docs/performance.md)
+has every run.
+
+What remains is the cost per cycle. The main loops and the write-ahead log take 1.8 cores at 50,000/s
+and only 0.3 more at twice the rate. The likely cause is that each cycle makes a small entry for many
+of the 48 shards, on three replicas.
