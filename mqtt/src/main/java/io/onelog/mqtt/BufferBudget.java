@@ -1,13 +1,16 @@
 package io.onelog.mqtt;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * Bounds the buffers of all connections together: unsent output, incomplete packets and deferred
  * packets. Growth only adds to an upper bound. When that passes the limit the buffers are measured,
  * and the connections with the largest are closed until a quarter of the limit is free. So
- * measuring stays rare, and a client that keeps up is not affected.
+ * measuring stays rare. The direction that holds more gives way, so that clients that do not read
+ * cannot displace a publisher in the middle of a large packet.
  */
 final class BufferBudget {
   private final ConnectionTable connections;
@@ -28,15 +31,36 @@ final class BufferBudget {
     if (upperBoundBytes <= maxBytes) {
       return;
     }
-    List<ClientConnection> backlogged = connections.getConnections();
-    backlogged.removeIf(connection -> connection.getBufferedBytes() == 0);
-    backlogged.sort(Comparator.comparingLong(ClientConnection::getBufferedBytes));
-    long bufferedBytes = backlogged.stream().mapToLong(ClientConnection::getBufferedBytes).sum();
-    while (bufferedBytes > maxBytes - maxBytes / 4) {
-      ClientConnection largest = backlogged.removeLast();
-      bufferedBytes -= largest.getBufferedBytes();
-      largest.close(CloseCause.BUFFER_OVERLOAD);
+    Backlog output = new Backlog(ClientConnection::getUnsentOutputBytes);
+    Backlog input = new Backlog(ClientConnection::getUnhandledInputBytes);
+    while (output.totalBytes + input.totalBytes > maxBytes - maxBytes / 4) {
+      (output.totalBytes >= input.totalBytes ? output : input).closeLargest();
     }
-    upperBoundBytes = bufferedBytes;
+    upperBoundBytes = output.totalBytes + input.totalBytes;
+  }
+
+  /** The buffers of one direction as they were when it was created, by ascending size. */
+  private final class Backlog {
+    private record Buffer(ClientConnection connection, long sizeBytes) {}
+
+    private final List<Buffer> buffers = new ArrayList<>();
+    private long totalBytes;
+
+    Backlog(ToLongFunction<ClientConnection> getSizeBytes) {
+      for (ClientConnection connection : connections.getConnections()) {
+        long sizeBytes = getSizeBytes.applyAsLong(connection);
+        if (sizeBytes > 0) {
+          buffers.add(new Buffer(connection, sizeBytes));
+          totalBytes += sizeBytes;
+        }
+      }
+      buffers.sort(Comparator.comparingLong(Buffer::sizeBytes));
+    }
+
+    void closeLargest() {
+      Buffer largest = buffers.removeLast();
+      totalBytes -= largest.sizeBytes();
+      largest.connection().close(CloseCause.BUFFER_OVERLOAD);
+    }
   }
 }

@@ -72,10 +72,12 @@ final class ClientConnection implements ConnectionHandler {
     this.tableIndex = tableIndex;
   }
 
-  long getBufferedBytes() {
-    return socket.getQueuedBytes()
-        + incompletePacketBytes
-        + (deferred == null ? 0 : deferred.getSizeBytes());
+  long getUnsentOutputBytes() {
+    return socket.getQueuedBytes();
+  }
+
+  long getUnhandledInputBytes() {
+    return incompletePacketBytes + (deferred == null ? 0L : deferred.getSizeBytes());
   }
 
   boolean isEstablished() {

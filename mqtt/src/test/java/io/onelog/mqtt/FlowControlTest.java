@@ -155,14 +155,7 @@ class FlowControlTest {
 
   @Test
   void shouldCloseLongestQueueWhenTotalOutputExceedsLimit() {
-    MqttConfig config = GatewayFixture.CONFIG;
-    GatewayFixture limited =
-        new GatewayFixture(
-            new MqttConfig(
-                config.client(),
-                new MqttConfig.Capacity(6, 2, 2, 2000, 3000, 10_000, 100_000),
-                config.timeouts(),
-                config.features()));
+    GatewayFixture limited = createFixtureWithSmallBufferBudget();
     List<TestClient> stalled = new ArrayList<>();
     for (int payloadBytes : new int[] {30_000, 50_000, 25_000}) {
       stalled.add(limited.connect(MQTT_5));
@@ -181,5 +174,31 @@ class FlowControlTest {
         .map(TestClient::takeEvents)
         .containsExactly(List.of("PUBLISH 1"), List.of("closed"), List.of("PUBLISH 1"));
     assertThat(limited.getCount("connections.closed", "cause", "buffer_overload")).isOne();
+  }
+
+  @Test
+  void shouldNotClosePublisherOfLargePacketForClientsThatNeverRead() {
+    GatewayFixture limited = createFixtureWithSmallBufferBudget();
+    TestClient publisher = limited.connect(MQTT_5);
+    // The first 30,000 bytes of a PUBLISH of 32,768.
+    publisher.sendHex("30808002" + "00".repeat(30_000));
+
+    for (int index = 0; index < 5; index++) {
+      limited.connect(MQTT_5).socket.setReadEnabled(false);
+      limited.getSession().deliver(1, 1, 22_000);
+    }
+
+    assertThat(publisher.takeEvents()).isEmpty();
+    assertThat(limited.getCount("connections.closed", "cause", "buffer_overload")).isPositive();
+  }
+
+  private static GatewayFixture createFixtureWithSmallBufferBudget() {
+    MqttConfig config = GatewayFixture.CONFIG;
+    return new GatewayFixture(
+        new MqttConfig(
+            config.client(),
+            new MqttConfig.Capacity(6, 2, 2, 2000, 3000, 10_000, 100_000),
+            config.timeouts(),
+            config.features()));
   }
 }
