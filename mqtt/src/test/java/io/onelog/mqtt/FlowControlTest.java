@@ -196,7 +196,7 @@ class FlowControlTest {
     MqttConfig config = GatewayFixture.CONFIG;
     return new GatewayFixture(
         new MqttConfig(
-            config.client(),
+            MqttConfig.ClientLimits.DEFAULT,
             new MqttConfig.Capacity(6, 2, 2, 2000, 3000, 10_000, 100_000),
             config.timeouts(),
             config.features()));
