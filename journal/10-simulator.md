@@ -41,6 +41,28 @@ the state: a refused commit is retried once, and only when a storage node dies o
 
 No seed lost an acknowledged message or duplicated one.
 
+## The first 100,000 seeds
+
+A sweep of 32,000 seeds came first, and then seeds 0 to 99,999 on `1ffdbe1`, of which 9 failed. Bugs at 1 in 10,000 are invisible
+to the 1,000 seeds of CI. None lost or duplicated a record in the log.
+
+| Symptom | Rate | Cause | Fix and test |
+|---|---|---|---|
+| An idempotent producer got `OUT_OF_ORDER_SEQUENCE_NUMBER` | 2 in 32,000 | A deposed, isolated leader lacked its successor's batches. A stock client would have started a new epoch and could have written twice. | The leadership is confirmed first. `IdempotentProduceTest` |
+| A shard never committed again | 1 in 32,000 | The leader's only copy of an uncommitted entry had a flipped bit. It could not send the entry, and had the longest log. | It gives up its vote. `RecoveryTest` |
+| A healthy node was not ready | 2 in 32,000 | Readiness included the limit on uncommitted bytes. | It no longer does. `CommitTest` |
+| A subscriber got a message live, and then as retained | 2 in 100,000 | A SUBSCRIBE that found no retained message did not log its call number, so its replay after a failover scanned. | A new subscription always logs it. `RetainedTest` |
+
+These were the simulator's own. The corrections were made by the author of this section.
+
+| Seeds | What was wrong | Change |
+|---|---|---|
+| 39968, 63726 | A restarted member's former id expired during the P6 phase. | The phase waits until no such member exists. |
+| 90020 | The survivor had not reconnected after a partition, and left the ISR after the recovery had ended. | The phase waits for every connection to a leader. |
+| 79115 | The survivor lagged until 3 s after its disk had been slowed. An operation that outlasted the repair is inferred. | The phase waits for that time. |
+| 48009, 88917, 95478 | A follower with 256-byte chunks advanced steadily, but more slowly than the log grew. | Its advance counts as progress, for at most 10 minutes. |
+| 5615, in the earlier sweep | A progressing scan of a long compacted topic counted as one slow request. | It is timed from its last record. |
+
 ## Failures that were the simulator's own
 
 | Failure | What was wrong |

@@ -124,9 +124,21 @@ Leaving out the last row, the clean runs had 390 faults and about 3.9 million ac
 | Separate machines: power loss of one node, of all three at once | 10, 10 |
 | Separate machines: pause, partition, disk limited to 30 operations a second | 7, 3, 5 |
 
+### The repeated audit
+
+On `1ffdbe1`, 11 single-machine runs with 187 faults were clean, and so was a run on separate machines with 10 power losses of one
+node, 7 pauses, 3 partitions and 5 slow disks. The run with 13 power losses of all nodes **failed** `P4_COMMITTED_OFFSET_SURVIVES`:
+one query returned 2,791 after 2,818 was acknowledged.
+
+The query before it had timed out, and this one returned in 1 ms, where others took 9 ms or more. Kafka's consumer keeps a pending
+OffsetFetch and answers the next call for the same partitions from it, so the value was that of a request older than the commit.
+This is inferred from the history and the client's `pendingCommittedOffsetRequest` field; no packet was captured. The next query
+returned 2,818 with no commit in between. Each query now names one new, unknown partition, which forces a new request. The rule is
+unchanged. The same 13 power losses were then clean.
+
 ## Open
 
-- Readiness now fails for a lagging voter, but also, for a moment, whenever a shard pushes back.
+- Readiness fails for a moment during a handover, or while the write-ahead log is full.
 - An abandoned commit is still accepted if it is the first on its connection.
 - Not exercised on real processes: retention, clock jumps, `fsync` errors, wills, shared subscriptions, retained
   messages and the newer consumer protocol.
