@@ -136,8 +136,15 @@ This is inferred from the history and the client's `pendingCommittedOffsetReques
 returned 2,818 with no commit in between. Each query now names one new, unknown partition, which forces a new request. The rule is
 unchanged. The same 13 power losses were then clean.
 
+On `ecbc857`, 10 of 11 single-machine runs were clean (170 faults), and so were two shorter runs on separate machines (10 power
+losses of one node, 10 of all, 2 partitions, 2 pauses). **Seed 8 failed**, and was not run again; see the first item below.
+
 ## Open
 
+- A refused CONNECT displaced a newer connection, which broke `P5_ERRORS_ARE_RETRIABLE` and `P6_OTHER_DEVICES_STAY_CONNECTED`.
+  With node 2 isolated, a device's CONNECT waited for 0.7 s and got 0x88. The device connected to node 0, and 82 ms later got
+  0x8E, though it had sent no other CONNECT. The inferred cause is that the first gateway had already forwarded the request, which
+  cannot be recalled. The device reconnected, and no message was lost or duplicated.
 - Readiness fails for a moment during a handover, or while the write-ahead log is full.
 - An abandoned commit is still accepted if it is the first on its connection.
 - Not exercised on real processes: retention, clock jumps, `fsync` errors, wills, shared subscriptions, retained
