@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,6 +98,9 @@ public final class Server implements AutoCloseable {
       gateways.forEach(gateway -> scalePollInterval(gateway.loop(), config.modules().transport()));
     }
     mainLoop.execute(() -> bootstrap.start(mainLoop, node.getMetadataService().getClient()));
+    Stream.concat(Stream.of(mainLoop), gateways.stream().map(Gateway::loop))
+        .distinct()
+        .forEach(loop -> loop.startCycleMetrics(metrics));
     NodeMetrics.registerGauges(metrics, mainLoop, node);
     Gauge.builder("onelog.mqtt.connections", this::countConnections).register(metrics);
     httpApi = startHttpApi(config);

@@ -2,7 +2,9 @@ package io.onelog.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.loop.WorkBudget;
 import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.Violation;
 import io.onelog.testkit.Simulator;
@@ -22,6 +24,7 @@ public record SeedResult(
   /** Runs {@code seed} on the calling thread. */
   public static SeedResult runSeed(long seed) {
     Simulator simulator = new Simulator(seed);
+    simulator.setWorkLimit(Draws.drawValue(simulator.getRandom(), 1, 8, WorkBudget.DEFAULT_LIMIT));
     Coverage coverage = new Coverage();
     long startNanos = simulator.getNowNanos();
     Simulation simulation =

@@ -1,13 +1,18 @@
 package io.onelog.testkit;
 
+import static io.onelog.core.Invariants.checkInvariant;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.onelog.core.Environment;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.loop.Cancellable;
+import io.onelog.core.loop.ContinuationQueue;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.core.loop.WorkBudget;
 import io.onelog.core.net.Network;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -17,12 +22,18 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a program on a host. It is its own event loop. */
 public final class SimulatedProcess implements EventLoop {
+  /** The most work of one task, which must finish the request or entry that it has begun. */
+  private static final int MAX_TASK_UNITS = 25 * WorkBudget.DEFAULT_LIMIT;
+
   private final Simulator simulator;
   private final SimulatedHost host;
   private final RandomGenerator random;
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private final SimulatedSockets sockets;
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private final WorkBudget workBudget;
+  private final ContinuationQueue continuations;
+  private boolean cycleScheduled;
   private Executor taskRunner = Runnable::run;
   private boolean alive = true;
   private boolean paused;
@@ -31,6 +42,8 @@ public final class SimulatedProcess implements EventLoop {
     this.simulator = simulator;
     this.host = host;
     this.random = simulator.getRandom().split();
+    this.workBudget = new WorkBudget(simulator.getWorkLimit());
+    this.continuations = new ContinuationQueue(workBudget);
     this.sockets = new SimulatedSockets(simulator, this);
   }
 
@@ -115,6 +128,31 @@ public final class SimulatedProcess implements EventLoop {
   }
 
   @Override
+  public WorkBudget getWorkBudget() {
+    return workBudget;
+  }
+
+  @Override
+  public void executeInNextCycle(Runnable task) {
+    continuations.add(task);
+    scheduleCycle();
+  }
+
+  /** The work of this task takes simulated time, so that messages and timers interleave. */
+  private void scheduleCycle() {
+    if (!cycleScheduled && !continuations.isEmpty()) {
+      cycleScheduled = true;
+      schedule(
+          Duration.of(1 + workBudget.getUsedUnits(), ChronoUnit.MICROS),
+          () -> {
+            continuations.runTasks();
+            cycleScheduled = false;
+            scheduleCycle();
+          });
+    }
+  }
+
+  @Override
   public Cancellable schedule(Duration delay, Runnable task) {
     AtomicReference<@Nullable Runnable> pending = new AtomicReference<>(task);
     simulator.schedule(
@@ -137,10 +175,21 @@ public final class SimulatedProcess implements EventLoop {
     }
   }
 
+  private void runWithinBudget(Runnable task) {
+    workBudget.reset();
+    task.run();
+    checkInvariant(
+        workBudget.getUsedUnits() <= MAX_TASK_UNITS,
+        "a task used %d work units, over the limit of %d, and must yield",
+        workBudget.getUsedUnits(),
+        MAX_TASK_UNITS);
+  }
+
   private void runDeferredTasks() {
     while (!paused && !deferredTasks.isEmpty()) {
       try {
-        taskRunner.execute(deferredTasks.remove());
+        Runnable task = deferredTasks.remove();
+        taskRunner.execute(() -> runWithinBudget(task));
       } catch (PowerLossError _) {
         host.losePower();
       }

@@ -1,5 +1,6 @@
 package io.onelog.testkit;
 
+import io.onelog.core.loop.WorkBudget;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -29,6 +30,7 @@ public final class Simulator {
   private final SimulatedNetwork network;
   private long nowNanos = START_NANOS;
   private long eventCount;
+  private int workLimit = WorkBudget.DEFAULT_LIMIT;
 
   public Simulator(long seed) {
     random = new SplittableRandom(seed);
@@ -42,6 +44,15 @@ public final class Simulator {
   /** Returns the number of events scheduled so far; two runs of one seed agree on it. */
   public long getEventCount() {
     return eventCount;
+  }
+
+  /** Sets the {@link WorkBudget} of processes that start later. A small one makes them yield. */
+  public void setWorkLimit(int workLimit) {
+    this.workLimit = workLimit;
+  }
+
+  int getWorkLimit() {
+    return workLimit;
   }
 
   public SplittableRandom getRandom() {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Frames {
   /** "OLG" and the format version. */
-  static final int MAGIC = 0x4F4C4701;
+  static final int MAGIC = 0x4F4C4702;
 
   static final int MAX_HELLO_BYTES = 1024;
 

@@ -21,6 +21,15 @@ public interface EventLoop {
   /** Runs {@code task} after the current I/O cycle, in submission order. */
   void execute(Runnable task);
 
+  /** Returns the budget of the running task. It is the same object for the life of the loop. */
+  WorkBudget getWorkBudget();
+
+  /**
+   * Runs {@code task}, in submission order, after the loop has served its sockets and timers again.
+   * The task starts with some budget left, but not necessarily all of it.
+   */
+  void executeInNextCycle(Runnable task);
+
   /** Runs {@code task} once, no earlier than {@code delay} from now. */
   Cancellable schedule(Duration delay, Runnable task);
 

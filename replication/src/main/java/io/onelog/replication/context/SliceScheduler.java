@@ -2,7 +2,6 @@ package io.onelog.replication.context;
 
 import io.onelog.core.loop.EventLoop;
 import io.onelog.replication.SlicedTask;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -12,8 +11,6 @@ import java.util.Queue;
  * abandoned task completes at its next slice.
  */
 public final class SliceScheduler {
-  /** A timer, unlike {@link EventLoop#execute}, lets the loop poll its sockets first. */
-  private static final Duration YIELD_DELAY = Duration.ofNanos(1);
 
   private final EventLoop loop;
   private final int sliceBytes;
@@ -36,13 +33,14 @@ public final class SliceScheduler {
   private void scheduleSlice() {
     if (!scheduled && !tasks.isEmpty()) {
       scheduled = true;
-      loop.schedule(YIELD_DELAY, this::runNextSlice);
+      loop.executeInNextCycle(this::runNextSlice);
     }
   }
 
   private void runNextSlice() {
     scheduled = false;
     startTask(tasks.remove());
+    loop.getWorkBudget().exhaust();
     scheduleSlice();
   }
 }

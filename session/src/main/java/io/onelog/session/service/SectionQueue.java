@@ -3,7 +3,6 @@ package io.onelog.session.service;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.transport.Endpoint;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -23,9 +22,6 @@ final class SectionQueue {
       return 1 + section.requests().size();
     }
   }
-
-  /** A timer, unlike {@link EventLoop#execute}, lets the loop poll its sockets first. */
-  private static final Duration YIELD_DELAY = Duration.ofNanos(1);
 
   /** The bound of the queue, in cycles. Beyond it, sections are handled without yielding. */
   private static final int MAX_QUEUED_CYCLES = 2048;
@@ -71,7 +67,8 @@ final class SectionQueue {
     }
     scheduled = !items.isEmpty();
     if (scheduled) {
-      loop.schedule(YIELD_DELAY, this::handleSections);
+      loop.getWorkBudget().exhaust();
+      loop.executeInNextCycle(this::handleSections);
     }
   }
 }

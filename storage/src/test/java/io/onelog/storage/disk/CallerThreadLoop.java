@@ -2,6 +2,7 @@ package io.onelog.storage.disk;
 
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.core.loop.WorkBudget;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -20,12 +21,14 @@ final class CallerThreadLoop implements EventLoop {
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
   private final RandomGenerator random = new SplittableRandom();
+  private final WorkBudget workBudget = new WorkBudget(WorkBudget.DEFAULT_LIMIT);
 
   void runUntil(BooleanSupplier condition) throws InterruptedException {
     while (!condition.getAsBoolean()) {
       long waitNanos =
           timers.isEmpty() ? Long.MAX_VALUE : timers.element().dueNanos - getMonotonicNanos();
       Runnable task = tasks.poll(waitNanos, TimeUnit.NANOSECONDS);
+      workBudget.reset();
       if (task != null) {
         task.run();
       }
@@ -53,6 +56,16 @@ final class CallerThreadLoop implements EventLoop {
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
+  }
+
+  @Override
+  public WorkBudget getWorkBudget() {
+    return workBudget;
+  }
+
+  @Override
+  public void executeInNextCycle(Runnable task) {
+    execute(task);
   }
 
   @Override

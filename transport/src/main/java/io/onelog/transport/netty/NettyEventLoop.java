@@ -1,13 +1,17 @@
 package io.onelog.transport.netty;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.onelog.core.loop.Cancellable;
+import io.onelog.core.loop.ContinuationQueue;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.core.loop.WorkBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -19,16 +23,23 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** An {@link EventLoop} on its own thread. */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final long ORIGIN_NANOS = System.nanoTime() - Duration.ofHours(1).toNanos();
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
+  private static final long MAX_TASK_MILLIS_PER_CYCLE = 20;
 
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final WorkBudget workBudget = new WorkBudget(WorkBudget.DEFAULT_LIMIT);
+  private final ContinuationQueue continuations = new ContinuationQueue(workBudget);
+  private final ClientSocketScheduler clientSockets = new ClientSocketScheduler();
+  private final String threadName;
   private final PollPacer pacer;
   private final IoEventLoop nettyLoop;
   private final Consumer<Throwable> failureHandler;
+  private @Nullable CycleTimer cycleTimer;
 
   /**
    * {@code failureHandler} gets whatever escapes a task or a handler, and should stop the process.
@@ -40,16 +51,37 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
           "a node needs Linux on x86-64 or AArch64: " + Epoll.unavailabilityCause(),
           new IOException(Epoll.unavailabilityCause()));
     }
+    this.threadName = threadName;
     this.pacer = new PollPacer(busyPollInterval);
     this.nettyLoop =
         new SingleThreadIoEventLoop(
-            null, new DefaultThreadFactory(threadName), EpollIoHandler.newFactory()) {
+            null,
+            new DefaultThreadFactory(threadName),
+            EpollIoHandler.newFactory(),
+            Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            MAX_TASK_MILLIS_PER_CYCLE) {
+          // Netty blocks in a poll only while this is false.
+          @Override
+          protected boolean hasTasks() {
+            return super.hasTasks() || hasUnfinishedWork();
+          }
+
           @Override
           protected int runIo() {
-            LockSupport.parkNanos(pacer.getDelayNanos(getMonotonicNanos()));
+            if (cycleTimer != null) {
+              cycleTimer.endCycle();
+            }
+            if (!hasUnfinishedWork()) {
+              LockSupport.parkNanos(pacer.getDelayNanos(getMonotonicNanos()));
+            }
             long startNanos = getMonotonicNanos();
             int eventCount = super.runIo();
             pacer.recordPoll(startNanos, eventCount);
+            clientSockets.finishCycle();
+            if (!continuations.isEmpty()) {
+              runGuarded(continuations::runTasks);
+            }
             return eventCount;
           }
         };
@@ -60,7 +92,17 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * Runs {@code task} on this loop, waits for it, and returns its result or throws its exception.
    */
   public <T> T call(Callable<T> task) {
-    return nettyLoop.submit(task).syncUninterruptibly().getNow();
+    Callable<T> budgetedTask =
+        () -> {
+          startTask();
+          return task.call();
+        };
+    return nettyLoop.submit(budgetedTask).syncUninterruptibly().getNow();
+  }
+
+  /** Reports the loop's cycles to {@code metrics} from now on, so as to exclude its start-up. */
+  public void startCycleMetrics(MeterRegistry metrics) {
+    execute(() -> cycleTimer = new CycleTimer(threadName, metrics));
   }
 
   /** Replaces the constructor's {@code busyPollInterval}. Call it on this loop. */
@@ -89,6 +131,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public WorkBudget getWorkBudget() {
+    return workBudget;
+  }
+
+  @Override
+  public void executeInNextCycle(Runnable task) {
+    continuations.add(task);
+  }
+
+  @Override
   public Cancellable schedule(Duration delay, Runnable task) {
     Future<?> future =
         nettyLoop.schedule(() -> runGuarded(task), delay.toNanos(), TimeUnit.NANOSECONDS);
@@ -103,7 +155,24 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         .syncUninterruptibly();
   }
 
+  private boolean hasUnfinishedWork() {
+    return !continuations.isEmpty() || clientSockets.hasDeferredSockets();
+  }
+
+  ClientSocketScheduler getClientSocketScheduler() {
+    return clientSockets;
+  }
+
+  /** Precedes every task and socket event. */
+  void startTask() {
+    workBudget.reset();
+    if (cycleTimer != null) {
+      cycleTimer.startCycle();
+    }
+  }
+
   private void runGuarded(Runnable task) {
+    startTask();
     try {
       task.run();
     } catch (Throwable failure) {

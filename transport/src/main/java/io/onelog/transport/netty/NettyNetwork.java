@@ -87,7 +87,8 @@ public final class NettyNetwork implements Network {
           loop,
           socket,
           accepted ->
-              createConnection(closesFirst ? HighDescriptors.moveSocket(accepted) : accepted)
+              createConnection(
+                      closesFirst ? HighDescriptors.moveSocket(accepted) : accepted, !closesFirst)
                   .start(acceptor, limiter));
     } catch (IOException e) {
       SocketHandle.closeSocket(socket);
@@ -110,7 +111,7 @@ public final class NettyNetwork implements Network {
                   new SocketConnector(
                           loop,
                           openSocket(resolved, clusterAddress != null),
-                          socket -> createConnection(socket).start(onConnected, null),
+                          socket -> createConnection(socket, false).start(onConnected, null),
                           onFailure)
                       .start(resolved);
                 } catch (IOException e) {
@@ -120,9 +121,9 @@ public final class NettyNetwork implements Network {
         });
   }
 
-  private SocketConnection createConnection(Socket socket) {
+  private SocketConnection createConnection(Socket socket, boolean clientSocket) {
     return new SocketConnection(
-        loop, socket, readBuffer, staging, new ReceiveBuffer(receiveBufferPool));
+        loop, socket, readBuffer, staging, new ReceiveBuffer(receiveBufferPool), clientSocket);
   }
 
   /** Accepted sockets inherit {@code TCP_NODELAY} from their listener. */

@@ -29,6 +29,7 @@ final class SocketConnection extends SocketHandle implements Connection {
   private final ByteBuffer readBuffer;
   private final OutputStaging staging;
   private final ReceiveBuffer receiveBuffer;
+  private final boolean clientSocket;
   private @Nullable ConnectionHandler handler;
   private @Nullable OverflowQueue overflow;
   private @Nullable Cancellable closeTimeout;
@@ -45,8 +46,10 @@ final class SocketConnection extends SocketHandle implements Connection {
       Socket socket,
       ByteBuffer readBuffer,
       OutputStaging staging,
-      ReceiveBuffer receiveBuffer) {
+      ReceiveBuffer receiveBuffer,
+      boolean clientSocket) {
     super(loop, socket);
+    this.clientSocket = clientSocket;
     this.receiveBuffer = receiveBuffer;
     this.readBuffer = readBuffer;
     this.staging = staging;
@@ -140,6 +143,11 @@ final class SocketConnection extends SocketHandle implements Connection {
 
   private void updateInterest() {
     setInterest(readEnabled || closing, overflow != null);
+  }
+
+  @Override
+  boolean isClientSocket() {
+    return clientSocket;
   }
 
   @Override

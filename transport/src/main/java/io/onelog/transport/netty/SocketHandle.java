@@ -76,8 +76,23 @@ abstract class SocketHandle implements EpollIoHandle {
 
   @Override
   public final void handle(IoRegistration source, IoEvent event) {
+    EpollIoOps operations = ((EpollIoEvent) event).ops();
+    if (isClientSocket()) {
+      loop.getClientSocketScheduler().handleEvent(this, operations);
+    } else {
+      dispatchEvent(operations);
+    }
+  }
+
+  /** Returns whether the socket's events may wait for a later cycle. */
+  boolean isClientSocket() {
+    return false;
+  }
+
+  final void dispatchEvent(EpollIoOps operations) {
+    loop.startTask();
     try {
-      onReady(((EpollIoEvent) event).ops());
+      onReady(operations);
     } catch (Throwable failure) {
       loop.reportFailure(failure);
     }

@@ -17,13 +17,16 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,6 +74,65 @@ class NettyNetworkTest {
       @Override
       public void onClosed() {}
     };
+  }
+
+  @Test
+  void shouldRunContinuationsWithoutAnyEvent() throws Exception {
+    CountDownLatch done = new CountDownLatch(1);
+
+    loop.execute(() -> loop.executeInNextCycle(() -> loop.executeInNextCycle(done::countDown)));
+
+    assertThat(done.await(TIMEOUT_SECONDS, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
+  void shouldRunTimersBetweenSlowClientsAndStarveNone() throws Exception {
+    int clientCount = 40;
+    List<Connection> accepted = new CopyOnWriteArrayList<>();
+    CountDownLatch allAccepted = new CountDownLatch(clientCount);
+    CountDownLatch allServed = new CountDownLatch(clientCount);
+    Set<Connection> served = new HashSet<>();
+    CompletableFuture<Integer> servedBeforeTimer = new CompletableFuture<>();
+    loop.call(
+        () ->
+            network.listen(
+                address,
+                connection -> {
+                  connection.setReadEnabled(false);
+                  accepted.add(connection);
+                  allAccepted.countDown();
+                  return createHandler(
+                      data -> {
+                        data.position(data.limit());
+                        loop.schedule(
+                            Duration.ZERO, () -> servedBeforeTimer.complete(served.size()));
+                        LockSupport.parkNanos(Duration.ofMillis(6).toNanos());
+                        if (served.add(connection)) {
+                          allServed.countDown();
+                        }
+                      },
+                      () -> {});
+                }));
+    List<Socket> sockets = new ArrayList<>();
+    for (int index = 0; index < clientCount; index++) {
+      sockets.add(openSocket());
+      sockets.getLast().getOutputStream().write(0);
+    }
+    assertThat(allAccepted.await(TIMEOUT_SECONDS, TimeUnit.SECONDS)).isTrue();
+
+    loop.execute(() -> accepted.forEach(connection -> connection.setReadEnabled(true)));
+    // Every socket stays readable, so a scheduler that favours the first never reaches the last.
+    for (int round = 0; round < 10_000 && !allServed.await(3, TimeUnit.MILLISECONDS); round++) {
+      for (Socket socket : sockets) {
+        socket.getOutputStream().write(0);
+      }
+    }
+
+    assertThat(allServed.getCount()).isZero();
+    assertThat(servedBeforeTimer.get(TIMEOUT_SECONDS, TimeUnit.SECONDS)).isLessThan(clientCount);
+    for (Socket socket : sockets) {
+      socket.close();
+    }
   }
 
   @Test
