@@ -9,7 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the components of one record class. */
 final class RecordLayout {
-  private record Component(Method accessor, ValueCodec codec, boolean nullable) {}
+  private record Component(
+      Method accessor, ValueCodec codec, boolean nullable, @Nullable AddedIn addedIn) {
+    @Nullable Object readValue(WireReader reader) {
+      WireReader source =
+          addedIn != null && reader.getFormatVersion() < addedIn.formatVersion()
+              ? new WireReader(new WireWriter().writeVarint(addedIn.defaultValue()).toByteArray())
+              : reader;
+      return !nullable || source.readBoolean() ? codec.decoder().apply(source) : null;
+    }
+  }
 
   private final Component[] components;
   private final Constructor<?> constructor;
@@ -32,7 +41,10 @@ final class RecordLayout {
     accessor.setAccessible(true);
     AnnotatedType type = component.getAnnotatedType();
     return new Component(
-        accessor, ValueCodecs.forType(type), type.isAnnotationPresent(Nullable.class));
+        accessor,
+        ValueCodecs.forType(type),
+        type.isAnnotationPresent(Nullable.class),
+        component.getAnnotation(AddedIn.class));
   }
 
   void write(WireWriter writer, Object record) {
@@ -53,12 +65,9 @@ final class RecordLayout {
   }
 
   Object read(WireReader reader) {
-    Object[] values = new Object[components.length];
+    @Nullable Object[] values = new Object[components.length];
     for (int index = 0; index < values.length; index++) {
-      Component component = components[index];
-      if (!component.nullable() || reader.readBoolean()) {
-        values[index] = component.codec().decoder().apply(reader);
-      }
+      values[index] = components[index].readValue(reader);
     }
     try {
       return constructor.newInstance(values);

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
  */
 public final class WireReader {
   private final ByteBuffer buffer;
+  private int formatVersion = Integer.MAX_VALUE;
 
   public WireReader(ByteBuffer buffer) {
     this.buffer = buffer;
@@ -17,6 +18,15 @@ public final class WireReader {
 
   public WireReader(byte[] bytes) {
     this(ByteBuffer.wrap(bytes));
+  }
+
+  /** Returns the version of the stored format that is being read; by default the latest. */
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  public void setFormatVersion(int formatVersion) {
+    this.formatVersion = formatVersion;
   }
 
   public boolean hasRemaining() {

@@ -10,5 +10,5 @@ import java.util.List;
  */
 public record ControllerEntry(long runningTimeMs, List<ControllerRecord> records) {
   public static final VersionedCodec<ControllerEntry> CODEC =
-      new VersionedCodec<>(ControllerEntry.class, 3);
+      new VersionedCodec<>(ControllerEntry.class, 3, 4);
 }

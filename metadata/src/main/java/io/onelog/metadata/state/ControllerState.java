@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The controller's tables. It builds an immutable image of them at most once per change. */
 final class ControllerState {
   private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
-      new VersionedCodec<>(Snapshot.class, 3);
+      new VersionedCodec<>(Snapshot.class, 3, 4);
 
   /** The index of the last applied log entry. */
   long version;
