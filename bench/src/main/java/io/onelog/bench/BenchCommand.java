@@ -4,6 +4,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.onelog.bench.interference.InterferenceReport;
+import io.onelog.bench.interference.InterferenceRunner;
 import io.onelog.bench.report.Report;
 import io.onelog.bench.report.SummaryFormatter;
 import io.onelog.bench.workload.Workload;
@@ -31,7 +34,7 @@ import picocli.CommandLine.Spec;
     exitCodeListHeading = "Exit codes:%n",
     exitCodeList = {
       "0:The audit is clean.",
-      "1:The audit failed, or --require-gates was given and a gate was missed.",
+      "1:The audit failed, --interference did harm, or a gate of --require-gates was missed.",
       "2:An option is invalid.",
       "3:The run could not be set up, or a worker failed."
     })
@@ -60,6 +63,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin private final DeploymentOptions deploymentOptions = new DeploymentOptions();
   @Mixin private final WorkloadOptions workloadOptions = new WorkloadOptions();
+  @Mixin private final InterferenceOptions interferenceOptions = new InterferenceOptions();
 
   @Option(
       names = "--json",
@@ -73,27 +77,36 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     try {
-      Report report = runWorkload();
-      boolean passed = requireGates ? report.failedGates().isEmpty() : report.audit().isClean();
-      return passed ? EXIT_OK : EXIT_AUDIT_FAILED;
+      return runWorkload() ? EXIT_OK : EXIT_AUDIT_FAILED;
     } catch (IllegalArgumentException | IOException e) {
       spec.commandLine().getErr().println("onelog bench: " + e.getMessage());
       return e instanceof IOException ? EXIT_ABORTED : EXIT_INVALID_OPTION;
     }
   }
 
-  private Report runWorkload() throws IOException, InterruptedException {
+  /** Returns whether the run passed. */
+  private boolean runWorkload() throws IOException, InterruptedException {
     if (kind == null) {
       throw new IllegalArgumentException("WORKLOAD is missing; see onelog bench --help");
     }
     PrintWriter output = spec.commandLine().getOut();
     Workload workload = workloadOptions.createWorkload(kind);
-    Report report = Benchmark.run(workload, deploymentOptions, output::println, () -> {});
+    InterferenceRunner interference = interferenceOptions.createRunner(workload, deploymentOptions);
+    Runnable onStart = interference == null ? () -> {} : interference::start;
+    Report report = Benchmark.run(workload, deploymentOptions, output::println, onStart);
     output.print(SummaryFormatter.format(report));
+    boolean passed = requireGates ? report.failedGates().isEmpty() : report.audit().isClean();
+    ObjectNode document = REPORT_MAPPER.valueToTree(report);
+    if (interference != null) {
+      InterferenceReport interferenceReport = interference.awaitReport();
+      output.print(interferenceReport.formatSummary(report));
+      document.putPOJO("interference", interferenceReport);
+      passed &= interferenceReport.wasTolerated();
+    }
     output.flush();
     if (jsonFile != null) {
-      REPORT_MAPPER.writerWithDefaultPrettyPrinter().writeValue(jsonFile.toFile(), report);
+      REPORT_MAPPER.writerWithDefaultPrettyPrinter().writeValue(jsonFile.toFile(), document);
     }
-    return report;
+    return passed;
   }
 }

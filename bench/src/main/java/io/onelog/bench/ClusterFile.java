@@ -6,17 +6,16 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The addresses, pid files and credentials in the {@code cluster.json} of {@code onelog local}. */
 record ClusterFile(
     List<String> mqttAddresses,
     List<String> kafkaAddresses,
     List<Path> pidFiles,
-    @Nullable String httpAddress,
+    List<String> httpAddresses,
     JsonNode security) {
   static final ClusterFile EMPTY =
-      new ClusterFile(List.of(), List.of(), List.of(), null, MissingNode.getInstance());
+      new ClusterFile(List.of(), List.of(), List.of(), List.of(), MissingNode.getInstance());
 
   /** Reads {@code file}. A node contributes a listener's address only if it has that role. */
   static ClusterFile read(Path file) throws IOException {
@@ -32,7 +31,10 @@ record ClusterFile(
             .filter(JsonNode::isTextual)
             .map(path -> file.resolveSibling(path.asText()))
             .toList(),
-        nodes.get(0).path("http").textValue(),
+        nodes.findValues("http").stream()
+            .filter(JsonNode::isTextual)
+            .map(JsonNode::asText)
+            .toList(),
         document.path("security"));
   }
 

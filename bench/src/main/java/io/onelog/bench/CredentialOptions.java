@@ -94,7 +94,11 @@ final class CredentialOptions {
   }
 
   String getHttpAddress(ClusterFile cluster) {
-    return require(httpAddress != null ? httpAddress : cluster.httpAddress(), "--http");
+    return require(
+        httpAddress != null
+            ? httpAddress
+            : cluster.httpAddresses().stream().findFirst().orElse(null),
+        "--http");
   }
 
   private String readDeviceSecret(DeviceLogin login, ClusterFile cluster) throws IOException {

@@ -140,7 +140,7 @@ public final class DeploymentOptions {
         Duration.ofSeconds(timeoutSeconds));
   }
 
-  private ClusterFile readClusterFile() throws IOException {
+  ClusterFile readClusterFile() throws IOException {
     return clusterFile == null ? ClusterFile.EMPTY : ClusterFile.read(clusterFile);
   }
 

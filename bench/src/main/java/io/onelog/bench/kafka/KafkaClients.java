@@ -115,7 +115,7 @@ public final class KafkaClients {
     return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
   }
 
-  static Admin createAdmin(RunPlan plan, String name) {
+  public static Admin createAdmin(RunPlan plan, String name) {
     return Admin.create(createConfig(plan, name));
   }
 
@@ -124,7 +124,8 @@ public final class KafkaClients {
     return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
-  private static Map<String, Object> createConfig(RunPlan plan, String name) {
+  /** Returns the mutable settings that all clients of {@code plan} share. */
+  public static Map<String, Object> createConfig(RunPlan plan, String name) {
     Map<String, Object> config = new HashMap<>();
     config.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, plan.kafkaAddresses());
     config.put(CommonClientConfigs.CLIENT_ID_CONFIG, "bench-" + name);
