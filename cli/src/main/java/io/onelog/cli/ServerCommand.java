@@ -5,6 +5,7 @@ import io.onelog.metadata.NodeRefusedException;
 import io.onelog.server.Server;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.server.config.NodeConfigReader;
+import io.onelog.server.config.NodeResources;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -28,7 +29,9 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeConfig config = NodeConfigReader.readConfig(configFile, System.getenv());
+    NodeConfig config =
+        NodeConfigReader.readConfig(configFile, System.getenv(), NodeResources.measureProcess());
+    config.budget().checkMinimums();
     LogConfigurator.configureNodeLog(config.log());
     Server server = new Server(config, ServerCommand::haltProcess);
     if (config.pidFile() != null) {

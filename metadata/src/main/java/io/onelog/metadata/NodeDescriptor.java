@@ -1,6 +1,7 @@
 package io.onelog.metadata;
 
 import io.onelog.core.HostPort;
+import io.onelog.core.codec.AddedIn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rack the failure domain for replica placement; empty if none is configured
  * @param clusterAddress the advertised address for node-to-node traffic
+ * @param heapBytes the maximum heap of its process, or {@link #UNKNOWN_HEAP_BYTES}
  */
 public record NodeDescriptor(
     int id,
@@ -17,10 +19,38 @@ public record NodeDescriptor(
     HostPort clusterAddress,
     @Nullable HostPort kafkaAddress,
     @Nullable HostPort mqttAddress,
-    @Nullable HostPort httpAddress) {
+    @Nullable HostPort httpAddress,
+    @AddedIn(formatVersion = 4) long heapBytes) {
+  /** For a node that last registered with version 0.1.0. It limits nothing. */
+  public static final long UNKNOWN_HEAP_BYTES = 0;
 
   public NodeDescriptor {
     roles = roles.stream().distinct().sorted().toList();
+  }
+
+  /** Creates the descriptor of a node whose heap is unknown. */
+  public NodeDescriptor(
+      int id,
+      List<NodeRole> roles,
+      String rack,
+      HostPort clusterAddress,
+      @Nullable HostPort kafkaAddress,
+      @Nullable HostPort mqttAddress,
+      @Nullable HostPort httpAddress) {
+    this(
+        id,
+        roles,
+        rack,
+        clusterAddress,
+        kafkaAddress,
+        mqttAddress,
+        httpAddress,
+        UNKNOWN_HEAP_BYTES);
+  }
+
+  public NodeDescriptor withHeapBytes(long bytes) {
+    return new NodeDescriptor(
+        id, roles, rack, clusterAddress, kafkaAddress, mqttAddress, httpAddress, bytes);
   }
 
   public boolean hasRole(NodeRole role) {

@@ -17,6 +17,7 @@ import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.access.AccessChange;
 import io.onelog.metadata.access.AccessControl;
 import io.onelog.metadata.access.AccessEditor;
+import io.onelog.metadata.capacity.HeapShare;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -69,6 +70,17 @@ public final class ClusterMetadataBuilder {
 
   public ClusterMetadataBuilder updateNode(int nodeId, UnaryOperator<NodeInfo> update) {
     return putNode(update.apply(requireNonNull(nodes.get(nodeId))));
+  }
+
+  /** Gives {@code nodeId} the heap in which {@code share} has {@code shareBytes}. */
+  public ClusterMetadataBuilder setShareBytes(int nodeId, HeapShare share, long shareBytes) {
+    return updateNode(
+        nodeId,
+        node ->
+            new NodeInfo(
+                node.descriptor().withHeapBytes(share.computeRequiredHeapBytes(shareBytes)),
+                node.incarnation(),
+                node.alive()));
   }
 
   /** Adds the session stream (id 0), readings (1), commands (2) and mqtt (3). */

@@ -32,6 +32,7 @@ public record NodeConfig(
     SecurityConfig security,
     TlsConfig tls,
     ListenerLimits limits,
+    ResourceBudget budget,
     ModuleConfigs modules) {
 
   public boolean hasRole(NodeRole role) {
@@ -47,6 +48,7 @@ public record NodeConfig(
         cluster.advertised(),
         hasRole(NodeRole.STORAGE) ? kafka.advertised() : null,
         hasRole(NodeRole.GATEWAY) ? mqtt.advertised() : null,
-        http.advertised());
+        http.advertised(),
+        budget.resources().heapBytes());
   }
 }

@@ -7,6 +7,7 @@ import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.mqtt.MqttConfig;
+import io.onelog.storage.StorageConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -33,20 +34,24 @@ public final class NodeConfigReader {
 
   private final Settings settings;
   private final Path baseDirectory;
+  private final NodeResources resources;
 
-  private NodeConfigReader(Settings settings, Path baseDirectory) {
+  private NodeConfigReader(Settings settings, Path baseDirectory, NodeResources resources) {
     this.settings = settings;
     this.baseDirectory = baseDirectory;
+    this.resources = resources;
   }
 
   /**
    * Reads {@code file}, whose relative paths are relative to its directory. Throws {@link
    * ConfigException}.
    */
-  public static NodeConfig readConfig(Path file, Map<String, String> environment) {
+  public static NodeConfig readConfig(
+      Path file, Map<String, String> environment, NodeResources resources) {
     try {
       String toml = Files.readString(file).replaceFirst("^\uFEFF", "");
-      return parseConfig(toml, environment, requireNonNull(file.toAbsolutePath().getParent()));
+      return parseConfig(
+          toml, environment, requireNonNull(file.toAbsolutePath().getParent()), resources);
     } catch (NoSuchFileException e) {
       throw new ConfigException(file + " does not exist", e);
     } catch (CharacterCodingException e) {
@@ -59,7 +64,14 @@ public final class NodeConfigReader {
   /** Parses {@code toml}, whose relative paths are relative to {@code baseDirectory}. */
   public static NodeConfig parseConfig(
       String toml, Map<String, String> environment, Path baseDirectory) {
-    return new NodeConfigReader(new Settings(toml, environment), baseDirectory).buildConfig();
+    return parseConfig(toml, environment, baseDirectory, NodeResources.UNLIMITED);
+  }
+
+  /** The same, with defaults that fit into {@code resources}. */
+  public static NodeConfig parseConfig(
+      String toml, Map<String, String> environment, Path baseDirectory, NodeResources resources) {
+    return new NodeConfigReader(new Settings(toml, environment), baseDirectory, resources)
+        .buildConfig();
   }
 
   private NodeConfig buildConfig() {
@@ -75,10 +87,13 @@ public final class NodeConfigReader {
             .orElse(List.of(NodeRole.values()));
     Map<Integer, HostPort> voters =
         settings.take("cluster.controllers", NodeConfigReader::parseVoters).orElse(Map.of());
+    ResourceBudget budget = createBudget(roles.contains(NodeRole.STORAGE));
     int gatewayThreadCount =
         settings
             .take("mqtt.threads", ValueParsers.createIntParser(1, MAX_GATEWAY_THREADS))
-            .orElse(getDefaultGatewayThreadCount(roles));
+            .orElse(
+                Math.min(
+                    getDefaultGatewayThreadCount(roles), budget.getMaxDefaultGatewayThreadCount()));
     NodeConfig config =
         new NodeConfig(
             nodeId.orElse(0),
@@ -96,7 +111,8 @@ public final class NodeConfigReader {
             SecurityConfigReader.readConfig(settings, baseDirectory),
             TlsConfig.read(settings, baseDirectory),
             ListenerLimits.read(settings),
-            readModuleConfigs(gatewayThreadCount));
+            budget,
+            readModuleConfigs(budget, gatewayThreadCount));
     ListenerExposure exposure = new ListenerExposure(settings);
     // A misspelled key is reported before the missing key that it stands for.
     settings.rejectUnknownKeys();
@@ -121,7 +137,15 @@ public final class NodeConfigReader {
         : 1;
   }
 
-  private ModuleConfigs readModuleConfigs(int gatewayThreadCount) {
+  private ResourceBudget createBudget(boolean hasStorageRole) {
+    long walBytes =
+        settings
+            .peek("tuning.storage.wal_bytes", ValueParsers::parseLong)
+            .orElse((long) StorageConfig.DEFAULT.walBytes());
+    return new ResourceBudget(resources, hasStorageRole, hasStorageRole ? walBytes : 0);
+  }
+
+  private ModuleConfigs readModuleConfigs(ResourceBudget budget, int gatewayThreadCount) {
     ClusterSettings defaults = ClusterSettings.DEFAULT;
     Function<String, Integer> shardCountParser =
         ValueParsers.createIntParser(1, ClusterSettings.MAX_SHARDS_PER_STREAM);
@@ -148,14 +172,20 @@ public final class NodeConfigReader {
     int maxConnections =
         settings
             .take("mqtt.max_connections", ValueParsers.createIntParser(1, Integer.MAX_VALUE))
-            .orElse(MqttConfig.DEFAULT.capacity().maxConnections());
+            .orElse(
+                Math.clamp(
+                    budget.getMaxDefaultMqttConnectionCount(),
+                    1,
+                    MqttConfig.DEFAULT.capacity().maxConnections()));
     ModuleConfigs configured =
         ModuleConfigs.createDefault(
             clusterSettings,
             MqttConfig.DEFAULT
                 .withMaxConnections(Math.ceilDiv(maxConnections, gatewayThreadCount))
                 .withFeatures(readMqttFeatures()));
-    return (ModuleConfigs) RecordBinder.bindRecord(settings, "tuning", configured);
+    return (ModuleConfigs)
+        RecordBinder.bindRecord(
+            settings, "tuning", configured, budget.computeMaxDefaults(gatewayThreadCount));
   }
 
   private MqttConfig.Features readMqttFeatures() {

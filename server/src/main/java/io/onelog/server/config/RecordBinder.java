@@ -25,6 +25,14 @@ final class RecordBinder {
 
   /** Returns {@code defaults} with the settings under {@code prefix} applied. */
   static Object bindRecord(Settings settings, String prefix, Object defaults) {
+    return bindRecord(settings, prefix, defaults, Map.of());
+  }
+
+  /**
+   * The same, after lowering each default that exceeds the value of its key in {@code maxDefaults}.
+   */
+  static Object bindRecord(
+      Settings settings, String prefix, Object defaults, Map<String, Long> maxDefaults) {
     RecordComponent[] components = defaults.getClass().getRecordComponents();
     Object[] values = new Object[components.length];
     try {
@@ -35,7 +43,12 @@ final class RecordBinder {
                 + "."
                 + component.getName().replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT);
         values[index] =
-            bindValue(settings, key, component.getType(), component.getAccessor().invoke(defaults));
+            bindValue(
+                settings,
+                key,
+                component.getType(),
+                component.getAccessor().invoke(defaults),
+                maxDefaults);
       }
       Class<?>[] types =
           Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
@@ -49,13 +62,27 @@ final class RecordBinder {
   }
 
   private static Object bindValue(
-      Settings settings, String key, Class<?> type, Object defaultValue) {
+      Settings settings,
+      String key,
+      Class<?> type,
+      Object defaultValue,
+      Map<String, Long> maxDefaults) {
     if (type.isRecord()) {
-      return bindRecord(settings, key, defaultValue);
+      return bindRecord(settings, key, defaultValue, maxDefaults);
     }
     Function<String, ?> parser = PARSERS.get(type);
     return parser == null
         ? defaultValue
-        : settings.<Object>take(key, parser::apply).orElse(defaultValue);
+        : settings
+            .<Object>take(key, parser::apply)
+            .orElse(limitValue(defaultValue, maxDefaults.getOrDefault(key, Long.MAX_VALUE)));
+  }
+
+  private static Object limitValue(Object value, long maximum) {
+    return switch (value) {
+      case Integer number when number > maximum -> (int) maximum;
+      case Long number when number > maximum -> maximum;
+      default -> value;
+    };
   }
 }

@@ -56,9 +56,17 @@ final class Settings {
 
   /** Consumes {@code key} and returns its parsed value, or nothing if it is not set. */
   <T> Optional<T> take(String key, Function<String, T> parser) {
-    String variable = VARIABLE_PREFIX + key.replace('.', '_').toUpperCase(Locale.ROOT);
-    String fromFile = unreadKeys.remove(key);
-    String fromEnvironment = unreadVariables.remove(variable);
+    Optional<T> value = peek(key, parser);
+    unreadKeys.remove(key);
+    unreadVariables.remove(toVariableName(key));
+    return value;
+  }
+
+  /** Returns the same as {@link #take}, without consuming {@code key}. */
+  <T> Optional<T> peek(String key, Function<String, T> parser) {
+    String variable = toVariableName(key);
+    String fromFile = unreadKeys.get(key);
+    String fromEnvironment = unreadVariables.get(variable);
     String text = fromEnvironment != null ? fromEnvironment : fromFile;
     try {
       return Optional.ofNullable(text).map(parser);
@@ -77,5 +85,9 @@ final class Settings {
     if (!unknown.isEmpty()) {
       throw new ConfigException("unknown key " + String.join(", ", unknown));
     }
+  }
+
+  private static String toVariableName(String key) {
+    return VARIABLE_PREFIX + key.replace('.', '_').toUpperCase(Locale.ROOT);
   }
 }

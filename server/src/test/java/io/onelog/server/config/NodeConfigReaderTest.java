@@ -27,7 +27,9 @@ class NodeConfigReaderTest {
 
   private NodeConfig readConfig(String toml, Map<String, String> environment) throws IOException {
     return NodeConfigReader.readConfig(
-        Files.writeString(directory.resolve("node.toml"), toml), environment);
+        Files.writeString(directory.resolve("node.toml"), toml),
+        environment,
+        NodeResources.UNLIMITED);
   }
 
   @Test

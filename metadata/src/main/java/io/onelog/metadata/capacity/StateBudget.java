@@ -1,0 +1,180 @@
+package io.onelog.metadata.capacity;
+
+import static io.onelog.core.Invariants.checkInvariant;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.agrona.collections.Int2IntCounterMap;
+
+/**
+ * Accounts for one kind of replicated state on a node, so that a leader admits only what every
+ * replica has room for.
+ *
+ * <p>The shards that have the same replicas form a pool. Each node gives a pool the part of its
+ * {@link HeapShare} that corresponds to the pool's shard count, and the smallest of those parts is
+ * the pool's limit. A leader holds every shard of its pools, so it knows their use without a
+ * message, and a failover changes neither limit nor use.
+ */
+public final class StateBudget {
+  private final HeapShare share;
+  private final Predicate<StreamInfo> streamFilter;
+  private final MetadataView view;
+  private final Counter refusals;
+  private final Set<Account> accounts = new LinkedHashSet<>();
+
+  /** For the shards that the image does not list. It admits nothing. */
+  private final Pool unlistedPool = new Pool();
+
+  private ClusterMetadata pooledImage = ClusterMetadata.EMPTY;
+  private volatile Map<Set<Integer>, Pool> poolsByReplicas = Map.of();
+
+  private static final class Pool {
+    int shardCount;
+    long limitBytes;
+    long usedBytes;
+  }
+
+  /** Creates the budget of the shards of the streams that pass {@code streamFilter}. */
+  public StateBudget(
+      HeapShare share,
+      Predicate<StreamInfo> streamFilter,
+      MetadataView view,
+      MeterRegistry metrics) {
+    this.share = share;
+    this.streamFilter = streamFilter;
+    this.view = view;
+    Tags tags = Tags.of("share", share.name().toLowerCase(Locale.ROOT));
+    refusals = metrics.counter("onelog.budget.refusals", tags);
+    Gauge.builder("onelog.budget.used.bytes", this::sumUsedBytes).tags(tags).register(metrics);
+    Gauge.builder("onelog.budget.used.ratio", this::findHighestRatio).tags(tags).register(metrics);
+  }
+
+  /** Starts to account for the local replica of {@code shardId}, which is empty. */
+  public Account openAccount(ShardId shardId) {
+    updatePools();
+    Account account = new Account(shardId);
+    accounts.add(account);
+    return account;
+  }
+
+  /** The use of one replica. */
+  public final class Account implements AutoCloseable {
+    private final ShardId shardId;
+    private Pool pool;
+    private long usedBytes;
+
+    private Account(ShardId shardId) {
+      this.shardId = shardId;
+      pool = findPool(shardId);
+    }
+
+    /** Records the replica's size, which may exceed the limit. Followers call it too. */
+    public void setUsedBytes(long bytes) {
+      checkInvariant(bytes >= 0, "usedBytes=%d is negative", bytes);
+      pool.usedBytes += bytes - usedBytes;
+      usedBytes = bytes;
+    }
+
+    /** Returns the bytes by which the shard may grow, which is negative above the limit. */
+    public long getFreeBytes() {
+      updatePools();
+      return pool.limitBytes - pool.usedBytes;
+    }
+
+    /** Returns the limit of the shard's pool. */
+    public long getPoolLimitBytes() {
+      updatePools();
+      return pool.limitBytes;
+    }
+
+    /** Returns the shard's part of the limit if all shards of its pool had the same size. */
+    public long getEqualPartBytes() {
+      return getPoolLimitBytes() / Math.max(1, pool.shardCount);
+    }
+
+    public void countRefusal() {
+      refusals.increment();
+    }
+
+    @Override
+    public void close() {
+      setUsedBytes(0);
+      accounts.remove(this);
+    }
+  }
+
+  /** Runs on demand, so that the images of an election cost nothing. */
+  private void updatePools() {
+    ClusterMetadata image = view.getMetadata();
+    if (image.equals(pooledImage)) {
+      return;
+    }
+    pooledImage = image;
+    poolsByReplicas = createPools(image);
+    unlistedPool.usedBytes = 0;
+    for (Account account : accounts) {
+      account.pool = findPool(account.shardId);
+      account.pool.usedBytes += account.usedBytes;
+    }
+  }
+
+  private Map<Set<Integer>, Pool> createPools(ClusterMetadata image) {
+    Map<Set<Integer>, Pool> pools = new HashMap<>();
+    Int2IntCounterMap shardCountsByNode = new Int2IntCounterMap(0);
+    List<StreamInfo> streams = image.getStreams().stream().filter(streamFilter).toList();
+    for (StreamInfo stream : streams) {
+      for (ShardInfo shard : stream.shards()) {
+        pools.computeIfAbsent(Set.copyOf(shard.getTargetReplicas()), _ -> new Pool()).shardCount++;
+        shard.getTargetReplicas().forEach(shardCountsByNode::incrementAndGet);
+      }
+    }
+    pools.forEach(
+        (nodeIds, pool) -> {
+          pool.limitBytes = HeapShare.UNLIMITED_BYTES;
+          for (int nodeId : nodeIds) {
+            NodeInfo node = image.getNode(nodeId);
+            if (node != null) {
+              long shardBytes =
+                  share.computeBytes(node.descriptor()) / shardCountsByNode.get(nodeId);
+              pool.limitBytes = Math.min(pool.limitBytes, shardBytes * pool.shardCount);
+            }
+          }
+        });
+    return pools;
+  }
+
+  private Pool findPool(ShardId shardId) {
+    ShardInfo shard = pooledImage.getShard(shardId);
+    return shard == null
+        ? unlistedPool
+        : poolsByReplicas.getOrDefault(Set.copyOf(shard.getTargetReplicas()), unlistedPool);
+  }
+
+  /** Other threads call it, and may get a stale value. */
+  private long sumUsedBytes() {
+    return poolsByReplicas.values().stream().mapToLong(pool -> pool.usedBytes).sum();
+  }
+
+  /** Other threads call it, and may get a stale value. */
+  private double findHighestRatio() {
+    return poolsByReplicas.values().stream()
+        .mapToDouble(pool -> (double) pool.usedBytes / Math.max(1, pool.limitBytes))
+        .max()
+        .orElse(0);
+  }
+}

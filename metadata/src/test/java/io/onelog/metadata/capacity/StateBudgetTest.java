@@ -1,0 +1,83 @@
+package io.onelog.metadata.capacity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.onelog.core.ShardId;
+import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class StateBudgetTest {
+  private final ClusterMetadataBuilder metadata = new ClusterMetadataBuilder();
+  private final MutableMetadataView view = new MutableMetadataView();
+  private final StateBudget budget =
+      new StateBudget(HeapShare.SESSIONS, StreamInfo::isInternal, view, new SimpleMeterRegistry());
+
+  private void createCluster(int shardCount, long... shareBytesByNode) {
+    metadata.addNodes(shareBytesByNode.length).addInitialStreams(shardCount);
+    for (int nodeId = 0; nodeId < shareBytesByNode.length; nodeId++) {
+      metadata.setShareBytes(nodeId, HeapShare.SESSIONS, shareBytesByNode[nodeId]);
+    }
+    view.publish(metadata.build());
+  }
+
+  private StateBudget.Account openAccount(int shardIndex) {
+    return budget.openAccount(new ShardId(StreamInfo.SESSION_STREAM_ID, shardIndex));
+  }
+
+  @Test
+  void shouldLimitByTheSmallestReplicaEvenWhileItIsDead() {
+    createCluster(4, 9000, 4000, 9000);
+    StateBudget.Account first = openAccount(0);
+    StateBudget.Account second = openAccount(1);
+    second.setUsedBytes(3000);
+    assertThat(first.getFreeBytes()).isEqualTo(1000);
+
+    view.publish(metadata.updateNode(1, node -> node.withAlive(false)).build());
+    assertThat(first.getFreeBytes()).isEqualTo(1000);
+
+    second.close();
+    assertThat(first.getFreeBytes()).isEqualTo(4000);
+  }
+
+  @Test
+  void shouldKeepTheUseWhenAReplicaReturnsWithASmallerHeap() {
+    createCluster(4, 8000, 8000, 8000);
+    StateBudget.Account account = openAccount(0);
+    account.setUsedBytes(5000);
+
+    view.publish(metadata.setShareBytes(2, HeapShare.SESSIONS, 4000).build());
+
+    assertThat(account.getFreeBytes()).isEqualTo(-1000);
+  }
+
+  @Test
+  void shouldKeepThePoolsOfEachNodeWithinItsShare() {
+    long[] shareBytesByNode = {9000, 3000, 9000, 9000, 6000};
+    createCluster(5, shareBytesByNode);
+    long[] limitBytesByNode = new long[shareBytesByNode.length];
+    for (int index = 0; index < 5; index++) {
+      long limitBytes = openAccount(index).getFreeBytes();
+      for (int nodeId : view.getMetadata().getShard(new ShardId(0, index)).replicas()) {
+        limitBytesByNode[nodeId] += limitBytes;
+      }
+    }
+
+    assertThat(limitBytesByNode).containsExactly(4000, 3000, 4000, 5000, 5000);
+  }
+
+  @Test
+  void shouldLeaveATenthOfTheHeapUnassigned() {
+    long heapBytes = 64L << 30;
+    for (boolean hasStorageRole : new boolean[] {true, false}) {
+      assertThat(
+              Stream.of(HeapShare.values())
+                  .mapToLong(share -> share.computeBytes(heapBytes, hasStorageRole))
+                  .sum())
+          .isLessThan(heapBytes * 9 / 10);
+    }
+  }
+}

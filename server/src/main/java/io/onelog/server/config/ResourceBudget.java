@@ -1,0 +1,100 @@
+package io.onelog.server.config;
+
+import io.onelog.metadata.NodeDescriptor;
+import io.onelog.metadata.capacity.HeapShare;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Divides a node's {@link NodeResources} among its listeners, queues and caches, by lowering the
+ * defaults of their settings. {@link HeapShare} divides the heap. See docs/limits.md.
+ *
+ * @param walBytes the direct memory that mirrors the write-ahead log; 0 without the storage role
+ */
+public record ResourceBudget(NodeResources resources, boolean hasStorageRole, long walBytes) {
+  private static final int MIB = 1 << 20;
+
+  private static final long MIN_STORAGE_HEAP_BYTES = 128 * MIB;
+  private static final long MIN_OTHER_HEAP_BYTES = 64 * MIB;
+  private static final long HEAP_BYTES_PER_GATEWAY_THREAD = 256 * MIB;
+  private static final long HEAP_BYTES_PER_MQTT_CONNECTION = 2048;
+
+  /** The buffers of the loops and of the disk threads, and the least for unsent bytes. */
+  private static final long MIN_SPARE_DIRECT_BYTES = 60 * MIB;
+
+  private static final int MIN_DESCRIPTOR_COUNT = 2048;
+
+  /** The descriptors that devices leave to the other listeners and to data files. */
+  private static final int MQTT_DESCRIPTOR_RESERVE = 1500;
+
+  /** Throws a {@link ConfigException} that names the first resource that is too small. */
+  public void checkMinimums() {
+    if (resources.heapBytes() != NodeDescriptor.UNKNOWN_HEAP_BYTES
+        && resources.heapBytes() < getMinHeapBytes()) {
+      throw new ConfigException(
+          "the heap is %d MiB, and this node needs at least %d MiB: raise -Xmx in JAVA_OPTS"
+              .formatted(resources.heapBytes() / MIB, getMinHeapBytes() / MIB));
+    }
+    if (resources.directBytes() < walBytes + MIN_SPARE_DIRECT_BYTES) {
+      throw new ConfigException(
+          ("direct memory is limited to %d MiB, and this node needs at least %d MiB, of which"
+                  + " tuning.storage.wal_bytes takes %d MiB: raise -XX:MaxDirectMemorySize, whose"
+                  + " default is -Xmx, in JAVA_OPTS")
+              .formatted(
+                  resources.directBytes() / MIB,
+                  Math.ceilDiv(walBytes + MIN_SPARE_DIRECT_BYTES, MIB),
+                  walBytes / MIB));
+    }
+    if (resources.descriptorCount() < MIN_DESCRIPTOR_COUNT) {
+      throw new ConfigException(
+          "the process may open %d files, and a node needs at least %d: raise ulimit -n"
+              .formatted(resources.descriptorCount(), MIN_DESCRIPTOR_COUNT));
+    }
+  }
+
+  /** Each gateway thread has its own buffers, which must hold the largest packet. */
+  int getMaxDefaultGatewayThreadCount() {
+    return resources.heapBytes() == NodeDescriptor.UNKNOWN_HEAP_BYTES
+        ? Integer.MAX_VALUE
+        : Math.clamp(resources.heapBytes() / HEAP_BYTES_PER_GATEWAY_THREAD, 1, Integer.MAX_VALUE);
+  }
+
+  long getMaxDefaultMqttConnectionCount() {
+    return Math.min(
+        (long) resources.descriptorCount() - MQTT_DESCRIPTOR_RESERVE,
+        getShareBytes(HeapShare.MQTT_CONNECTIONS) / HEAP_BYTES_PER_MQTT_CONNECTION);
+  }
+
+  /** Returns the greatest default of each setting that depends on the resources, by key. */
+  Map<String, Long> computeMaxDefaults(int gatewayThreadCount) {
+    // Unsent bytes are in direct memory: a quarter each for devices and Kafka clients.
+    long directShareBytes = (resources.directBytes() - walBytes) / 4;
+    long mqttBytes =
+        Math.min(getShareBytes(HeapShare.MQTT_BUFFERS), directShareBytes) / gatewayThreadCount;
+    // The buffers hold up to twice max_buffer_bytes. The main loop has one set, for wills.
+    long publishBytes = getShareBytes(HeapShare.PUBLISH_BUFFERS) / 2 / (gatewayThreadCount + 1);
+    long kafkaBytes = Math.min(getShareBytes(HeapShare.KAFKA_BUFFERS), directShareBytes);
+    long cacheBytes = getShareBytes(HeapShare.STORAGE_CACHES);
+
+    Map<String, Long> maxDefaults = new TreeMap<>();
+    maxDefaults.put("tuning.mqtt.capacity.max_buffered_bytes", mqttBytes);
+    maxDefaults.put("tuning.mqtt.capacity.max_deferred_bytes", mqttBytes / 4);
+    maxDefaults.put("tuning.publish.max_buffer_bytes", publishBytes);
+    maxDefaults.put("tuning.stream.clients.max_buffer_bytes", publishBytes);
+    maxDefaults.put("tuning.kafka.connections.max_memory_bytes", kafkaBytes);
+    maxDefaults.put("tuning.storage.max_index_bytes", cacheBytes * 2 / 3);
+    maxDefaults.put("tuning.stream.compaction.max_key_bytes", cacheBytes / 3);
+    return maxDefaults;
+  }
+
+  private long getMinHeapBytes() {
+    return hasStorageRole ? MIN_STORAGE_HEAP_BYTES : MIN_OTHER_HEAP_BYTES;
+  }
+
+  /** A simulated heap may be below the minimum, which shrinks only the shares of stored state. */
+  private long getShareBytes(HeapShare share) {
+    return Math.max(
+        share.computeBytes(resources.heapBytes(), hasStorageRole),
+        share.computeBytes(getMinHeapBytes(), hasStorageRole));
+  }
+}

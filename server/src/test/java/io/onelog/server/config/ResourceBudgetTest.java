@@ -1,0 +1,89 @@
+package io.onelog.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ResourceBudgetTest {
+  private static final long MIB = 1 << 20;
+  private static final NodeResources SMALL = new NodeResources(160 * MIB, 1024 * MIB, 20_000);
+
+  private static NodeConfig parseConfig(NodeResources resources, String lines) {
+    return NodeConfigReader.parseConfig(
+        "node_id = 1\ndata_dir = 'data'\ncluster.controllers = ['0@127.0.0.1:7070']\n" + lines,
+        Map.of(),
+        Path.of("/"),
+        resources);
+  }
+
+  private static int getMaxMqttConnections(NodeConfig config) {
+    return config.gatewayThreadCount() * config.modules().mqtt().capacity().maxConnections();
+  }
+
+  @Test
+  void shouldFitTheBuffersOfAllListenersIntoASmallHeap() {
+    NodeConfig config = parseConfig(SMALL, "");
+
+    assertThat(
+            config.gatewayThreadCount() * config.modules().mqtt().capacity().maxBufferedBytes()
+                + config.modules().kafka().connections().maxMemoryBytes()
+                + config.modules().storage().maxIndexBytes())
+        .isLessThan(SMALL.heapBytes() / 4);
+    assertThat(config.toDescriptor().heapBytes()).isEqualTo(SMALL.heapBytes());
+  }
+
+  @Test
+  void shouldUseAnExplicitSettingAsItIs() {
+    NodeConfig config = parseConfig(SMALL, "tuning.kafka.connections.max_memory_bytes = '100MiB'");
+
+    assertThat(config.modules().kafka().connections().maxMemoryBytes()).isEqualTo(100 * MIB);
+  }
+
+  @Test
+  void shouldLowerOnlySettingsThatExist() {
+    NodeConfig derived = parseConfig(SMALL, "");
+    String lines =
+        derived.budget().computeMaxDefaults(derived.gatewayThreadCount()).entrySet().stream()
+            .map(setting -> setting.getKey() + " = " + setting.getValue())
+            .collect(Collectors.joining("\n"));
+
+    assertThat(parseConfig(SMALL, lines).modules().kafka()).isEqualTo(derived.modules().kafka());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'storage,gateway', 1024, 20000, 18500",
+    "gateway, 256, 20000, 18500",
+    "gateway, 256, 4096, 2596"
+  })
+  void shouldDeriveTheConnectionLimit(
+      String roles, long heapMib, int descriptorCount, int expectedCount) {
+    NodeResources resources = new NodeResources(heapMib * MIB, heapMib * MIB, descriptorCount);
+
+    assertThat(
+            getMaxMqttConnections(
+                parseConfig(resources, "mqtt.threads = 2\nroles = '" + roles + "'")))
+        .isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "96, 1024, 20000, the heap is 96 MiB",
+    "256, 256, 20000, -XX:MaxDirectMemorySize",
+    "1024, 1024, 1024, may open 1024 files"
+  })
+  void shouldNameTheResourceThatIsTooSmall(
+      long heapMib, long directMib, int descriptorCount, String expectedText) {
+    NodeResources resources = new NodeResources(heapMib * MIB, directMib * MIB, descriptorCount);
+
+    assertThatThrownBy(parseConfig(resources, "").budget()::checkMinimums)
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(expectedText);
+  }
+}
