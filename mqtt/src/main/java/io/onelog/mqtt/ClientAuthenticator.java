@@ -119,7 +119,8 @@ public final class ClientAuthenticator {
     return switch (result) {
       case JwtResult.Accepted(long validUntilMs) -> {
         long validityMs =
-            Math.min(validUntilMs - environment.loop().getWallClockMillis(), MAX_VALIDITY_MS);
+            Math.min(
+                validUntilMs - environment.loop().getClock().getEarliestMillis(), MAX_VALIDITY_MS);
         long expiryNanos =
             environment.loop().getMonotonicNanos() + Duration.ofMillis(validityMs).toNanos();
         yield authorizeDevice(request, null, expiryNanos);

@@ -15,6 +15,9 @@ public final class SimulatedHost {
   private final SimulatedDisk disk;
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private long clockOffsetMillis = EPOCH_OFFSET_MILLIS;
+  private double clockRate = 1;
+  private long rateChangeNanos;
+  private long oscillatorBaseNanos;
 
   SimulatedHost(Simulator simulator, String name) {
     this.simulator = simulator;
@@ -53,7 +56,32 @@ public final class SimulatedHost {
     clockOffsetMillis += offset.toMillis();
   }
 
+  /**
+   * Makes the wall clock, and the monotonic clock behind cluster time, advance {@code rate} seconds
+   * per second. Timers keep the true rate.
+   */
+  public void setClockRate(double rate) {
+    oscillatorBaseNanos = getOscillatorNanos();
+    rateChangeNanos = simulator.getNowNanos();
+    clockRate = rate;
+  }
+
+  /** Restores the true time and rate. */
+  public void correctClock() {
+    setClockRate(1);
+    clockOffsetMillis += getTrueTimeMillis() - getWallClockMillis();
+  }
+
+  /** Returns what a correct wall clock shows. */
+  public long getTrueTimeMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(simulator.getNowNanos()) + EPOCH_OFFSET_MILLIS;
+  }
+
+  long getOscillatorNanos() {
+    return oscillatorBaseNanos + (long) ((simulator.getNowNanos() - rateChangeNanos) * clockRate);
+  }
+
   long getWallClockMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(simulator.getNowNanos()) + clockOffsetMillis;
+    return TimeUnit.NANOSECONDS.toMillis(getOscillatorNanos()) + clockOffsetMillis;
   }
 }

@@ -11,6 +11,7 @@ import io.onelog.core.loop.ContinuationQueue;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.WorkBudget;
 import io.onelog.core.net.Network;
+import io.onelog.core.time.ClusterClock;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
@@ -30,6 +31,7 @@ public final class SimulatedProcess implements EventLoop {
   private final RandomGenerator random;
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private final SimulatedSockets sockets;
+  private final ClusterClock clock;
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private final WorkBudget workBudget;
   private final ContinuationQueue continuations;
@@ -45,6 +47,7 @@ public final class SimulatedProcess implements EventLoop {
     this.workBudget = new WorkBudget(simulator.getWorkLimit());
     this.continuations = new ContinuationQueue(workBudget);
     this.sockets = new SimulatedSockets(simulator, this);
+    this.clock = new ClusterClock(host::getOscillatorNanos, host::getWallClockMillis);
   }
 
   public SimulatedHost getHost() {
@@ -113,8 +116,8 @@ public final class SimulatedProcess implements EventLoop {
   }
 
   @Override
-  public long getWallClockMillis() {
-    return host.getWallClockMillis();
+  public ClusterClock getClock() {
+    return clock;
   }
 
   @Override

@@ -1,11 +1,12 @@
 package io.onelog.core.loop;
 
+import io.onelog.core.time.ClusterClock;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
 /**
- * A single thread with a clock and a random source. Only {@link #execute} may be called from other
- * threads. An exception that escapes a task stops the node.
+ * A single thread with a clock and a random source. Only {@link #execute} and {@link #getClock} may
+ * be called from other threads. An exception that escapes a task stops the node.
  */
 public interface EventLoop {
   /**
@@ -13,8 +14,13 @@ public interface EventLoop {
    */
   long getMonotonicNanos();
 
-  /** Returns milliseconds since the Unix epoch. The value may jump in either direction. */
-  long getWallClockMillis();
+  /** Returns the host's wall clock. A node's decisions use {@link #getClock} instead. */
+  default long getWallClockMillis() {
+    return getClock().getHostMillis();
+  }
+
+  /** Returns the process's cluster time, which all of its loops share. */
+  ClusterClock getClock();
 
   RandomGenerator getRandom();
 

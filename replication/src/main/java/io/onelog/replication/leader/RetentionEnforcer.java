@@ -111,7 +111,7 @@ public final class RetentionEnforcer {
 
   /** Returns the end of the oldest segments that are too old, or that the size limit can spare. */
   private long findExpiredOffset(StreamConfig config) {
-    long oldestKeptMillis = context.getLoop().getWallClockMillis() - config.retentionMs();
+    long oldestKeptMillis = context.getLoop().getClock().getAgreedMillis() - config.retentionMs();
     long storedEndOffset =
         storedOffset.updateOffset(
             log.getCommitOffset(),

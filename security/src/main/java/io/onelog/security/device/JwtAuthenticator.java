@@ -67,7 +67,7 @@ public final class JwtAuthenticator {
     }
     pendingCount++;
     JwtVerifier verifier = keys.verifier();
-    long nowMs = loop.getWallClockMillis();
+    long nowMs = loop.getClock().getTimeMillis();
     workers.execute(
         () -> {
           JwtResult result = verifier.verifyToken(token, clientId, nowMs);

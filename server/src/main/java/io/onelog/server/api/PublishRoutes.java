@@ -85,7 +85,8 @@ public final class PublishRoutes {
     }
     BatchWriter batch = new BatchWriter();
     batch.reset(0, 0);
-    batch.appendRecord(System.currentTimeMillis(), new Slice().wrap(body.toByteArray()));
+    batch.appendRecord(
+        context.mainLoop().getClock().getTimeMillis(), new Slice().wrap(body.toByteArray()));
     ByteBuffer encoded = batch.finish();
     byte[] bytes = new byte[encoded.remaining()];
     encoded.get(bytes);

@@ -1,6 +1,7 @@
 package io.onelog.server.http;
 
 import io.onelog.core.loop.EventLoop;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
@@ -57,6 +58,10 @@ public final class MainLoop {
       Thread.currentThread().interrupt();
       throw new ApiException(Code.TIMEOUT, "the node is stopping; the outcome is unknown");
     }
+  }
+
+  public ClusterClock getClock() {
+    return loop.getClock();
   }
 
   /** Returns the node's current metadata image. */

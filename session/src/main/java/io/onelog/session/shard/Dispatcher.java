@@ -59,7 +59,7 @@ final class Dispatcher {
       log.runAfterCommit(
           () ->
               latency.recordLatency(
-                  context.loop().getWallClockMillis() - timestampMs, TimeUnit.MILLISECONDS));
+                  context.loop().getClock().getTimeMillis() - timestampMs, TimeUnit.MILLISECONDS));
     }
   }
 
@@ -205,7 +205,8 @@ final class Dispatcher {
     MqttMessage message = source.message();
     long expirySeconds = message.properties().expirySeconds();
     if (expirySeconds != MessageProperties.NO_EXPIRY) {
-      long ageMs = Math.max(0, context.loop().getWallClockMillis() - source.timestampMs());
+      long ageMs =
+          Math.max(0, context.loop().getClock().getEarliestMillis() - source.timestampMs());
       // The device may hold the packet id of a started QoS 2 exchange, so that one is finished.
       if (ageMs > expirySeconds * 1000 && !(started && options.qos() == 2)) {
         context.metrics().expiredMessages.increment();

@@ -7,12 +7,9 @@ import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
 import io.onelog.session.state.ShardState;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Queue;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +22,6 @@ final class SessionLifecycle {
   /** Spreads the work that follows the loss of many connections over several ticks. */
   private static final int MAX_SESSIONS_PER_TICK = 1024;
 
-  private record Deadline(long atMs, Session session) {}
-
   /** Checks that are listed and run from {@code endTick} on. */
   private record GracePeriod(long endTick, Supplier<Iterator<Runnable>> checks) {}
 
@@ -38,10 +33,7 @@ final class SessionLifecycle {
   private final UsedShardManager usedShards;
   private final ShareMembers members;
   private final long graceTickCount;
-  private final NavigableSet<Deadline> deadlines =
-      new TreeSet<>(
-          Comparator.comparingLong(Deadline::atMs)
-              .thenComparingLong(deadline -> deadline.session().getSessionId()));
+  private final SessionDeadlines deadlines;
   private final Queue<GracePeriod> gracePeriods = new ArrayDeque<>();
   private Iterator<Runnable> dueChecks = List.<Runnable>of().iterator();
 
@@ -63,6 +55,7 @@ final class SessionLifecycle {
     this.attachments = attachments;
     this.wills = wills;
     this.usedShards = usedShards;
+    deadlines = new SessionDeadlines(context.loop().getClock());
     graceTickCount =
         context
             .config()
@@ -104,13 +97,13 @@ final class SessionLifecycle {
     Attachment attachment = attachments.detachSession(session);
     long startedSequence =
         attachment == null ? session.getInbox().getEndSequence() : attachment.sendSequence;
-    long nowMs = context.loop().getWallClockMillis();
+    long nowMs = context.loop().getClock().getTimeMillis();
     countUnsentQos0Entries(session, attachment);
     log.appendOperation(
         new Operation.Disconnect(
             session.getSessionId(), nowMs, expirySeconds, keepWill, startedSequence));
     members.requestReports(session);
-    checkDeadline(session, nowMs);
+    checkDeadline(session);
   }
 
   /**
@@ -121,7 +114,7 @@ final class SessionLifecycle {
     if (hasEnded(session)) {
       return false;
     }
-    deadlines.remove(getDeadline(session));
+    deadlines.removeSession(session);
     Will will = session.getWill();
     // After a failover, a will or an expiry that was due at once may not have been logged.
     boolean ends = cleanStart || session.getExpirySeconds() == 0;
@@ -141,14 +134,14 @@ final class SessionLifecycle {
     if (hasEnded(session)) {
       return;
     }
-    deadlines.remove(getDeadline(session));
+    deadlines.removeSession(session);
     if (session.getWill() != null) {
       log.appendOperation(new Operation.DiscardWill(session.getSessionId()));
     }
     if (endsSession) {
       endSession(session);
     } else {
-      deadlines.add(getDeadline(session));
+      deadlines.addSession(session);
     }
   }
 
@@ -160,12 +153,12 @@ final class SessionLifecycle {
       dueChecks.next().run();
       budget--;
     }
-    long nowMs = context.loop().getWallClockMillis();
     for (int count = 0; count < MAX_SESSIONS_PER_TICK; count++) {
-      if (deadlines.isEmpty() || deadlines.first().atMs() > nowMs) {
+      Session session = deadlines.findDueSession();
+      if (session == null) {
         break;
       }
-      checkDeadline(deadlines.first().session(), nowMs);
+      checkDeadline(session);
     }
   }
 
@@ -198,7 +191,7 @@ final class SessionLifecycle {
       return;
     }
     if (!session.isConnected()) {
-      checkDeadline(session, context.loop().getWallClockMillis());
+      checkDeadline(session);
     } else if (attachments.findAttachment(session) == null) {
       disconnectLostSession(session);
     }
@@ -216,29 +209,21 @@ final class SessionLifecycle {
   }
 
   /** Does what is due for a disconnected {@code session}, and schedules what is not. */
-  private void checkDeadline(Session session, long nowMs) {
-    Deadline deadline = getDeadline(session);
-    if (deadline.atMs() > nowMs) {
-      deadlines.add(deadline);
+  private void checkDeadline(Session session) {
+    if (!deadlines.isDue(session)) {
+      deadlines.addSession(session);
       return;
     }
-    deadlines.remove(deadline);
+    deadlines.removeSession(session);
     if (session.getWill() != null) {
       wills.triggerWill(session);
-      checkDeadline(session, nowMs);
+      checkDeadline(session);
     } else {
       if (session.getExpirySeconds() > 0) {
         context.metrics().expiredSessions.increment();
       }
       endSession(session);
     }
-  }
-
-  private static Deadline getDeadline(Session session) {
-    Will will = session.getWill();
-    long delaySeconds =
-        Math.min(session.getExpirySeconds(), will == null ? Long.MAX_VALUE : will.delaySeconds());
-    return new Deadline(session.getDisconnectedAtMs() + delaySeconds * 1000, session);
   }
 
   private void endSession(Session session) {

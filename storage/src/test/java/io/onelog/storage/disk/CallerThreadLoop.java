@@ -3,6 +3,7 @@ package io.onelog.storage.disk;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.WorkBudget;
+import io.onelog.core.time.ClusterClock;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -15,6 +16,8 @@ import java.util.random.RandomGenerator;
 
 /** A loop in real time that runs inside {@link #runUntil}. */
 final class CallerThreadLoop implements EventLoop {
+  private final ClusterClock clock = ClusterClock.createForHost();
+
   private record Timer(long dueNanos, Runnable task) {}
 
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
@@ -44,8 +47,8 @@ final class CallerThreadLoop implements EventLoop {
   }
 
   @Override
-  public long getWallClockMillis() {
-    return System.currentTimeMillis();
+  public ClusterClock getClock() {
+    return clock;
   }
 
   @Override

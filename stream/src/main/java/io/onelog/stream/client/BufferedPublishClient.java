@@ -69,7 +69,7 @@ final class BufferedPublishClient implements PublishClient {
     OperationType type =
         publication.isRetain() ? OperationType.PUBLISH_RETAINED : OperationType.PUBLISH;
     Operation.writeHeader(output, type, sessionId, connectionEpoch, packetId);
-    int bodyStart = Operation.startBody(output, loop.getWallClockMillis());
+    int bodyStart = Operation.startBody(output, loop.getClock().getTimeMillis());
     encoder.writeBody(publication, output);
     if (Operation.finishBody(output, bodyStart) > maxRecordBytes) {
       output.truncate(operationStart);

@@ -81,7 +81,7 @@ final class CompactionPass {
     this.endOffset = endOffset;
     this.endListener = endListener;
     leaderEpoch = replica.getLeaderEpoch();
-    nowMillis = environment.loop().getWallClockMillis();
+    nowMillis = environment.loop().getClock().getAgreedMillis();
     this.previous = previous;
     superseded =
         new SupersededRecords(
@@ -197,7 +197,8 @@ final class CompactionPass {
         appendChunk();
         ChunkIndex.TombstoneMark mark =
             isTombstoneMarkExpired()
-                ? new ChunkIndex.TombstoneMark(endOffset, environment.loop().getWallClockMillis())
+                ? new ChunkIndex.TombstoneMark(
+                    endOffset, environment.loop().getClock().getTimeMillis())
                 : previous.tombstoneMark();
         log.appendChunkIndex(
             new ChunkIndex(previous.startOffset(), endOffset, mark, List.copyOf(chunks)));

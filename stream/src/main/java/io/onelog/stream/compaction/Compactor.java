@@ -82,7 +82,7 @@ public final class Compactor {
    * segment counts too, except for its last committed record.
    */
   private long findEndOffset(Replica replica, ChunkIndex compacted, CleanupConfig cleanup) {
-    long nowMillis = environment.loop().getWallClockMillis();
+    long nowMillis = environment.loop().getClock().getAgreedMillis();
     long newestMillis = nowMillis - cleanup.minCompactionLagMs();
     long maxEndOffset = replica.getCommitOffset() - 1;
     boolean isOverdue = false;

@@ -52,7 +52,7 @@ final class EntryAppender {
     EntryBuffer entry = getOpenEntry();
     RetainedTable.Policy policy =
         new RetainedTable.Policy(
-            context.loop().getWallClockMillis(),
+            context.loop().getClock().getAgreedMillis(),
             RetainedQuota.getCapacityBytes(context.config().maxRetainedBytes()));
     state.markRetainedRecords(entry.batches().getEndOffset(), policy, entry.changes());
   }
@@ -80,7 +80,7 @@ final class EntryAppender {
     openEntry = null;
     BatchWriter batches = entry.batches();
     BatchConfig format = config.get().batches();
-    long nowMillis = context.loop().getWallClockMillis();
+    long nowMillis = context.loop().getClock().getTimeMillis();
     ByteBuffer records = context.converter().convertBatches(batches.finish(), format, nowMillis);
     long maxTimestamp = batches.getMaxTimestamp();
     // Retention would take records without timestamps for very old ones.

@@ -65,7 +65,7 @@ final class ProduceHandler {
 
   void produce(ByteBuffer source, ProduceCallback callback) {
     StreamConfig stream = config.get();
-    long nowMillis = context.loop().getWallClockMillis();
+    long nowMillis = context.loop().getClock().getTimeMillis();
     long maxTimestamp;
     ByteBuffer stored = source;
     ProducerTable.Batch original;
@@ -79,7 +79,8 @@ final class ProduceHandler {
       long timestampLimit =
           stream.batches().useLogAppendTime() || isDuplicate
               ? Long.MAX_VALUE
-              : nowMillis + context.config().maxTimestampLead().toMillis();
+              : context.loop().getClock().getLatestMillis()
+                  + context.config().maxTimestampLead().toMillis();
       maxTimestamp = context.validator().validate(source, timestampLimit, recordCheck);
       if (!isDuplicate) {
         stored = convertNewBatch(source, stream.batches(), nowMillis);
@@ -172,7 +173,7 @@ final class ProduceHandler {
       if (!retainedQuota.tryReserve(
           context.recordReader().wrap(source),
           baseOffset + batch.getRecordCount(),
-          context.loop().getWallClockMillis())) {
+          context.loop().getClock().getAgreedMillis())) {
         context.refuseBatch(
             callback,
             ProduceError.POLICY_VIOLATION,

@@ -167,7 +167,7 @@ final class SectionHandler {
       retainedQuota.forceReserve(record, endOffset);
       return true;
     }
-    return retainedQuota.tryReserve(record, endOffset, context.loop().getWallClockMillis());
+    return retainedQuota.tryReserve(record, endOffset, context.loop().getClock().getAgreedMillis());
   }
 
   /** Returns whether the operation's connection may write, and raises the fence to its epoch. */

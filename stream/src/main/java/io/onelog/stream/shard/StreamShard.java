@@ -135,7 +135,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
   @Override
   public long findLogStartLimit(StreamConfig config) {
     ChunkIndex compacted = state.getChunkIndex();
-    long oldestKeptMillis = context.loop().getWallClockMillis() - config.retentionMs();
+    long oldestKeptMillis = context.loop().getClock().getAgreedMillis() - config.retentionMs();
     boolean isKept =
         config.retentionBytes() == StreamConfig.UNLIMITED
             && compacted.coversLogStart(replica)

@@ -12,6 +12,7 @@ import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.ContinuationQueue;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.WorkBudget;
+import io.onelog.core.time.ClusterClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -36,6 +37,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final ContinuationQueue continuations = new ContinuationQueue(workBudget);
   private final ClientSocketScheduler clientSockets = new ClientSocketScheduler();
   private final String threadName;
+  private final ClusterClock clock = ClusterClock.createForHost();
   private final PollPacer pacer;
   private final IoEventLoop nettyLoop;
   private final Consumer<Throwable> failureHandler;
@@ -116,8 +118,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
-  public long getWallClockMillis() {
-    return System.currentTimeMillis();
+  public ClusterClock getClock() {
+    return clock;
   }
 
   @Override

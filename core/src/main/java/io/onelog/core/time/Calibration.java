@@ -1,0 +1,22 @@
+package io.onelog.core.time;
+
+/**
+ * The parameters from which a {@link ClusterClock} computes its times.
+ *
+ * @param offsetMillis cluster time minus monotonic time
+ * @param floorMillis the lowest cluster time to report, so that a lowered {@code offsetMillis}
+ *     stops the clock briefly and does not reverse it
+ * @param maxLeadMillis how far the estimate may be ahead of the true time
+ * @param maxLagMillis how far the estimate may be behind the true time
+ * @param agreedUntilMillis the cluster time at which the last agreement expires
+ * @param uptimeOriginMillis agreed time minus agreed uptime
+ * @param hasBounds whether {@code maxLeadMillis} and {@code maxLagMillis} are known
+ */
+public record Calibration(
+    long offsetMillis,
+    long floorMillis,
+    long maxLeadMillis,
+    long maxLagMillis,
+    long agreedUntilMillis,
+    long uptimeOriginMillis,
+    boolean hasBounds) {}

@@ -1,0 +1,97 @@
+package io.onelog.core.time;
+
+import java.util.function.LongSupplier;
+
+/**
+ * A process's view of cluster time, in milliseconds since the Unix epoch. It advances with the
+ * monotonic clock, so a step of the host's wall clock does not move it. Until the first {@link
+ * #setCalibration} it counts from the wall clock at its creation, which suits a process outside a
+ * cluster. Any thread may read it.
+ */
+public final class ClusterClock {
+  private static final long NANOS_PER_MILLI = 1_000_000;
+
+  private final LongSupplier monotonicNanos;
+  private final LongSupplier hostMillis;
+  private volatile Calibration calibration;
+
+  public ClusterClock(LongSupplier monotonicNanos, LongSupplier hostMillis) {
+    this.monotonicNanos = monotonicNanos;
+    this.hostMillis = hostMillis;
+    long startMillis = getHostMillis();
+    calibration =
+        new Calibration(
+            startMillis - getMonotonicMillis(), 0, 0, 0, Long.MAX_VALUE, startMillis, true);
+  }
+
+  public static ClusterClock createForHost() {
+    return new ClusterClock(System::nanoTime, System::currentTimeMillis);
+  }
+
+  /**
+   * Returns the best estimate, for timestamps. It decreases only when a majority of clocks shows it
+   * to be ahead by more than the allowed skew.
+   */
+  public long getTimeMillis() {
+    return computeTimeMillis(calibration);
+  }
+
+  /**
+   * Returns a lower bound that keeps advancing without agreement. A message or a credential has
+   * expired only if its deadline is before this time.
+   */
+  public long getEarliestMillis() {
+    Calibration current = calibration;
+    return computeTimeMillis(current) - current.maxLeadMillis();
+  }
+
+  /** Returns an upper bound. A timestamp is in the future only if it is after this time. */
+  public long getLatestMillis() {
+    Calibration current = calibration;
+    return computeTimeMillis(current) + current.maxLagMillis();
+  }
+
+  /**
+   * Returns the time that decides deletions. It stops while no majority of clocks agrees, and is 0
+   * before this process has seen an agreement.
+   */
+  public long getAgreedMillis() {
+    return computeAgreedMillis(calibration);
+  }
+
+  /**
+   * Returns how long this process has run with an agreed time, for durations that end in a
+   * deletion. Neither a step of cluster time nor the rate of one monotonic clock affects it.
+   */
+  public long getAgreedUptimeMillis() {
+    Calibration current = calibration;
+    return computeAgreedMillis(current) - current.uptimeOriginMillis();
+  }
+
+  /** Returns false while a node has read no clock but its own, so that the bounds prove nothing. */
+  public boolean hasBounds() {
+    return calibration.hasBounds();
+  }
+
+  /** Returns the host's wall clock, which may be wrong by any amount and must decide nothing. */
+  public long getHostMillis() {
+    return hostMillis.getAsLong();
+  }
+
+  /** Returns the clock to which {@link Calibration#offsetMillis} is added. */
+  public long getMonotonicMillis() {
+    return monotonicNanos.getAsLong() / NANOS_PER_MILLI;
+  }
+
+  public void setCalibration(Calibration calibration) {
+    this.calibration = calibration;
+  }
+
+  private long computeTimeMillis(Calibration current) {
+    return Math.max(current.floorMillis(), getMonotonicMillis() + current.offsetMillis());
+  }
+
+  private long computeAgreedMillis(Calibration current) {
+    return Math.min(computeTimeMillis(current), current.agreedUntilMillis());
+  }
+}
