@@ -79,7 +79,12 @@ public final class KafkaService {
 
     acceptor =
         new ConnectionAcceptor(
-            environment, config.connections(), registry, new Authorizer(metadata), authenticator);
+            environment,
+            config.connections(),
+            registry,
+            metadata,
+            new Authorizer(metadata),
+            authenticator);
     timeoutCheck =
         loop.schedulePeriodic(
             config.timeoutCheckInterval(),

@@ -1,10 +1,13 @@
 package io.onelog.metadata;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.AddedIn;
 import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.access.AccessChange;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A change that a node asks the controller to commit. See {@link MetadataClient#submit}. */
 public sealed interface Command {
@@ -75,9 +78,19 @@ public sealed interface Command {
     }
   }
 
-  /** Deletes a stream and every group's offsets in it. */
+  /**
+   * Deletes a stream and every group's offsets in it.
+   *
+   * @param retiresLeaderEpochs whether later streams start above this one's leader epochs; false
+   *     only in entries before format version 4
+   */
   @TypeId(6)
-  record DeleteStream(int streamId) implements Command {}
+  record DeleteStream(int streamId, @AddedIn(formatVersion = 4) boolean retiresLeaderEpochs)
+      implements Command {
+    public DeleteStream(int streamId) {
+      this(streamId, true);
+    }
+  }
 
   /**
    * Replaces a stream's settings. The template must stay the same.
@@ -153,13 +166,23 @@ public sealed interface Command {
    * {@code expectedVersion + 1}, which is also the result's value.
    *
    * @param expectedVersion the current {@link GroupInfo#version()}; 0 if the group does not exist
+   * @param subscribedStreamNames the topics of the members, which need not exist
    */
   @TypeId(10)
-  record SaveGroup(String groupId, long expectedVersion, GroupMembership membership)
-      implements GroupCommand {}
+  record SaveGroup(
+      String groupId,
+      long expectedVersion,
+      GroupMembership membership,
+      @AddedIn(formatVersion = 4) Set<String> subscribedStreamNames)
+      implements GroupCommand {
+    public SaveGroup(String groupId, long expectedVersion, GroupMembership membership) {
+      this(groupId, expectedVersion, membership, Set.of());
+    }
+  }
 
   /**
-   * Stores offsets, creating the group if necessary. Offsets of unknown shards are discarded.
+   * Stores offsets, creating the group if necessary. Offsets of unknown shards are discarded. A
+   * member's late commit is refused with {@code SUPERSEDED}.
    *
    * @param generation refused with {@code CONFLICT} if below the saved generation, except that a
    *     negative value is accepted while the group has no members
@@ -175,4 +198,17 @@ public sealed interface Command {
   /** Deletes a group's offsets in {@code shardIds}. */
   @TypeId(13)
   record DeleteOffsets(String groupId, List<ShardId> shardIds) implements GroupCommand {}
+
+  /** Makes a group established, and undoes every {@link ReleaseGroup}. */
+  @TypeId(14)
+  record ProtectGroup(String groupId) implements GroupCommand {}
+
+  /**
+   * Ends a group's retention hold until it is protected, or gets a member after having none. Its
+   * offsets stay.
+   *
+   * @param streamName null for all streams that the group reads
+   */
+  @TypeId(15)
+  record ReleaseGroup(String groupId, @Nullable String streamName) implements GroupCommand {}
 }

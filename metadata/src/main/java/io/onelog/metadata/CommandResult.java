@@ -35,7 +35,12 @@ public record CommandResult(Status status, long value, String message) {
     /** The change could break a delivery guarantee. */
     UNSAFE,
     /** The replicas that the command prescribes for a new shard cannot be used. */
-    INVALID_REPLICAS
+    INVALID_REPLICAS,
+    /**
+     * The commit would lower an offset that the member has since written through another
+     * connection.
+     */
+    SUPERSEDED
   }
 
   public static CommandResult createSuccess(long value) {

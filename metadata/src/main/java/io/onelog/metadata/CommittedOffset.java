@@ -1,9 +1,25 @@
 package io.onelog.metadata;
 
+import io.onelog.core.codec.AddedIn;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A consumer group's position in one shard.
  *
  * @param offset the next offset to read
  * @param leaderEpoch as sent by the client; -1 if unknown
+ * @param origin null unless a member of the group committed the offset
  */
-public record CommittedOffset(long offset, int leaderEpoch, String metadata) {}
+public record CommittedOffset(
+    long offset,
+    int leaderEpoch,
+    String metadata,
+    @AddedIn(formatVersion = 4) @Nullable CommitOrigin origin) {
+  public CommittedOffset(long offset, int leaderEpoch, String metadata) {
+    this(offset, leaderEpoch, metadata, null);
+  }
+
+  public CommittedOffset withOrigin(@Nullable CommitOrigin newOrigin) {
+    return new CommittedOffset(offset, leaderEpoch, metadata, newOrigin);
+  }
+}

@@ -2,22 +2,28 @@ package io.onelog.metadata;
 
 import io.onelog.core.ShardId;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The committed state of a consumer group.
  *
  * @param version the compare-and-set token of {@link Command.SaveGroup}: the number of saves
  * @param offsets for existing shards only, in ascending shard order
- * @param lastActiveMs the controller's running time at the last save or commit; not a wall clock
+ * @param lastActiveMs the controller's running time at the last save, commit or release; not a wall
+ *     clock
  */
 public record GroupInfo(
     String groupId,
     long version,
     GroupMembership membership,
     Map<ShardId, CommittedOffset> offsets,
-    long lastActiveMs) {
+    long lastActiveMs,
+    GroupProtection protection) {
 
   public GroupInfo {
     offsets = Collections.unmodifiableSortedMap(new TreeMap<>(offsets));
@@ -25,7 +31,8 @@ public record GroupInfo(
 
   /** Returns a group that has never been saved and has no offsets. */
   public static GroupInfo createEmpty(String groupId) {
-    return new GroupInfo(groupId, 0, GroupMembership.EMPTY, Map.of(), 0);
+    return new GroupInfo(
+        groupId, 0, GroupMembership.EMPTY, Map.of(), 0, GroupProtection.createProvisional(0));
   }
 
   public boolean hasMembers() {
@@ -33,6 +40,51 @@ public record GroupInfo(
   }
 
   public GroupInfo withOffsets(Map<ShardId, CommittedOffset> newOffsets, long newLastActiveMs) {
-    return new GroupInfo(groupId, version, membership, newOffsets, newLastActiveMs);
+    return new GroupInfo(groupId, version, membership, newOffsets, newLastActiveMs, protection);
+  }
+
+  public GroupInfo withProtection(GroupProtection newProtection) {
+    return new GroupInfo(groupId, version, membership, offsets, lastActiveMs, newProtection);
+  }
+
+  /**
+   * Returns whether the group has an offset in {@code stream}, or has subscribed to it and has
+   * members or any offset.
+   */
+  public boolean readsStream(StreamInfo stream) {
+    return hasOffsetIn(stream.id())
+        || (isInUse() && protection.subscribedStreamNames().contains(stream.name()));
+  }
+
+  /** Returns whether retention waits for the group in every shard of {@code stream}. */
+  public boolean holdsStream(StreamInfo stream) {
+    return readsStream(stream) && !protection.releasedStreamIds().contains(stream.id());
+  }
+
+  /** Returns the streams for which {@link #readsStream} is true, by ascending id. */
+  public List<StreamInfo> listStreams(ClusterMetadata metadata) {
+    SortedMap<Integer, StreamInfo> streams = new TreeMap<>();
+    Stream.concat(
+            offsets.keySet().stream().map(ShardId::streamId).distinct().map(metadata::getStream),
+            protection.subscribedStreamNames().stream().map(metadata::getStreamByName))
+        .filter(Objects::nonNull)
+        .forEach(stream -> streams.put(stream.id(), stream));
+    return isInUse() ? List.copyOf(streams.values()) : List.of();
+  }
+
+  public boolean hasOffsetIn(int streamId) {
+    return !((SortedMap<ShardId, CommittedOffset>) offsets)
+        .subMap(new ShardId(streamId, 0), new ShardId(streamId + 1, 0))
+        .isEmpty();
+  }
+
+  /** Returns the committed offset in {@code shardId}, or 0 if there is none. */
+  public long getFirstUnreadOffset(ShardId shardId) {
+    CommittedOffset committed = offsets.get(shardId);
+    return committed == null ? 0 : Math.max(0, committed.offset());
+  }
+
+  private boolean isInUse() {
+    return hasMembers() || !offsets.isEmpty();
   }
 }

@@ -17,6 +17,9 @@ public interface MetadataClient extends MetadataView {
    */
   boolean isControllerReachable();
 
+  /** Returns the index of the last controller entry that the local images include. */
+  long getReceivedVersion();
+
   /** Returns the committed consumer groups. Always empty on a node without the storage role. */
   GroupDirectory getGroups();
 

@@ -12,7 +12,9 @@ import java.time.Duration;
  * @param voteTimeout how long an election that has enough votes waits for the other live members
  * @param groupCommitInterval the least time between two log entries for group commands alone
  * @param generationInterval how often a node raises and syncs its disk generation
- * @param groupRetention the controller running time after which an unused, empty group expires
+ * @param groupRetention the controller running time after which an unused, empty group expires,
+ *     unless it is established
+ * @param groupProtectionAge the span of activity after which a group is established
  * @param maxQueuedCommands the capacity of each of the client's two command queues
  * @param maxMovesPerNode the replicas that automatic moves copy to one node at a time
  */
@@ -26,6 +28,7 @@ public record MetadataConfig(
     Duration groupCommitInterval,
     Duration generationInterval,
     Duration groupRetention,
+    Duration groupProtectionAge,
     int maxQueuedCommands,
     int maxMovesPerNode) {
 
@@ -40,6 +43,7 @@ public record MetadataConfig(
           Duration.ofMillis(20),
           Duration.ofMillis(500),
           Duration.ofDays(7),
+          Duration.ofHours(1),
           16_384,
           8);
 
@@ -54,11 +58,16 @@ public record MetadataConfig(
         groupCommitInterval,
         generationInterval,
         groupRetention,
+        groupProtectionAge,
         maxQueuedCommands,
         maxMovesPerNode);
   }
 
   public MetadataConfig withGroupRetention(Duration retention) {
+    return withGroupExpiry(retention, groupProtectionAge);
+  }
+
+  public MetadataConfig withGroupExpiry(Duration retention, Duration protectionAge) {
     return new MetadataConfig(
         clusterSettings,
         heartbeatInterval,
@@ -69,6 +78,7 @@ public record MetadataConfig(
         groupCommitInterval,
         generationInterval,
         retention,
+        protectionAge,
         maxQueuedCommands,
         maxMovesPerNode);
   }

@@ -1,5 +1,6 @@
 package io.onelog.metadata;
 
+import io.onelog.core.codec.AddedIn;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -14,6 +15,12 @@ import java.util.function.Consumer;
  * @param messageExpirySeconds the MQTT message expiry of records that have none, or {@link
  *     #UNLIMITED}
  * @param isPinned whether balancing leaves the replicas and preferred leaders where they are
+ * @param maxUnreadMs the age after which an expired record is deleted even if it is unread, or
+ *     {@link #UNLIMITED}
+ * @param maxUnreadBytes the size per shard above which expired records are deleted even if they are
+ *     unread, or {@link #UNLIMITED}. Both limits bound the disk space of a stopped reader, and are
+ *     off by default because that reader then misses records. Set them where writes matter more
+ *     than complete reads (journal/35-group-protection-and-rewinds.md).
  */
 public record StreamConfig(
     TopicTemplate template,
@@ -24,7 +31,9 @@ public record StreamConfig(
     SegmentConfig segments,
     BatchConfig batches,
     long messageExpirySeconds,
-    boolean isPinned) {
+    boolean isPinned,
+    @AddedIn(formatVersion = 4, defaultValue = StreamConfig.UNLIMITED) long maxUnreadMs,
+    @AddedIn(formatVersion = 4, defaultValue = StreamConfig.UNLIMITED) long maxUnreadBytes) {
 
   /** The value of a retention limit that is switched off. */
   public static final long UNLIMITED = -1;
@@ -46,7 +55,9 @@ public record StreamConfig(
         SegmentConfig.DEFAULT,
         BatchConfig.DEFAULT,
         UNLIMITED,
-        false);
+        false,
+        UNLIMITED,
+        UNLIMITED);
   }
 
   /** Returns the default settings, with the template {@code $streams/NAME/{key}/#}. */
@@ -81,6 +92,14 @@ public record StreamConfig(
     return createCopy(copy -> copy.deleteUnread = newDeleteUnread);
   }
 
+  public StreamConfig withMaxUnreadMs(long newMaxUnreadMs) {
+    return createCopy(copy -> copy.maxUnreadMs = newMaxUnreadMs);
+  }
+
+  public StreamConfig withMaxUnreadBytes(long newMaxUnreadBytes) {
+    return createCopy(copy -> copy.maxUnreadBytes = newMaxUnreadBytes);
+  }
+
   public StreamConfig withCleanup(CleanupConfig newCleanup) {
     return createCopy(copy -> copy.cleanup = newCleanup);
   }
@@ -113,7 +132,9 @@ public record StreamConfig(
         copy.segments,
         copy.batches,
         copy.messageExpirySeconds,
-        copy.isPinned);
+        copy.isPinned,
+        copy.maxUnreadMs,
+        copy.maxUnreadBytes);
   }
 
   private final class MutableCopy {
@@ -126,5 +147,7 @@ public record StreamConfig(
     BatchConfig batches = StreamConfig.this.batches;
     long messageExpirySeconds = StreamConfig.this.messageExpirySeconds;
     boolean isPinned = StreamConfig.this.isPinned;
+    long maxUnreadMs = StreamConfig.this.maxUnreadMs;
+    long maxUnreadBytes = StreamConfig.this.maxUnreadBytes;
   }
 }

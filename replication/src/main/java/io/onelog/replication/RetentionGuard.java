@@ -1,6 +1,7 @@
 package io.onelog.replication;
 
 import io.onelog.core.ShardId;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /** Keeps retention from deleting records that routers or persistent sessions have yet to read. */
@@ -15,4 +16,16 @@ public interface RetentionGuard {
    * answer is unknown it need not run: nothing is deleted, and the leader asks again.
    */
   void limitLogStart(ShardId shardId, long candidateOffset, LongConsumer callback);
+
+  /** Returns the slowest readers of {@code shardId} in the last answer, if the guard knows them. */
+  default List<Reader> listReaders(ShardId shardId) {
+    return List.of();
+  }
+
+  /**
+   * A persistent session or a shared subscription.
+   *
+   * @param offset the first offset that it still needs
+   */
+  record Reader(String clientId, long offset) {}
 }

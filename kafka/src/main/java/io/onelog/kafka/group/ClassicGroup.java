@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -71,7 +72,11 @@ final class ClassicGroup implements CoordinatedGroup {
     this.environment = environment;
     this.config = config;
     this.writer =
-        new GroupWriter(client, saved, result -> failRequests(GroupWriter.toError(result)));
+        new GroupWriter(
+            client,
+            saved,
+            this::listSubscribedTopics,
+            result -> failRequests(GroupWriter.toError(result)));
     GroupMembership membership = saved.membership();
     generation = membership.generation();
     protocolType = membership.protocolType();
@@ -82,6 +87,11 @@ final class ClassicGroup implements CoordinatedGroup {
     }
     state = members.hasMembers() ? STABLE : EMPTY;
     extendSessions();
+    // A group from before format version 4 was saved without its topics.
+    Set<String> topics = ClassicSubscriptions.listTopics(membership);
+    if (topics != null && !saved.protection().subscribedStreamNames().containsAll(topics)) {
+      writer.saveMembership(membership, () -> {});
+    }
   }
 
   @Override
@@ -94,6 +104,11 @@ final class ClassicGroup implements CoordinatedGroup {
     List<GroupMember> saved =
         members.getMembers().stream().map(member -> member.toSaved(protocolName)).toList();
     return new GroupMembership(generation, protocolType, protocolName, leaderId, saved);
+  }
+
+  @Override
+  public @Nullable Set<String> listSubscribedTopics() {
+    return ClassicSubscriptions.listTopics(getMembership());
   }
 
   @Override

@@ -50,7 +50,11 @@ final class ConsumerGroup implements CoordinatedGroup {
     this.config = config;
     this.client = client;
     this.writer =
-        new GroupWriter(client, saved, result -> failRequests(GroupWriter.toError(result)));
+        new GroupWriter(
+            client,
+            saved,
+            this::listSubscribedTopics,
+            result -> failRequests(GroupWriter.toError(result)));
     epoch = saved.membership().generation();
     saved
         .membership()
@@ -75,7 +79,8 @@ final class ConsumerGroup implements CoordinatedGroup {
     return members.values();
   }
 
-  Set<String> listSubscribedTopics() {
+  @Override
+  public Set<String> listSubscribedTopics() {
     ClusterMetadata metadata = client.getMetadata();
     return members.values().stream()
         .map(member -> member.subscription)

@@ -1,6 +1,7 @@
 package io.onelog.kafka.group;
 
 import io.onelog.metadata.GroupMembership;
+import java.util.Set;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,9 @@ sealed interface CoordinatedGroup permits ClassicGroup, ConsumerGroup {
   GroupState getState();
 
   GroupMembership getMembership();
+
+  /** Returns the topics that the members consume, or null if their subscriptions are opaque. */
+  @Nullable Set<String> listSubscribedTopics();
 
   /** Returns whether this object must be replaced by one loaded from the controller's state. */
   boolean isStale();

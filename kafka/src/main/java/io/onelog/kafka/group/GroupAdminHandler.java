@@ -10,16 +10,13 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.GroupMember;
 import io.onelog.metadata.GroupMembership;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.apache.kafka.common.message.ConsumerProtocolSubscription;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
@@ -37,9 +34,7 @@ import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
 
 /** Serves DescribeGroups, ListGroups, DeleteGroups and OffsetDelete. */
 final class GroupAdminHandler {
@@ -154,7 +149,9 @@ final class GroupAdminHandler {
     OffsetDeleteResponseData response = new OffsetDeleteResponseData();
     Errors groupError = checkExistingGroup(body.groupId());
     Set<String> subscribedTopics =
-        groupError == Errors.NONE ? listSubscribedTopics(body.groupId()) : Set.of();
+        groupError == Errors.NONE
+            ? coordinator.loadGroup(body.groupId()).listSubscribedTopics()
+            : Set.of();
     if (groupError != Errors.NONE || subscribedTopics == null) {
       Errors error = groupError == Errors.NONE ? Errors.NON_EMPTY_GROUP : groupError;
       request.respond(response.setErrorCode(errors.recordError(error)));
@@ -186,28 +183,6 @@ final class GroupAdminHandler {
     submitCommand(
         new Command.DeleteOffsets(body.groupId(), shardIds), completion, response::setErrorCode);
     completion.seal();
-  }
-
-  /** Returns the topics that the members consume, or null if their subscriptions are opaque. */
-  private @Nullable Set<String> listSubscribedTopics(String groupId) {
-    if (coordinator.loadGroup(groupId) instanceof ConsumerGroup group) {
-      return group.listSubscribedTopics();
-    }
-    GroupMembership membership = coordinator.loadGroup(groupId).getMembership();
-    Set<String> topics = new HashSet<>();
-    for (GroupMember member : membership.members()) {
-      if (!membership.protocolType().equals(ConsumerGroup.PROTOCOL_TYPE)) {
-        return null;
-      }
-      try {
-        ByteBufferAccessor reader = new ByteBufferAccessor(ByteBuffer.wrap(member.subscription()));
-        reader.readShort(); // Every version starts with the fields of version 0.
-        topics.addAll(new ConsumerProtocolSubscription(reader, (short) 0).topics());
-      } catch (RuntimeException e) { // The codec reports invalid input as plain RuntimeException.
-        return null;
-      }
-    }
-    return topics;
   }
 
   private Errors checkExistingGroup(String groupId) {

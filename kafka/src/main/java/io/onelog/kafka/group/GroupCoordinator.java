@@ -40,7 +40,7 @@ public final class GroupCoordinator {
   private final ClusterView cluster;
   private final Map<String, CoordinatedGroup> groupsById = new LinkedHashMap<>();
   private final Set<String> refusedGroupIds = new HashSet<>();
-  private final CommitFence commitFence = new CommitFence();
+
   private List<Broker> candidates = List.of();
   private boolean isolated;
   private long lastCheckNanos;
@@ -78,15 +78,11 @@ public final class GroupCoordinator {
     }
     unloadGroups((_, group) -> group.isStale() || group.isUnused());
     if (wasPaused || !cluster.getClient().isControllerReachable()) {
-      commitFence.restartTenure(nowNanos);
+
       groupsById.values().forEach(CoordinatedGroup::extendSessions);
     } else {
       groupsById.values().forEach(CoordinatedGroup::checkTimeouts);
     }
-  }
-
-  CommitFence getCommitFence() {
-    return commitFence;
   }
 
   /** Returns the answer to FindCoordinator. */
@@ -226,7 +222,7 @@ public final class GroupCoordinator {
             .filter(broker -> !isolated || broker.id() == cluster.getNodeId())
             .toList();
     if (isolated != wasIsolated || !candidates.equals(previous)) {
-      commitFence.restartTenure(environment.loop().getMonotonicNanos());
+
       refusedGroupIds.clear();
       unloadGroups((groupId, _) -> isolated != wasIsolated || !isCoordinator(groupId));
     }

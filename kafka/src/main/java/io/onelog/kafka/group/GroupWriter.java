@@ -7,7 +7,10 @@ import io.onelog.metadata.GroupMembership;
 import io.onelog.metadata.MetadataClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -18,15 +21,22 @@ import org.jspecify.annotations.Nullable;
 final class GroupWriter {
   private final MetadataClient client;
   private final String groupId;
+  private final Supplier<@Nullable Set<String>> topicSupplier;
   private final Consumer<CommandResult> failureListener;
   private long savedVersion;
   private boolean saving;
   private boolean failed;
   private @Nullable GroupMembership queuedMembership;
+  private Set<String> queuedTopics = Set.of();
   private List<Runnable> queuedCallbacks = new ArrayList<>();
 
-  GroupWriter(MetadataClient client, GroupInfo saved, Consumer<CommandResult> failureListener) {
+  GroupWriter(
+      MetadataClient client,
+      GroupInfo saved,
+      Supplier<@Nullable Set<String>> topicSupplier,
+      Consumer<CommandResult> failureListener) {
     this.client = client;
+    this.topicSupplier = topicSupplier;
     this.groupId = saved.groupId();
     this.savedVersion = saved.version();
     this.failureListener = failureListener;
@@ -35,6 +45,8 @@ final class GroupWriter {
   /** Runs {@code onSaved} once {@code membership}, or a later one, is committed. */
   void saveMembership(GroupMembership membership, Runnable onSaved) {
     queuedMembership = membership;
+    Set<String> topics = topicSupplier.get();
+    queuedTopics = topics == null ? Set.of() : new TreeSet<>(topics);
     queuedCallbacks.add(onSaved);
     submitQueuedMembership();
   }
@@ -60,7 +72,7 @@ final class GroupWriter {
     if (saving || failed || queuedMembership == null) {
       return;
     }
-    Command save = new Command.SaveGroup(groupId, savedVersion, queuedMembership);
+    Command save = new Command.SaveGroup(groupId, savedVersion, queuedMembership, queuedTopics);
     List<Runnable> callbacks = queuedCallbacks;
     queuedMembership = null;
     queuedCallbacks = new ArrayList<>();

@@ -10,8 +10,8 @@ import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.Request;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.CommitOrigin;
 import io.onelog.metadata.CommittedOffset;
-import io.onelog.metadata.GroupInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +48,9 @@ final class OffsetCommitHandler {
   private void handleCommit(Request request, OffsetCommitRequestData body) {
     OffsetCommitResponseData response = new OffsetCommitResponseData();
     Map<ShardId, CommittedOffset> offsets = new TreeMap<>();
+    int memberEpoch = body.generationIdOrMemberEpoch();
+    CommitOrigin origin =
+        memberEpoch < 0 ? null : request.getClientState().createCommitOrigin(memberEpoch);
     List<OffsetCommitResponsePartition> validPartitions = new ArrayList<>();
     for (OffsetCommitRequestTopic topic : body.topics()) {
       OffsetCommitResponseTopic topicResult = new OffsetCommitResponseTopic().setName(topic.name());
@@ -67,7 +70,7 @@ final class OffsetCommitHandler {
           offsets.put(
               shardId,
               new CommittedOffset(
-                  partition.committedOffset(), partition.committedLeaderEpoch(), metadata));
+                  partition.committedOffset(), partition.committedLeaderEpoch(), metadata, origin));
         }
       }
     }
@@ -96,28 +99,19 @@ final class OffsetCommitHandler {
       callback.accept(error);
       return;
     }
-    CommitFence fence = coordinator.getCommitFence();
-    var commit =
-        new CommitFence.Commit(
-            body.groupId(),
-            body.memberId(),
-            request.getClientId(),
-            request.getClientState(),
-            offsets);
-    GroupInfo saved = cluster.getClient().getGroups().getGroup(body.groupId());
-    if (fence.isSuperseded(commit, saved == null ? Map.of() : saved.offsets())) {
-      request.closeConnection(CloseReason.SUPERSEDED_COMMIT, "groupId=" + body.groupId());
-      return;
-    }
-    fence.startCommit(commit);
+
     CoordinatedGroup group = coordinator.loadGroup(body.groupId());
     cluster
         .getClient()
         .submit(
             new Command.CommitOffsets(body.groupId(), group.getCommitGeneration(body), offsets),
             result -> {
-              fence.finishCommit(commit);
-              callback.accept(toError(result, body.groupId(), group));
+              if (result.status() == CommandResult.Status.SUPERSEDED) {
+                // An error would be retried on this connection. A live client retries on a new one.
+                request.closeConnection(CloseReason.SUPERSEDED_COMMIT, result.message());
+              } else {
+                callback.accept(toError(result, body.groupId(), group));
+              }
             });
   }
 

@@ -55,7 +55,7 @@ final class ClientConnection implements ConnectionHandler {
     this.limits = limits;
     this.authentication = acceptor.createAuthentication(this, socket);
     this.lastActivityNanos = acceptor.getMonotonicNanos();
-    this.clientState = new ClientState(lastActivityNanos);
+    this.clientState = acceptor.createClientState();
     this.rateLimiter =
         new RateLimiter(acceptor.getRateLimiting(), lastActivityNanos, this::resumeIfPossible);
   }

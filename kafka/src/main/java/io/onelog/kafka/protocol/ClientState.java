@@ -1,34 +1,23 @@
 package io.onelog.kafka.protocol;
 
-import io.onelog.core.ShardId;
-import java.util.Map;
+import io.onelog.metadata.CommitOrigin;
 
 /** What handlers remember about a connection from one request to the next. */
 public final class ClientState {
-  private final long openedAtNanos;
+  private final long connectionId;
+  private final long acceptedAtVersion;
   private long earliestFetchResponseNanos;
   private int exhaustedFetchCount;
   private boolean redirectRequested;
-  private Map<ShardId, Long> lastCommittedOffsets = Map.of();
 
-  ClientState(long openedAtNanos) {
-    this.openedAtNanos = openedAtNanos;
+  /** {@code acceptedAtVersion} is the last controller version that this node has received. */
+  ClientState(long connectionId, long acceptedAtVersion) {
+    this.connectionId = connectionId;
+    this.acceptedAtVersion = acceptedAtVersion;
   }
 
-  /** Returns when this node accepted the connection. */
-  public long getOpenedAtNanos() {
-    return openedAtNanos;
-  }
-
-  /**
-   * Returns the offsets of the connection's last OffsetCommit, which are empty before its first.
-   */
-  public Map<ShardId, Long> getLastCommittedOffsets() {
-    return lastCommittedOffsets;
-  }
-
-  public void setLastCommittedOffsets(Map<ShardId, Long> offsets) {
-    lastCommittedOffsets = offsets;
+  public CommitOrigin createCommitOrigin(int memberEpoch) {
+    return new CommitOrigin(connectionId, memberEpoch, acceptedAtVersion);
   }
 
   /** Returns the time before which the next Fetch is not answered. */

@@ -6,6 +6,7 @@ import io.onelog.core.loop.Cancellable;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.RateLimiter;
+import io.onelog.metadata.MetadataClient;
 import io.onelog.security.Authorizer;
 import io.onelog.security.UserAuthenticator;
 import java.time.Duration;
@@ -28,6 +29,7 @@ public final class ConnectionAcceptor {
   private final Environment environment;
   private final ConnectionLimits limits;
   private final ApiRegistry registry;
+  private final MetadataClient metadata;
   private final Authorizer authorizer;
   private final @Nullable UserAuthenticator authenticator;
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
@@ -47,6 +49,7 @@ public final class ConnectionAcceptor {
       Environment environment,
       ConnectionLimits limits,
       ApiRegistry registry,
+      MetadataClient metadata,
       Authorizer authorizer,
       @Nullable UserAuthenticator authenticator) {
     this.authorizer = authorizer;
@@ -55,6 +58,7 @@ public final class ConnectionAcceptor {
     this.environment = environment;
     this.limits = limits;
     this.registry = registry;
+    this.metadata = metadata;
     this.rateLimiting =
         new RateLimiter.Shared(
             environment.loop(),
@@ -92,6 +96,11 @@ public final class ConnectionAcceptor {
 
   ApiRegistry getRegistry() {
     return registry;
+  }
+
+  ClientState createClientState() {
+    return new ClientState(
+        environment.loop().getRandom().nextLong(), metadata.getReceivedVersion());
   }
 
   ClientAuthentication createAuthentication(ClientConnection connection, Connection socket) {

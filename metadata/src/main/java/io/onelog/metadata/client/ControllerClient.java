@@ -166,6 +166,7 @@ public final class ControllerClient implements MetadataClient {
   }
 
   /** Returns the consensus index of the last update from the controller's leader. */
+  @Override
   public long getReceivedVersion() {
     return version;
   }

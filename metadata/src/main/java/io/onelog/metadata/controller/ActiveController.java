@@ -187,21 +187,22 @@ final class ActiveController {
   }
 
   private void expireGroups() {
-    if (stateMachine.getGroups().getGroups().stream().anyMatch(group -> !group.hasMembers())) {
-      proposals.proposeOnce(new ControllerRecord.ExpireGroups(config.groupRetention().toMillis()));
+    if (stateMachine.getGroups().getGroups().stream()
+        .anyMatch(group -> !group.hasMembers() || group.protection().isProvisional())) {
+      proposals.proposeOnce(
+          new ControllerRecord.ExpireGroups(config.groupRetention().toMillis(), true));
     }
   }
 
   private void reportExpiredGroups(GroupDirectory previousGroups) {
     List<String> groupIds =
         GroupDelta.between(previousGroups, stateMachine.getGroups()).deletedGroupIds();
+    expiredGroups.increment(groupIds.size());
     if (!groupIds.isEmpty()) {
-      expiredGroups.increment(groupIds.size());
-      LOG.info(
-          "Expired {} groups that were unused for {}, the first being '{}'",
-          groupIds.size(),
+      LOG.warn(
+          "Expired the unprotected groups that were unused for {}: {}",
           config.groupRetention(),
-          groupIds.getFirst());
+          groupIds);
     }
   }
 

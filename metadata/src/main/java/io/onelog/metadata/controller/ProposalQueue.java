@@ -29,6 +29,7 @@ final class ProposalQueue {
   private final EventLoop loop;
   private final ConsensusLog log;
   private final long retryIntervalNanos;
+  private final long groupProtectionAgeMs;
   private final long runningTimeOriginNanos;
   private final RecordBuffer urgentRecords;
   private final RecordBuffer groupRecords;
@@ -39,6 +40,7 @@ final class ProposalQueue {
   ProposalQueue(EventLoop loop, MetadataConfig config, ConsensusLog log, long runningTimeMs) {
     this.loop = loop;
     this.log = log;
+    this.groupProtectionAgeMs = config.groupProtectionAge().toMillis();
     this.retryIntervalNanos = config.retryInterval().toNanos();
     this.runningTimeOriginNanos =
         loop.getMonotonicNanos() - Duration.ofMillis(runningTimeMs).toNanos();
@@ -97,7 +99,9 @@ final class ProposalQueue {
       if (!isClosed && !records.isEmpty()) {
         long runningTimeMs =
             Duration.ofNanos(loop.getMonotonicNanos() - runningTimeOriginNanos).toMillis();
-        log.append(ControllerEntry.CODEC.encode(new ControllerEntry(runningTimeMs, records)));
+        log.append(
+            ControllerEntry.CODEC.encode(
+                new ControllerEntry(runningTimeMs, records, groupProtectionAgeMs)));
       }
       records.clear();
       sizeBytes = 0;

@@ -5,6 +5,7 @@ import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.GroupMembership;
+import io.onelog.metadata.GroupProtection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ public record GroupDelta(List<GroupChange> changes, List<String> deletedGroupIds
   /**
    * The difference in one group.
    *
+   * @param protection null if it did not change
    * @param membership null if it did not change, so that a commit does not resend assignments
    * @param offsets the new and changed offsets
    */
@@ -25,6 +27,7 @@ public record GroupDelta(List<GroupChange> changes, List<String> deletedGroupIds
       String groupId,
       long version,
       long lastActiveMs,
+      @Nullable GroupProtection protection,
       @Nullable GroupMembership membership,
       Map<ShardId, CommittedOffset> offsets,
       List<ShardId> deletedOffsets) {
@@ -38,6 +41,7 @@ public record GroupDelta(List<GroupChange> changes, List<String> deletedGroupIds
           target.groupId(),
           target.version(),
           target.lastActiveMs(),
+          target.protection().equals(base.protection()) ? null : target.protection(),
           target.membership().equals(base.membership()) ? null : target.membership(),
           offsets,
           base.offsets().keySet().stream()
@@ -54,7 +58,8 @@ public record GroupDelta(List<GroupChange> changes, List<String> deletedGroupIds
           version,
           membership == null ? base.membership() : membership,
           newOffsets,
-          lastActiveMs);
+          lastActiveMs,
+          protection == null ? base.protection() : protection);
     }
   }
 

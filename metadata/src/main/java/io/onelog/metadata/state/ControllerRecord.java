@@ -1,6 +1,7 @@
 package io.onelog.metadata.state;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.AddedIn;
 import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.Command;
@@ -40,9 +41,15 @@ public sealed interface ControllerRecord {
   @TypeId(4)
   record ElectLeader(ShardId shardId, int leaderEpoch, int leaderId) implements ControllerRecord {}
 
-  /** Deletes the groups that have no members and have been unused for {@code retentionMs}. */
+  /**
+   * Deletes the groups that have no members and have been unused for {@code retentionMs}.
+   *
+   * @param keepsEstablished whether an established group stays while it holds a stream; false only
+   *     in entries before format version 4
+   */
   @TypeId(5)
-  record ExpireGroups(long retentionMs) implements ControllerRecord {}
+  record ExpireGroups(long retentionMs, @AddedIn(formatVersion = 4) boolean keepsEstablished)
+      implements ControllerRecord {}
 
   /** Starts a planned move, unless the shard's target is no longer {@code expectedTarget}. */
   @TypeId(10)

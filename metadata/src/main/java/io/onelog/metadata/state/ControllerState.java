@@ -3,6 +3,7 @@ package io.onelog.metadata.state;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.AddedIn;
 import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ClusterSettings;
@@ -35,6 +36,13 @@ final class ControllerState {
   long clusterId;
   ClusterSettings settings = ClusterSettings.DEFAULT;
   long nextProducerId;
+
+  /** That of the entry being applied, so no snapshot holds it. */
+  long groupProtectionAgeMs;
+
+  /** The greatest leader epoch of any deleted stream. */
+  int retiredLeaderEpoch;
+
   final SortedMap<Integer, NodeSession> sessions = new TreeMap<>();
 
   private final SortedMap<Integer, NodeInfo> nodes = new TreeMap<>();
@@ -62,7 +70,8 @@ final class ControllerState {
       Map<Integer, NodeSession> sessions,
       List<NodeInfo> nodes,
       List<StreamInfo> streams,
-      List<GroupInfo> groups) {}
+      List<GroupInfo> groups,
+      @AddedIn(formatVersion = 4) int retiredLeaderEpoch) {}
 
   static ControllerState decodeSnapshot(byte[] bytes) {
     Snapshot snapshot = SNAPSHOT_CODEC.decode(bytes);
@@ -79,6 +88,7 @@ final class ControllerState {
     state.settings = snapshot.settings();
     state.nextProducerId = snapshot.nextProducerId();
     state.nextStreamId = snapshot.nextStreamId();
+    state.retiredLeaderEpoch = snapshot.retiredLeaderEpoch();
     state.accessControl = snapshot.accessControl();
     state.membership = snapshot.membership();
     return state;
@@ -101,7 +111,8 @@ final class ControllerState {
             new TreeMap<>(sessions),
             List.copyOf(nodes.values()),
             List.copyOf(streams.values()),
-            List.copyOf(groups.values()));
+            List.copyOf(groups.values()),
+            retiredLeaderEpoch);
     return () -> SNAPSHOT_CODEC.encode(snapshot);
   }
 

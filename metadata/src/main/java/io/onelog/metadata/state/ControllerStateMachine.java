@@ -80,6 +80,7 @@ public final class ControllerStateMachine {
       return;
     }
     state.version = index;
+    state.groupProtectionAgeMs = entry.groupProtectionAgeMs();
     state.runningTimeMs = Math.max(state.runningTimeMs, entry.runningTimeMs());
     for (ControllerRecord record : entry.records()) {
       switch (record) {
@@ -91,7 +92,8 @@ public final class ControllerStateMachine {
         case CommandBatch batch -> applyBatch(batch, resultListener);
         case ControllerRecord.SetLiveness liveness -> NodeRules.setLiveness(state, liveness);
         case ControllerRecord.ElectLeader election -> ShardRules.electLeader(state, election);
-        case ControllerRecord.ExpireGroups expiry -> GroupRules.expireGroups(state, expiry);
+        case ControllerRecord.ExpireGroups expiry ->
+            GroupProtectionRules.expireGroups(state, expiry);
         case ControllerRecord.StartMove move -> MoveRules.startPlannedMove(state, move);
         case ControllerRecord.CompleteVoterChange change ->
             VoterRules.completeChange(state, change);
@@ -152,6 +154,8 @@ public final class ControllerStateMachine {
           GroupRules.commitOffsets(state, commit, batch.metadataVersion());
       case Command.DeleteGroup delete -> GroupRules.deleteGroup(state, delete);
       case Command.DeleteOffsets delete -> GroupRules.deleteOffsets(state, delete);
+      case Command.ProtectGroup protect -> GroupProtectionRules.protectGroup(state, protect);
+      case Command.ReleaseGroup release -> GroupProtectionRules.releaseGroup(state, release);
     };
   }
 

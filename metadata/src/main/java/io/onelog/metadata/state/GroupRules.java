@@ -6,12 +6,16 @@ import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.GroupProtection;
+import io.onelog.metadata.StreamInfo;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
-/** Membership, offsets and expiry of consumer groups. */
+/** Membership and offsets of consumer groups. */
 final class GroupRules {
   private static final int MAX_GROUPS = 10_000;
 
@@ -31,7 +35,12 @@ final class GroupRules {
     return storeGroup(
         state,
         new GroupInfo(
-            group.groupId(), version, command.membership(), group.offsets(), state.runningTimeMs),
+            group.groupId(),
+            version,
+            command.membership(),
+            group.offsets(),
+            state.runningTimeMs,
+            GroupProtectionRules.addSubscriptions(state, group, command)),
         version);
   }
 
@@ -54,14 +63,18 @@ final class GroupRules {
           Status.CONFLICT, "generation=" + command.generation() + " is older than " + generation);
     }
     Map<ShardId, CommittedOffset> offsets = new TreeMap<>(group.offsets());
-    command
-        .offsets()
-        .forEach(
-            (shardId, offset) -> {
-              if (state.getShard(shardId) != null) {
-                offsets.put(shardId, offset);
-              }
-            });
+    for (Map.Entry<ShardId, CommittedOffset> entry : command.offsets().entrySet()) {
+      CommittedOffset stored = offsets.get(entry.getKey());
+      if (CommitOrder.isLate(entry.getValue(), stored)) {
+        return CommandResult.createFailure(
+            Status.SUPERSEDED,
+            "another connection has since committed a greater offset in shardId=" + entry.getKey());
+      }
+      if (state.getShard(entry.getKey()) != null) {
+        offsets.put(
+            entry.getKey(), CommitOrder.stampOffset(entry.getValue(), stored, state.version));
+      }
+    }
     return storeGroup(state, group.withOffsets(offsets, state.runningTimeMs), 0);
   }
 
@@ -83,36 +96,43 @@ final class GroupRules {
     if (group == null) {
       return createNotFound(command);
     }
-    removeOffsets(state, group, new HashSet<>(command.shardIds())::contains);
+    GroupInfo changed = removeOffsets(group, new HashSet<>(command.shardIds())::contains);
+    Set<Integer> streamIds =
+        command.shardIds().stream().map(ShardId::streamId).collect(Collectors.toSet());
+    for (StreamInfo stream : group.listStreams(state.getMetadata())) {
+      if (streamIds.contains(stream.id()) && !changed.hasOffsetIn(stream.id())) {
+        changed = GroupProtectionRules.removeSubscription(changed, stream);
+      }
+    }
+    state.putGroup(changed);
     return CommandResult.OK;
   }
 
-  static void deleteStreamOffsets(ControllerState state, int streamId) {
+  /** Members stay subscribed, and so hold a stream that is created under the same name. */
+  static void removeStream(ControllerState state, StreamInfo stream) {
     for (GroupInfo group : state.getGroups().getGroups()) {
-      removeOffsets(state, group, shardId -> shardId.streamId() == streamId);
-    }
-  }
-
-  static void expireGroups(ControllerState state, ControllerRecord.ExpireGroups record) {
-    for (GroupInfo group : state.getGroups().getGroups()) {
-      if (!group.hasMembers()
-          && state.runningTimeMs - group.lastActiveMs() >= record.retentionMs()) {
-        state.removeGroup(group.groupId());
+      if (group.readsStream(stream)) {
+        GroupInfo changed = removeOffsets(group, shardId -> shardId.streamId() == stream.id());
+        state.putGroup(
+            group.hasMembers()
+                ? changed
+                : GroupProtectionRules.removeSubscription(changed, stream));
       }
     }
   }
 
-  private static void removeOffsets(
-      ControllerState state, GroupInfo group, Predicate<ShardId> filter) {
+  private static GroupInfo removeOffsets(GroupInfo group, Predicate<ShardId> filter) {
     Map<ShardId, CommittedOffset> offsets = new TreeMap<>(group.offsets());
-    if (offsets.keySet().removeIf(filter)) {
-      state.putGroup(group.withOffsets(offsets, group.lastActiveMs()));
-    }
+    offsets.keySet().removeIf(filter);
+    return group.withOffsets(offsets, group.lastActiveMs());
   }
 
   private static GroupInfo getOrCreateGroup(ControllerState state, String groupId) {
     GroupInfo group = state.getGroup(groupId);
-    return group == null ? GroupInfo.createEmpty(groupId) : group;
+    return group == null
+        ? GroupInfo.createEmpty(groupId)
+            .withProtection(GroupProtection.createProvisional(state.runningTimeMs))
+        : group;
   }
 
   private static CommandResult storeGroup(
@@ -121,11 +141,11 @@ final class GroupRules {
       return CommandResult.createFailure(
           Status.LIMIT_EXCEEDED, "the cluster already has " + MAX_GROUPS + " groups");
     }
-    state.putGroup(group);
+    state.putGroup(GroupProtectionRules.establishIfDue(state, group));
     return CommandResult.createSuccess(resultValue);
   }
 
-  private static CommandResult createNotFound(Command.GroupCommand command) {
+  static CommandResult createNotFound(Command.GroupCommand command) {
     return CommandResult.createFailure(
         Status.NOT_FOUND, "group '" + command.groupId() + "' does not exist");
   }

@@ -45,7 +45,7 @@ final class ReplicaPlacement {
 
   /** Requires {@link #isPossible}. All logs start empty, so each shard has its leader at once. */
   static List<ShardInfo> placeShards(
-      ClusterMetadata metadata, int replicationFactor, int shardCount) {
+      ClusterMetadata metadata, int replicationFactor, int shardCount, int leaderEpoch) {
     SortedMap<Integer, Load> loads = new TreeMap<>();
     getCandidates(metadata, replicationFactor)
         .forEach(node -> loads.put(node.id(), new Load(node)));
@@ -61,16 +61,22 @@ final class ReplicaPlacement {
         });
     List<ShardInfo> shards = new ArrayList<>();
     for (int index = 0; index < shardCount; index++) {
-      shards.add(createShard(metadata, chooseReplicas(loads.values(), replicationFactor)));
+      shards.add(
+          createShard(metadata, chooseReplicas(loads.values(), replicationFactor), leaderEpoch));
     }
     return shards;
   }
 
-  static ShardInfo createShard(ClusterMetadata metadata, List<Integer> replicas) {
+  static ShardInfo createShard(ClusterMetadata metadata, List<Integer> replicas, int leaderEpoch) {
     List<Integer> live = replicas.stream().filter(metadata::isAlive).toList();
     List<Integer> isr = live.size() >= ShardInfo.MIN_ISR_SIZE ? live : replicas;
     return new ShardInfo(
-        replicas, live.isEmpty() ? ShardInfo.NO_NODE : live.getFirst(), 1, isr, List.of(), 0);
+        replicas,
+        live.isEmpty() ? ShardInfo.NO_NODE : live.getFirst(),
+        leaderEpoch,
+        isr,
+        List.of(),
+        0);
   }
 
   /** Dead nodes get replicas only if there are too few live ones. */

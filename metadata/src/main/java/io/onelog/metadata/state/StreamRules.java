@@ -71,7 +71,12 @@ final class StreamRules {
           "stream '" + stream.name() + "' stores every unmatched MQTT topic and cannot be deleted");
     }
     state.removeStream(stream.id());
-    GroupRules.deleteStreamOffsets(state, stream.id());
+    GroupRules.removeStream(state, stream);
+    if (command.retiresLeaderEpochs()) {
+      for (ShardInfo shard : stream.shards()) {
+        state.retiredLeaderEpoch = Math.max(state.retiredLeaderEpoch, shard.leaderEpoch());
+      }
+    }
     return CommandResult.OK;
   }
 
@@ -132,13 +137,19 @@ final class StreamRules {
     return replicas.isEmpty() ? config : config.withPinned(true);
   }
 
+  /**
+   * Kafka clients compare the leader epochs of a topic name across its deletion. A greater epoch
+   * makes them validate their position, which takes them to the start of the new log.
+   */
   private static List<ShardInfo> placeShards(
       ControllerState state, int shardCount, List<List<Integer>> replicas) {
     ClusterMetadata metadata = state.getMetadata();
+    int leaderEpoch = state.retiredLeaderEpoch + 1;
     return replicas.isEmpty()
-        ? ReplicaPlacement.placeShards(metadata, state.settings.replicationFactor(), shardCount)
+        ? ReplicaPlacement.placeShards(
+            metadata, state.settings.replicationFactor(), shardCount, leaderEpoch)
         : replicas.stream()
-            .map(nodeIds -> ReplicaPlacement.createShard(metadata, nodeIds))
+            .map(nodeIds -> ReplicaPlacement.createShard(metadata, nodeIds, leaderEpoch))
             .toList();
   }
 
@@ -226,6 +237,12 @@ final class StreamRules {
           "maxCompactionLagMs=%d is below minCompactionLagMs=%d"
               .formatted(
                   config.cleanup().maxCompactionLagMs(), config.cleanup().minCompactionLagMs()));
+    }
+    if (Math.min(config.maxUnreadMs(), config.maxUnreadBytes()) < StreamConfig.UNLIMITED) {
+      return CommandResult.createFailure(
+          Status.INVALID_CONFIG,
+          "expected -1 or more, got maxUnreadMs=%d, maxUnreadBytes=%d"
+              .formatted(config.maxUnreadMs(), config.maxUnreadBytes()));
     }
     if (config.retentionMs() < StreamConfig.UNLIMITED
         || config.retentionBytes() < StreamConfig.UNLIMITED) {

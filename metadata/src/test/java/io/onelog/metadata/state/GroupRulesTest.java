@@ -72,7 +72,7 @@ class GroupRulesTest extends StateMachineTestBase {
     runningTimeMs = 600;
     commitOffset("recent", -1, 1);
     runningTimeMs = 1000;
-    applyRecord(new ControllerRecord.ExpireGroups(1000));
+    applyRecord(new ControllerRecord.ExpireGroups(1000, true));
     assertThat(stateMachine.getGroups().getGroups())
         .extracting(GroupInfo::groupId)
         .containsExactly("recent", "stalled");

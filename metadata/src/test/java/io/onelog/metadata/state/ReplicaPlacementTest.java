@@ -48,7 +48,7 @@ class ReplicaPlacementTest {
               1,
               true));
     }
-    List<ShardInfo> shards = ReplicaPlacement.placeShards(builder.build(), 3, shardCount);
+    List<ShardInfo> shards = ReplicaPlacement.placeShards(builder.build(), 3, shardCount, 1);
 
     assertThat(shards)
         .allSatisfy(shard -> assertThat(shard.replicas()).hasSize(3).doesNotHaveDuplicates());
@@ -68,7 +68,7 @@ class ReplicaPlacementTest {
     ClusterMetadataBuilder builder = new ClusterMetadataBuilder().addNodes(6);
     List<Integer> leaderIds = new ArrayList<>();
     for (int streamId = 0; streamId < 12; streamId++) {
-      List<ShardInfo> shards = ReplicaPlacement.placeShards(builder.build(), 3, 1);
+      List<ShardInfo> shards = ReplicaPlacement.placeShards(builder.build(), 3, 1, 1);
       builder.putStream(
           new StreamInfo(
               streamId,

@@ -65,6 +65,11 @@ final class DelayingMetadataClient implements MetadataClient {
   }
 
   @Override
+  public long getReceivedVersion() {
+    return client.getReceivedVersion();
+  }
+
+  @Override
   public GroupDirectory getGroups() {
     return client.getGroups();
   }
