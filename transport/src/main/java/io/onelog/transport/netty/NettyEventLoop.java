@@ -37,7 +37,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final ContinuationQueue continuations = new ContinuationQueue(workBudget);
   private final ClientSocketScheduler clientSockets = new ClientSocketScheduler();
   private final String threadName;
-  private final ClusterClock clock = ClusterClock.createForHost();
+  private final ClusterClock clock;
   private final PollPacer pacer;
   private final IoEventLoop nettyLoop;
   private final Consumer<Throwable> failureHandler;
@@ -48,12 +48,22 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   public NettyEventLoop(
       String threadName, Duration busyPollInterval, Consumer<Throwable> failureHandler) {
+    this(threadName, busyPollInterval, ClusterClock.createForHost(), failureHandler);
+  }
+
+  /** Creates one of the loops of a node, which share {@code clock}. */
+  public NettyEventLoop(
+      String threadName,
+      Duration busyPollInterval,
+      ClusterClock clock,
+      Consumer<Throwable> failureHandler) {
     if (!Epoll.isAvailable()) {
       throw new UncheckedIOException(
           "a node needs Linux on x86-64 or AArch64: " + Epoll.unavailabilityCause(),
           new IOException(Epoll.unavailabilityCause()));
     }
     this.threadName = threadName;
+    this.clock = clock;
     this.pacer = new PollPacer(busyPollInterval);
     this.nettyLoop =
         new SingleThreadIoEventLoop(
