@@ -47,6 +47,13 @@ public interface Replica extends RecordSource {
    */
   boolean isAvailableForWrites();
 
+  /**
+   * Returns whether an operator's removal of state should be accepted. Unlike {@link #isWritable}
+   * it holds on full disks, for which a removal is the remedy: its entry needs only the
+   * preallocated write-ahead log.
+   */
+  boolean isAvailableForRemovals();
+
   /** Returns the greatest leader epoch that this replica knows. */
   int getLeaderEpoch();
 

@@ -39,11 +39,15 @@ public interface LogStore extends AutoCloseable {
   void recordCommitLatency(long latencyNanos);
 
   /**
-   * Returns false while the disk or the write buffer is nearly full, and after a failure. Callers
-   * must then stop the flow of data. Changes are still taken, so that retention can free space; the
-   * excess waits on the heap.
+   * Returns which writes callers may admit. It is {@link WriteCapacity#NONE} after a failure.
+   * Changes are taken in any case, so that retention can free space; the excess waits on the heap.
    */
-  boolean isAcceptingWrites();
+  WriteCapacity getWriteCapacity();
+
+  /** Returns whether there is room for records. */
+  default boolean isAcceptingWrites() {
+    return getWriteCapacity() == WriteCapacity.NORMAL;
+  }
 
   /**
    * Returns whether recovery found that durable changes were lost. All logs were then marked as

@@ -3,6 +3,7 @@ package io.onelog.replication.follower;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.protocol.Ack;
 import io.onelog.replication.protocol.AckFrame;
+import io.onelog.storage.WriteCapacity;
 import io.onelog.transport.Lane;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,7 @@ public final class AckSender {
   private static final class Outbox {
     final int nodeId;
     final List<Ack> acks = new ArrayList<>();
-    boolean reportedAcceptingWrites = true;
+    WriteCapacity reportedCapacity = WriteCapacity.NORMAL;
 
     Outbox(int nodeId) {
       this.nodeId = nodeId;
@@ -39,13 +40,12 @@ public final class AckSender {
 
   /** Sends the queued answers now, and tells leaders if this disk has filled up or recovered. */
   public void sendFrames() {
-    boolean isAcceptingWrites = context.getStore().isAcceptingWrites();
+    WriteCapacity capacity = context.getStore().getWriteCapacity();
     long incarnation = context.getMetadataClient().getIncarnation();
     for (Outbox outbox : outboxes) {
-      if (!outbox.acks.isEmpty() || outbox.reportedAcceptingWrites != isAcceptingWrites) {
-        outbox.reportedAcceptingWrites = isAcceptingWrites;
-        context.send(
-            outbox.nodeId, Lane.LIVE, new AckFrame(incarnation, isAcceptingWrites, outbox.acks));
+      if (!outbox.acks.isEmpty() || outbox.reportedCapacity != capacity) {
+        outbox.reportedCapacity = capacity;
+        context.send(outbox.nodeId, Lane.LIVE, new AckFrame(incarnation, capacity, outbox.acks));
         outbox.acks.clear();
       }
     }

@@ -105,7 +105,11 @@ final class FollowerLink {
 
   /** Returns whether the follower can be expected to make a new entry durable promptly. */
   boolean isInSync() {
-    return mode == Mode.STREAMING && channel.isAcceptingWrites() && !lagTracker.isLagging();
+    return mode == Mode.STREAMING && hasDiskSpace() && !lagTracker.isLagging();
+  }
+
+  private boolean hasDiskSpace() {
+    return channel.getWriteCapacity().admitsWrite(leadership.mayUseReserve());
   }
 
   /**
@@ -340,7 +344,7 @@ final class FollowerLink {
    * can commit and free space.
    */
   private boolean maySendEntries() {
-    return channel.isAcceptingWrites() || leadership.isRequiredForCommit(this);
+    return hasDiskSpace() || leadership.isRequiredForCommit(this);
   }
 
   private void beginTransfer(boolean isSnapshot) {

@@ -3,6 +3,7 @@ package io.onelog.replication.leader;
 import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.ResultCallback;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.context.ReplicationContext;
@@ -87,7 +88,23 @@ public final class Leadership {
     return ready
         && !succession.isHandingOver()
         && inSyncSet.countInSyncFollowers() > 0
-        && context.getStore().isAcceptingWrites();
+        && hasDiskSpace();
+  }
+
+  /** See {@link io.onelog.replication.Replica#isAvailableForRemovals}. */
+  public boolean isAvailableForRemovals() {
+    return ready
+        && !succession.isHandingOver()
+        && uncommittedBytes < 2L * context.getLimits().uncommittedBytes()
+        && inSyncSet.getIntactMembers().stream().anyMatch(FollowerLink::isResponsive);
+  }
+
+  boolean mayUseReserve() {
+    return storedLog.getShardId().streamId() == StreamInfo.SESSION_STREAM_ID;
+  }
+
+  private boolean hasDiskSpace() {
+    return context.getStore().getWriteCapacity().admitsWrite(mayUseReserve());
   }
 
   public void requestFlush() {
@@ -196,7 +213,7 @@ public final class Leadership {
   public void onTick() {
     links.forEach(FollowerLink::onTick);
     inSyncSet.proposeChange();
-    succession.onTick();
+    succession.onTick(hasDiskSpace());
     advanceCommit();
     int failedCount = confirmations.failExpired(context::isResponseOverdue);
     context.countEvents(ReplicationEvent.CONFIRMATION_FAILURES, failedCount);

@@ -5,6 +5,7 @@ import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.protocol.Append;
 import io.onelog.replication.protocol.AppendFrame;
+import io.onelog.storage.WriteCapacity;
 import io.onelog.transport.Lane;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -24,7 +25,7 @@ public final class PeerChannel {
   private final Queue<BulkTransfer> waitingTransfers = new ArrayDeque<>();
   private long inFlightBytes;
   private int activeTransferCount;
-  private boolean acceptingWrites = true;
+  private WriteCapacity writeCapacity = WriteCapacity.NORMAL;
   private boolean blockedByWindow;
 
   PeerChannel(ReplicationContext context, int nodeId, WireWriter frame, Runnable sendRequester) {
@@ -35,12 +36,12 @@ public final class PeerChannel {
   }
 
   /** Records what the node's latest acknowledgment frame said about its disk. */
-  public void setAcceptingWrites(boolean isAcceptingWrites) {
-    acceptingWrites = isAcceptingWrites;
+  public void setWriteCapacity(WriteCapacity writeCapacity) {
+    this.writeCapacity = writeCapacity;
   }
 
-  boolean isAcceptingWrites() {
-    return acceptingWrites;
+  WriteCapacity getWriteCapacity() {
+    return writeCapacity;
   }
 
   int getNodeId() {

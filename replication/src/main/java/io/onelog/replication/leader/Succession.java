@@ -63,7 +63,7 @@ final class Succession {
     }
   }
 
-  void onTick() {
+  void onTick(boolean hasDiskSpace) {
     if (successor != null && context.isResponseOverdue(handoverChangedAtNanos)) {
       successor = null;
       handoverChangedAtNanos = context.getTickNanos();
@@ -81,7 +81,7 @@ final class Succession {
         beginHandover(link, delay);
       }
     }
-    if (!isIsolated() && !isDiskBlocked()) {
+    if (!isIsolated() && !isDiskBlocked(hasDiskSpace)) {
       healthyAtNanos = context.getTickNanos();
     } else if (context.isResponseOverdue(healthyAtNanos) && canElectAnother()) {
       healthyAtNanos = context.getTickNanos();
@@ -107,12 +107,12 @@ final class Succession {
   }
 
   /** Returns whether this disk is full or stalled while enough others could replace it. */
-  private boolean isDiskBlocked() {
+  private boolean isDiskBlocked(boolean hasDiskSpace) {
     boolean isStalled =
         log.getDurableIndex() == observedDurableIndex
             && observedDurableIndex < observedLastIndex
             && log.getCommitIndex() < observedLastIndex;
-    return (isStalled || !context.getStore().isAcceptingWrites())
+    return (isStalled || !hasDiskSpace)
         && links.stream()
                 .filter(link -> link.isInSync() && link.getDurableIndex() >= log.getDurableIndex())
                 .count()

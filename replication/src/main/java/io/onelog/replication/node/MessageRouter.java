@@ -110,7 +110,7 @@ final class MessageRouter implements PeerListener {
   }
 
   private void onAckFrame(Endpoint sender, AckFrame frame) {
-    groupCommit.getChannel(sender.nodeId()).setAcceptingWrites(frame.isAcceptingWrites());
+    groupCommit.getChannel(sender.nodeId()).setWriteCapacity(frame.writeCapacity());
     for (Ack ack : frame.acks()) {
       ShardReplica replica = findReplica(ack.shardId());
       if (replica != null) {

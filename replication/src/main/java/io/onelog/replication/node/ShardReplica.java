@@ -115,6 +115,12 @@ final class ShardReplica implements Replica {
   }
 
   @Override
+  public boolean isAvailableForRemovals() {
+    Leadership leadership = role.getLeadership();
+    return leadership != null && leadership.isAvailableForRemovals();
+  }
+
+  @Override
   public boolean isAvailableForWrites() {
     Leadership leadership = role.getLeadership();
     return leadership != null && leadership.isAvailableForWrites();

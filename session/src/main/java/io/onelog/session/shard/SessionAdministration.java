@@ -56,14 +56,14 @@ public final class SessionAdministration {
    * Applies {@code action} to the session of {@code clientId}. At most one callback runs; neither
    * does if leadership ends first, and the outcome is then unknown.
    *
-   * @param onRefused runs if nothing was done, because the shard may have a newer leader or refuses
-   *     writes
+   * @param onRefused runs if nothing was done, because the shard may have a newer leader or cannot
+   *     commit
    */
   public void applyAction(
       String clientId, Action action, Consumer<Report> onCommitted, Runnable onRefused) {
     replica.confirmLeadership(
         isConfirmed -> {
-          if (!isConfirmed || (action != Action.DESCRIBE && !replica.isWritable())) {
+          if (!isConfirmed || (action != Action.DESCRIBE && !replica.isAvailableForRemovals())) {
             onRefused.run();
             return;
           }

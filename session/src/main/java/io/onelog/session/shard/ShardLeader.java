@@ -3,6 +3,7 @@ package io.onelog.session.shard;
 import io.onelog.core.ShardId;
 import io.onelog.replication.Replica;
 import io.onelog.session.CloseReason;
+import io.onelog.session.CredentialChange;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.CredentialRequest;
 import io.onelog.session.protocol.GatewayFrame;
@@ -92,7 +93,11 @@ public final class ShardLeader {
   /** Answers {@code request}, or ignores it if it is for another leader or cannot be written. */
   public void changeCredentials(
       CredentialRequest request, Consumer<CredentialRequest.Reply> replySender) {
-    if (request.leaderEpoch() == leaderEpoch && replica.isWritable()) {
+    boolean isRemoval =
+        request.changes().stream()
+            .noneMatch(change -> change.kind() == CredentialChange.Kind.SET_PASSWORD);
+    if (request.leaderEpoch() == leaderEpoch
+        && (replica.isWritable() || (isRemoval && replica.isAvailableForRemovals()))) {
       credentials.handleRequest(request, replySender);
     }
   }

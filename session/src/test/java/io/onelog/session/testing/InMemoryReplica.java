@@ -106,6 +106,11 @@ final class InMemoryReplica implements Replica {
   }
 
   @Override
+  public boolean isAvailableForRemovals() {
+    return isWritable();
+  }
+
+  @Override
   public boolean isAvailableForWrites() {
     return isWritable();
   }

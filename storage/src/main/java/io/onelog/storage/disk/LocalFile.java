@@ -23,11 +23,10 @@ final class LocalFile implements DiskFile {
 
   /**
    * Returns a {@link DiskFullException} for {@code ENOSPC} and {@code EDQUOT}, and otherwise {@code
-   * failure}. Java exposes the error number only as text.
+   * failure}.
    */
   static IOException classifyFailure(IOException failure, Path path) {
-    String message = String.valueOf(failure.getMessage());
-    if (message.contains("No space left on device") || message.contains("quota exceeded")) {
+    if (SystemErrors.isOutOfSpace(failure)) {
       return new DiskFullException(path.toString());
     }
     return failure;

@@ -59,6 +59,7 @@ public final class LocalFileSystem implements FileSystem, Closeable {
    * @throws IOException if another process holds the directory
    */
   public static LocalFileSystem open(Path directory, EventLoop loop) throws IOException {
+    SystemErrors.disableTranslation();
     return new LocalFileSystem(directory.toAbsolutePath().normalize(), loop);
   }
 

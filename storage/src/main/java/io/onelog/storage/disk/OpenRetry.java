@@ -22,7 +22,7 @@ final class OpenRetry {
       try {
         return opener.run();
       } catch (IOException e) {
-        if (!String.valueOf(e.getMessage()).contains("Too many open files")
+        if (!SystemErrors.isOutOfDescriptors(e)
             || System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
           throw e;
         }

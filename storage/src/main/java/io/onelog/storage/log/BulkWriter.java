@@ -9,6 +9,7 @@ import io.onelog.storage.Entry;
 import io.onelog.storage.SegmentSummary;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.WriteCallback;
+import io.onelog.storage.WriteCapacity;
 import io.onelog.storage.log.LogChange.PutSegment;
 import io.onelog.storage.segment.DataPaths;
 import io.onelog.storage.segment.SegmentFile;
@@ -92,7 +93,7 @@ final class BulkWriter {
       boolean continuesLog,
       BooleanSupplier condition,
       WriteCallback callback) {
-    if (disk.isLowOnSpace() || !condition.getAsBoolean()) {
+    if (disk.getCapacity() == WriteCapacity.NONE || !condition.getAsBoolean()) {
       disk.schedule(Duration.ZERO, () -> reject(callback));
       return;
     }

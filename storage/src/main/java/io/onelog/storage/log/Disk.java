@@ -8,6 +8,7 @@ import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.storage.StorageConfig;
+import io.onelog.storage.WriteCapacity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -23,15 +24,19 @@ import org.slf4j.LoggerFactory;
 final class Disk {
   private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
 
+  /** Sessions may write until this fraction of {@code minFreeBytes} is left. */
+  private static final int RESERVE_FLOOR_DIVISOR = 4;
+
   private final EventLoop loop;
   private final FileSystem fileSystem;
   private final StorageConfig config;
   private final IoExecutor maintenanceExecutor;
+  private final ReserveFile reserveFile;
   private final Counter fullCounter;
   private Consumer<IOException> failureHandler = Disk::throwFailure;
   private Cancellable pollTimer = () -> {};
   private boolean inService = true;
-  private boolean lowOnSpace;
+  private WriteCapacity capacity = WriteCapacity.NORMAL;
   private boolean polling;
 
   Disk(Environment environment, FileSystem fileSystem, StorageConfig config) {
@@ -39,11 +44,12 @@ final class Disk {
     this.fileSystem = fileSystem;
     this.config = config;
     maintenanceExecutor = guardCallbacks(fileSystem.createExecutor("storage-maintenance"));
+    reserveFile = new ReserveFile(fileSystem, config.minFreeBytes());
     fullCounter = environment.metrics().counter("onelog.storage.disk.full");
   }
 
   void startMonitoring() throws IOException {
-    updateFreeBytes(fileSystem.getFreeBytes());
+    updateFreeBytes(measureFreeBytes());
     pollTimer = loop.schedulePeriodic(config.diskPollInterval(), this::pollFreeBytes);
   }
 
@@ -55,8 +61,8 @@ final class Disk {
     return inService;
   }
 
-  boolean isLowOnSpace() {
-    return lowOnSpace;
+  WriteCapacity getCapacity() {
+    return inService ? capacity : WriteCapacity.NONE;
   }
 
   void setFailureHandler(Consumer<IOException> failureHandler) {
@@ -104,7 +110,7 @@ final class Disk {
     if (!polling) {
       polling = true;
       maintenanceExecutor.submit(
-          fileSystem::getFreeBytes,
+          this::measureFreeBytes,
           freeBytes -> {
             polling = false;
             updateFreeBytes(freeBytes);
@@ -124,9 +130,20 @@ final class Disk {
     pollTimer.cancel();
   }
 
+  private long measureFreeBytes() throws IOException {
+    long freeBytes = fileSystem.getFreeBytes();
+    reserveFile.adjustTo(freeBytes);
+    return freeBytes;
+  }
+
   private void updateFreeBytes(long freeBytes) {
-    boolean wasLow = lowOnSpace;
-    lowOnSpace = freeBytes < config.minFreeBytes();
+    boolean wasLow = capacity != WriteCapacity.NORMAL;
+    boolean lowOnSpace = freeBytes < config.minFreeBytes();
+    if (freeBytes < config.minFreeBytes() / RESERVE_FLOOR_DIVISOR) {
+      capacity = WriteCapacity.NONE;
+    } else {
+      capacity = lowOnSpace ? WriteCapacity.RESERVE_ONLY : WriteCapacity.NORMAL;
+    }
     if (lowOnSpace && !wasLow) {
       fullCounter.increment();
       LOG.warn("Refusing writes: free disk space is below minFreeBytes={}", config.minFreeBytes());

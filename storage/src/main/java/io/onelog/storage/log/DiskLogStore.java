@@ -10,6 +10,7 @@ import io.onelog.core.disk.FileSystem;
 import io.onelog.storage.LogStore;
 import io.onelog.storage.ShardLog;
 import io.onelog.storage.StorageConfig;
+import io.onelog.storage.WriteCapacity;
 import io.onelog.storage.log.LogChange.CreateLog;
 import io.onelog.storage.log.LogChange.DeleteLog;
 import io.onelog.storage.wal.WriteAheadLog;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class DiskLogStore implements LogStore {
   private static final Logger LOG = LoggerFactory.getLogger(DiskLogStore.class);
 
-  /** Writes are refused while less than this fraction of the write-ahead log is free. */
+  /** The reserve is this fraction of the write-ahead log, and sessions may use half of it. */
   private static final int RESERVE_DIVISOR = 8;
 
   private final Disk disk;
@@ -113,12 +114,15 @@ public final class DiskLogStore implements LogStore {
   }
 
   @Override
-  public boolean isAcceptingWrites() {
-    return disk.isInService()
-        && !disk.isLowOnSpace()
-        && !journal.getCheckpointer().isAwaitingSpace()
-        && wal.getFreeBytes() - journal.getCheckpointer().getWithheldBytes()
-            >= wal.getCapacity() / RESERVE_DIVISOR;
+  public WriteCapacity getWriteCapacity() {
+    long freeBytes = wal.getFreeBytes() - journal.getCheckpointer().getWithheldBytes();
+    long reserveBytes = wal.getCapacity() / RESERVE_DIVISOR;
+    if (disk.getCapacity() == WriteCapacity.NONE
+        || journal.getCheckpointer().isAwaitingSpace()
+        || freeBytes < reserveBytes / 2) {
+      return WriteCapacity.NONE;
+    }
+    return freeBytes < reserveBytes ? WriteCapacity.RESERVE_ONLY : disk.getCapacity();
   }
 
   @Override

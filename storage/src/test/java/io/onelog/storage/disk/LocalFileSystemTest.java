@@ -20,9 +20,11 @@ import io.onelog.storage.TestEntry;
 import io.onelog.storage.log.DiskLogStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,6 +40,20 @@ class LocalFileSystemTest {
 
   private final CallerThreadLoop loop = new CallerThreadLoop();
   @TempDir private Path directory;
+
+  @Test
+  void shouldRecognizeFullDiskInTranslatedLocale() throws IOException {
+    assertThat(System.getenv("LANGUAGE")).as("set in this module's POM").isEqualTo("de");
+    Path fullDevice = Path.of("/dev/full");
+    try (var _ = LocalFileSystem.open(directory, loop);
+        LocalFile file =
+            new LocalFile(
+                fullDevice, FileChannel.open(fullDevice, StandardOpenOption.WRITE), false)) {
+      assertThatThrownBy(() -> file.write(ByteBuffer.allocate(1), 0))
+          .isInstanceOf(DiskFullException.class);
+    }
+  }
+
   private LocalFileSystem fileSystem;
 
   @BeforeEach

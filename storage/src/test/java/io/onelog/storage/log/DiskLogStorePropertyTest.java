@@ -36,7 +36,7 @@ class DiskLogStorePropertyTest {
     workload.getStore().getShardIds().forEach(workload.getStore()::deleteLog);
     workload.getFixture().runUntilIdle();
     assertThat(workload.getFixture().getDisk().listFiles())
-        .containsExactly(DataPaths.MANIFEST, DataPaths.WAL);
+        .containsExactly(DataPaths.MANIFEST, DataPaths.WAL, ReserveFile.PATH);
   }
 
   @ParameterizedTest
@@ -134,7 +134,8 @@ class DiskLogStorePropertyTest {
 
   private static void injectDamage(StoreFixture fixture, SplittableRandom random) {
     SimulatedDisk disk = fixture.getDisk();
-    List<String> paths = disk.listFiles();
+    List<String> paths =
+        disk.listFiles().stream().filter(path -> !path.equals(ReserveFile.PATH)).toList();
     if (paths.isEmpty()) {
       return;
     }

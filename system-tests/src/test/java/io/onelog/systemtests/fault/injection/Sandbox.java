@@ -1,6 +1,7 @@
 package io.onelog.systemtests.fault.injection;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.onelog.systemtests.client.Program;
 import io.onelog.systemtests.cluster.ClusterNode;
@@ -10,6 +11,7 @@ import java.io.OutputStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 
 /**
@@ -67,13 +69,26 @@ public final class Sandbox {
     Program.run("nft flush chain ip faults drops");
   }
 
-  /** Fills the disk with a file, so that further allocations fail with ENOSPC. */
+  /**
+   * Fills the disk with a file, and again once the node has released its reserve, so that further
+   * allocations fail with ENOSPC.
+   */
   static void fillDisk(ClusterNode node) throws IOException, InterruptedException {
     FileStore store = Files.getFileStore(node.getDataDirectory());
     resizeDisk(
         node, String.valueOf(store.getTotalSpace() - store.getUnallocatedSpace() + SLACK_BYTES));
-    try (OutputStream output = Files.newOutputStream(getFillerFile(node))) {
-      output.write(new byte[2 * SLACK_BYTES]);
+    extendFillerFile(node, store);
+    await("release of the disk reserve of " + node)
+        .atMost(LocalCluster.TIMEOUT)
+        .until(() -> Files.notExists(node.getDataDirectory().resolve("reserve")));
+    extendFillerFile(node, store);
+  }
+
+  private static void extendFillerFile(ClusterNode node, FileStore store) {
+    try (OutputStream output =
+        Files.newOutputStream(
+            getFillerFile(node), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+      output.write(new byte[Math.toIntExact(store.getUnallocatedSpace() + SLACK_BYTES)]);
     } catch (IOException e) {
       assertThat(e).hasMessageContaining("No space left");
     }

@@ -1,0 +1,16 @@
+package io.onelog.storage;
+
+/** How much room a {@link LogStore} has on its disk and in its write buffer. */
+public enum WriteCapacity {
+  NORMAL,
+  /**
+   * Only the reserve is left. It is for sessions, because resuming or ending a session is what lets
+   * retention delete its messages.
+   */
+  RESERVE_ONLY,
+  NONE;
+
+  public boolean admitsWrite(boolean mayUseReserve) {
+    return this == NORMAL || (this == RESERVE_ONLY && mayUseReserve);
+  }
+}
