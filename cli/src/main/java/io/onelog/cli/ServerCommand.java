@@ -3,6 +3,7 @@ package io.onelog.cli;
 import io.onelog.cli.logging.LogConfigurator;
 import io.onelog.metadata.NodeRefusedException;
 import io.onelog.server.Server;
+import io.onelog.server.StartupChecks;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.server.config.NodeConfigReader;
 import io.onelog.server.config.NodeResources;
@@ -31,7 +32,7 @@ final class ServerCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     NodeConfig config =
         NodeConfigReader.readConfig(configFile, System.getenv(), NodeResources.measureProcess());
-    config.budget().checkMinimums();
+    StartupChecks.checkHost(config);
     LogConfigurator.configureNodeLog(config.log());
     Server server = new Server(config, ServerCommand::haltProcess);
     if (config.pidFile() != null) {

@@ -15,20 +15,25 @@ import java.util.function.ToLongFunction;
 final class BufferBudget {
   private final ConnectionTable connections;
   private final long maxBytes;
-  private long upperBoundBytes;
+  private final long maxInputBytes;
 
-  BufferBudget(ConnectionTable connections, long maxBytes) {
+  /** The growth in either direction that cannot pass a limit. */
+  private long headroomBytes;
+
+  BufferBudget(ConnectionTable connections, MqttConfig.Capacity capacity) {
     this.connections = connections;
-    this.maxBytes = maxBytes;
+    maxBytes = capacity.maxBufferedBytes();
+    maxInputBytes = capacity.maxInputBytes();
+    headroomBytes = Math.min(maxBytes, maxInputBytes);
   }
 
   void addBytes(int addedBytes) {
-    upperBoundBytes += addedBytes;
+    headroomBytes -= addedBytes;
   }
 
   /** May close any connection, the caller's included. */
   void enforceLimit() {
-    if (upperBoundBytes <= maxBytes) {
+    if (headroomBytes >= 0) {
       return;
     }
     Backlog output = new Backlog(ClientConnection::getUnsentOutputBytes);
@@ -36,7 +41,10 @@ final class BufferBudget {
     while (output.totalBytes + input.totalBytes > maxBytes - maxBytes / 4) {
       (output.totalBytes >= input.totalBytes ? output : input).closeLargest();
     }
-    upperBoundBytes = output.totalBytes + input.totalBytes;
+    while (input.totalBytes > maxInputBytes - maxInputBytes / 4) {
+      input.closeLargest();
+    }
+    headroomBytes = Math.min(maxBytes - output.totalBytes, maxInputBytes) - input.totalBytes;
   }
 
   /** The buffers of one direction as they were when it was created, by ascending size. */

@@ -59,7 +59,7 @@ final class GatewayContext {
     connectDecoder = new ConnectDecoder(topicSyntax);
     publishDecoder = new PublishDecoder(topicSyntax);
     controlDecoder = new ControlDecoder(topicSyntax);
-    bufferBudget = new BufferBudget(connections, config.capacity().maxBufferedBytes());
+    bufferBudget = new BufferBudget(connections, config.capacity());
     deferralBudget = new DeferredPackets.Budget(config.capacity());
     capacityWaiters = new CapacityWaiters(publishClient);
     pauseDetector = new PauseDetector(loop, config.timeouts(), onPause);

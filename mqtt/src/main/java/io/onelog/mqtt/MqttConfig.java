@@ -78,6 +78,7 @@ public record MqttConfig(
    * @param maxQueuedOutputBytes deliveries to a connection pause at this many unsent bytes
    * @param maxBufferedBytes above this many bytes of unsent output and unhandled input in all, the
    *     connections with the most are closed
+   * @param maxInputBytes the same for unhandled input alone, which unlike output is on the heap
    */
   public record Capacity(
       int maxConnections,
@@ -86,9 +87,10 @@ public record MqttConfig(
       int maxDeferredBytesPerConnection,
       long maxDeferredBytes,
       int maxQueuedOutputBytes,
-      long maxBufferedBytes) {
+      long maxBufferedBytes,
+      long maxInputBytes) {
     public static final Capacity DEFAULT =
-        new Capacity(18_500, 4096, 65_536, 64 << 10, 32 << 20, 256 << 10, 128 << 20);
+        new Capacity(18_500, 4096, 65_536, 64 << 10, 32 << 20, 256 << 10, 128 << 20, 128 << 20);
 
     public Capacity {
       checkMinimum("maxConnections", maxConnections, 1);
@@ -145,7 +147,8 @@ public record MqttConfig(
             capacity.maxDeferredBytesPerConnection(),
             capacity.maxDeferredBytes(),
             capacity.maxQueuedOutputBytes(),
-            capacity.maxBufferedBytes()),
+            capacity.maxBufferedBytes(),
+            capacity.maxInputBytes()),
         timeouts,
         features);
   }

@@ -239,7 +239,7 @@ class FlowControlTest {
     return new GatewayFixture(
         new MqttConfig(
             MqttConfig.ClientLimits.DEFAULT,
-            new MqttConfig.Capacity(6, 2, 2, 2000, 3000, 10_000, 100_000),
+            new MqttConfig.Capacity(6, 2, 2, 2000, 3000, 10_000, 100_000, 100_000),
             config.timeouts(),
             config.features()));
   }

@@ -47,7 +47,8 @@ final class GatewayFixture {
               600,
               RateLimit.DEFAULT,
               new RateLimit(1000, 10, 1 << 20)),
-          new MqttConfig.Capacity(MAX_CONNECTIONS, 2, 2, 2000, 3000, 10_000, 10_000_000),
+          new MqttConfig.Capacity(
+              MAX_CONNECTIONS, 2, 2, 2000, 3000, 10_000, 10_000_000, 10_000_000),
           MqttConfig.Timeouts.DEFAULT,
           new MqttConfig.Features(false, false, List.of("forbidden")));
 

@@ -64,6 +64,7 @@ final class ServerNetworks implements AutoCloseable {
   Network createForMainLoop(NettyEventLoop loop) {
     ListenerLimits limits = config.limits();
     NettyNetwork network = NettyNetwork.createForMainLoop(loop, config.cluster().bind());
+    network.limitIdleBuffers(config.budget().getIdleBufferBytesPerLoop());
     network.setLimits(config.cluster().bind(), "cluster", limits.cluster(), metrics);
     if (config.hasRole(NodeRole.STORAGE)) {
       network.setLimits(config.kafka().bind(), "kafka", limits.kafka(), metrics);
@@ -75,6 +76,7 @@ final class ServerNetworks implements AutoCloseable {
   Network createForGateway(NettyEventLoop loop) {
     int loopCount = config.gatewayThreadCount();
     NettyNetwork network = new NettyNetwork(loop, loopCount > 1);
+    network.limitIdleBuffers(config.budget().getIdleBufferBytesPerLoop());
     network.setLimits(
         config.mqtt().bind(), "mqtt", config.limits().mqtt().divideAmong(loopCount), metrics);
     return addTls(loop, network);

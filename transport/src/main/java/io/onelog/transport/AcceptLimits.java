@@ -12,12 +12,15 @@ import java.time.Duration;
  *     the balancer's; 0 means no limit
  * @param authenticationTimeout the time from accepting a connection to its authentication,
  *     including the TLS handshake
+ * @param maxDescriptor the file descriptor from which a connection is refused. Linux assigns the
+ *     lowest free one, so the higher ones stay free for more important listeners and for files.
  */
 public record AcceptLimits(
     int connectionsPerSecond,
     int maxUnauthenticated,
     int maxUnauthenticatedPerAddress,
-    Duration authenticationTimeout) {
+    Duration authenticationTimeout,
+    int maxDescriptor) {
 
   public AcceptLimits {
     if (connectionsPerSecond < 1 || maxUnauthenticated < 1 || !authenticationTimeout.isPositive()) {
@@ -27,12 +30,27 @@ public record AcceptLimits(
     }
   }
 
+  /** Creates limits that allow any descriptor. */
+  public AcceptLimits(
+      int connectionsPerSecond,
+      int maxUnauthenticated,
+      int maxUnauthenticatedPerAddress,
+      Duration authenticationTimeout) {
+    this(
+        connectionsPerSecond,
+        maxUnauthenticated,
+        maxUnauthenticatedPerAddress,
+        authenticationTimeout,
+        Integer.MAX_VALUE);
+  }
+
   /** Returns the share of one of {@code loopCount} loops that listen on the same port. */
   public AcceptLimits divideAmong(int loopCount) {
     return new AcceptLimits(
         Math.ceilDiv(connectionsPerSecond, loopCount),
         Math.ceilDiv(maxUnauthenticated, loopCount),
         Math.ceilDiv(maxUnauthenticatedPerAddress, loopCount),
-        authenticationTimeout);
+        authenticationTimeout,
+        maxDescriptor);
   }
 }

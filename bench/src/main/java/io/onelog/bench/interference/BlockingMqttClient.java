@@ -118,6 +118,12 @@ final class BlockingMqttClient implements Closeable {
         });
   }
 
+  /** Closes the socket with a reset, so that its port is free at once. */
+  void resetConnection() throws IOException {
+    socket.setSoLinger(true, 0);
+    socket.close();
+  }
+
   @Override
   public void close() throws IOException {
     socket.close();

@@ -4,11 +4,17 @@ import java.util.Locale;
 
 /** The values of {@code --interference}. */
 public enum InterferenceKind {
+  NEW_SESSIONS,
+  RETAINED_TOPICS,
+  LARGE_RECORD,
   USER_PROPERTIES,
   RECORD_HEADERS;
 
   Interference createInterference() {
     return switch (this) {
+      case NEW_SESSIONS -> new NewSessionsInterference();
+      case RETAINED_TOPICS -> new RetainedTopicsInterference();
+      case LARGE_RECORD -> new LargeRecordInterference();
       case USER_PROPERTIES -> new UserPropertiesInterference();
       case RECORD_HEADERS -> new RecordHeadersInterference();
     };

@@ -32,7 +32,7 @@ public enum HeapShare {
   /** Requests and responses of Kafka connections. */
   KAFKA_BUFFERS(6, 0),
   /** Messages on their way from the log to the gateways. */
-  DELIVERIES(3, 0),
+  DELIVERIES(4, 0),
   /** Segment indexes and the keys of a compaction pass. */
   STORAGE_CACHES(3, 0);
 

@@ -4,6 +4,7 @@ import static io.onelog.core.Ranges.checkMinimum;
 
 import io.onelog.transport.AcceptLimits;
 import java.time.Duration;
+import java.util.Map;
 
 /** The {@code limits} table: what each listener of a node allows before authentication. */
 public record ListenerLimits(
@@ -27,7 +28,7 @@ public record ListenerLimits(
     }
   }
 
-  static ListenerLimits read(Settings settings) {
-    return (ListenerLimits) RecordBinder.bindRecord(settings, "limits", DEFAULT);
+  static ListenerLimits read(Settings settings, Map<String, Long> maxDefaults) {
+    return (ListenerLimits) RecordBinder.bindRecord(settings, "limits", DEFAULT, maxDefaults);
   }
 }

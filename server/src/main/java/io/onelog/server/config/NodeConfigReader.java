@@ -110,7 +110,7 @@ public final class NodeConfigReader {
             gatewayThreadCount,
             SecurityConfigReader.readConfig(settings, baseDirectory),
             TlsConfig.read(settings, baseDirectory),
-            ListenerLimits.read(settings),
+            ListenerLimits.read(settings, budget.computeMaxDefaults(gatewayThreadCount)),
             budget,
             readModuleConfigs(budget, gatewayThreadCount));
     ListenerExposure exposure = new ListenerExposure(settings);

@@ -21,13 +21,13 @@ public record NodeResources(long heapBytes, long directBytes, int descriptorCoun
   /** Returns the limits of this process. */
   public static NodeResources measureProcess() {
     long directBytes = readVmOption("MaxDirectMemorySize");
-    long descriptorCount =
-        ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-            .getMaxFileDescriptorCount();
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    // The kernel would kill a process whose heap grows to the size of its machine or container.
+    long heapBytes = Math.min(readVmOption("MaxHeapSize"), system.getTotalMemorySize() / 4 * 3);
     return new NodeResources(
-        readVmOption("MaxHeapSize"),
+        heapBytes,
         directBytes == 0 ? Runtime.getRuntime().maxMemory() : directBytes,
-        Math.clamp(descriptorCount, 0, Integer.MAX_VALUE));
+        Math.clamp(system.getMaxFileDescriptorCount(), 0, Integer.MAX_VALUE));
   }
 
   public NodeResources withHeapBytes(long bytes) {

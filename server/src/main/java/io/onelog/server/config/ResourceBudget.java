@@ -2,6 +2,7 @@ package io.onelog.server.config;
 
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.capacity.HeapShare;
+import io.onelog.session.SessionConfig;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -27,12 +28,21 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
   /** The descriptors that devices leave to the other listeners and to data files. */
   private static final int MQTT_DESCRIPTOR_RESERVE = 1500;
 
+  /** Kafka clients have the 200 descriptors that devices cannot take. */
+  private static final int KAFKA_DESCRIPTOR_RESERVE = 1300;
+
+  /** Without data files and Kafka clients, only HTTP and other nodes need a reserve. */
+  private static final int GATEWAY_ONLY_DESCRIPTOR_RESERVE = 1100;
+
+  private static final int READS_IN_FLIGHT = SessionConfig.Routing.DEFAULT.maxReadsInFlight();
+
   /** Throws a {@link ConfigException} that names the first resource that is too small. */
   public void checkMinimums() {
     if (resources.heapBytes() != NodeDescriptor.UNKNOWN_HEAP_BYTES
         && resources.heapBytes() < getMinHeapBytes()) {
       throw new ConfigException(
-          "the heap is %d MiB, and this node needs at least %d MiB: raise -Xmx in JAVA_OPTS"
+          ("the heap is %d MiB, and this node needs at least %d MiB: raise -Xmx in JAVA_OPTS,"
+                  + " or the memory of the container")
               .formatted(resources.heapBytes() / MIB, getMinHeapBytes() / MIB));
     }
     if (resources.directBytes() < walBytes + MIN_SPARE_DIRECT_BYTES) {
@@ -65,25 +75,43 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
         getShareBytes(HeapShare.MQTT_CONNECTIONS) / HEAP_BYTES_PER_MQTT_CONNECTION);
   }
 
+  /** Returns the heap that each loop may keep in idle receive buffers. */
+  public long getIdleBufferBytesPerLoop() {
+    return getShareBytes(HeapShare.MQTT_BUFFERS) / 4;
+  }
+
   /** Returns the greatest default of each setting that depends on the resources, by key. */
   Map<String, Long> computeMaxDefaults(int gatewayThreadCount) {
     // Unsent bytes are in direct memory: a quarter each for devices and Kafka clients.
     long directShareBytes = (resources.directBytes() - walBytes) / 4;
-    long mqttBytes =
-        Math.min(getShareBytes(HeapShare.MQTT_BUFFERS), directShareBytes) / gatewayThreadCount;
+    long mqttBytes = getShareBytes(HeapShare.MQTT_BUFFERS) / gatewayThreadCount;
     // The buffers hold up to twice max_buffer_bytes. The main loop has one set, for wills.
     long publishBytes = getShareBytes(HeapShare.PUBLISH_BUFFERS) / 2 / (gatewayThreadCount + 1);
     long kafkaBytes = Math.min(getShareBytes(HeapShare.KAFKA_BUFFERS), directShareBytes);
     long cacheBytes = getShareBytes(HeapShare.STORAGE_CACHES);
 
+    long deliveryBytes = getShareBytes(HeapShare.DELIVERIES);
+    long descriptorCount = resources.descriptorCount();
+
     Map<String, Long> maxDefaults = new TreeMap<>();
-    maxDefaults.put("tuning.mqtt.capacity.max_buffered_bytes", mqttBytes);
+    maxDefaults.put(
+        "tuning.mqtt.capacity.max_buffered_bytes", directShareBytes / gatewayThreadCount);
+    maxDefaults.put("tuning.mqtt.capacity.max_input_bytes", mqttBytes);
     maxDefaults.put("tuning.mqtt.capacity.max_deferred_bytes", mqttBytes / 4);
     maxDefaults.put("tuning.publish.max_buffer_bytes", publishBytes);
     maxDefaults.put("tuning.stream.clients.max_buffer_bytes", publishBytes);
     maxDefaults.put("tuning.kafka.connections.max_memory_bytes", kafkaBytes);
     maxDefaults.put("tuning.storage.max_index_bytes", cacheBytes * 2 / 3);
     maxDefaults.put("tuning.stream.compaction.max_key_bytes", cacheBytes / 3);
+    maxDefaults.put(
+        "limits.mqtt.max_descriptor",
+        descriptorCount
+            - (hasStorageRole ? MQTT_DESCRIPTOR_RESERVE : GATEWAY_ONLY_DESCRIPTOR_RESERVE));
+    maxDefaults.put("limits.kafka.max_descriptor", descriptorCount - KAFKA_DESCRIPTOR_RESERVE);
+    if (hasStorageRole) {
+
+      maxDefaults.put("tuning.session.routing.max_reply_bytes", deliveryBytes / READS_IN_FLIGHT);
+    }
     return maxDefaults;
   }
 

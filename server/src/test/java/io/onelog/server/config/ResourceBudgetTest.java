@@ -31,7 +31,7 @@ class ResourceBudgetTest {
     NodeConfig config = parseConfig(SMALL, "");
 
     assertThat(
-            config.gatewayThreadCount() * config.modules().mqtt().capacity().maxBufferedBytes()
+            config.gatewayThreadCount() * config.modules().mqtt().capacity().maxInputBytes()
                 + config.modules().kafka().connections().maxMemoryBytes()
                 + config.modules().storage().maxIndexBytes())
         .isLessThan(SMALL.heapBytes() / 4);

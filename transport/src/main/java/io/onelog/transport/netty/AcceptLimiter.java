@@ -23,6 +23,7 @@ final class AcceptLimiter {
   private final Counter unauthenticatedCounter;
   private final Counter addressCounter;
   private final Counter timeoutCounter;
+  private final Counter descriptorCounter;
 
   /** The unauthenticated connections in the order of their deadlines. */
   private final SequencedMap<Connection, Admission> admissions = new LinkedHashMap<>();
@@ -39,6 +40,7 @@ final class AcceptLimiter {
     rateCounter = createCounter(metrics, listenerName, "rate");
     unauthenticatedCounter = createCounter(metrics, listenerName, "unauthenticated");
     addressCounter = createCounter(metrics, listenerName, "unauthenticated_per_address");
+    descriptorCounter = createCounter(metrics, listenerName, "descriptors");
     timeoutCounter = createCounter(metrics, listenerName, "authentication_timeout");
     Gauge.builder("onelog.listener.unauthenticated", admissions::size)
         .tags("listener", listenerName, "loop", Thread.currentThread().getName())
@@ -47,6 +49,15 @@ final class AcceptLimiter {
 
   private static Counter createCounter(MeterRegistry metrics, String listenerName, String reason) {
     return metrics.counter("onelog.listener.refusals", "listener", listenerName, "reason", reason);
+  }
+
+  /** Returns whether a connection may keep {@code descriptor}. */
+  boolean admitDescriptor(int descriptor) {
+    boolean isAdmitted = descriptor < limits.maxDescriptor();
+    if (!isAdmitted) {
+      descriptorCounter.increment();
+    }
+    return isAdmitted;
   }
 
   /** Returns whether {@code connection} may proceed. It then counts until it is released. */

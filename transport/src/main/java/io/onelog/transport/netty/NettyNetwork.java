@@ -33,7 +33,7 @@ public final class NettyNetwork implements Network {
   private final NettyEventLoop loop;
   private final boolean sharesPorts;
   private final @Nullable HostPort clusterAddress;
-  private final ReceiveBufferPool receiveBufferPool = new ReceiveBufferPool(MAX_IDLE_RECEIVE_BYTES);
+  private ReceiveBufferPool receiveBufferPool = new ReceiveBufferPool(MAX_IDLE_RECEIVE_BYTES);
   private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(READ_BUFFER_BYTES);
   private final OutputStaging staging;
   private final Map<HostPort, AcceptLimiter> limiters = new HashMap<>();
@@ -60,6 +60,11 @@ public final class NettyNetwork implements Network {
    */
   public static NettyNetwork createForMainLoop(NettyEventLoop loop, HostPort clusterAddress) {
     return new NettyNetwork(loop, false, clusterAddress);
+  }
+
+  /** Lowers the heap that idle receive buffers keep. Call it before the first connection. */
+  public void limitIdleBuffers(long maxBytes) {
+    receiveBufferPool = new ReceiveBufferPool(Math.min(maxBytes, MAX_IDLE_RECEIVE_BYTES));
   }
 
   /**

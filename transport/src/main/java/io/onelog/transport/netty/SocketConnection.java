@@ -59,7 +59,9 @@ final class SocketConnection extends SocketHandle implements Connection {
   void start(
       Function<Connection, ConnectionHandler> handlerFactory,
       @Nullable AcceptLimiter acceptLimiter) {
-    if (acceptLimiter != null && !acceptLimiter.admitConnection(this)) {
+    if (acceptLimiter != null
+        && !(acceptLimiter.admitDescriptor(socket.intValue())
+            && acceptLimiter.admitConnection(this))) {
       closeHandle();
       return;
     }

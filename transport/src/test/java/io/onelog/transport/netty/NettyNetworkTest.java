@@ -3,10 +3,12 @@ package io.onelog.transport.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.onelog.core.HostPort;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.Listener;
+import io.onelog.transport.AcceptLimits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
@@ -74,6 +76,25 @@ class NettyNetworkTest {
       @Override
       public void onClosed() {}
     };
+  }
+
+  @Test
+  void shouldCloseAConnectionThatWouldTakeAReservedDescriptor() throws Exception {
+    SimpleMeterRegistry metrics = new SimpleMeterRegistry();
+    var _ =
+        loop.call(
+            () -> {
+              network.setLimits(
+                  address, "test", new AcceptLimits(10, 10, 0, Duration.ofHours(1), 3), metrics);
+              return network.listen(address, _ -> createHandler(_ -> {}, () -> {}));
+            });
+
+    try (Socket socket = openSocket()) {
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    assertThat(
+            metrics.get("onelog.listener.refusals").tag("reason", "descriptors").counter().count())
+        .isEqualTo(1);
   }
 
   @Test
