@@ -123,7 +123,7 @@ fetch_resource() {
 }
 
 is_node_ready() {
-  fetch_resource "$1" /health/ready >/dev/null
+  fetch_resource "$1" /health/writable >/dev/null
 }
 
 # Runs the command $2... until it succeeds. $1 describes the condition for the timeout message.

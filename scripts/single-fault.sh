@@ -50,7 +50,7 @@ fetch_resource() {
 }
 
 is_node_ready() {
-  fetch_resource "$1" /health/ready >/dev/null
+  fetch_resource "$1" /health/writable >/dev/null
 }
 
 is_node_stopped() {

@@ -2,6 +2,10 @@
 #   docker build --file deploy/docker/Dockerfile --tag onelog:0.1.0 .
 FROM eclipse-temurin:25-jre
 
+# The Helm chart's preStop hook uses curl.
+RUN apt-get update \
+    && apt-get install --yes --no-install-recommends curl \
+    && rm -rf /var/lib/apt/lists/*
 RUN useradd --system --user-group --uid 10001 onelog \
     && install --directory --owner onelog --group onelog --mode 0700 /var/lib/onelog /etc/onelog
 COPY bin /opt/onelog/bin

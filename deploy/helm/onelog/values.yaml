@@ -8,6 +8,8 @@ secretName: onelog
 # Drain and remove a node before lowering the count.
 brokers:
   count: 3
+  # How long a terminating broker keeps running while stopping it would make a shard refuse writes.
+  maxStopDelaySeconds: 172800
   storage: 100Gi
   storageClassName: ""
   javaOptions: -Xmx4g

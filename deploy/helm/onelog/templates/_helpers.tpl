@@ -29,7 +29,7 @@ template:
     # Service links would add ONELOG_ variables, which a node refuses as unknown keys.
     enableServiceLinks: false
     automountServiceAccountToken: false
-    terminationGracePeriodSeconds: 90
+    terminationGracePeriodSeconds: {{ add 90 (.settings.maxStopDelaySeconds | default 0) }}
     securityContext:
       runAsNonRoot: true
       fsGroup: 10001
@@ -79,15 +79,23 @@ template:
           httpGet: {path: /health/live, port: http, scheme: HTTPS}
           periodSeconds: 2
           failureThreshold: 300
+          terminationGracePeriodSeconds: 90
         livenessProbe:
           httpGet: {path: /health/live, port: http, scheme: HTTPS}
           timeoutSeconds: 5
           failureThreshold: 6
-        # A rolling update continues only once this node's replicas are in sync again.
+          terminationGracePeriodSeconds: 90
         readinessProbe:
-          httpGet: {path: /health/synced, port: http, scheme: HTTPS}
+          httpGet: {path: /health/ready, port: http, scheme: HTTPS}
           periodSeconds: 2
           timeoutSeconds: 2
+        {{- if eq .component "broker" }}
+        # An update or an eviction waits here while another node is down or catching up.
+        lifecycle:
+          preStop:
+            exec:
+              command: [bash, /config/wait-until-stoppable.sh, "https://127.0.0.1:8080"]
+        {{- end }}
         resources:
           {{- toYaml .settings.resources | nindent 10 }}
         securityContext:

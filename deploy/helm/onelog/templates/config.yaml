@@ -5,6 +5,8 @@ metadata:
   labels:
     {{- include "onelog.labels" . | nindent 4 }}
 data:
+  wait-until-stoppable.sh: |
+    {{- .Files.Get "files/wait-until-stoppable.sh" | trim | nindent 4 }}
   onelog.toml: |
     cluster.controllers = [
       {{- range $id := until 3 }}

@@ -140,7 +140,7 @@ final class LocalCluster implements AutoCloseable {
   private boolean isReady(LocalLayout.Node node) throws InterruptedException {
     try {
       return Files.exists(Path.of(node.pidFile()))
-          && fetchPath(node, "/health/ready").statusCode() == HttpURLConnection.HTTP_OK;
+          && fetchPath(node, "/health/writable").statusCode() == HttpURLConnection.HTTP_OK;
     } catch (IOException _) {
       return false;
     }

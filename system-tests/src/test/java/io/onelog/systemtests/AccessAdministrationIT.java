@@ -46,6 +46,7 @@ class AccessAdministrationIT {
         """
         GET /health/live 200 200 200 200
         GET /health/ready 200 200 200 200
+        GET /health/writable 200 200 200 200
         GET /metrics 401 401 200 200
         GET /v1/cluster 401 401 403 200
         GET /v1/users 401 401 403 403

@@ -11,6 +11,7 @@ import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.MainLoop;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -66,18 +67,13 @@ public final class ClusterQueries {
           sendQueries(
               queries,
               REPORT_TIMEOUT,
-              answers -> {
-                Map<Integer, Answer.NodeReport> reports = new TreeMap<>();
-                answers.forEach(
-                    (nodeId, answer) -> {
-                      if (answer instanceof Answer.NodeReport report) {
-                        reports.put(nodeId, report);
-                      }
-                    });
-                callback.accept(
-                    new ClusterSnapshot(
-                        metadata.getNodeId(), isControllerReachable, image, reports));
-              });
+              answers ->
+                  callback.accept(
+                      new ClusterSnapshot(
+                          metadata.getNodeId(),
+                          isControllerReachable,
+                          image,
+                          selectReports(answers))));
         });
   }
 
@@ -125,6 +121,26 @@ public final class ClusterQueries {
   /** Sends each node of {@code queries} its query, all at once, and returns answers by node id. */
   Map<Integer, Answer> askNodes(Map<Integer, Query> queries) {
     return mainLoop.awaitResult(callback -> sendQueries(queries, QUERY_TIMEOUT, callback));
+  }
+
+  /** Returns the reports of those of {@code nodeIds} that answer within {@code timeout}. */
+  List<Answer.NodeReport> fetchReports(Collection<Integer> nodeIds, Duration timeout) {
+    Map<Integer, Query> queries = new TreeMap<>();
+    nodeIds.forEach(nodeId -> queries.put(nodeId, new Query.ReportNode()));
+    Map<Integer, Answer> answers =
+        mainLoop.awaitResult(callback -> sendQueries(queries, timeout, callback));
+    return List.copyOf(selectReports(answers).values());
+  }
+
+  private static Map<Integer, Answer.NodeReport> selectReports(Map<Integer, Answer> answers) {
+    Map<Integer, Answer.NodeReport> reports = new TreeMap<>();
+    answers.forEach(
+        (nodeId, answer) -> {
+          if (answer instanceof Answer.NodeReport report) {
+            reports.put(nodeId, report);
+          }
+        });
+    return reports;
   }
 
   /** Blocks the request's thread for {@code delay}. */

@@ -8,6 +8,8 @@ import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.placement.NodeSummary;
 import io.onelog.metadata.placement.StopCheck;
 import io.onelog.server.Node;
@@ -17,11 +19,14 @@ import io.onelog.server.http.Routes;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 
 /** This node's liveness, readiness and Prometheus metrics. */
 final class ProbeRoutes {
-  private static final Duration READINESS_RETRY_DELAY = Duration.ofMillis(25);
-  private static final Duration READINESS_TIMEOUT = Duration.ofMillis(700);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(25);
+
+  /** Less than the usual timeout of a probe, which is 1 s. */
+  private static final Duration MAX_WAIT = Duration.ofMillis(700);
 
   private final ApiContext context;
 
@@ -33,6 +38,11 @@ final class ProbeRoutes {
     routes.addRoute(
         "GET", "/health/live", Permission.NONE, _ -> Response.createText(HTTP_OK, "live\n"));
     routes.addRoute("GET", "/health/ready", Permission.NONE, _ -> getReadiness());
+    routes.addRoute(
+        "GET",
+        "/health/writable",
+        Permission.NONE,
+        _ -> createVerdict(waitForAllShards(), "writable"));
     routes.addRoute("GET", "/health/synced", Permission.NONE, _ -> getSynchronization());
     routes.addRoute("GET", "/health/stoppable", Permission.NONE, _ -> getStoppability());
     routes.addRoute("GET", "/metrics", Permission.READ_METRICS, _ -> getMetrics());
@@ -40,13 +50,43 @@ final class ProbeRoutes {
 
   private Response getReadiness() {
     return createVerdict(
-        !context.mainLoop().runTask(context.node()::isReleasingDevices) && waitForReadiness(),
+        !context.mainLoop().runTask(context.node()::isReleasingDevices) && canServeDevices(),
         "ready");
   }
 
-  /** Tells a rolling restart that this node is back: it is ready, and its replicas are in sync. */
+  /**
+   * A fault that every gateway shares, such as a shard without a leader, must not fail the load
+   * balancer's check, or it would refuse the devices that the fault does not affect.
+   */
+  private boolean canServeDevices() {
+    ClusterMetadata metadata = context.mainLoop().getMetadata();
+    StreamInfo sessions = metadata.getSessionStream();
+    if (sessions == null) {
+      return false;
+    }
+    Set<Integer> leaderIds =
+        sessions.shards().stream()
+            .map(ShardInfo::leaderId)
+            .filter(metadata::isAlive)
+            .collect(Collectors.toSet());
+    if (isControllerReachable()) {
+      return !leaderIds.isEmpty();
+    }
+    // If a working leader lacks the controller too, this node is not alone in being cut off.
+    return context.queries().fetchReports(leaderIds, MAX_WAIT).stream()
+        .filter(report -> !report.isControllerReachable())
+        .flatMap(report -> report.replicas().stream())
+        .anyMatch(replica -> replica.shardId().streamId() == sessions.id() && replica.isWritable());
+  }
+
+  private boolean isControllerReachable() {
+    MetadataClient client = context.node().getMetadataService().getClient();
+    return context.mainLoop().runTask(client::isControllerReachable);
+  }
+
+  /** Tells a rolling restart that this node is back: its voter and its replicas are in sync. */
   private Response getSynchronization() {
-    if (!waitForReadiness()) {
+    if (!context.mainLoop().runTask(context.node()::hasCurrentMetadata)) {
       return createVerdict(false, "synced");
     }
     ClusterMetadata metadata = context.mainLoop().getMetadata();
@@ -58,23 +98,23 @@ final class ProbeRoutes {
         "synced");
   }
 
-  /** Needs no credentials, so it gives no reasons and causes no work in the controller. */
+  /** Needs no credentials, so it names no shard and causes no work in the controller. */
   private Response getStoppability() {
-    MetadataClient client = context.node().getMetadataService().getClient();
+    if (!isControllerReachable()) {
+      return Response.createText(HTTP_UNAVAILABLE, "not stoppable: no controller\n");
+    }
     return createVerdict(
-        context.mainLoop().runTask(client::isControllerReachable)
-            && StopCheck.findBlockers(context.mainLoop().getMetadata(), context.config().nodeId())
-                .isEmpty(),
+        StopCheck.findBlockers(context.mainLoop().getMetadata(), context.config().nodeId())
+            .isEmpty(),
         "stoppable");
   }
 
   /**
    * A handover or an election leaves a shard without a leader for a moment, during which writes
-   * wait and none fails. So the probe waits too, for less than the usual probe timeout of 1 s. Each
-   * shard needs to be available only once in that time, because handovers overlap while replicas
-   * move.
+   * wait and none fails. So the probe waits too. Each shard needs to be available only once in that
+   * time, because handovers overlap while replicas move.
    */
-  private boolean waitForReadiness() {
+  private boolean waitForAllShards() {
     long startNanos = System.nanoTime();
     Node node = context.node();
     Set<ShardId> unavailable = null;
@@ -90,10 +130,10 @@ final class ProbeRoutes {
           return true;
         }
       }
-      if (System.nanoTime() - startNanos >= READINESS_TIMEOUT.toNanos()) {
+      if (System.nanoTime() - startNanos >= MAX_WAIT.toNanos()) {
         return false;
       }
-      LockSupport.parkNanos(READINESS_RETRY_DELAY.toNanos());
+      LockSupport.parkNanos(RETRY_DELAY.toNanos());
     }
   }
 

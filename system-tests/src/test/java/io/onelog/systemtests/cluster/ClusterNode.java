@@ -173,7 +173,7 @@ public final class ClusterNode {
   boolean isReady() throws InterruptedException {
     checkProcess();
     try {
-      return fetchPath("/health/ready").statusCode() == HttpURLConnection.HTTP_OK;
+      return fetchPath("/health/writable").statusCode() == HttpURLConnection.HTTP_OK;
     } catch (IOException _) {
       return false;
     }

@@ -51,7 +51,7 @@ class ReplacementIT {
     cluster.runSuccessfully("node can-stop %d --wait".formatted(deadId));
     cluster.killNode(deadId);
     cluster.addNode(NEW_ID);
-    cluster.waitForProbe(NEW_ID, "ready");
+    cluster.waitForProbe(NEW_ID, "writable");
     OperatedCluster.Result verdict = cluster.runCommand("node can-stop 0");
     assertThat(verdict.output()).contains("would lose its majority", "too few replicas in sync");
     assertThat(verdict.exitCode()).isOne();

@@ -28,7 +28,7 @@ class ResizeIT {
         load.ensureRunning(0, 1, 2, 3, 4);
         cluster.runSuccessfully("node drain 4");
         cluster.runSuccessfully("node undrain 4");
-        cluster.waitForProbe(4, "ready");
+        cluster.waitForProbe(4, "writable");
         load.ensureRunning(0, 1, 2, 3, 4);
         retireNode(cluster, leaderId);
         load.ensureRunning(keptId, followerId, 3, 4);
@@ -42,7 +42,7 @@ class ResizeIT {
       }
       cluster.startNode(3);
       cluster.startNode(4);
-      cluster.waitForProbe(3, "ready");
+      cluster.waitForProbe(3, "writable");
       cluster.startNode(keptId);
       cluster.runSuccessfully("node wait " + keptId);
 

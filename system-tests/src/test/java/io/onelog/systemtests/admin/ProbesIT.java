@@ -1,0 +1,80 @@
+package io.onelog.systemtests.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.onelog.systemtests.cluster.ClusterNode;
+import io.onelog.systemtests.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The probes of load balancers and of the Helm chart, on five storage nodes and a gateway. */
+class ProbesIT {
+  private static final int STORAGE_NODE_COUNT = 5;
+
+  @RegisterExtension static final LocalCluster CLUSTER = new LocalCluster(1);
+
+  static {
+    CLUSTER.setStorageNodeCount(STORAGE_NODE_COUNT);
+  }
+
+  private final ClusterNode gateway = CLUSTER.getNode(STORAGE_NODE_COUNT);
+
+  @Test
+  void shouldStayReadyAndDelayStopWhileSomeShardsAreDown() throws Exception {
+    CLUSTER.getNode(3).kill();
+    CLUSTER.getNode(2).kill();
+    await()
+        .atMost(LocalCluster.TIMEOUT)
+        .until(() -> gateway.fetchMetric("onelog_cluster_nodes_dead") == 2);
+    await()
+        .atMost(LocalCluster.TIMEOUT)
+        .until(() -> fetchStatus(CLUSTER.getNode(4), "writable") == 503);
+
+    assertThat(fetchStatus(gateway, "ready")).isEqualTo(200);
+    assertThat(fetchStatus(CLUSTER.getNode(4), "ready")).isEqualTo(200);
+
+    Process hook = startPreStopHook(CLUSTER.getNode(0));
+    try {
+      assertThat(hook.waitFor(Duration.ofSeconds(2))).isFalse();
+
+      CLUSTER.getNode(2).restart();
+      CLUSTER.getNode(3).restart();
+
+      assertThat(hook.waitFor(LocalCluster.TIMEOUT)).isTrue();
+      assertThat(hook.exitValue()).isZero();
+    } finally {
+      hook.destroy();
+    }
+  }
+
+  @Test
+  void shouldStayReadyWithoutControllerUntilNoSessionShardAnswers() throws Exception {
+    CLUSTER.getNode(0).kill();
+    CLUSTER.getNode(1).kill();
+    await()
+        .atMost(LocalCluster.TIMEOUT)
+        .until(() -> gateway.fetchMetric("onelog_node_controller_reachable") == 0);
+
+    await().atMost(LocalCluster.TIMEOUT).until(() -> fetchStatus(gateway, "ready") == 200);
+
+    CLUSTER.getStorageNodes().forEach(ClusterNode::kill);
+
+    assertThat(fetchStatus(gateway, "ready")).isEqualTo(503);
+  }
+
+  private static int fetchStatus(ClusterNode node, String probe) throws IOException {
+    return new Api(node.getHttpAddress()).sendRequest("GET /health/" + probe, "").status();
+  }
+
+  private static Process startPreStopHook(ClusterNode node) throws IOException {
+    Path script =
+        Path.of(System.getProperty("onelog.launcher"))
+            .getParent()
+            .resolveSibling("deploy/helm/onelog/files/wait-until-stoppable.sh");
+    return new ProcessBuilder("bash", script.toString(), "http://" + node.getHttpAddress()).start();
+  }
+}
