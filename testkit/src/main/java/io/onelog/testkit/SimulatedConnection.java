@@ -4,6 +4,7 @@ import io.onelog.core.HostPort;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.InputState;
 import io.onelog.core.net.ReceiveBuffer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -113,6 +114,14 @@ final class SimulatedConnection implements Connection {
     return remoteAddress;
   }
 
+  @Override
+  public InputState pollInputState() {
+    if (closing || closed || hasReceivedClose()) {
+      return InputState.CLOSED;
+    }
+    return received.isEmpty() ? InputState.IDLE : InputState.READABLE;
+  }
+
   /** Closes both ends and loses the data in transit. */
   void reset() {
     inTransit.removeIf(segment -> segment.bytes().length > 0);
@@ -133,6 +142,10 @@ final class SimulatedConnection implements Connection {
     if (handler != null) {
       process.execute(handler::onClosed);
     }
+  }
+
+  private boolean hasReceivedClose() {
+    return received.stream().anyMatch(bytes -> bytes.length == 0);
   }
 
   private boolean isReading() {
@@ -219,7 +232,7 @@ final class SimulatedConnection implements Connection {
       Arrays.fill(bytes, POISON);
     }
     // As epoll does, report a close even while reading is disabled.
-    if (handler != null && !readEnabled && received.stream().anyMatch(bytes -> bytes.length == 0)) {
+    if (handler != null && !readEnabled && hasReceivedClose()) {
       abort();
     }
   }

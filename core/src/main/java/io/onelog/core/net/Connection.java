@@ -30,6 +30,15 @@ public interface Connection {
 
   HostPort getRemoteAddress();
 
+  /**
+   * Returns what has reached this host and has yet to be reported to the handler. It may cost a
+   * system call. The answer does not cover the rest of a buffer that {@link
+   * ConnectionHandler#onData} is processing.
+   */
+  default InputState pollInputState() {
+    return InputState.IDLE;
+  }
+
   /** Returns whether TLS protects the bytes. The answer never changes. */
   default boolean isEncrypted() {
     return false;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.HostPort;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.InputState;
 import io.onelog.core.net.PeerIdentity;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
@@ -57,6 +58,11 @@ abstract class ConnectionAdapter implements Connection, ConnectionHandler {
   @Override
   public HostPort getRemoteAddress() {
     return socket.getRemoteAddress();
+  }
+
+  @Override
+  public InputState pollInputState() {
+    return socket.pollInputState();
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.onelog.core.HostPort;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.InputState;
 import io.onelog.core.net.ReceiveBuffer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -39,6 +40,7 @@ final class SocketConnection extends SocketHandle implements Connection {
   private int stagedBytes;
   private boolean readEnabled = true;
   private boolean closing;
+  private boolean outputFailed;
 
   /** {@code readBuffer} and {@code staging} are shared by the connections of {@code loop}. */
   SocketConnection(
@@ -75,7 +77,7 @@ final class SocketConnection extends SocketHandle implements Connection {
     int index = data.position();
     while (index < data.limit()) {
       int length = Math.min(data.limit() - index, staging.makeRoom());
-      if (closing) {
+      if (closing || outputFailed) {
         return;
       } else if (overflow != null) {
         overflow.append(data.slice(index, length));
@@ -94,10 +96,31 @@ final class SocketConnection extends SocketHandle implements Connection {
         staging.send(socket, firstFragment, this::addOverflow);
       }
     } catch (IOException | NotYetConnectedException _) {
-      abort();
+      failOutput();
     }
     lastFragment = NO_FRAGMENT;
     stagedBytes = 0;
+  }
+
+  /**
+   * A client that writes and closes at once answers any reply with a reset. What it wrote before
+   * stays readable, so its socket is closed only at the end of that input.
+   */
+  private void failOutput() {
+    if (closing || !isClientSocket()) {
+      abort();
+      return;
+    }
+    outputFailed = true;
+    releaseOverflow();
+    updateInterest();
+  }
+
+  private void releaseOverflow() {
+    if (overflow != null) {
+      overflow.release();
+      overflow = null;
+    }
   }
 
   private void addOverflow(ByteBuffer unsent) {
@@ -162,7 +185,7 @@ final class SocketConnection extends SocketHandle implements Connection {
       }
       if (readable) {
         readInput();
-      } else if (!writable) {
+      } else if (!writable && (readEnabled || !isClientSocket())) {
         abort();
       }
     } catch (IOException | NotYetConnectedException _) {
@@ -170,9 +193,13 @@ final class SocketConnection extends SocketHandle implements Connection {
     }
   }
 
-  private void sendOverflow(OverflowQueue queue) throws IOException {
-    queue.send(socket);
-    if (queue.getSize() == 0) {
+  private void sendOverflow(OverflowQueue queue) {
+    try {
+      queue.send(socket);
+    } catch (IOException | NotYetConnectedException _) {
+      failOutput();
+    }
+    if (outputFailed || (socket.isOpen() && queue.getSize() == 0)) {
       overflow = null;
       updateInterest();
       checkDrained();
@@ -220,11 +247,13 @@ final class SocketConnection extends SocketHandle implements Connection {
     if (closeTimeout != null) {
       closeTimeout.cancel();
     }
-    if (overflow != null) {
-      overflow.release();
-      overflow = null;
-    }
+    releaseOverflow();
     loop.execute(() -> requireNonNull(handler).onClosed());
+  }
+
+  @Override
+  public InputState pollInputState() {
+    return closing ? InputState.CLOSED : InputProbe.pollSocket(socket.intValue());
   }
 
   @Override

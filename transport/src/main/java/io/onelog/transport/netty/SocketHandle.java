@@ -39,12 +39,16 @@ abstract class SocketHandle implements EpollIoHandle {
   /** Called when the socket is ready for {@code operations}, or has failed or been reset. */
   abstract void onReady(EpollIoOps operations);
 
-  /** Sets the operations to wait for. Errors are reported in any case. */
+  /**
+   * Sets the operations to wait for. Errors are reported in any case, but only once while there is
+   * no operation to wait for.
+   */
   final void setInterest(boolean read, boolean write) {
     int requested =
         EpollIoOps.EPOLLERR.value()
             | (read ? EpollIoOps.EPOLLIN.value() : 0)
-            | (write ? EpollIoOps.EPOLLOUT.value() : 0);
+            | (write ? EpollIoOps.EPOLLOUT.value() : 0)
+            | (read || write ? 0 : EpollIoOps.EPOLLET.value());
     if (requested != interest && socket.isOpen()) {
       interest = requested;
       if (registration == null) {

@@ -57,8 +57,7 @@ final class TlsHandshake {
   /** Consumes whole records, unless a step is in progress. */
   void receiveBytes(ByteBuffer data) {
     if (isStepInProgress) {
-      isReadPaused = true;
-      socket.setReadEnabled(false);
+      pauseReading();
       return;
     }
     int length = measureRecords(data);
@@ -74,6 +73,11 @@ final class TlsHandshake {
         receiveBytes(data);
       }
     }
+  }
+
+  private void pauseReading() {
+    isReadPaused = true;
+    socket.setReadEnabled(false);
   }
 
   /** Returns the length of the whole records that fit into a step, or -1 for invalid bytes. */
@@ -107,6 +111,10 @@ final class TlsHandshake {
     isStepInProgress = true;
     // A client that has gone costs no key exchange. Later steps run, because they may be alerts.
     boolean isFirstStep = session == null;
+    if (isServer && !isFirstStep) {
+      // The records may include application data, which reading the client's close would discard.
+      pauseReading();
+    }
     endpoint.executeStep(
         handshakeNumber,
         () -> {

@@ -1,0 +1,102 @@
+package io.onelog.transport.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.HostPort;
+import io.onelog.core.net.Connection;
+import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.InputState;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A client's socket whose handler has paused reading. */
+@Timeout(30)
+class SocketInputTest implements ConnectionHandler {
+  private final CompletableFuture<Integer> receivedBytesAtClose = new CompletableFuture<>();
+  private final NettyEventLoop loop =
+      new NettyEventLoop("test", Duration.ZERO, receivedBytesAtClose::completeExceptionally);
+  private Socket client;
+  private Connection connection;
+  private int receivedBytes;
+
+  @BeforeEach
+  void connectClient() throws Exception {
+    HostPort address;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new HostPort("127.0.0.1", socket.getLocalPort());
+    }
+    CompletableFuture<Connection> accepted = new CompletableFuture<>();
+    NettyNetwork network = new NettyNetwork(loop, false);
+    loop.call(
+        () ->
+            network.listen(
+                address,
+                socket -> {
+                  socket.setReadEnabled(false);
+                  accepted.complete(socket);
+                  return this;
+                }));
+    client = new Socket(address.host(), address.port());
+    connection = accepted.get();
+  }
+
+  @AfterEach
+  void closeLoop() throws IOException {
+    client.close();
+    loop.close();
+  }
+
+  @Override
+  public void onData(ByteBuffer data) {
+    receivedBytes += data.remaining();
+    data.position(data.limit());
+  }
+
+  @Override
+  public void onClosed() {
+    receivedBytesAtClose.complete(receivedBytes);
+  }
+
+  private InputState waitForStateOtherThan(InputState previous) {
+    InputState state = previous;
+    while (state == previous) {
+      state = loop.call(connection::pollInputState);
+    }
+    return state;
+  }
+
+  @Test
+  void shouldReportCloseBehindUnreadInput() throws IOException {
+    assertThat(loop.call(connection::pollInputState)).isEqualTo(InputState.IDLE);
+
+    client.getOutputStream().write(1);
+    assertThat(waitForStateOtherThan(InputState.IDLE)).isEqualTo(InputState.READABLE);
+
+    client.close();
+    assertThat(waitForStateOtherThan(InputState.READABLE)).isEqualTo(InputState.CLOSED);
+  }
+
+  @Test
+  void shouldDeliverInputOfClientThatAnswersReplyWithReset() throws Exception {
+    client.getOutputStream().write(new byte[1000]);
+    client.close();
+
+    // The first write causes the reset, and the others fail.
+    for (int count = 0; count < 100; count++) {
+      loop.execute(() -> connection.write(ByteBuffer.allocate(1)));
+      loop.call(connection::pollInputState);
+    }
+    loop.execute(() -> connection.setReadEnabled(true));
+
+    assertThat(receivedBytesAtClose.get()).isEqualTo(1000);
+  }
+}
