@@ -162,6 +162,7 @@ final class StreamCluster {
     private final PublishClient client;
     private final long sessionId;
     private final long epoch;
+    private long clientKey = Publication.NO_CLIENT;
 
     Connection(int gatewayId, long sessionId, long epoch) {
       this.client = getClient(gatewayId);
@@ -169,9 +170,15 @@ final class StreamCluster {
       this.epoch = epoch;
     }
 
+    Connection setClientKey(long clientKey) {
+      this.clientKey = clientKey;
+      return this;
+    }
+
     void submitPublish(String value, int packetId, Consumer<PublishOutcome> callback) {
       Publication publication =
           new Publication()
+              .setSender(clientKey, epoch)
               .setMessage(
                   new MqttMessage(
                       "devices/d42/readings",

@@ -69,6 +69,7 @@ final class BufferedPublishClient implements PublishClient {
     OperationType type =
         publication.isRetain() ? OperationType.PUBLISH_RETAINED : OperationType.PUBLISH;
     Operation.writeHeader(output, type, sessionId, connectionEpoch, packetId);
+    Operation.writeSender(output, publication, connectionEpoch);
     int bodyStart = Operation.startBody(output, loop.getClock().getTimeMillis());
     encoder.writeBody(publication, output);
     if (Operation.finishBody(output, bodyStart) > maxRecordBytes) {

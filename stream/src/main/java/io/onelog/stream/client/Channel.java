@@ -164,6 +164,9 @@ final class Channel {
 
   private PublishOutcome getOutcome(SectionResult.Committed result, long sequence) {
     if (result.refused().contains(sequence)) {
+      if (result.fenced().contains(sequence)) {
+        return PublishOutcome.OWNERSHIP_EXPIRED;
+      }
       OperationType type = OperationType.fromCode(buffer.sliceRun(sequence, sequence + 1).get());
       return type == OperationType.PROBE
           ? PublishOutcome.PACKET_ID_HELD

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A write names its connection by {@code sessionId} and {@code connectionEpoch}. If the session
  * is open in the shard (see {@link FenceClient}), an older epoch is fenced and a newer epoch raises
- * the fence.
+ * the fence. A publish with a {@linkplain Publication#setSender sender} is also fenced once a newer
+ * connection of its client id has published to the shard, whatever their sessions.
  */
 public interface PublishClient {
   /** The {@code sessionId} of a publish that is never fenced. */

@@ -6,6 +6,11 @@ public enum PublishOutcome {
   COMMITTED,
   /** Nothing was written, because the session has a newer connection or has ended. */
   FENCED,
+  /**
+   * Nothing was written, because the connection's will has been published, or its gateway had not
+   * heard from the session shard for too long.
+   */
+  OWNERSHIP_EXPIRED,
   /** Nothing was written, because the shard has no space for the retained message. */
   RETAINED_QUOTA_EXCEEDED,
   /** A probe found its packet id held by a committed message. */

@@ -10,12 +10,17 @@ import java.nio.ByteBuffer;
  * instance serves all connections of a loop. Every value stays until it is set again.
  */
 public final class Publication {
+  /** The client key of a message that is not ordered across connections. */
+  public static final long NO_CLIENT = 0;
+
   private final Slice topic = new Slice();
   private final Slice payload = new Slice();
   private final Slice key = new Slice();
   private final Slice subtopic = new Slice();
   private int qos;
   private boolean retain;
+  private long clientKey = NO_CLIENT;
+  private long ownershipEpoch;
   private MessageProperties properties = MessageProperties.NONE;
 
   /** Sets a valid MQTT topic name, at the absolute index {@code offset}. */
@@ -44,7 +49,20 @@ public final class Publication {
     return this;
   }
 
-  /** Sets every value from {@code message}. */
+  /**
+   * Identifies the sender, so that the shard keeps the connections of its client id in order.
+   *
+   * @param clientKey a hash of the client id
+   * @param ownershipEpoch a committed epoch of the session shard at which the connection still
+   *     owned its session. For a will, an epoch at which it no longer did.
+   */
+  public Publication setSender(long clientKey, long ownershipEpoch) {
+    this.clientKey = clientKey;
+    this.ownershipEpoch = ownershipEpoch;
+    return this;
+  }
+
+  /** Sets every value except the sender from {@code message}. */
   public Publication setMessage(MqttMessage message) {
     topic.wrap(message.topic().getBytes(UTF_8));
     payload.wrap(message.payload());
@@ -57,6 +75,14 @@ public final class Publication {
 
   public Slice getPayload() {
     return payload;
+  }
+
+  public long getClientKey() {
+    return clientKey;
+  }
+
+  public long getOwnershipEpoch() {
+    return ownershipEpoch;
   }
 
   public int getQos() {

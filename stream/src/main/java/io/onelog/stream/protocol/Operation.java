@@ -2,6 +2,7 @@ package io.onelog.stream.protocol;
 
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.record.Slice;
 
 /**
@@ -9,7 +10,8 @@ import io.onelog.stream.record.Slice;
  *
  * <pre>
  * int8 type, unsigned varints: sessionId, connectionEpoch, packetId
- * publishes only: int64 timestamp, int32 bodyLength, Kafka record body (key, value, headers)
+ * publishes only: int64 clientKey, unsigned varint (ownershipEpoch - connectionEpoch),
+ *                 int64 timestamp, int32 bodyLength, Kafka record body (key, value, headers)
  * </pre>
  *
  * <p>The body is already in its stored form, so the leader copies it without parsing it.
@@ -20,9 +22,11 @@ public final class Operation {
   private long sessionId;
   private long connectionEpoch;
   private int packetId;
+  private long clientKey;
+  private long ownershipEpoch;
   private long timestamp;
 
-  /** Writes the fields that all types have. A publish continues with {@link #startBody}. */
+  /** Writes the fields that all types have. A publish continues with {@link #writeSender}. */
   public static void writeHeader(
       WireWriter output, OperationType type, long sessionId, long connectionEpoch, int packetId) {
     output
@@ -30,6 +34,13 @@ public final class Operation {
         .writeUnsignedVarint(sessionId)
         .writeUnsignedVarint(connectionEpoch)
         .writeUnsignedVarint(packetId);
+  }
+
+  /** Writes the sender of {@code publication}. The publish continues with {@link #startBody}. */
+  public static void writeSender(WireWriter output, Publication publication, long connectionEpoch) {
+    output
+        .writeLong(publication.getClientKey())
+        .writeUnsignedVarint(Math.max(0, publication.getOwnershipEpoch() - connectionEpoch));
   }
 
   /** Returns the index at which the caller appends the body before {@link #finishBody}. */
@@ -51,6 +62,8 @@ public final class Operation {
     connectionEpoch = input.readUnsignedVarint();
     packetId = (int) input.readUnsignedVarint();
     if (type.isPublish()) {
+      clientKey = input.readLong();
+      ownershipEpoch = connectionEpoch + input.readUnsignedVarint();
       timestamp = input.readLong();
       int bodyLength = input.readInt();
       body.wrap(input.getBuffer(), input.skip(bodyLength), bodyLength);
@@ -72,6 +85,15 @@ public final class Operation {
   /** Returns the QoS 2 packet id, or 0 for a publish that holds none. */
   public int getPacketId() {
     return packetId;
+  }
+
+  public long getClientKey() {
+    return clientKey;
+  }
+
+  /** Returns the value of {@link Publication#setSender}, but at least the connection epoch. */
+  public long getOwnershipEpoch() {
+    return ownershipEpoch;
   }
 
   public long getTimestamp() {

@@ -31,7 +31,7 @@ public sealed interface SectionResult {
    *
    * @param fenced includes every fenced operation whose outcome the writer may not know yet
    * @param refused likewise, the retained publishes above the quota, and the probes of held packet
-   *     ids
+   *     ids. A publish that is in both lists had an expired ownership.
    */
   record Committed(ChannelId channel, long endSequence, SequenceList fenced, SequenceList refused)
       implements SectionResult {

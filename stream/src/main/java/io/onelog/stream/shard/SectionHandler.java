@@ -27,6 +27,7 @@ final class SectionHandler {
   private final ShardState state;
   private final EntryAppender appender;
   private final RetainedQuota retainedQuota;
+  private final ConnectionOrderGuard orderGuard;
   private final Operation operation = new Operation();
   private final LongArrayList newlyFenced = new LongArrayList();
   private final LongArrayList newlyRefused = new LongArrayList();
@@ -54,6 +55,7 @@ final class SectionHandler {
     this.replica = replica;
     this.state = state;
     this.appender = appender;
+    this.orderGuard = new ConnectionOrderGuard(state);
   }
 
   void handleSection(Endpoint sender, Section section) {
@@ -84,6 +86,7 @@ final class SectionHandler {
       operation.read(input);
       context.metrics().duplicateOperations.increment();
     }
+    orderGuard.advanceTime(context.loop().getMonotonicNanos(), appender.getOpenEntry().changes());
     // A section of duplicates also writes an entry, whose commit implies that of the originals.
     do {
       EntryBuffer entry = appender.getOpenEntry();
@@ -123,7 +126,7 @@ final class SectionHandler {
     OperationType type = operation.getType();
     if (type != OperationType.OPEN_SESSION
         && type != OperationType.CLOSE_SESSION
-        && !passFence(entry)) {
+        && !(passFence(entry) && passClientFence(entry, channel, sequence))) {
       context.metrics().fencedOperations.increment();
       newlyFenced.addLong(sequence);
       return;
@@ -181,6 +184,25 @@ final class SectionHandler {
       state.raiseSessionEpoch(operation.getSessionId(), epoch, entry.changes());
     }
     return epoch == session.getConnectionEpoch();
+  }
+
+  /** Returns whether the operation keeps the order of its client id's connections. */
+  private boolean passClientFence(EntryBuffer entry, ChannelId channel, long sequence) {
+    if (!operation.getType().isPublish()) {
+      return true;
+    }
+    if (channel.isFromSessionShard()) {
+      orderGuard.admitWill(operation, entry.changes());
+      return true;
+    }
+    return switch (orderGuard.admitPublish(operation, entry.changes())) {
+      case ACCEPT, ACCEPT_AND_RAISE_FENCE -> true;
+      case SUPERSEDED -> false;
+      case OWNERSHIP_EXPIRED -> {
+        newlyRefused.addLong(sequence);
+        yield false;
+      }
+    };
   }
 
   private void appendUnlessHeld(EntryBuffer entry) {

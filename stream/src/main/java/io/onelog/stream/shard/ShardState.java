@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * 8 RETAINED_RECORDS  firstOffset, nowMs, maxBytes (the entry has retained records from there on)
  * 9 RETAINED_TABLE    0, the table's own encoding (only in snapshots)
  * 10 WRITER_REFUSALS  as WRITER, then SequenceList refused (used only if that is not empty)
+ * 15 CLIENT_FENCE      floorEpoch, minEpoch, int64 clientKey
+ * 16 FENCES_COLLECTED  0
  * 20 CHUNK            length, then record batches that compaction has kept (changes nothing)
  * 21 CHUNK_INDEX      0, then a ChunkIndex
  * </pre>
@@ -49,11 +51,14 @@ final class ShardState {
   private static final byte RETAINED_TABLE = 9;
   private static final byte WRITER_REFUSALS = 10;
 
+  private static final byte CLIENT_FENCE = 15;
+  private static final byte FENCES_COLLECTED = 16;
   private static final byte CHUNK = 20;
   private static final byte CHUNK_INDEX = 21;
 
   private final Long2ObjectHashMap<WriterState> writers = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<SessionFence> sessions = new Long2ObjectHashMap<>();
+  private final ClientFences clientFences = new ClientFences();
   private final ProducerTable producers = new ProducerTable();
   private final RetainedTable retained = new RetainedTable();
 
@@ -103,6 +108,21 @@ final class ShardState {
   /** Returns the producers, for queries only. */
   ProducerTable getProducers() {
     return producers;
+  }
+
+  /** Returns the client fences, for queries only. */
+  ClientFences getClientFences() {
+    return clientFences;
+  }
+
+  void raiseClientFence(long clientKey, long minEpoch, long floorEpoch, WireWriter log) {
+    clientFences.raiseFence(clientKey, minEpoch, floorEpoch);
+    logClientFence(clientKey, minEpoch, floorEpoch, log);
+  }
+
+  void collectClientFences(WireWriter log) {
+    clientFences.collectGeneration();
+    startChange(FENCES_COLLECTED, 0, log);
   }
 
   void putWriter(long writerId, WriterState writer, WireWriter log) {
@@ -196,6 +216,8 @@ final class ShardState {
                   input.readUnsignedVarint(),
                   input.readUnsignedVarint() - 1,
                   input.readUnsignedVarint()));
+      case CLIENT_FENCE -> applyClientFence(id, input);
+      case FENCES_COLLECTED -> clientFences.collectGeneration();
       case PRODUCER_EXPIRED -> producers.expireProducer(id);
       case RETAINED_RECORDS -> {
         firstRetainedOffset = id;
@@ -225,6 +247,7 @@ final class ShardState {
         startChange(ID_HELD, sessionId, log).writeUnsignedVarint(packetId);
       }
     }
+    logClientFences(log);
     if (producers.getMaxExpiredProducerId() >= 0) {
       startChange(PRODUCER_EXPIRED, producers.getMaxExpiredProducerId(), log);
     }
@@ -236,6 +259,34 @@ final class ShardState {
       setChunkIndex(chunkIndex, log);
     }
     return log.toByteArray();
+  }
+
+  private void applyClientFence(long floorEpoch, WireReader input) {
+    if (floorEpoch <= 0) {
+      throw new DecodeException("floorEpoch=" + floorEpoch + " is not positive");
+    }
+    long minEpoch = input.readUnsignedVarint();
+    clientFences.raiseFence(input.readLong(), minEpoch, floorEpoch);
+  }
+
+  private void logClientFences(WireWriter log) {
+    clientFences.visitChanges(
+        new ClientFences.ChangeVisitor() {
+          @Override
+          public void visitFence(long clientKey, long minEpoch, long floorEpoch) {
+            logClientFence(clientKey, minEpoch, floorEpoch, log);
+          }
+
+          @Override
+          public void visitCollection() {
+            startChange(FENCES_COLLECTED, 0, log);
+          }
+        });
+  }
+
+  private static void logClientFence(
+      long clientKey, long minEpoch, long floorEpoch, WireWriter log) {
+    startChange(CLIENT_FENCE, floorEpoch, log).writeUnsignedVarint(minEpoch).writeLong(clientKey);
   }
 
   private static int readPacketId(WireReader input) {

@@ -23,6 +23,8 @@ class ShardStateFuzzTest {
         log);
     state.raiseSessionEpoch(4, 5, log);
     state.holdPacketId(4, 6, log);
+    state.raiseClientFence(-1, 5, 5, log);
+    state.collectClientFences(log);
     state.addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8), log);
     state.setChunkIndex(
         new ChunkIndex(

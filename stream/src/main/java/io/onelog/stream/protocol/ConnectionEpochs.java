@@ -1,0 +1,28 @@
+package io.onelog.stream.protocol;
+
+/**
+ * The format of connection epochs. Each session shard has its own counter, so only the epochs of
+ * one session shard can be compared. A client id always belongs to the same session shard.
+ *
+ * <pre>
+ *  63  62                  20 19                    0
+ * +---+----------------------+-----------------------+
+ * | 0 |  counter, from 1     |  session shard index  |
+ * +---+----------------------+-----------------------+
+ * </pre>
+ */
+public final class ConnectionEpochs {
+  private static final int SHARD_INDEX_BITS = 20;
+
+  private ConnectionEpochs() {}
+
+  /** Returns the epoch that follows {@code lastEpoch}, which is 0 in a new session shard. */
+  public static long getNextEpoch(long lastEpoch, int sessionShardIndex) {
+    return (((lastEpoch >>> SHARD_INDEX_BITS) + 1) << SHARD_INDEX_BITS) | sessionShardIndex;
+  }
+
+  /** Returns the index of the session shard that issued {@code epoch}. */
+  public static int getSessionShardIndex(long epoch) {
+    return (int) (epoch & ((1 << SHARD_INDEX_BITS) - 1));
+  }
+}

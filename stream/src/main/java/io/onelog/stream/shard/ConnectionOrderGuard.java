@@ -1,0 +1,82 @@
+package io.onelog.stream.shard;
+
+import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.protocol.Operation;
+import io.onelog.stream.shard.ClientFences.Verdict;
+import java.time.Duration;
+
+/**
+ * A leader's use of {@link ClientFences}: it checks publishes, and decides when to collect. That
+ * decision affects availability only. See journal/36-connection-order.md.
+ */
+final class ConnectionOrderGuard {
+  /** Above the largest reconnect storm, even if all of its clients publish to one shard. */
+  static final int MAX_GENERATION_FENCE_COUNT = 400_000;
+
+  /** Longer than a gateway holds a publish, and than a connection outlives a lost gateway. */
+  private static final long GENERATION_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** A longer interval without writes may be an outage, in which no ownership epoch advances. */
+  private static final long MAX_COUNTED_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final ShardState state;
+  private long lastSectionNanos;
+  private long generationAgeNanos;
+
+  ConnectionOrderGuard(ShardState state) {
+    this.state = state;
+  }
+
+  /** Called once per section. Logs a collection if the newer generation has reached its age. */
+  void advanceTime(long nowNanos, WireWriter log) {
+    if (state.getClientFences().getFenceCount() > 0) {
+      generationAgeNanos += Math.min(nowNanos - lastSectionNanos, MAX_COUNTED_INTERVAL_NANOS);
+    }
+    lastSectionNanos = nowNanos;
+    if (generationAgeNanos >= GENERATION_NANOS) {
+      collectGeneration(log);
+    }
+  }
+
+  /** Returns the verdict on a gateway's {@code publish}, and logs the fence that it implies. */
+  Verdict admitPublish(Operation publish, WireWriter log) {
+    long clientKey = publish.getClientKey();
+    if (clientKey == Publication.NO_CLIENT) {
+      return Verdict.ACCEPT;
+    }
+    long epoch = publish.getConnectionEpoch();
+    Verdict verdict =
+        state.getClientFences().checkPublish(clientKey, epoch, publish.getOwnershipEpoch());
+    if (verdict == Verdict.ACCEPT_AND_RAISE_FENCE) {
+      raiseFence(clientKey, epoch, epoch, log);
+    } else if (verdict == Verdict.OWNERSHIP_EXPIRED) {
+      // The next publish may have a later ownership epoch, and would leave a hole.
+      raiseFence(clientKey, ClientFences.getExcludingFence(epoch), epoch, log);
+    }
+    return verdict;
+  }
+
+  /**
+   * Makes {@code will} the last message of its connection. A will needs no check, because the later
+   * connections of its client id publish nothing until it is committed.
+   */
+  void admitWill(Operation will, WireWriter log) {
+    if (will.getClientKey() != Publication.NO_CLIENT) {
+      long minEpoch = ClientFences.getExcludingFence(will.getConnectionEpoch());
+      raiseFence(will.getClientKey(), minEpoch, will.getOwnershipEpoch(), log);
+    }
+  }
+
+  private void raiseFence(long clientKey, long minEpoch, long floorEpoch, WireWriter log) {
+    if (state.getClientFences().getNewerFenceCount() >= MAX_GENERATION_FENCE_COUNT) {
+      collectGeneration(log);
+    }
+    state.raiseClientFence(clientKey, minEpoch, floorEpoch, log);
+  }
+
+  private void collectGeneration(WireWriter log) {
+    generationAgeNanos = 0;
+    state.collectClientFences(log);
+  }
+}
