@@ -2,6 +2,7 @@ package io.onelog.mqtt;
 
 import static io.onelog.mqtt.codec.ProtocolViolationException.createProtocolError;
 
+import io.onelog.mqtt.codec.DisallowedCharacters;
 import io.onelog.mqtt.codec.DisconnectPacket;
 import io.onelog.mqtt.codec.PacketType;
 import io.onelog.mqtt.codec.ProtocolVersion;
@@ -182,25 +183,31 @@ final class ClientSession implements SessionListener {
 
     connection.suspend();
     handle.subscribe(
-        packet.subscriptions().stream().filter(this::isAllowed).toList(),
+        packet.subscriptions().stream()
+            .filter(subscription -> findRefusal(subscription) == null)
+            .toList(),
         results -> sendSubAck(packet, results));
   }
 
-  private boolean isAllowed(Subscription subscription) {
-    return !context
-        .config
-        .features()
-        .refusedFilters()
-        .contains(SharedFilter.getTopicFilter(subscription.filter()));
+  private @Nullable ReasonCode findRefusal(Subscription subscription) {
+    String filter = SharedFilter.getTopicFilter(subscription.filter());
+    if (DisallowedCharacters.containsAny(filter)) {
+      // Topics are delivered with these characters escaped, and would not match the filter.
+      return ReasonCode.TOPIC_FILTER_INVALID;
+    }
+    return context.config.features().refusedFilters().contains(filter)
+        ? ReasonCode.UNSPECIFIED_ERROR
+        : null;
   }
 
   private void sendSubAck(SubscribePacket packet, List<SubscribeResult> results) {
     List<ReasonCode> reasons = new ArrayList<>(results.size());
     Iterator<SubscribeResult> remainingResults = results.iterator();
     for (Subscription subscription : packet.subscriptions()) {
-      if (!isAllowed(subscription)) {
+      ReasonCode refusal = findRefusal(subscription);
+      if (refusal != null) {
         context.metrics.refusedFilters.increment();
-        reasons.add(ReasonCode.UNSPECIFIED_ERROR);
+        reasons.add(refusal);
         continue;
       }
       reasons.add(

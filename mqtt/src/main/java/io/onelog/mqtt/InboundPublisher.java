@@ -260,14 +260,15 @@ final class InboundPublisher implements PublishListener {
   private void append(ShardId shard, Publication publication, int packetId) {
     int qos = publication.getQos();
     boolean isAppended =
-        context.publishClient.publish(
-            shard,
-            publication,
-            sessionId,
-            connectionEpoch,
-            qos == 2 && isDurable ? packetId : NO_PACKET_ID,
-            qos == 0 ? getUnacknowledgedListener(publication) : getAcknowledgedListener(),
-            acknowledgments.getNextToken());
+        !publication.getProperties().hasTooManyUserProperties()
+            && context.publishClient.publish(
+                shard,
+                publication,
+                sessionId,
+                connectionEpoch,
+                qos == 2 && isDurable ? packetId : NO_PACKET_ID,
+                qos == 0 ? getUnacknowledgedListener(publication) : getAcknowledgedListener(),
+                acknowledgments.getNextToken());
     if (!isAppended) {
       refuseOversizedRecord(qos, packetId);
       return;
@@ -311,7 +312,8 @@ final class InboundPublisher implements PublishListener {
     context.metrics.refusedPublishes.increment();
     if (qos == 0 || !isVersion5()) {
       throw new ProtocolViolationException(
-          ReasonCode.PACKET_TOO_LARGE, "message exceeds the maximum record size");
+          ReasonCode.PACKET_TOO_LARGE,
+          "message exceeds the maximum record size or user property count");
     }
     PacketType type = qos == 1 ? PacketType.PUBACK : PacketType.PUBREC;
     enqueueAcknowledgment(type, packetId, ReasonCode.QUOTA_EXCEEDED, 0);

@@ -124,6 +124,11 @@ public final class ConnectDecoder {
   private Will readWill(ProtocolVersion version, int flags) {
     properties.read(version, WILL_PROPERTIES);
     MessageProperties messageProperties = MessagePropertiesCodec.decode(properties);
+    if (messageProperties.hasTooManyUserProperties()) {
+      throw new ProtocolViolationException(
+          ReasonCode.QUOTA_EXCEEDED,
+          "will exceeds maxUserProperties=" + MessageProperties.MAX_USER_PROPERTIES);
+    }
     String topic = topicSyntax.readName(fields);
     int qos = (flags & WILL_QOS_MASK) >>> 3;
     boolean retain = (flags & WILL_RETAIN_FLAG) != 0;

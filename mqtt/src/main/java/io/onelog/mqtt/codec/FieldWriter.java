@@ -1,7 +1,5 @@
 package io.onelog.mqtt.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.nio.ByteBuffer;
 
 /** A reusable, growing buffer to which MQTT fields are appended. */
@@ -54,7 +52,7 @@ final class FieldWriter {
   }
 
   FieldWriter writeString(String value) {
-    return writeBinary(value.getBytes(UTF_8));
+    return writeBinary(DisallowedCharacters.encodeEscaped(value));
   }
 
   FieldWriter writeProperty(Property property, long value) {

@@ -3,6 +3,7 @@ package io.onelog.mqtt.codec;
 import static io.onelog.mqtt.codec.ProtocolViolationException.createMalformed;
 import static io.onelog.mqtt.codec.ProtocolViolationException.createProtocolError;
 
+import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.UserProperty;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +77,10 @@ final class PropertyReader {
     return contains(property) ? fields.getBinaryAt((int) values[property.getId()]) : null;
   }
 
-  /** Returns the user properties in packet order. */
+  /**
+   * Returns the user properties in packet order, up to the first one above {@link
+   * MessageProperties#MAX_USER_PROPERTIES}.
+   */
   List<UserProperty> getUserProperties() {
     List<UserProperty> properties = new ArrayList<>(userPropertyIndexes.size() / 2);
     for (int i = 0; i < userPropertyIndexes.size(); i += 2) {
@@ -118,8 +122,11 @@ final class PropertyReader {
 
   private int skipUserProperty() {
     int nameIndex = fields.skipString();
-    userPropertyIndexes.addInt(nameIndex);
-    userPropertyIndexes.addInt(fields.skipString());
+    int valueIndex = fields.skipString();
+    if (userPropertyIndexes.size() / 2 <= MessageProperties.MAX_USER_PROPERTIES) {
+      userPropertyIndexes.addInt(nameIndex);
+      userPropertyIndexes.addInt(valueIndex);
+    }
     return nameIndex;
   }
 }

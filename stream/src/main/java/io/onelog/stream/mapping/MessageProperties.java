@@ -20,10 +20,18 @@ public record MessageProperties(
     byte @Nullable [] correlationData,
     List<UserProperty> userProperties,
     long publisherId) {
+  /** Leaves room for the {@code mqtt.*} headers within the header limit of a record. */
+  public static final int MAX_USER_PROPERTIES = 1000;
+
   public static final long NO_EXPIRY = -1;
   public static final long NO_PUBLISHER = 0;
   public static final MessageProperties NONE =
       new MessageProperties(false, NO_EXPIRY, null, null, null, List.of(), NO_PUBLISHER);
+
+  /** Returns whether a PUBLISH or will with these properties must be refused. */
+  public boolean hasTooManyUserProperties() {
+    return userProperties.size() > MAX_USER_PROPERTIES;
+  }
 
   public MessageProperties withExpirySeconds(long seconds) {
     return new MessageProperties(

@@ -36,6 +36,9 @@ enum MqttHeader {
   }
 
   static @Nullable MqttHeader findByName(Slice name) {
+    if (name.getLength() <= RESERVED_PREFIX.length()) {
+      return null;
+    }
     for (MqttHeader header : ALL) {
       if (name.hasContent(header.nameBytes)) {
         return header;

@@ -12,13 +12,18 @@ import java.util.function.Consumer;
 /** Refuses a record from a Kafka producer that one shard could not deliver over MQTT as asked. */
 public final class ProducedRecordCheck implements Consumer<RecordReader> {
 
+  private static final int MAX_TOPIC_LEVELS = 128;
+
+  /** Every replica decodes them in one task. A default batch of librdkafka has as many records. */
+  private static final int MAX_RETAINED_RECORDS_PER_BATCH = 10_000;
+
   private final TopicResolver resolver;
 
   private final TopicTemplate template;
   private final int shardCount;
   private final int shardIndex;
   private boolean isCompacted;
-  private boolean hasRetainedRecord;
+  private int retainedRecordCount;
 
   public ProducedRecordCheck(TopicResolver resolver, StreamInfo stream, int shardIndex) {
     this.resolver = resolver;
@@ -31,7 +36,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   /** Precedes the records of each batch. */
   public void startBatch(boolean isStreamCompacted) {
     isCompacted = isStreamCompacted;
-    hasRetainedRecord = false;
+    retainedRecordCount = 0;
   }
 
   @Override
@@ -49,6 +54,9 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     if (template.isCatchAll() && resolver.matchesTemplate(key) && MqttStrings.isTopic(key)) {
       throw createError("key '" + key + "' is a topic of another stream");
     }
+    if (template.isCatchAll()) {
+      checkLevelCount(key);
+    }
     while (record.nextHeader()) {
       MqttHeader header = MqttHeader.findByName(record.getHeaderName());
       if (header != null) {
@@ -59,7 +67,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
 
   /** Returns whether a record had the RETAIN flag in the current batch. */
   public boolean hasRetainedRecord() {
-    return hasRetainedRecord;
+    return retainedRecordCount > 0;
   }
 
   private void checkHeader(MqttHeader header, RecordReader record) {
@@ -69,13 +77,31 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     if (header == MqttHeader.TOPIC && !template.hasWildcard()) {
       throw createError("template '" + template + "' has no levels for header mqtt.topic");
     }
+    if (header == MqttHeader.TOPIC) {
+      checkLevelCount(record.getHeaderValue());
+    }
     if (header == MqttHeader.RETAIN && MqttHeader.parseNumber(record.getHeaderValue()) == 1) {
-      hasRetainedRecord = true;
+      if (++retainedRecordCount > MAX_RETAINED_RECORDS_PER_BATCH) {
+        throw new InvalidBatchException(
+            ProduceError.MESSAGE_TOO_LARGE,
+            "batch exceeds maxRetainedRecordCount=" + MAX_RETAINED_RECORDS_PER_BATCH);
+      }
       int keyShardIndex = Partitioner.selectShard(record.getKey(), shardCount);
       if (keyShardIndex != shardIndex) {
         throw createError(
             "a retained record belongs in partition " + keyShardIndex + ", not " + shardIndex);
       }
+    }
+  }
+
+  private static void checkLevelCount(Slice topic) {
+    int levelCount = 0;
+    for (int start = 0; start <= topic.getLength(); start = topic.findByte('/', start) + 1) {
+      levelCount++;
+    }
+    if (levelCount > MAX_TOPIC_LEVELS) {
+      throw createError(
+          "topic has levelCount=" + levelCount + ", above the limit of " + MAX_TOPIC_LEVELS);
     }
   }
 

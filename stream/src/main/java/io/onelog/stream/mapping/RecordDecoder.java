@@ -3,6 +3,7 @@ package io.onelog.stream.mapping;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.metadata.TopicTemplate;
+import io.onelog.stream.record.BatchValidator;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.Slice;
 import java.util.ArrayList;
@@ -37,7 +38,8 @@ public final class RecordDecoder {
 
   /**
    * Returns a copy of the message, or null if {@link #decodeTopic} does. A null value is an empty
-   * payload. A header that is not a pair of MQTT strings is left out.
+   * payload. A header that is not a pair of MQTT strings is left out, and so are the user
+   * properties above the header limit, which only records of version 0.1.0 can exceed.
    */
   public static @Nullable MqttMessage decodeMessage(TopicTemplate template, RecordReader record) {
     String topic = decodeTopic(template, record);
@@ -67,6 +69,7 @@ public final class RecordDecoder {
 
   private static final class HeaderValues {
     private final List<UserProperty> userProperties = new ArrayList<>();
+    private int userHeaderCount;
     private int qos = MqttHeader.DEFAULT_QOS;
     private boolean retain;
     private boolean utf8Payload;
@@ -79,7 +82,9 @@ public final class RecordDecoder {
     void addHeader(Slice name, Slice value) {
       MqttHeader header = MqttHeader.findByName(name);
       if (header == null) {
-        addUserProperty(name, value);
+        if (userHeaderCount++ < BatchValidator.MAX_HEADERS_PER_RECORD) {
+          addUserProperty(name, value);
+        }
         return;
       }
       switch (header) {

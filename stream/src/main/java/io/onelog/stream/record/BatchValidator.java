@@ -11,6 +11,14 @@ import java.util.function.Consumer;
  * stop every consumer of the shard.
  */
 public final class BatchValidator {
+  /**
+   * Every reader pays per header and per record, and compression makes both nearly free to send.
+   */
+  public static final int MAX_HEADERS_PER_RECORD = 1024;
+
+  private static final int MAX_HEADERS_PER_BATCH = 500_000;
+  private static final int MAX_RECORDS_PER_BATCH = 100_000;
+
   /** Validation ends at this many invalid records. */
   private static final int MAX_RECORD_ERRORS = 100;
 
@@ -63,6 +71,7 @@ public final class BatchValidator {
           "recordCount=%d is not positive or does not match lastOffsetDelta=%d"
               .formatted(batch.getRecordCount(), batch.getLastOffsetDelta()));
     }
+    checkBatchCount("recordCount", batch.getRecordCount(), MAX_RECORDS_PER_BATCH);
     if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID
         && (batch.getProducerId() | batch.getProducerEpoch() | batch.getBaseSequence()) < 0) {
       throw createRecordError(
@@ -76,6 +85,7 @@ public final class BatchValidator {
     long maxTimestamp = RecordBatch.NO_TIMESTAMP;
     ProduceError error = ProduceError.INVALID_RECORD;
     List<RecordError> recordErrors = new ArrayList<>();
+    int headerCount = 0;
     reader.wrap(source);
     for (int index = 0; recordErrors.size() < MAX_RECORD_ERRORS && reader.next(); index++) {
       long offsetDelta = reader.getOffset() - batch.getBaseOffset();
@@ -83,6 +93,13 @@ public final class BatchValidator {
         throw createRecordError("record at index=" + index + " has offsetDelta=" + offsetDelta);
       }
       maxTimestamp = Math.max(maxTimestamp, reader.getTimestamp());
+      if (reader.getHeaderCount() > MAX_HEADERS_PER_RECORD) {
+        throw createRecordError(
+            "record at index=%d has headerCount=%d, above the limit of %d"
+                .formatted(index, reader.getHeaderCount(), MAX_HEADERS_PER_RECORD));
+      }
+      headerCount += reader.getHeaderCount();
+      checkBatchCount("headerCount", headerCount, MAX_HEADERS_PER_BATCH);
       while (reader.nextHeader()) {
         // Reading a header checks its framing.
       }
@@ -107,6 +124,15 @@ public final class BatchValidator {
       throw new InvalidBatchException(
           ProduceError.INVALID_TIMESTAMP,
           "timestamp=" + timestamp + " is outside -1 to timestampLimit=" + timestampLimit);
+    }
+  }
+
+  /** The Java producer answers this error by splitting the batch. */
+  private static void checkBatchCount(String name, int count, int maxCount) {
+    if (count > maxCount) {
+      throw new InvalidBatchException(
+          ProduceError.MESSAGE_TOO_LARGE,
+          "the batch's " + name + " exceeds the limit of " + maxCount);
     }
   }
 

@@ -115,6 +115,10 @@ public final class RecordReader {
     return body.wrap(records, bodyStart, records.limit() - bodyStart);
   }
 
+  public int getHeaderCount() {
+    return headerCount;
+  }
+
   /** Moves back to before the current record's first header. */
   public void rewindHeaders() {
     records.position(headersStart);

@@ -111,6 +111,48 @@ class MessageMappingTest {
   }
 
   @Test
+  void shouldDeliverStoredRecordAboveHeaderLimitWithItsFirstUserProperties() {
+    Header[] headers = new Header[200_000];
+    Arrays.fill(headers, new RecordHeader("", new byte[0]));
+    headers[headers.length - 1] = new RecordHeader("mqtt.qos", new byte[] {'1'});
+
+    MqttMessage message =
+        requireNonNull(
+            RecordDecoder.decodeMessage(
+                getStream("commands").config().template(), produce("d42", headers)));
+
+    assertThat(message.qos()).isOne();
+    assertThat(message.properties().userProperties().size()).isEqualTo(1024);
+  }
+
+  @Test
+  void shouldRefuseRecordWithTooManyTopicLevels() {
+    String levels = "a/".repeat(128);
+    RecordReader deepHeader =
+        produce("d42", new RecordHeader("mqtt.topic", levels.getBytes(UTF_8)));
+
+    assertThatThrownBy(
+            () -> new ProducedRecordCheck(resolver, getStream("commands"), 0).accept(deepHeader))
+        .hasMessageContaining("levelCount=129");
+    assertThatThrownBy(
+            () -> new ProducedRecordCheck(resolver, getStream("mqtt"), 0).accept(produce(levels)))
+        .hasMessageContaining("levelCount=129");
+  }
+
+  @Test
+  void shouldLimitRetainedRecordsPerBatch() {
+    RecordReader reader = produce("d42", new RecordHeader("mqtt.retain", new byte[] {'1'}));
+    int keyShard = Partitioner.selectShard(reader.getKey(), SHARD_COUNT);
+    ProducedRecordCheck check = new ProducedRecordCheck(resolver, getStream("commands"), keyShard);
+    for (int count = 0; count < 10_000; count++) {
+      check.accept(reader);
+      reader.rewindHeaders();
+    }
+
+    assertThatThrownBy(() -> check.accept(reader)).hasMessageContaining("maxRetainedRecordCount");
+  }
+
+  @Test
   void shouldWriteNoHeaderForDefaults() {
     Record record = publish("devices/d42/readings", 2, false, MessageProperties.NONE);
 

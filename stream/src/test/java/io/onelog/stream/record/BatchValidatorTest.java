@@ -5,12 +5,15 @@ import static io.onelog.stream.KafkaBatches.createBatch;
 import static io.onelog.stream.KafkaBatches.createIdempotentBatch;
 import static io.onelog.stream.KafkaBatches.readRecords;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +58,32 @@ class BatchValidatorTest {
     view.seal(30);
 
     assertThat(findError(batch)).as(name).isEqualTo(error);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1024,",
+    "1, 1025, INVALID_RECORD",
+    "1, 4000000, INVALID_RECORD",
+    "100000, 5,",
+    "100001, 0, MESSAGE_TOO_LARGE",
+    "501, 1000, MESSAGE_TOO_LARGE"
+  })
+  void shouldLimitRecordAndHeaderCounts(
+      int recordCount, int headerCount, @Nullable ProduceError expected) {
+    Header[] headers = new Header[headerCount];
+    Arrays.fill(headers, new RecordHeader("", new byte[0]));
+    SimpleRecord[] records = new SimpleRecord[recordCount];
+    Arrays.fill(records, new SimpleRecord(1, new byte[0], new byte[0], headers));
+    ByteBuffer batch = createBatch(Compression.GZIP, records);
+    BatchValidator largeValidator = new BatchValidator(DECOMPRESSOR, 2 << 20, 16 << 20);
+
+    InvalidBatchException refusal =
+        catchThrowableOfType(
+            InvalidBatchException.class,
+            () -> largeValidator.validate(batch, TIMESTAMP_LIMIT, _ -> {}));
+
+    assertThat(refusal == null ? null : refusal.getError()).isEqualTo(expected);
   }
 
   @Test
