@@ -21,8 +21,8 @@ import org.apache.kafka.common.requests.RequestHeader;
 
 /** A Kafka connection with blocking calls, for requests that no stock client sends. */
 final class BlockingKafkaClient implements Closeable {
-  /** The highest version that identifies a topic by its name. */
-  private static final short PRODUCE_VERSION = 12;
+  /** The highest version that Onelog offers. */
+  private static final short PRODUCE_VERSION = 11;
 
   private final Socket socket;
   private int correlationId;
