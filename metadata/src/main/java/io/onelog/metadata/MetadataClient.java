@@ -49,4 +49,19 @@ public interface MetadataClient extends MetadataView {
    * later image. As after a boot, it starts elections for the shards that this node leads.
    */
   void renewIncarnation();
+
+  /** Returns which data directories wait for verification or have diverged. */
+  DiskStatus getDiskStatus();
+
+  /**
+   * Lets the nodes that now wait for {@code nodeIds} to verify their data directories start without
+   * them, which gives up the commits that only those nodes hold. Delivery is not confirmed.
+   */
+  void stopWaitingFor(List<Integer> nodeIds);
+
+  /**
+   * Isolates this storage node permanently, because it holds a committed entry that the cluster has
+   * replaced. {@code reason} is logged.
+   */
+  void reportDivergence(String reason);
 }

@@ -41,7 +41,7 @@ public record MetadataConfig(
           Duration.ofSeconds(5),
           Duration.ofMillis(300),
           Duration.ofMillis(20),
-          Duration.ofMillis(500),
+          Duration.ofMillis(100),
           Duration.ofDays(7),
           Duration.ofHours(1),
           16_384,

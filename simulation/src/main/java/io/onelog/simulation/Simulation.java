@@ -1,6 +1,8 @@
 package io.onelog.simulation;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.server.Node;
 import io.onelog.simulation.check.Checker;
 import io.onelog.simulation.client.Client;
 import io.onelog.simulation.client.Workload;
@@ -203,7 +205,24 @@ public final class Simulation {
   private @Nullable String findHealthProblem() {
     // A graceful stop or a failed sync may end a process after the repair.
     cluster.getNodes().forEach(faults::runNode);
+    stopWaitingForDestroyedNodes();
     String problem = cluster.findHealthProblem();
     return problem != null ? problem : findSlowRequest();
+  }
+
+  /** Acts as the operator. The destroyed disk is the only bad one, so this must lose nothing. */
+  private void stopWaitingForDestroyedNodes() {
+    List<Integer> destroyedIds =
+        cluster.getNodes().stream()
+            .filter(SimulatedNode::isDestroyed)
+            .map(SimulatedNode::getId)
+            .toList();
+    for (SimulatedNode node : cluster.getNodes()) {
+      Node running = node.getNode();
+      if (running != null && !destroyedIds.isEmpty()) {
+        MetadataClient client = running.getMetadataService().getClient();
+        node.getProcess().execute(() -> client.stopWaitingFor(destroyedIds));
+      }
+    }
   }
 }

@@ -59,6 +59,12 @@ public interface LogStore extends AutoCloseable {
   /** Declares that every log which may have existed before the damage has been opened. */
   void clearDamaged();
 
+  /**
+   * Returns a number that grows with every durable change. Stored outside the store, it lets the
+   * next recovery detect that changes were lost.
+   */
+  long getDurablePosition();
+
   /** Stops all timers and callbacks. Changes that are not durable may be lost. */
   @Override
   void close();

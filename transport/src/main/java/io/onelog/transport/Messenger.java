@@ -37,4 +37,7 @@ public interface Messenger {
   <M extends Message> void register(Class<M> type, BiConsumer<Endpoint, M> handler);
 
   void addListener(PeerListener listener);
+
+  /** Sets the only filter. Without one, every message is delivered. */
+  void setPeerFilter(PeerFilter filter);
 }

@@ -58,6 +58,7 @@ public final class NetworkMessenger implements Messenger {
   private final WireWriter frameWriter = new WireWriter();
   private final LoopbackQueue loopback;
   private long earliestLogNanos;
+  private @Nullable PeerFilter peerFilter;
 
   public NetworkMessenger(
       Environment environment, Network network, Endpoint localEndpoint, TransportConfig config) {
@@ -123,6 +124,15 @@ public final class NetworkMessenger implements Messenger {
     listeners.add(listener);
   }
 
+  @Override
+  public void setPeerFilter(PeerFilter filter) {
+    peerFilter = filter;
+  }
+
+  @Nullable Message createHandshakeMessage(Endpoint peer) {
+    return peerFilter != null && peer.isMain() ? peerFilter.createHandshakeMessage() : null;
+  }
+
   PeerLink getLink(Endpoint peer, Lane lane) {
     return links.computeIfAbsent(new LinkKey(peer, lane), _ -> new PeerLink(this, peer, lane));
   }
@@ -163,6 +173,9 @@ public final class NetworkMessenger implements Messenger {
    * handler.
    */
   Runnable decodeMessage(Endpoint sender, int typeId, WireReader frame) {
+    if (peerFilter != null && !peerFilter.isAccepted(sender, typeId)) {
+      return () -> countEvent("filtered_messages");
+    }
     Registration<?> registration = registrations.get(typeId);
     return registration == null
         ? () -> countEvent("unhandled_messages")

@@ -56,6 +56,10 @@ final class PeerLink {
     }
     sendConnection = connection;
     send(new Frames.Select(messenger.getBootId(), ++sendGeneration));
+    Message handshake = messenger.createHandshakeMessage(peer);
+    if (handshake != null) {
+      send(handshake);
+    }
     connection.writeFrames(pendingFrames.getView());
     pendingFrames = new WireWriter();
     if (lane == Lane.LIVE) {

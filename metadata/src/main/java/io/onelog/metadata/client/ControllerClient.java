@@ -1,12 +1,14 @@
 package io.onelog.metadata.client;
 
 import static io.onelog.metadata.ShardInfo.NO_NODE;
+import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.Environment;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.LogEnd;
 import io.onelog.metadata.MetadataClient;
@@ -22,6 +24,7 @@ import io.onelog.metadata.identity.VoterTracker;
 import io.onelog.metadata.protocol.CommandResponse;
 import io.onelog.metadata.protocol.GroupDelta;
 import io.onelog.metadata.protocol.Heartbeat;
+import io.onelog.metadata.protocol.LossAcceptance;
 import io.onelog.metadata.protocol.MetadataDelta;
 import io.onelog.metadata.protocol.MetadataUpdate;
 import io.onelog.metadata.state.CommandLane;
@@ -91,6 +94,9 @@ public final class ControllerClient implements MetadataClient {
             environment, config, node.id(), bootId, CommandLane.GROUP, this::sendToController);
     this.voteReporter = new VoteReporter(loop, this::sendToController);
     loop.schedulePeriodic(config.heartbeatInterval(), this::onTick);
+    if (identityManager != null) {
+      identityManager.setClient(this);
+    }
   }
 
   /** Starts to send heartbeats and to register. The data directory, if any, must be verified. */
@@ -165,6 +171,23 @@ public final class ControllerClient implements MetadataClient {
     }
   }
 
+  @Override
+  public DiskStatus getDiskStatus() {
+    return identityManager == null ? DiskStatus.EMPTY : identityManager.getStatus();
+  }
+
+  @Override
+  public void stopWaitingFor(List<Integer> nodeIds) {
+    for (int voterNodeId : voterTracker.getVoters().getNodeIds()) {
+      messenger.send(Endpoint.ofNode(voterNodeId), new LossAcceptance(nodeIds));
+    }
+  }
+
+  @Override
+  public void reportDivergence(String reason) {
+    requireNonNull(identityManager).markDiverged(reason);
+  }
+
   /** Returns the consensus index of the last update from the controller's leader. */
   @Override
   public long getReceivedVersion() {
@@ -200,7 +223,6 @@ public final class ControllerClient implements MetadataClient {
             bootId,
             node.hasRole(NodeRole.STORAGE),
             needsSnapshot,
-            identity == null ? 0 : identity.generation(),
             identity == null || !node.hasRole(NodeRole.CONTROLLER) ? 0 : identity.voterId()));
   }
 

@@ -25,6 +25,7 @@ import io.onelog.metadata.state.ControllerStateMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,7 +64,8 @@ final class ActiveController {
       FailureDetector detector,
       ConsensusLog log,
       UpdatePublisher publisher,
-      VoterReconciler voterReconciler) {
+      VoterReconciler voterReconciler,
+      IntPredicate isNodeStarting) {
     EventLoop loop = environment.loop();
     this.config = config;
     this.clusterId = clusterId;
@@ -72,7 +74,7 @@ final class ActiveController {
     this.publisher = publisher;
     this.voterReconciler = voterReconciler;
     this.proposals = new ProposalQueue(loop, config, log, stateMachine.getRunningTimeMs());
-    this.elections = new ElectionCoordinator(loop, config, proposals);
+    this.elections = new ElectionCoordinator(loop, config, proposals, isNodeStarting);
     this.nodeFailures = environment.metrics().counter("onelog.metadata.node.failures");
     this.electionCount = environment.metrics().counter("onelog.metadata.elections");
     this.expiredGroups = environment.metrics().counter("onelog.metadata.groups.expired");

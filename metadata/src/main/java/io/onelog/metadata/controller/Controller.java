@@ -10,7 +10,6 @@ import io.onelog.metadata.identity.VoterTracker;
 import io.onelog.metadata.protocol.CommandRequest;
 import io.onelog.metadata.protocol.Heartbeat;
 import io.onelog.metadata.protocol.LogEndReport;
-import io.onelog.metadata.protocol.WitnessTransfer;
 import io.onelog.metadata.state.ControllerEntry;
 import io.onelog.metadata.state.ControllerStateMachine;
 import io.onelog.transport.Endpoint;
@@ -82,7 +81,6 @@ public final class Controller implements ConsensusLog.Listener {
   public void start(DiskIdentity identity, Runnable onVoterIdSettled) {
     startCallback = onVoterIdSettled;
     messenger.register(Heartbeat.class, this::onHeartbeat);
-    messenger.register(WitnessTransfer.class, this::onWitnessTransfer);
     messenger.register(
         CommandRequest.class,
         (_, request) -> runIfLeader(leader -> leader.onCommandBatch(request.batch())));
@@ -172,7 +170,8 @@ public final class Controller implements ConsensusLog.Listener {
             detector,
             log,
             new UpdatePublisher(messenger, stateMachine, clusterId, term),
-            new VoterReconciler(stateMachine, log, voterTracker, messenger, identityManager));
+            new VoterReconciler(stateMachine, log, voterTracker),
+            identityManager::isNodeStarting);
     active.start();
     detector.forEachResponsiveNode(this::answerHeartbeat);
   }
@@ -207,12 +206,6 @@ public final class Controller implements ConsensusLog.Listener {
     }
   }
 
-  private void onWitnessTransfer(Endpoint sender, WitnessTransfer transfer) {
-    if (transfer.clusterId() == identityManager.getClusterId()) {
-      transfer.generations().forEach(identityManager::witnessGeneration);
-    }
-  }
-
   private void openLog(DiskIdentity identity) {
     hasJoined =
         identity.consensusIndex() > 0 || identity.founders().containsValue(identity.voterId());
@@ -237,7 +230,6 @@ public final class Controller implements ConsensusLog.Listener {
       }
       return;
     }
-    identityManager.witnessGeneration(nodeId, heartbeat.generation());
     detector.onHeartbeat(nodeId, heartbeat);
     answerHeartbeat(nodeId, heartbeat);
   }

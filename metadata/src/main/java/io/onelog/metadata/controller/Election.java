@@ -36,6 +36,10 @@ final class Election {
     return startNanos;
   }
 
+  boolean hasVoteOf(int nodeId) {
+    return votes.containsKey(nodeId);
+  }
+
   /** Requires that {@code nodeId} is an intact ISR member. */
   void addVote(int nodeId, LogEnd logEnd) {
     votes.put(nodeId, logEnd);

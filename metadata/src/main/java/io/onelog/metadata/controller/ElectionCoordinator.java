@@ -14,19 +14,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the votes of all running elections and proposes their winners. */
 final class ElectionCoordinator {
   private final EventLoop loop;
   private final long voteTimeoutNanos;
+  private final long startTimeoutNanos;
   private final ProposalQueue proposals;
+  private final IntPredicate isNodeStarting;
   private final SortedMap<ShardId, Election> elections = new TreeMap<>();
 
-  ElectionCoordinator(EventLoop loop, MetadataConfig config, ProposalQueue proposals) {
+  ElectionCoordinator(
+      EventLoop loop, MetadataConfig config, ProposalQueue proposals, IntPredicate isNodeStarting) {
     this.loop = loop;
     this.voteTimeoutNanos = config.voteTimeout().toNanos();
+    this.startTimeoutNanos = config.commandTimeout().toNanos();
     this.proposals = proposals;
+    this.isNodeStarting = isNodeStarting;
   }
 
   /** Counts the votes that belong to a running election and come from an intact ISR member. */
@@ -61,15 +67,33 @@ final class ElectionCoordinator {
     long nowNanos = loop.getMonotonicNanos();
     elections.forEach(
         (shardId, election) -> {
-          boolean isOverdue = nowNanos - election.getStartNanos() >= voteTimeoutNanos;
+          ShardInfo shard = requireNonNull(metadata.getShard(shardId));
+          long ageNanos = nowNanos - election.getStartNanos();
+          if (ageNanos < startTimeoutNanos && hasStartingMember(shard, election)) {
+            return;
+          }
           int leaderId =
-              election.chooseLeader(
-                  requireNonNull(metadata.getShard(shardId)), metadata, isOverdue, leaderCounts);
+              election.chooseLeader(shard, metadata, ageNanos >= voteTimeoutNanos, leaderCounts);
           if (leaderId != ShardInfo.NO_NODE) {
             leaderCounts.merge(leaderId, 1, Integer::sum);
             proposals.proposeOnce(new ElectLeader(shardId, election.getLeaderEpoch(), leaderId));
           }
         });
+  }
+
+  /**
+   * A member that is about to register may hold the last commits before a common crash, which
+   * another member can have lost without evidence. Its vote is worth a short wait.
+   */
+  private boolean hasStartingMember(ShardInfo shard, Election election) {
+    for (int nodeId : shard.isr()) {
+      if (shard.isIntactIsrMember(nodeId)
+          && !election.hasVoteOf(nodeId)
+          && isNodeStarting.test(nodeId)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isRunning(@Nullable ShardInfo shard, int leaderEpoch) {

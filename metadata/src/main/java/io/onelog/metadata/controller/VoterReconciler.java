@@ -4,14 +4,10 @@ import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.consensus.ConsensusLog;
-import io.onelog.metadata.identity.IdentityManager;
 import io.onelog.metadata.identity.VoterTracker;
 import io.onelog.metadata.protocol.Heartbeat;
-import io.onelog.metadata.protocol.WitnessTransfer;
 import io.onelog.metadata.state.ControllerRecord;
 import io.onelog.metadata.state.ControllerStateMachine;
-import io.onelog.transport.Endpoint;
-import io.onelog.transport.Messenger;
 
 /**
  * Makes the consensus group's configuration follow the recorded voter set during one term. It acts
@@ -22,23 +18,14 @@ final class VoterReconciler {
   private final ControllerStateMachine stateMachine;
   private final ConsensusLog log;
   private final VoterTracker tracker;
-  private final Messenger messenger;
-  private final IdentityManager identityManager;
 
   /** The version of the voter set whose joining node has been seen to have its vote. */
   private long admittedVersion;
 
-  VoterReconciler(
-      ControllerStateMachine stateMachine,
-      ConsensusLog log,
-      VoterTracker tracker,
-      Messenger messenger,
-      IdentityManager identityManager) {
+  VoterReconciler(ControllerStateMachine stateMachine, ConsensusLog log, VoterTracker tracker) {
     this.stateMachine = stateMachine;
     this.log = log;
     this.tracker = tracker;
-    this.messenger = messenger;
-    this.identityManager = identityManager;
   }
 
   /** Returns the set with which a new cluster forms. */
@@ -60,10 +47,6 @@ final class VoterReconciler {
     if (nodeId != voters.getChangingId()) {
       return hasVote;
     }
-    messenger.send(
-        Endpoint.ofNode(nodeId),
-        new WitnessTransfer(
-            identityManager.getClusterId(), identityManager.getWitnessedGenerations()));
     if (hasVote) {
       admittedVersion = voters.version();
     }

@@ -1,6 +1,9 @@
 package io.onelog.metadata.identity;
 
+import io.onelog.core.HostPort;
 import io.onelog.metadata.VoterSet;
+import io.onelog.metadata.protocol.DiskVersion;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -9,25 +12,18 @@ import java.util.random.RandomGenerator;
  * The contents of the identity file.
  *
  * @param clusterId 0 until the node has formed or joined a cluster
- * @param diskId changes when the directory may have lost anything that the node acknowledged
- * @param voterId changes with {@code diskId}, and when the consensus log alone is damaged
- * @param generation increases with each write of the file, across all disks of the node
- * @param consensusIndex an index that {@code voterId} has applied
  * @param founders the voter ids, by node id, with which the cluster formed
- * @param witnessedGenerations on a voter, the greatest generation that each node has announced
- * @param voters the newest voter set that the node knew
+ * @param diskId changes when the directory may have lost anything that the node acknowledged
+ * @param consensusIndex an index that the voter id of {@code version} has applied
  */
 public record DiskIdentity(
     int nodeId,
     long clusterId,
-    long diskId,
-    long voterId,
-    long generation,
-    long consensusIndex,
     Map<Integer, Long> founders,
-    Map<Integer, Long> witnessedGenerations,
-    VoterSet voters) {
-
+    long diskId,
+    DiskVersion version,
+    long consensusIndex,
+    Evidence evidence) {
   /**
    * How far a replaced disk moves past the greatest known generation. An unreachable voter may have
    * witnessed a later one, and the new disk must not look older than that.
@@ -39,9 +35,34 @@ public record DiskIdentity(
    */
   private static final long INCARNATION_GENERATION_STEP = 1L << 40;
 
+  /**
+   * What the next boot needs to verify this directory and those of other nodes.
+   *
+   * @param minVouchingGeneration a node vouches for this directory if it has witnessed at least
+   *     this generation
+   * @param walPosition a position up to which the write-ahead log was durable
+   * @param witnessedVersions the latest known version of each other node's directory
+   * @param voters the newest voter set that the node knew
+   * @param isrPeers the nodes with which this one shared an ISR, with their addresses
+   * @param isDiverged whether the cluster has abandoned the history in this directory
+   */
+  public record Evidence(
+      long minVouchingGeneration,
+      long walPosition,
+      Map<Integer, DiskVersion> witnessedVersions,
+      VoterSet voters,
+      Map<Integer, HostPort> isrPeers,
+      boolean isDiverged) {}
+
   static DiskIdentity createEmpty(int nodeId, RandomGenerator random) {
     return new DiskIdentity(
-        nodeId, 0, createId(random), createId(random), 0, 0, Map.of(), Map.of(), VoterSet.EMPTY);
+        nodeId,
+        0,
+        Map.of(),
+        createId(random),
+        new DiskVersion(createId(random), 0, List.of()),
+        0,
+        new Evidence(0, 0, Map.of(), VoterSet.EMPTY, Map.of(), false));
   }
 
   /** Returns a positive random id. */
@@ -49,43 +70,49 @@ public record DiskIdentity(
     return random.nextLong(1, Long.MAX_VALUE);
   }
 
+  /** Returns this node's identity in the consensus group. */
+  public long voterId() {
+    return version.voterId();
+  }
+
+  long generation() {
+    return version.generation();
+  }
+
   DiskIdentity withCluster(long newClusterId, Map<Integer, Long> newFounders) {
     return new DiskIdentity(
         nodeId,
         newClusterId,
-        diskId,
-        voterId,
-        generation,
-        consensusIndex,
         new TreeMap<>(newFounders),
-        witnessedGenerations,
-        voters);
+        diskId,
+        version,
+        consensusIndex,
+        evidence);
+  }
+
+  /** Returns the identity of a boot that continues from {@code baseGeneration}. */
+  DiskIdentity withNewRun(long baseGeneration, RandomGenerator random) {
+    DiskVersion.Run run = new DiskVersion.Run(random.nextInt(), baseGeneration);
+    return withDisk(diskId, version.withRun(run), consensusIndex);
   }
 
   DiskIdentity withNewDisk(long witnessedGeneration, RandomGenerator random) {
-    return new DiskIdentity(
-        nodeId,
-        clusterId,
-        createId(random),
-        createId(random),
-        witnessedGeneration + REPLACEMENT_GENERATION_STEP,
-        0,
-        founders,
-        witnessedGenerations,
-        voters);
+    long newGeneration = witnessedGeneration + REPLACEMENT_GENERATION_STEP;
+    return withDisk(
+        createId(random), new DiskVersion(createId(random), newGeneration, List.of()), 0);
+  }
+
+  /**
+   * Returns the identity of an older copy that an operator has let keep its vote in the controller.
+   * It continues from {@code witnessed}, so only nodes that know a later version conflict with it.
+   */
+  DiskIdentity withAcceptedRollback(DiskVersion witnessed, RandomGenerator random) {
+    return withDisk(createId(random), witnessed, consensusIndex)
+        .withNewRun(witnessed.generation(), random);
   }
 
   DiskIdentity withNewVoter(RandomGenerator random) {
-    return new DiskIdentity(
-        nodeId,
-        clusterId,
-        diskId,
-        createId(random),
-        generation,
-        0,
-        founders,
-        witnessedGenerations,
-        voters);
+    return withDisk(diskId, new DiskVersion(createId(random), generation(), List.of()), 0);
   }
 
   /**
@@ -93,20 +120,20 @@ public record DiskIdentity(
    * above those of all earlier disks, including any that the voters who verified this one never
    * heard of.
    */
-  DiskIdentity withNextGeneration(
-      long incarnation,
-      long appliedIndex,
-      Map<Integer, Long> newWitnessedGenerations,
-      VoterSet newVoters) {
+  DiskIdentity withNextGeneration(long incarnation, long appliedIndex, Evidence newEvidence) {
+    long newGeneration = Math.max(generation() + 1, incarnation * INCARNATION_GENERATION_STEP);
     return new DiskIdentity(
         nodeId,
         clusterId,
-        diskId,
-        voterId,
-        Math.max(generation + 1, incarnation * INCARNATION_GENERATION_STEP),
-        Math.max(consensusIndex, appliedIndex),
         founders,
-        new TreeMap<>(newWitnessedGenerations),
-        newVoters);
+        diskId,
+        new DiskVersion(voterId(), newGeneration, version.runs()),
+        Math.max(consensusIndex, appliedIndex),
+        newEvidence);
+  }
+
+  private DiskIdentity withDisk(long newDiskId, DiskVersion newVersion, long newConsensusIndex) {
+    return new DiskIdentity(
+        nodeId, clusterId, founders, newDiskId, newVersion, newConsensusIndex, evidence);
   }
 }

@@ -15,10 +15,13 @@ final class IdentityFile {
   private static final List<String> PATHS = List.of("identity-0", "identity-1");
   private static final int FILE_BYTES = 4096;
   private static final VersionedCodec<DiskIdentity> CODEC =
-      new VersionedCodec<>(DiskIdentity.class, 2);
+      new VersionedCodec<>(DiskIdentity.class, 3);
+  private static final VersionedCodec<DiskIdentityV2> V2_CODEC =
+      new VersionedCodec<>(DiskIdentityV2.class, DiskIdentityV2.FORMAT_VERSION);
 
   private final FileSystem fileSystem;
   private int nextPathIndex;
+  private boolean hasUnreadableCopy;
 
   IdentityFile(FileSystem fileSystem) {
     this.fileSystem = fileSystem;
@@ -33,7 +36,8 @@ final class IdentityFile {
     for (int index = 0; index < PATHS.size(); index++) {
       byte[] frame = fileSystem.readFile(PATHS.get(index));
       byte[] payload = frame == null ? null : ChecksumFrame.unwrap(frame);
-      DiskIdentity identity = payload == null ? null : CODEC.decode(payload);
+      DiskIdentity identity = payload == null ? null : decodeIdentity(payload);
+      hasUnreadableCopy |= identity == null;
       if (identity != null && (latest == null || identity.generation() > latest.generation())) {
         latest = identity;
         nextPathIndex = 1 - index;
@@ -47,6 +51,11 @@ final class IdentityFile {
     return latest == null ? write(fallback) : latest;
   }
 
+  /** Returns whether a file was unreadable, so a later identity than the loaded one may be lost. */
+  boolean hasUnreadableCopy() {
+    return hasUnreadableCopy;
+  }
+
   /** Makes {@code identity} durable and returns it. */
   DiskIdentity write(DiskIdentity identity) throws IOException {
     try (DiskFile file = fileSystem.open(PATHS.get(nextPathIndex), false)) {
@@ -55,5 +64,11 @@ final class IdentityFile {
     }
     nextPathIndex = 1 - nextPathIndex;
     return identity;
+  }
+
+  private static DiskIdentity decodeIdentity(byte[] payload) {
+    return payload.length > 0 && payload[0] == DiskIdentityV2.FORMAT_VERSION
+        ? V2_CODEC.decode(payload).toCurrentFormat()
+        : CODEC.decode(payload);
   }
 }

@@ -1,70 +1,83 @@
 package io.onelog.metadata.identity;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.onelog.core.Environment;
+import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.disk.FileSystem;
-import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.DiskStatus;
+import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeRefusedException;
+import io.onelog.metadata.protocol.DiskAnnouncement;
+import io.onelog.metadata.protocol.DiskState;
+import io.onelog.metadata.protocol.DiskVersion;
 import io.onelog.metadata.protocol.IdentityRequest;
 import io.onelog.metadata.protocol.IdentityResponse;
+import io.onelog.metadata.protocol.LossAcceptance;
 import io.onelog.transport.Endpoint;
+import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
+import io.onelog.transport.PeerFilter;
 import io.onelog.transport.PeerListener;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies a node's data directory at boot, then keeps raising its generation.
+ * Verifies a node's data directory at boot, then keeps raising and announcing its generation.
  *
- * <p>A generation is announced only once it is durable, and voters store the greatest that they
- * have heard. So a directory whose generation is below a voter's is an erased disk or an older
- * copy. The generation stands still until the directory is verified, or an old copy could outgrow
- * the evidence against it while it waits.
+ * <p>A generation is announced only once it is durable, and nodes store and pass on the greatest
+ * that they have heard. So a directory whose generation is below a witness's is an erased disk or
+ * an older copy. The generation stands still until the directory is verified, or an old copy could
+ * outgrow the evidence against it while it waits.
  */
 public final class IdentityManager {
   private static final Logger LOG = LoggerFactory.getLogger(IdentityManager.class);
+  private static final Set<Integer> IDENTITY_TYPE_IDS =
+      Set.of(
+          RecordCodec.getTypeId(IdentityRequest.class),
+          RecordCodec.getTypeId(IdentityResponse.class),
+          RecordCodec.getTypeId(DiskAnnouncement.class));
 
   private final EventLoop loop;
   private final MetadataConfig config;
   private final NodeDescriptor node;
   private final VoterTracker voterTracker;
   private final Messenger messenger;
-  private final IoExecutor executor;
-  private final IdentityFile file;
+  private final IdentityWriter writer;
+  private final DiskWitness witness;
+  private final IsrPeers isrPeers = new IsrPeers();
   private final long requestId;
   private final Counter replacedDisks;
-  private final Counter writeFailures;
-  private final SortedMap<Integer, Long> witnessedGenerations = new TreeMap<>();
-  private final List<Consumer<DiskIdentity>> writeCallbacks = new ArrayList<>();
-
-  private @Nullable DiskIdentity durable;
-
-  /** The basis of the next write; null until the directory is verified. */
-  private @Nullable DiskIdentity current;
-
+  private @Nullable MetadataClient client;
   private @Nullable IdentityVerifier verifier;
-  private long verificationStartNanos;
-  private boolean hasLoggedWait;
-  private boolean hasLoggedWriteFailure;
-  private boolean isWriting;
+  private Consumer<DiskIdentity> verificationCallback = _ -> {};
+  private Runnable divergenceListener = () -> {};
+  private LongSupplier walPosition;
+
+  /** The outcome of the verification, which {@link #createAnnouncement} refines. */
+  private DiskState outcome = DiskState.UNVERIFIED;
+
+  private List<Integer> loggedAwaitedNodeIds = List.of();
+  private List<Integer> acceptedLossNodeIds = List.of();
+  private long acceptedLossEndNanos;
+  private boolean isOlderCopy;
   private long appliedIndex;
   private long incarnation;
 
+  /** Loads the identity file, which blocks. */
   public IdentityManager(
       Environment environment,
       MetadataConfig config,
@@ -77,58 +90,74 @@ public final class IdentityManager {
     this.node = node;
     this.voterTracker = voterTracker;
     this.messenger = messenger;
-    this.executor = fileSystem.createExecutor("identity");
-    this.file = new IdentityFile(fileSystem);
+    this.writer = new IdentityWriter(environment, config, node.id(), fileSystem);
+    this.witness = new DiskWitness(loop, config, writer::getDurableIdentity);
+    this.walPosition = writer.getDurableIdentity().evidence()::walPosition;
     this.requestId = DiskIdentity.createId(loop.getRandom());
     this.replacedDisks = environment.metrics().counter("onelog.metadata.disk.replacements");
-    this.writeFailures = environment.metrics().counter("onelog.metadata.identity.write.failures");
+    Gauge.builder("onelog.metadata.disk.unverified", () -> outcome == DiskState.UNVERIFIED ? 1 : 0)
+        .register(environment.metrics());
+    Gauge.builder("onelog.metadata.disk.diverged", () -> isDiverged() ? 1 : 0)
+        .register(environment.metrics());
   }
 
-  /** Loads and verifies the directory, and calls {@code onVerified} once the outcome is durable. */
+  /** Sets the source of the node's metadata. It must be called before {@link #start}. */
+  public void setClient(MetadataClient newClient) {
+    client = newClient;
+  }
+
+  /** Verifies the directory, and calls {@code onVerified} once the outcome is durable. */
   public void start(Consumer<DiskIdentity> onVerified) {
-    writeCallbacks.add(onVerified);
-    messenger.register(IdentityRequest.class, this::onRequest);
-    messenger.register(IdentityResponse.class, this::onResponse);
-    messenger.addListener(
-        new PeerListener() {
-          @Override
-          public void onConnectionRefused(Endpoint peer) {
-            if (verifier != null) {
-              verifier.addStoppedVoter(peer.nodeId());
-              tryFinishVerification();
-            }
-          }
-        });
-    DiskIdentity empty = DiskIdentity.createEmpty(node.id(), loop.getRandom());
-    executor.submit(
-        () -> file.loadOrCreate(empty),
-        this::onLoaded,
-        failure -> {
-          throw new UncheckedIOException(
-              "cannot load the identity of nodeId=" + node.id(), failure);
-        });
+    verificationCallback = onVerified;
+    loop.execute(this::startVerification);
   }
 
-  /** Returns the identity that is on disk. Requires that it has been loaded. */
+  /** Returns the identity that is on disk. */
   public DiskIdentity getDurableIdentity() {
-    return requireNonNull(durable);
+    return writer.getDurableIdentity();
+  }
+
+  /** Returns the disk id, or 0 while the directory is new, a known older copy, or diverged. */
+  public long getUnrefutedDiskId() {
+    return isDiverged()
+            || getClusterId() == 0
+            || getDurableIdentity().nodeId() != node.id()
+            || (verifier != null && isOlderCopy)
+        ? 0
+        : writer.getCurrentIdentity().diskId();
   }
 
   /** Returns the cluster that the directory belongs to, or 0 if that is not known yet. */
   public long getClusterId() {
-    return durable == null ? 0 : durable.clusterId();
+    return getDurableIdentity().clusterId();
   }
 
-  /** Remembers that {@code nodeId} has announced {@code generation}. */
-  public void witnessGeneration(int nodeId, long generation) {
-    if (generation > 0) {
-      witnessedGenerations.merge(nodeId, generation, Math::max);
+  public DiskStatus getStatus() {
+    Map<Integer, List<Integer>> awaitedNodeIds = witness.collectAwaitedNodeIds();
+    if (verifier != null && !verifier.listAwaitedNodeIds().isEmpty()) {
+      awaitedNodeIds.put(node.id(), verifier.listAwaitedNodeIds());
     }
+    return new DiskStatus(
+        awaitedNodeIds,
+        isDiverged() ? List.of(node.id()) : witness.listExcludedNodeIds(),
+        voterTracker.getVoters().getNodeIds().stream()
+            .filter(id -> id != node.id() && !witness.isResponsive(id))
+            .toList());
   }
 
-  /** Returns the greatest generation that each node has announced. */
-  public Map<Integer, Long> getWitnessedGenerations() {
-    return Collections.unmodifiableMap(witnessedGenerations);
+  /** Returns whether a process of {@code nodeId} runs, and may still register with its votes. */
+  public boolean isNodeStarting(int nodeId) {
+    return nodeId == node.id() ? incarnation == 0 : witness.isStarting(nodeId);
+  }
+
+  /** Sets the source of the write-ahead log's durable position, which each generation records. */
+  public void setWalPositionSupplier(LongSupplier supplier) {
+    walPosition = supplier;
+  }
+
+  /** Sets what runs when the directory is found to have diverged, or at once after such a boot. */
+  public void setDivergenceListener(Runnable listener) {
+    divergenceListener = listener;
   }
 
   /** Records that the controller has committed {@code newIncarnation} for this process. */
@@ -143,126 +172,224 @@ public final class IdentityManager {
 
   /** Takes a new voter id, and calls {@code onDurable} once the old one cannot return. */
   public void replaceVoter(Consumer<DiskIdentity> onDurable) {
-    current = requireNonNull(current).withNewVoter(loop.getRandom());
     appliedIndex = 0;
-    writeCallbacks.add(onDurable);
-    writeNextGeneration();
+    writer.changeIdentity(writer.getCurrentIdentity().withNewVoter(loop.getRandom()), onDurable);
   }
 
-  private void onLoaded(DiskIdentity stored) {
+  /**
+   * Isolates this node from all others, also after a restart, so that nothing overwrites its logs.
+   */
+  public void markDiverged(String reason) {
+    if (outcome == DiskState.DIVERGED) {
+      return;
+    }
+    LOG.error(
+        "nodeId={} has diverged from the cluster: {}. It keeps its data directory, which may hold commits that the cluster has lost, and serves nothing. Stop it, save them with `onelog log export`, and start it with an empty data directory",
+        node.id(),
+        reason);
+    finishVerification(DiskState.DIVERGED, writer.getCurrentIdentity(), _ -> {});
+    loop.execute(divergenceListener);
+  }
+
+  private boolean isDiverged() {
+    return outcome == DiskState.DIVERGED || getDurableIdentity().evidence().isDiverged();
+  }
+
+  private void startVerification() {
+    DiskIdentity stored = getDurableIdentity();
     if (stored.nodeId() != node.id()) {
       throw new NodeRefusedException(
           "the data directory belongs to nodeId=" + stored.nodeId() + ", not nodeId=" + node.id());
     }
-    durable = stored;
-    stored.witnessedGenerations().forEach(this::witnessGeneration);
     voterTracker.bindToCluster(stored.clusterId());
-    voterTracker.adoptVoters(stored.clusterId(), stored.voters());
-    verifier = new IdentityVerifier(stored, voterTracker::getVoters, loop.getRandom());
-    verificationStartNanos = loop.getMonotonicNanos();
-    pollVoters();
+    voterTracker.adoptVoters(stored.clusterId(), stored.evidence().voters());
+    messenger.register(IdentityRequest.class, this::onRequest);
+    messenger.register(IdentityResponse.class, this::onResponse);
+    messenger.register(DiskAnnouncement.class, this::onAnnouncement);
+    messenger.register(LossAcceptance.class, (_, acceptance) -> acceptLoss(acceptance.nodeIds()));
+    PeerEvents events = new PeerEvents();
+    messenger.addListener(events);
+    messenger.setPeerFilter(events);
+    if (isDiverged()) {
+      markDiverged("an earlier process has recorded that");
+    } else {
+      verifier = new IdentityVerifier(loop, config, writer, voterTracker, witness::isExcluded);
+      pollWitnesses();
+    }
   }
 
-  private void pollVoters() {
+  private void pollWitnesses() {
     tryFinishVerification();
     if (verifier == null) {
       return;
     }
-    if (!hasLoggedWait && getVerificationNanos() > config.commandTimeout().toNanos()) {
-      hasLoggedWait = true;
+    List<Integer> awaitedNodeIds = verifier.listAwaitedNodeIds();
+    if (!awaitedNodeIds.isEmpty() && !awaitedNodeIds.equals(loggedAwaitedNodeIds)) {
+      loggedAwaitedNodeIds = awaitedNodeIds;
       LOG.warn(
-          "Waiting for voters to verify the data directory (a new cluster needs all, a restart a majority); silent voters: {}",
-          verifier.getSilentVoters());
+          "Waiting for nodes {} to verify the data directory: {}",
+          awaitedNodeIds,
+          getClusterId() == 0
+              ? "a new cluster needs all voters, and a new node a majority"
+              : "they may hold commits that the running nodes lack. Start them, or see `onelog node accept-loss --help`");
     }
-    if (getVerificationNanos() > config.failureTimeout().toNanos()) {
+    if (verifier.isOverdue()) {
       voterTracker.queryVoters();
     }
-    for (int voterNodeId : voterTracker.getVoters().getNodeIds()) {
-      if (voterNodeId != node.id()) {
-        messenger.send(Endpoint.ofNode(voterNodeId), new IdentityRequest(requestId));
-      }
+    for (int nodeId : verifier.collectWitnessIds()) {
+      messenger.send(Endpoint.ofNode(nodeId), new IdentityRequest(requestId, awaitedNodeIds));
     }
-    loop.schedule(config.heartbeatInterval().dividedBy(4), this::pollVoters);
+    loop.schedule(config.heartbeatInterval().dividedBy(4), this::pollWitnesses);
   }
 
   private void onRequest(Endpoint sender, IdentityRequest request) {
-    if (durable != null) {
-
-      long generation = witnessedGenerations.getOrDefault(sender.nodeId(), 0L);
-      messenger.send(
-          sender,
-          new IdentityResponse(
-              request.requestId(),
-              durable.clusterId(),
-              durable.voterId(),
-              durable.founders(),
-              generation,
-              voterTracker.getVoters()));
-    }
+    witness.recordRequest(sender.nodeId(), request.awaitedNodeIds());
+    messenger.send(
+        sender,
+        new IdentityResponse(
+            request.requestId(),
+            createAnnouncement(),
+            getDurableIdentity().founders(),
+            voterTracker.getVoters(),
+            witness.listInterruptedNodeIds(),
+            loop.getMonotonicNanos() < acceptedLossEndNanos ? acceptedLossNodeIds : List.of(),
+            isrPeers.findPeers(requireNonNull(client), sender.nodeId())));
   }
 
   private void onResponse(Endpoint sender, IdentityResponse response) {
     if (verifier != null && response.requestId() == requestId) {
-      if (response.clusterId() != 0) {
-        voterTracker.adoptVoters(response.clusterId(), response.voters());
-      }
       verifier.addResponse(sender.nodeId(), response);
+      if (response.getClusterId() != 0) {
+        voterTracker.adoptVoters(response.getClusterId(), response.voters());
+      }
+      compareHistories(sender.nodeId(), response.disks());
       tryFinishVerification();
     }
   }
 
-  private void tryFinishVerification() {
-    DiskIdentity verified =
-        verifier == null
-            ? null
-            : verifier.decideIdentity(getVerificationNanos() > config.failureTimeout().toNanos());
-    if (verified != null) {
-      if (verified.diskId() != getDurableIdentity().diskId()) {
-        replacedDisks.increment();
+  private void onAnnouncement(Endpoint sender, DiskAnnouncement announcement) {
+    boolean wasExcluded = witness.isExcluded(sender.nodeId());
+    if (compareHistories(sender.nodeId(), announcement)) {
+      witness.mergeVersions(sender.nodeId(), announcement.versions());
+    } else if (!wasExcluded && witness.isExcluded(sender.nodeId())) {
+      LOG.error(
+          "Refusing nodeId={}, whose data directory has diverged from this node's",
+          sender.nodeId());
+      if (verifier == null) {
+        messenger.send(sender, createAnnouncement());
       }
-      verifier = null;
-      current = verified;
-      voterTracker.bindToCluster(verified.clusterId());
-      writeNextGeneration();
-      loop.schedulePeriodic(config.generationInterval(), this::writeNextGeneration);
     }
   }
 
-  private long getVerificationNanos() {
-    return loop.getMonotonicNanos() - verificationStartNanos;
+  /** Returns whether {@code senderId} shares this node's cluster and history. */
+  private boolean compareHistories(int senderId, DiskAnnouncement announcement) {
+    if (getClusterId() == 0 || announcement.clusterId() != getClusterId()) {
+      return false;
+    }
+    witness.compareHistories(senderId, announcement);
+    if (!witness.isExcluded(senderId)) {
+      return true;
+    }
+    if (VouchingRule.isMajority(voterTracker.getVoters(), witness::isInConflictWith)) {
+      markDiverged(
+          "nodes %s have continued from an older copy of a data directory"
+              .formatted(witness.listExcludedNodeIds()));
+    }
+    return false;
   }
 
-  private void writeNextGeneration() {
-    if (isWriting) {
+  /** The acceptance expires, so that it cannot end a later wait that the operator has not seen. */
+  private void acceptLoss(List<Integer> nodeIds) {
+    acceptedLossNodeIds = nodeIds;
+    acceptedLossEndNanos = loop.getMonotonicNanos() + config.failureTimeout().toNanos();
+    if (verifier != null) {
+      verifier.acceptLoss(nodeIds);
+    }
+  }
+
+  private void tryFinishVerification() {
+    if (verifier == null) {
       return;
     }
-    isWriting = true;
-    DiskIdentity next =
-        requireNonNull(current)
-            .withNextGeneration(
-                incarnation, appliedIndex, witnessedGenerations, voterTracker.getVoters());
-    current = next;
-    executor.submit(() -> file.write(next), this::onWritten, this::onWriteFailed);
-  }
-
-  private void onWritten(DiskIdentity written) {
-    isWriting = false;
-    hasLoggedWriteFailure = false;
-    durable = written;
-    if (written.equals(current)) {
-      List<Consumer<DiskIdentity>> callbacks = List.copyOf(writeCallbacks);
-      writeCallbacks.clear();
-      callbacks.forEach(callback -> callback.accept(written));
+    if (!isOlderCopy && verifier.isOlderCopy()) {
+      isOlderCopy = true;
+      replacedDisks.increment();
+      LOG.warn(
+          "The data directory of nodeId={} is empty or an older copy; it catches up before it votes",
+          node.id());
+    }
+    DiskIdentity verified = verifier.decideIdentity();
+    if (verified != null) {
+      boolean keepsVote = verified.voterId() == getDurableIdentity().voterId();
+      voterTracker.bindToCluster(verified.clusterId());
+      finishVerification(
+          keepsVote ? DiskState.VERIFIED : DiskState.REPLACED, verified, verificationCallback);
     }
   }
 
-  /** The next write repeats the whole file, so a failed one needs no other handling. */
-  private void onWriteFailed(IOException failure) {
-    isWriting = false;
-    writeFailures.increment();
-    if (!hasLoggedWriteFailure) {
-      hasLoggedWriteFailure = true;
-      LOG.error("Cannot write the identity file of nodeId={}", node.id(), failure);
+  private void finishVerification(
+      DiskState newOutcome, DiskIdentity identity, Consumer<DiskIdentity> onDurable) {
+    verifier = null;
+    outcome = newOutcome;
+    writer.start(this::createNextGeneration, this::announceVersions);
+    writer.changeIdentity(identity, onDurable);
+  }
+
+  private DiskIdentity createNextGeneration(DiskIdentity identity) {
+    return identity.withNextGeneration(
+        incarnation,
+        appliedIndex,
+        new DiskIdentity.Evidence(
+            writer.computeMinVouchingGeneration(),
+            walPosition.getAsLong(),
+            witness.copyVersions(),
+            voterTracker.getVoters(),
+            requireNonNullElse(
+                isrPeers.findPeers(requireNonNull(client), node.id()),
+                identity.evidence().isrPeers()),
+            isDiverged()));
+  }
+
+  private void announceVersions() {
+    Set<Integer> nodeIds = new TreeSet<>(voterTracker.getVoters().getNodeIds());
+    nodeIds.addAll(getDurableIdentity().evidence().isrPeers().keySet());
+    nodeIds.remove(node.id());
+    DiskAnnouncement announcement = createAnnouncement();
+    nodeIds.forEach(nodeId -> messenger.send(Endpoint.ofNode(nodeId), announcement));
+  }
+
+  private DiskAnnouncement createAnnouncement() {
+    Map<Integer, DiskVersion> versions = witness.copyVersions();
+    versions.put(node.id(), getDurableIdentity().version());
+    DiskState state = outcome;
+    if (verifier != null && verifier.isVouched()) {
+      state = DiskState.VOUCHED;
+    } else if (incarnation > 0 && !isDiverged()) {
+      state = DiskState.REGISTERED;
+    }
+    return new DiskAnnouncement(getClusterId(), state, versions);
+  }
+
+  /** Keeps nodes with conflicting histories apart: their terms and epochs name other entries. */
+  private final class PeerEvents implements PeerFilter, PeerListener {
+    @Override
+    public @Nullable Message createHandshakeMessage() {
+      return verifier == null ? createAnnouncement() : null;
+    }
+
+    @Override
+    public boolean isAccepted(Endpoint sender, int typeId) {
+      return (outcome != DiskState.DIVERGED && !witness.isExcluded(sender.nodeId()))
+          || sender.equals(messenger.getLocalEndpoint())
+          || IDENTITY_TYPE_IDS.contains(typeId);
+    }
+
+    @Override
+    public void onConnectionRefused(Endpoint peer) {
+      if (verifier != null) {
+        verifier.addStoppedNode(peer.nodeId());
+        tryFinishVerification();
+      }
     }
   }
 }

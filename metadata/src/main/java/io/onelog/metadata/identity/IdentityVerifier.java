@@ -1,75 +1,139 @@
 package io.onelog.metadata.identity;
 
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.HostPort;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.NodeRefusedException;
 import io.onelog.metadata.VoterSet;
+import io.onelog.metadata.protocol.DiskVersion;
 import io.onelog.metadata.protocol.IdentityResponse;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides from the voters' answers with which identity a booting node may take part. */
+/** Decides from other nodes' answers when, and with which identity, a booting node takes part. */
 final class IdentityVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(IdentityVerifier.class);
 
+  /**
+   * The failure timeouts for which restarted voters that vouch for each other wait for the absent
+   * nodes. Those may be booting too, with better evidence.
+   */
+  private static final int COLD_START_TIMEOUT_COUNT = 5;
+
+  private final EventLoop loop;
+  private final long timeoutNanos;
   private final DiskIdentity stored;
-  private final Supplier<VoterSet> voters;
-  private final RandomGenerator random;
+  private final long maxAnnouncedGeneration;
+  private final VoterTracker voterTracker;
+  private final IntPredicate isExcluded;
+  private final long startNanos;
 
   /**
    * The latest answer of each other node. That of a former voter is evidence, but no part of a
    * majority.
    */
-  private final SortedMap<Integer, IdentityResponse> responses = new TreeMap<>();
+  private final Map<Integer, IdentityResponse> responses = new TreeMap<>();
 
-  private final Set<Integer> stoppedVoters = new TreeSet<>();
+  private final Set<Integer> stoppedNodeIds = new TreeSet<>();
+  private final Set<Integer> acceptedLossNodeIds = new TreeSet<>();
+  private Set<Integer> isrPeerIds = Set.of();
 
-  /** {@code voters} may change with each answer. */
-  IdentityVerifier(DiskIdentity stored, Supplier<VoterSet> voters, RandomGenerator random) {
-    this.stored = stored;
-    this.voters = voters;
-    this.random = random;
+  /** The last time at which no majority of the voters was vouched for. */
+  private long lastMinorityNanos;
+
+  /** {@code isExcluded} tests whether a node's history conflicts with this node's. */
+  IdentityVerifier(
+      EventLoop loop,
+      MetadataConfig config,
+      IdentityWriter writer,
+      VoterTracker voterTracker,
+      IntPredicate isExcluded) {
+    this.loop = loop;
+    this.timeoutNanos = config.failureTimeout().toNanos();
+    this.stored = writer.getDurableIdentity();
+    this.maxAnnouncedGeneration = writer.getMaxAnnouncedGeneration();
+    this.voterTracker = voterTracker;
+    this.isExcluded = isExcluded;
+    this.startNanos = loop.getMonotonicNanos();
+    this.lastMinorityNanos = startNanos;
+    setIsrPeers(stored.evidence().isrPeers());
   }
 
   void addResponse(int nodeId, IdentityResponse response) {
     responses.put(nodeId, response);
+    if (response.getClusterId() == stored.clusterId()) {
+      acceptLoss(response.acceptedLossNodeIds());
+      Map<Integer, HostPort> currentPeers = response.isrPeers();
+      if (currentPeers != null) {
+        setIsrPeers(currentPeers);
+      }
+    }
   }
 
-  void addStoppedVoter(int nodeId) {
-    stoppedVoters.add(nodeId);
+  void addStoppedNode(int nodeId) {
+    stoppedNodeIds.add(nodeId);
   }
 
-  /** Returns the other voters that have not answered. */
-  List<Integer> getSilentVoters() {
-    return voters.get().getNodeIds().stream()
-        .filter(id -> id != stored.nodeId() && !responses.containsKey(id))
-        .toList();
+  /** Stops waiting for {@code nodeIds}. */
+  void acceptLoss(List<Integer> nodeIds) {
+    acceptedLossNodeIds.addAll(nodeIds);
+  }
+
+  /** Returns the nodes to ask: the other voters and the ISR peers. */
+  Set<Integer> collectWitnessIds() {
+    Set<Integer> nodeIds = new TreeSet<>(getVoters().getNodeIds());
+    nodeIds.addAll(isrPeerIds);
+    nodeIds.remove(stored.nodeId());
+    return nodeIds;
+  }
+
+  /** Returns the absent nodes for which the verification waits, once their answers are overdue. */
+  List<Integer> listAwaitedNodeIds() {
+    if (!isOverdue()) {
+      return List.of();
+    }
+    Set<Integer> holderIds = createRule().findPossibleHolders();
+    return holderIds.isEmpty() ? listAbsentVoters() : List.copyOf(holderIds);
+  }
+
+  boolean isVouched() {
+    return stored.clusterId() != 0 && createRule().isVouched();
+  }
+
+  boolean isOlderCopy() {
+    return createRule().isOlderCopy();
+  }
+
+  /** Returns whether every running node has had time to answer. */
+  boolean isOverdue() {
+    return loop.getMonotonicNanos() - startNanos > timeoutNanos;
   }
 
   /**
    * Returns the identity to use, or null if more answers are needed.
    *
-   * @param isOverdue whether to stop waiting for voters beyond a majority
    * @throws NodeRefusedException if a majority of the voters belongs to another cluster
    */
-  @Nullable DiskIdentity decideIdentity(boolean isOverdue) {
-    if (!isOverdue && !stoppedVoters.containsAll(getSilentVoters())) {
+  @Nullable DiskIdentity decideIdentity() {
+    if (!isOverdue()
+        && collectWitnessIds().stream()
+            .anyMatch(id -> isAbsent(id) && !stoppedNodeIds.contains(id))) {
       return null;
     }
-    List<IdentityResponse> members =
-        responses.values().stream().filter(response -> response.clusterId() != 0).toList();
+    VouchingRule rule = createRule();
     if (stored.clusterId() != 0) {
-      return decideRestart(members);
+      return decideRestart(rule);
     }
-    return members.isEmpty() ? decideFormation() : decideJoin(members);
+    return rule.witnesses().isEmpty() ? decideFormation() : decideJoin(rule);
   }
 
   /**
@@ -77,66 +141,127 @@ final class IdentityVerifier {
    * silent voter might hold the existing cluster.
    */
   private @Nullable DiskIdentity decideFormation() {
-    List<Integer> voterNodeIds = voters.get().voterIds();
-    if (voters.get().version() > 0
+    List<Integer> voterNodeIds = getVoters().voterIds();
+    if (getVoters().version() > 0
         || stored.nodeId() != voterNodeIds.getFirst()
-        || !getSilentVoters().isEmpty()) {
+        || !voterNodeIds.stream().allMatch(this::isPresent)) {
       return null;
     }
     Map<Integer, Long> founders = new TreeMap<>();
     founders.put(stored.nodeId(), stored.voterId());
-    responses.forEach((nodeId, response) -> founders.put(nodeId, response.voterId()));
-    long clusterId = DiskIdentity.createId(random);
+    responses.forEach(
+        (nodeId, response) ->
+            founders.put(
+                nodeId, requireNonNull(response.disks().versions().get(nodeId)).voterId()));
+    long clusterId = DiskIdentity.createId(loop.getRandom());
     LOG.info("Forming clusterId={} with voters {}", Long.toHexString(clusterId), voterNodeIds);
     return stored.withCluster(clusterId, founders);
   }
 
-  private @Nullable DiskIdentity decideJoin(List<IdentityResponse> members) {
-    IdentityResponse first = members.getFirst();
-    if (!isMajority(id -> id == stored.nodeId() || responses.containsKey(id))
-        || members.stream().anyMatch(member -> member.clusterId() != first.clusterId())) {
+  private @Nullable DiskIdentity decideJoin(VouchingRule rule) {
+    IdentityResponse first = rule.witnesses().values().iterator().next();
+    if (!isMajority(this::isPresent)
+        || rule.witnesses().values().stream()
+            .anyMatch(member -> member.getClusterId() != first.getClusterId())) {
       return null;
     }
-    return checkGeneration(stored.withCluster(first.clusterId(), first.founders()), members);
+    DiskIdentity joined = stored.withCluster(first.getClusterId(), first.founders());
+    return rule.isOlderCopy() ? replaceDisk(joined, rule.findWitnessedVersion()) : joined;
   }
 
-  private @Nullable DiskIdentity decideRestart(List<IdentityResponse> members) {
-    List<IdentityResponse> witnesses =
-        members.stream().filter(member -> member.clusterId() == stored.clusterId()).toList();
-    if (isMajority(id -> getClusterIdOf(id) != 0 && getClusterIdOf(id) != stored.clusterId())) {
+  private @Nullable DiskIdentity decideRestart(VouchingRule rule) {
+    if (isMajority(this::isInAnotherCluster)) {
       throw new NodeRefusedException(
           "the data directory of nodeId=%d belongs to clusterId=%x, but a majority of the voters %s belongs to another cluster"
-              .formatted(stored.nodeId(), stored.clusterId(), voters.get().getNodeIds()));
+              .formatted(stored.nodeId(), stored.clusterId(), getVoters().getNodeIds()));
     }
-    return isMajority(id -> getClusterIdOf(id) == stored.clusterId())
-        ? checkGeneration(stored, witnesses)
+    boolean hasVouchedMajority = rule.isVouched() && isMajorityWithSelf(rule::isVerifiedOrVouched);
+    if (!hasVouchedMajority) {
+      lastMinorityNanos = loop.getMonotonicNanos();
+    }
+    if (!isMajorityWithSelf(rule.witnesses()::containsKey)) {
+      return null;
+    }
+    if (rule.isOlderCopy()) {
+      return decideOlderCopy(rule);
+    }
+    // A run that starts without a quorum would branch the history, and gain no availability.
+    boolean mayRunWithoutHolders =
+        hasVouchedMajority
+            && (isMajorityWithSelf(rule::isVerified)
+                || loop.getMonotonicNanos() - lastMinorityNanos
+                    > COLD_START_TIMEOUT_COUNT * timeoutNanos);
+    return mayRunWithoutHolders || rule.findPossibleHolders().isEmpty()
+        ? stored.withNewRun(maxAnnouncedGeneration, loop.getRandom())
         : null;
   }
 
-  private long getClusterIdOf(int nodeId) {
-    IdentityResponse response = responses.get(nodeId);
-    return nodeId == stored.nodeId()
-        ? stored.clusterId()
-        : response == null ? 0 : response.clusterId();
-  }
-
-  /** During a change, either list may be the one in which the controller can find a quorum. */
-  private boolean isMajority(IntPredicate condition) {
-    return VoterSet.isMajority(voters.get().voterIds(), condition)
-        || VoterSet.isMajority(voters.get().targetIds(), condition);
-  }
-
-  private DiskIdentity checkGeneration(DiskIdentity identity, List<IdentityResponse> witnesses) {
-    long witnessed =
-        witnesses.stream().mapToLong(IdentityResponse::witnessedGeneration).max().orElse(0);
-    if (witnessed <= identity.generation()) {
-      return identity;
+  /**
+   * An older copy gives up its voter id, unless the other voters have no quorum without an absent
+   * one. It then waits with them, so that an operator can still choose to continue from the copy.
+   */
+  private @Nullable DiskIdentity decideOlderCopy(VouchingRule rule) {
+    DiskVersion witnessed = rule.findWitnessedVersion();
+    if (!getVoters().contains(stored.nodeId())
+        || witnessed.voterId() != stored.voterId()
+        || isMajority(responses::containsKey)) {
+      return replaceDisk(stored, witnessed);
+    }
+    if (!listAbsentVoters().isEmpty()) {
+      return null;
     }
     LOG.warn(
-        "The data directory of nodeId={} is empty or an older copy (generation={}, witnessedGeneration={}); it catches up before it votes",
-        identity.nodeId(),
-        identity.generation(),
-        witnessed);
-    return identity.withNewDisk(witnessed, random);
+        "nodeId={} votes with an older copy of its data directory, as the loss of nodes {} is accepted",
+        stored.nodeId(),
+        acceptedLossNodeIds);
+    return stored.withAcceptedRollback(witnessed, loop.getRandom());
+  }
+
+  private DiskIdentity replaceDisk(DiskIdentity identity, DiskVersion witnessed) {
+    return identity.withNewDisk(witnessed.generation(), loop.getRandom());
+  }
+
+  private VouchingRule createRule() {
+    Map<Integer, IdentityResponse> witnesses = new TreeMap<>(responses);
+    witnesses.values().removeIf(response -> response.getClusterId() == 0);
+    witnesses.keySet().removeIf(id -> isInAnotherCluster(id) || isExcluded.test(id));
+    return new VouchingRule(stored, getVoters(), isrPeerIds, witnesses, this::isAbsent);
+  }
+
+  private void setIsrPeers(Map<Integer, HostPort> peers) {
+    peers.forEach(voterTracker::setAddress);
+    isrPeerIds = peers.keySet();
+  }
+
+  private List<Integer> listAbsentVoters() {
+    return getVoters().getNodeIds().stream().filter(this::isAbsent).toList();
+  }
+
+  private boolean isPresent(int nodeId) {
+    return nodeId == stored.nodeId() || responses.containsKey(nodeId);
+  }
+
+  private boolean isAbsent(int nodeId) {
+    return !isPresent(nodeId) && !acceptedLossNodeIds.contains(nodeId);
+  }
+
+  private boolean isInAnotherCluster(int nodeId) {
+    IdentityResponse response = responses.get(nodeId);
+    return response != null
+        && stored.clusterId() != 0
+        && response.getClusterId() != 0
+        && response.getClusterId() != stored.clusterId();
+  }
+
+  private boolean isMajorityWithSelf(IntPredicate condition) {
+    return isMajority(id -> id == stored.nodeId() || condition.test(id));
+  }
+
+  private boolean isMajority(IntPredicate condition) {
+    return VouchingRule.isMajority(getVoters(), condition);
+  }
+
+  private VoterSet getVoters() {
+    return voterTracker.getVoters();
   }
 }

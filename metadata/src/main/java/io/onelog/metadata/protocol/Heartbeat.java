@@ -11,15 +11,9 @@ import io.onelog.transport.Message;
  * @param bootId the random id of the sending process
  * @param needsGroups whether updates must include consumer groups
  * @param needsSnapshot whether the node lacks the base of the deltas that it is being sent
- * @param generation the durable generation of the node's disk; 0 if it has none
  * @param voterId the node's identity in the consensus group; 0 if it lacks the controller role
  */
 @TypeId(100)
 public record Heartbeat(
-    long clusterId,
-    long bootId,
-    boolean needsGroups,
-    boolean needsSnapshot,
-    long generation,
-    long voterId)
+    long clusterId, long bootId, boolean needsGroups, boolean needsSnapshot, long voterId)
     implements Message {}

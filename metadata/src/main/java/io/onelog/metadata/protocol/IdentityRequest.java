@@ -2,11 +2,13 @@ package io.onelog.metadata.protocol;
 
 import io.onelog.core.codec.TypeId;
 import io.onelog.transport.Message;
+import java.util.List;
 
 /**
- * Asks a voter what it knows of the sender's disk and of the cluster.
+ * Asks a voter or an ISR peer what it knows of the sender's disk and of the cluster.
  *
  * @param requestId random; keeps an answer to an earlier process from being accepted
+ * @param awaitedNodeIds the absent nodes for which the sender waits, for health reports
  */
 @TypeId(105)
-public record IdentityRequest(long requestId) implements Message {}
+public record IdentityRequest(long requestId, List<Integer> awaitedNodeIds) implements Message {}

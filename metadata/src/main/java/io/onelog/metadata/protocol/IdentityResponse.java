@@ -1,25 +1,36 @@
 package io.onelog.metadata.protocol;
 
+import io.onelog.core.HostPort;
 import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.VoterSet;
 import io.onelog.transport.Message;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A voter's answer to {@link IdentityRequest}. It needs no consensus leader.
+ * The answer to {@link IdentityRequest}. It needs no consensus leader.
  *
- * @param clusterId 0 if the voter belongs to no cluster yet
- * @param voterId the answering voter's durable identity
  * @param founders the voter ids, by node id, with which the cluster formed
- * @param witnessedGeneration the greatest disk generation that the asking node has announced
  * @param voters the newest set that the answering node knows; it may itself have left it
+ * @param interruptedNodeIds the nodes that the answering process heard until it was paused, and has
+ *     not heard since
+ * @param acceptedLossNodeIds the nodes of a recent {@link LossAcceptance}
+ * @param isrPeers the nodes that share an ISR with the asking node, with their addresses; null
+ *     unless the answering node reaches the controller
  */
 @TypeId(106)
 public record IdentityResponse(
     long requestId,
-    long clusterId,
-    long voterId,
+    DiskAnnouncement disks,
     Map<Integer, Long> founders,
-    long witnessedGeneration,
-    VoterSet voters)
-    implements Message {}
+    VoterSet voters,
+    List<Integer> interruptedNodeIds,
+    List<Integer> acceptedLossNodeIds,
+    @Nullable Map<Integer, HostPort> isrPeers)
+    implements Message {
+  /** Returns 0 if the answering node belongs to no cluster yet. */
+  public long getClusterId() {
+    return disks.clusterId();
+  }
+}

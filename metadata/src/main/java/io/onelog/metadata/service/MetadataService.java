@@ -85,6 +85,11 @@ public final class MetadataService {
     return client;
   }
 
+  /** Requires the storage or the controller role. */
+  public IdentityManager getIdentityManager() {
+    return requireNonNull(identityManager);
+  }
+
   /** Returns whether this node leads the controller. */
   public boolean isControllerLeader() {
     return controller != null && controller.isLeader();

@@ -3,6 +3,7 @@ package io.onelog.replication.testing;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.LogEnd;
 import io.onelog.metadata.MetadataClient;
@@ -100,5 +101,20 @@ final class DelayingMetadataClient implements MetadataClient {
     } else {
       event.run();
     }
+  }
+
+  @Override
+  public DiskStatus getDiskStatus() {
+    return client.getDiskStatus();
+  }
+
+  @Override
+  public void stopWaitingFor(List<Integer> nodeIds) {
+    client.stopWaitingFor(nodeIds);
+  }
+
+  @Override
+  public void reportDivergence(String reason) {
+    client.reportDivergence(reason);
   }
 }

@@ -54,20 +54,33 @@ public final class DiskLogStore implements LogStore {
    */
   public static LogStore open(Environment environment, FileSystem fileSystem, StorageConfig config)
       throws IOException {
+    return open(environment, fileSystem, config, 0);
+  }
+
+  /**
+   * Also flags the store as damaged if it ends before {@code minPosition}, an earlier result of
+   * {@link #getDurablePosition}. It checks before it writes, so no restart outgrows the evidence.
+   */
+  public static LogStore open(
+      Environment environment, FileSystem fileSystem, StorageConfig config, long minPosition)
+      throws IOException {
     StoreFiles files =
         StoreFiles.open(fileSystem, config.walBytes(), environment.loop().getRandom());
-    if (files.wal().isDamaged()) {
-      LOG.error("The write-ahead log is damaged before its durable end; all logs are damaged");
-    }
     DiskLogStore store = new DiskLogStore(environment, fileSystem, config, files);
-    store.journal.recover(files.manifest(), files.wal().isDamaged());
+    boolean isWalDamaged = files.wal().isDamaged() || store.getDurablePosition() < minPosition;
+    if (isWalDamaged) {
+      LOG.error(
+          "The write-ahead log ends at position={}, before its durable end; all logs are damaged",
+          store.getDurablePosition());
+    }
+    store.journal.recover(files.manifest(), isWalDamaged);
     StoreFiles.deleteUnusedFiles(fileSystem, store.state.collectRecoveredPaths());
     if (files.manifest().walBytes() != config.walBytes()) {
       LOG.info("Resizing the write-ahead log to walBytes={}", config.walBytes());
       store.journal.getCheckpointer().drainAtStartup();
       store.disk.close();
       files.wal().close();
-      return open(environment, fileSystem, config);
+      return open(environment, fileSystem, config, minPosition);
     }
     store.state.getLogs().forEach(store::addLog);
     store.registerGauges(environment.metrics());
@@ -135,6 +148,11 @@ public final class DiskLogStore implements LogStore {
     if (isDamaged()) {
       journal.setStoreDamaged(false);
     }
+  }
+
+  @Override
+  public long getDurablePosition() {
+    return wal.getDurablePosition();
   }
 
   @Override

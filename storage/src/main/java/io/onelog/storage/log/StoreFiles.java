@@ -1,5 +1,7 @@
 package io.onelog.storage.log;
 
+import static org.agrona.BitUtil.align;
+
 import io.onelog.core.disk.DiskFile;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.storage.segment.DataPaths;
@@ -39,7 +41,9 @@ record StoreFiles(Manifest manifest, WalFile wal) {
       LOG.error("{} is missing or has the wrong size; all logs are damaged", DataPaths.WAL);
       manifest = manifest.withLostWal().write(fileSystem);
     }
-    WalCursor cursor = new WalCursor(random.nextLong(), 0, manifest.cursor().generation());
+    // Positions continue across files, so that a position recorded elsewhere stays comparable.
+    long position = align(manifest.cursor().position(), fileSystem.getBlockSize());
+    WalCursor cursor = new WalCursor(random.nextLong(), position, manifest.cursor().generation());
     WalFile wal = WalFile.create(fileSystem, DataPaths.WAL, walBytes, cursor);
     fileSystem.syncDirectory(DataPaths.ROOT);
     return new StoreFiles(manifest.withWal(cursor, walBytes).write(fileSystem), wal);

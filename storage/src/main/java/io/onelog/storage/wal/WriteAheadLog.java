@@ -79,6 +79,10 @@ public final class WriteAheadLog {
     return head;
   }
 
+  public long getDurablePosition() {
+    return durablePosition;
+  }
+
   /** Returns the bytes that a recovery would have to replay. */
   public long getBytesSinceCheckpoint() {
     return head - checkpointPosition;

@@ -1,0 +1,19 @@
+package io.onelog.metadata;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one node knows of data directories that cannot take part. It needs no controller.
+ *
+ * @param awaitedNodeIds by the id of each unverified node, the absent nodes for which it waits
+ * @param divergedNodeIds the nodes that hold a history which the cluster has abandoned
+ * @param silentVoterIds the other voters from which this node has no recent message
+ */
+public record DiskStatus(
+    Map<Integer, List<Integer>> awaitedNodeIds,
+    List<Integer> divergedNodeIds,
+    List<Integer> silentVoterIds) {
+  /** The status of a node without a data directory. */
+  public static final DiskStatus EMPTY = new DiskStatus(Map.of(), List.of(), List.of());
+}

@@ -1,0 +1,147 @@
+package io.onelog.metadata.identity;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.disk.FileSystem;
+import io.onelog.core.disk.IoExecutor;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.MetadataConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads the identity file and, once started, writes a new generation in every interval. */
+final class IdentityWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(IdentityWriter.class);
+
+  /**
+   * The age, in generation intervals, of the generation that a node must have witnessed to vouch
+   * for this directory. Two intervals pass until a witness has stored a generation. The others are
+   * the time by which the nodes' stops may differ in one power loss.
+   */
+  static final int VOUCHING_WINDOW_INTERVALS = 7;
+
+  private record Write(long generation, long durableNanos) {}
+
+  private final EventLoop loop;
+  private final MetadataConfig config;
+  private final IoExecutor executor;
+  private final IdentityFile file;
+  private final Counter writeFailures;
+  private final ArrayDeque<Write> recentWrites = new ArrayDeque<>();
+  private final List<Consumer<DiskIdentity>> writeCallbacks = new ArrayList<>();
+  private UnaryOperator<DiskIdentity> successorFunction = UnaryOperator.identity();
+  private Runnable writeListener = () -> {};
+  private DiskIdentity durable;
+
+  /** The basis of the next write. */
+  private DiskIdentity current;
+
+  private long minVouchingGeneration;
+  private boolean isStarted;
+  private boolean isWriting;
+  private boolean hasLoggedWriteFailure;
+
+  /** Loads the identity, which blocks. */
+  IdentityWriter(
+      Environment environment, MetadataConfig config, int nodeId, FileSystem fileSystem) {
+    this.loop = environment.loop();
+    this.config = config;
+    this.executor = fileSystem.createExecutor("identity");
+    this.file = new IdentityFile(fileSystem);
+    this.writeFailures = environment.metrics().counter("onelog.metadata.identity.write.failures");
+    try {
+      durable = file.loadOrCreate(DiskIdentity.createEmpty(nodeId, loop.getRandom()));
+    } catch (IOException failure) {
+      throw new UncheckedIOException("cannot load the identity of nodeId=" + nodeId, failure);
+    }
+    current = durable;
+    minVouchingGeneration = durable.evidence().minVouchingGeneration();
+  }
+
+  /**
+   * Starts the periodic writes, unless they are running.
+   *
+   * @param newSuccessorFunction computes the next generation of an identity
+   * @param newWriteListener runs after each write, before the callbacks of {@link #changeIdentity}
+   */
+  void start(UnaryOperator<DiskIdentity> newSuccessorFunction, Runnable newWriteListener) {
+    if (!isStarted) {
+      isStarted = true;
+      successorFunction = newSuccessorFunction;
+      writeListener = newWriteListener;
+      loop.schedulePeriodic(config.generationInterval(), this::writeNextGeneration);
+    }
+  }
+
+  DiskIdentity getDurableIdentity() {
+    return durable;
+  }
+
+  /** Returns the identity with the changes that are not durable yet. */
+  DiskIdentity getCurrentIdentity() {
+    return current;
+  }
+
+  /** Returns the greatest generation that the loaded directory may have announced. */
+  long getMaxAnnouncedGeneration() {
+    return durable.generation() + (file.hasUnreadableCopy() ? VOUCHING_WINDOW_INTERVALS : 0);
+  }
+
+  /** Returns the latest generation that was durable before the vouching window began. */
+  long computeMinVouchingGeneration() {
+    long windowStartNanos =
+        loop.getMonotonicNanos()
+            - VOUCHING_WINDOW_INTERVALS * config.generationInterval().toNanos();
+    while (!recentWrites.isEmpty() && recentWrites.getFirst().durableNanos() <= windowStartNanos) {
+      minVouchingGeneration = recentWrites.removeFirst().generation();
+    }
+    return minVouchingGeneration;
+  }
+
+  /** Writes {@code identity}, and calls {@code onDurable} once the previous one cannot return. */
+  void changeIdentity(DiskIdentity identity, Consumer<DiskIdentity> onDurable) {
+    current = identity;
+    writeCallbacks.add(onDurable);
+    writeNextGeneration();
+  }
+
+  private void writeNextGeneration() {
+    if (isWriting) {
+      return;
+    }
+    isWriting = true;
+    DiskIdentity next = successorFunction.apply(current);
+    current = next;
+    executor.submit(() -> file.write(next), this::onWritten, this::onWriteFailed);
+  }
+
+  private void onWritten(DiskIdentity written) {
+    isWriting = false;
+    hasLoggedWriteFailure = false;
+    durable = written;
+    recentWrites.add(new Write(written.generation(), loop.getMonotonicNanos()));
+    writeListener.run();
+    if (written.equals(current)) {
+      List<Consumer<DiskIdentity>> callbacks = List.copyOf(writeCallbacks);
+      writeCallbacks.clear();
+      callbacks.forEach(callback -> callback.accept(written));
+    }
+  }
+
+  /** The next write repeats the whole file, so a failed one needs no other handling. */
+  private void onWriteFailed(IOException failure) {
+    isWriting = false;
+    writeFailures.increment();
+    if (!hasLoggedWriteFailure) {
+      hasLoggedWriteFailure = true;
+      LOG.error("Cannot write the identity file of nodeId={}", durable.nodeId(), failure);
+    }
+  }
+}

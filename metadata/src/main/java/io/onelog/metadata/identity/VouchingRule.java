@@ -1,0 +1,91 @@
+package io.onelog.metadata.identity;
+
+import io.onelog.metadata.VoterSet;
+import io.onelog.metadata.protocol.DiskState;
+import io.onelog.metadata.protocol.DiskVersion;
+import io.onelog.metadata.protocol.IdentityResponse;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+
+/**
+ * Evaluates what the answers so far prove about a booting node's directory. {@code
+ * models/disk-verification.pml} models these rules.
+ *
+ * @param witnesses the answers of the nodes that share this node's cluster and history
+ * @param isAbsent tests whether a node has not answered, and no operator has given it up
+ */
+record VouchingRule(
+    DiskIdentity stored,
+    VoterSet voters,
+    Set<Integer> isrPeerIds,
+    Map<Integer, IdentityResponse> witnesses,
+    IntPredicate isAbsent) {
+  private static final DiskVersion NO_VERSION = new DiskVersion(0, 0, List.of());
+
+  /** During a change, either list may be the one in which the controller can find a quorum. */
+  static boolean isMajority(VoterSet voters, IntPredicate condition) {
+    return VoterSet.isMajority(voters.voterIds(), condition)
+        || VoterSet.isMajority(voters.targetIds(), condition);
+  }
+
+  /** Returns the latest version of the directory that any witness knows. */
+  DiskVersion findWitnessedVersion() {
+    return witnesses.values().stream()
+        .map(this::getWitnessedVersion)
+        .max(Comparator.comparingLong(DiskVersion::generation))
+        .orElse(NO_VERSION);
+  }
+
+  boolean isOlderCopy() {
+    return findWitnessedVersion().generation() > stored.generation();
+  }
+
+  /** Returns the absent nodes with which this one could have committed without any witness. */
+  Set<Integer> findPossibleHolders() {
+    Set<Integer> holderIds = new TreeSet<>(isrPeerIds);
+    if (isMajority(voters, id -> id == stored.nodeId() || isAbsent.test(id))) {
+      holderIds.addAll(voters.getNodeIds());
+    }
+    holderIds.removeIf(id -> !isAbsent.test(id));
+    return holderIds;
+  }
+
+  /**
+   * Returns whether no absent node can hold a commit that the directory lacks, or a witness heard
+   * this node until the directory's last generation and was not paused during a later run.
+   */
+  boolean isVouched() {
+    Set<Integer> holderIds = findPossibleHolders();
+    return !isOlderCopy()
+        && (holderIds.isEmpty()
+            || witnesses.values().stream()
+                .anyMatch(
+                    witness ->
+                        getWitnessedVersion(witness).generation()
+                                >= stored.evidence().minVouchingGeneration()
+                            && Collections.disjoint(witness.interruptedNodeIds(), holderIds)));
+  }
+
+  /** Returns whether the witness {@code nodeId} has been verified, and keeps its vote. */
+  boolean isVerified(int nodeId) {
+    return isInState(nodeId, DiskState.VERIFIED) || isInState(nodeId, DiskState.REGISTERED);
+  }
+
+  boolean isVerifiedOrVouched(int nodeId) {
+    return isVerified(nodeId) || isInState(nodeId, DiskState.VOUCHED);
+  }
+
+  private boolean isInState(int nodeId, DiskState state) {
+    IdentityResponse witness = witnesses.get(nodeId);
+    return witness != null && witness.disks().state() == state;
+  }
+
+  private DiskVersion getWitnessedVersion(IdentityResponse witness) {
+    return witness.disks().versions().getOrDefault(stored.nodeId(), NO_VERSION);
+  }
+}

@@ -1,0 +1,17 @@
+package io.onelog.metadata.protocol;
+
+/** How far a process has got with the verification of its data directory. */
+public enum DiskState {
+  /** No node has vouched for the directory, or it is known to be an older copy. */
+  UNVERIFIED,
+  /** A node has vouched for the directory, which now needs a majority of such voters. */
+  VOUCHED,
+  /** The directory was empty or older. It has a new disk id, and no vote yet. */
+  REPLACED,
+  /** The directory keeps its votes, and the process has not registered yet. */
+  VERIFIED,
+  /** The process has registered with the controller. */
+  REGISTERED,
+  /** The directory holds a history that the cluster has abandoned, and is kept for export. */
+  DIVERGED
+}
