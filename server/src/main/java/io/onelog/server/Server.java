@@ -8,6 +8,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.onelog.core.Environment;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.net.Network;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ratis.RatisConsensusLog;
@@ -46,6 +47,7 @@ public final class Server implements AutoCloseable {
 
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final ClusterClock clock = ClusterClock.createForHost();
   private final List<Gateway> gateways = new ArrayList<>();
   private final ServerNetworks networks;
   private final NettyEventLoop mainLoop;
@@ -59,9 +61,10 @@ public final class Server implements AutoCloseable {
    */
   public Server(NodeConfig config, Consumer<Throwable> failureHandler) throws IOException {
     AdministratorBootstrap bootstrap = new AdministratorBootstrap(config.security());
-    networks = new ServerNetworks(config, metrics);
+    networks = new ServerNetworks(config, clock, metrics);
     mainLoop =
-        new NettyEventLoop("main", config.modules().transport().mainPollInterval(), failureHandler);
+        new NettyEventLoop(
+            "main", config.modules().transport().mainPollInterval(), clock, failureHandler);
     Environment environment = new Environment(mainLoop, metrics);
     Path dataDirectory = config.dataDirectory();
     FileSystem fileSystem =
@@ -91,6 +94,7 @@ public final class Server implements AutoCloseable {
                 : new NettyEventLoop(
                     "gateway-" + instance,
                     config.modules().transport().gatewayPollInterval(),
+                    clock,
                     failureHandler));
       }
     }

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.Environment;
 import io.onelog.core.HostPort;
 import io.onelog.core.net.Network;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.NodeRole;
 import io.onelog.server.config.ListenerLimits;
 import io.onelog.server.config.NodeConfig;
@@ -33,25 +34,27 @@ final class ServerNetworks implements AutoCloseable {
           Thread.ofPlatform().daemon().name("tls-reload").factory());
 
   /** Reads the TLS files, and throws if one is invalid. */
-  ServerNetworks(NodeConfig config, MeterRegistry metrics) throws IOException {
+  ServerNetworks(NodeConfig config, ClusterClock clock, MeterRegistry metrics) throws IOException {
     this.config = config;
     this.metrics = metrics;
     TlsConfig tls = config.tls();
     if (tls.cluster() != null) {
       endpoints.put(
           config.cluster().bind(),
-          TlsEndpoint.openForCluster(config.nodeId(), tls.cluster(), metrics));
+          TlsEndpoint.openForCluster(config.nodeId(), tls.cluster(), clock, metrics));
     }
     if (tls.mqtt() != null && config.hasRole(NodeRole.GATEWAY)) {
       endpoints.put(
           config.mqtt().bind(),
-          TlsEndpoint.openForClients("mqtt", tls.mqtt(), tls.handshakeThreadCount(), metrics));
+          TlsEndpoint.openForClients(
+              "mqtt", tls.mqtt(), tls.handshakeThreadCount(), clock, metrics));
     }
     if (tls.kafka() != null && config.hasRole(NodeRole.STORAGE)) {
       endpoints.put(
-          config.kafka().bind(), TlsEndpoint.openForClients("kafka", tls.kafka(), 1, metrics));
+          config.kafka().bind(),
+          TlsEndpoint.openForClients("kafka", tls.kafka(), 1, clock, metrics));
     }
-    httpEndpoint = tls.http() == null ? null : new JdkEndpoint("http", tls.http(), metrics);
+    httpEndpoint = tls.http() == null ? null : new JdkEndpoint("http", tls.http(), clock, metrics);
     if (httpEndpoint != null || !endpoints.isEmpty()) {
       long intervalMillis = tls.reloadInterval().toMillis();
       var _ =

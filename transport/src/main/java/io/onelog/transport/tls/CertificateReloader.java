@@ -3,8 +3,11 @@ package io.onelog.transport.tls;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.onelog.core.time.ClusterClock;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Follows the files of one listener. New contents are used only if two consecutive checks read the
- * same bytes, so a file that is being written is left alone, and only if they are valid.
+ * same bytes, so a file that is being written is left alone. The identity, the authorities and the
+ * ticket secret are replaced independently, so an error in one does not keep the others old.
  */
 final class CertificateReloader {
   private static final Logger LOGGER = LoggerFactory.getLogger(CertificateReloader.class);
@@ -25,25 +29,34 @@ final class CertificateReloader {
 
   private final String listenerName;
   private final TlsSettings settings;
+  private final ClusterClock clock;
   private final Installer installer;
   private final Counter successCounter;
   private final Counter failureCounter;
   private volatile TlsMaterial material;
-  private TlsMaterial.Contents installedContents;
   private TlsMaterial.Contents previousContents;
+  private TlsMaterial.@Nullable Contents validContents;
   private volatile @Nullable String lastError;
 
-  /** Installs the files' present contents, or throws. */
+  /**
+   * Installs the files' present contents, or throws. Dates are left to {@link #checkFiles}, because
+   * cluster time is not known yet.
+   */
   CertificateReloader(
-      String listenerName, TlsSettings settings, MeterRegistry metrics, Installer installer)
+      String listenerName,
+      TlsSettings settings,
+      ClusterClock clock,
+      MeterRegistry metrics,
+      Installer installer)
       throws IOException {
     this.listenerName = listenerName;
     this.settings = settings;
+    this.clock = clock;
     this.installer = installer;
     try {
-      installedContents = TlsMaterial.Contents.read(settings);
-      previousContents = installedContents;
-      material = TlsMaterial.parse(installedContents);
+      previousContents = TlsMaterial.Contents.read(settings);
+      material = parseStrictly(previousContents);
+      validContents = previousContents;
       installer.installMaterial(material);
     } catch (IOException e) {
       throw new IOException("tls." + listenerName + ": " + e.getMessage(), e);
@@ -63,27 +76,86 @@ final class CertificateReloader {
 
   /** Reads the files, which blocks. One error is counted and logged once while it lasts. */
   synchronized void checkFiles() {
-    try {
-      TlsMaterial.Contents contents = TlsMaterial.Contents.read(settings);
-      boolean isStable = contents.equals(previousContents);
-      previousContents = contents;
-      if (contents.equals(installedContents)) {
-        lastError = null;
-      } else if (isStable) {
-        TlsMaterial parsed = TlsMaterial.parse(contents);
-        installer.installMaterial(parsed);
-        material = parsed;
-        installedContents = contents;
-        lastError = null;
+    TlsMaterial.Contents contents = TlsMaterial.Contents.read(settings);
+    boolean isStable = contents.equals(previousContents);
+    previousContents = contents;
+    List<String> errors = new ArrayList<>(contents.errors());
+    if (contents.equals(validContents)) {
+      checkValidity(material.identity(), errors);
+    } else if (isStable) {
+      installFirstAccepted(
+          TlsMaterial.parse(chooseIdentity(contents, errors), contents, errors), errors);
+      validContents = errors.isEmpty() ? contents : null;
+      if (errors.isEmpty()) {
         successCounter.increment();
-        LOGGER.info("Reloaded the TLS files of the {} listener: {}", listenerName, parsed);
+        LOGGER.info("Reloaded the TLS files of the {} listener: {}", listenerName, material);
       }
+    } else {
+      return;
+    }
+    String error = errors.isEmpty() ? null : errors.getFirst();
+    if (error != null && !error.equals(lastError)) {
+      failureCounter.increment();
+      LOGGER.warn("The {} listener cannot use all of its TLS files: {}", listenerName, errors);
+    }
+    lastError = error;
+  }
+
+  private static TlsMaterial parseStrictly(TlsMaterial.Contents contents) throws IOException {
+    List<String> errors = new ArrayList<>(contents.errors());
+    if (errors.isEmpty()) {
+      CertifiedKey identity = CertifiedKey.parse(contents.certificate(), contents.key());
+      TlsMaterial parsed = TlsMaterial.parse(identity, contents, errors);
+      if (errors.isEmpty()) {
+        return parsed;
+      }
+    }
+    throw new IOException(errors.getFirst());
+  }
+
+  /** Returns the identity in {@code contents} if it is valid, else the one in use. */
+  private CertifiedKey chooseIdentity(TlsMaterial.Contents contents, List<String> errors) {
+    try {
+      CertifiedKey identity = CertifiedKey.parse(contents.certificate(), contents.key());
+      return checkValidity(identity, errors) ? identity : material.identity();
     } catch (IOException | RuntimeException e) {
-      String error = String.valueOf(e.getMessage());
-      if (!error.equals(lastError)) {
-        lastError = error;
-        failureCounter.increment();
-        LOGGER.warn("The {} listener keeps its previous TLS files: {}", listenerName, error);
+      errors.add(String.valueOf(e.getMessage()));
+      return material.identity();
+    }
+  }
+
+  private boolean checkValidity(CertifiedKey identity, List<String> errors) {
+    Instant notBefore = identity.getCertificate().getNotBefore().toInstant();
+    Instant notAfter = identity.getCertificate().getNotAfter().toInstant();
+    boolean isValid =
+        clock.getLatestMillis() >= notBefore.toEpochMilli()
+            && clock.getEarliestMillis() <= notAfter.toEpochMilli();
+    if (!isValid) {
+      errors.add(
+          "the certificate in %s is valid only from %s to %s"
+              .formatted(settings.certificateFile(), notBefore, notAfter));
+    }
+    return isValid;
+  }
+
+  /**
+   * Installs as much of {@code parsed} as the installer accepts. The last candidate is for the
+   * cluster port, whose CA file must not cut this node off.
+   */
+  private void installFirstAccepted(TlsMaterial parsed, List<String> errors) {
+    for (TlsMaterial candidate :
+        List.of(
+            parsed,
+            parsed.withIdentity(material.identity()),
+            parsed.withIdentityAndIssuers(material))) {
+      try {
+        if (!candidate.equals(material)) {
+          installer.installMaterial(candidate);
+          material = candidate;
+        }
+        return;
+      } catch (IOException | RuntimeException e) {
+        errors.add(String.valueOf(e.getMessage()));
       }
     }
   }
@@ -96,7 +168,7 @@ final class CertificateReloader {
                 selector.apply(material).stream()
                     .mapToLong(link -> link.getNotAfter().toInstant().getEpochSecond())
                     .min()
-                    .orElseThrow())
+                    .orElse(0))
         .tags("listener", listenerName, "file", file)
         .register(metrics);
   }

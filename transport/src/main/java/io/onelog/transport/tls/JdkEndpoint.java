@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.net.PeerIdentity;
+import io.onelog.core.time.ClusterClock;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.security.cert.CertificateException;
@@ -28,18 +29,22 @@ public final class JdkEndpoint {
   private record Installation(SSLContext context, PeerVerifier verifier) {}
 
   private final TlsSettings settings;
+  private final ClusterClock clock;
   private final HandshakeMetrics handshakeMetrics;
   private final CertificateReloader reloader;
   private volatile @Nullable Installation installation;
 
-  public JdkEndpoint(String listenerName, TlsSettings settings, MeterRegistry metrics)
+  public JdkEndpoint(
+      String listenerName, TlsSettings settings, ClusterClock clock, MeterRegistry metrics)
       throws IOException {
     this.settings = settings;
+    this.clock = clock;
     this.handshakeMetrics = new HandshakeMetrics(listenerName, metrics);
-    this.reloader = new CertificateReloader(listenerName, settings, metrics, this::installMaterial);
+    this.reloader =
+        new CertificateReloader(listenerName, settings, clock, metrics, this::installMaterial);
   }
 
-  /** Reads the files, which blocks. New contents apply to later handshakes only. */
+  /** Reads the files, which blocks. */
   public void checkFiles() {
     reloader.checkFiles();
   }
@@ -68,15 +73,18 @@ public final class JdkEndpoint {
   /** Returns the peer of {@code session}, or null if it has no certificate that is still valid. */
   public @Nullable PeerIdentity readIdentity(SSLSession session) {
     try {
-      X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
-      return requireNonNull(installation).verifier().verifyLeaf(certificate);
+      X509Certificate[] chain =
+          Arrays.stream(session.getPeerCertificates())
+              .map(X509Certificate.class::cast)
+              .toArray(X509Certificate[]::new);
+      return requireNonNull(installation).verifier().verifyChain(chain, false).identity();
     } catch (SSLPeerUnverifiedException | CertificateException _) {
       return null;
     }
   }
 
   private void installMaterial(TlsMaterial material) throws IOException {
-    PeerVerifier verifier = new PeerVerifier(material, settings.defaultKind(), false);
+    PeerVerifier verifier = new PeerVerifier(material, settings.defaultKind(), false, clock);
     X509TrustManager trustManager =
         new X509TrustManager() {
           @Override

@@ -4,8 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
+import java.util.stream.Collectors;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -53,13 +59,23 @@ public final class JdkTls {
   /** Returns a PKIX verifier that trusts exactly {@code authorities}. */
   public static X509TrustManager createTrustManager(List<X509Certificate> authorities)
       throws IOException {
+    return createTrustManager(authorities, null);
+  }
+
+  /** Checks validity periods at {@code date}, or by the host's clock if it is null. */
+  static X509TrustManager createTrustManager(
+      List<X509Certificate> authorities, @Nullable Instant date) throws IOException {
     try {
-      KeyStore store = createEmptyStore();
-      for (X509Certificate authority : authorities) {
-        store.setCertificateEntry("ca-" + store.size(), authority);
-      }
+      PKIXBuilderParameters parameters =
+          new PKIXBuilderParameters(
+              authorities.stream()
+                  .map(authority -> new TrustAnchor(authority, null))
+                  .collect(Collectors.toSet()),
+              null);
+      parameters.setRevocationEnabled(false);
+      parameters.setDate(date == null ? null : Date.from(date));
       TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
-      factory.init(store);
+      factory.init(new CertPathTrustManagerParameters(parameters));
       return (X509TrustManager) factory.getTrustManagers()[0];
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot use the CA certificates: " + e.getMessage(), e);

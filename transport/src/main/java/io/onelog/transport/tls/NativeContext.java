@@ -8,12 +8,11 @@ import io.netty.internal.tcnative.SSL;
 import io.netty.internal.tcnative.SSLContext;
 import io.netty.util.internal.NativeLibraryLoader;
 import io.netty.util.internal.PlatformDependent;
+import io.onelog.core.time.ClusterClock;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +31,7 @@ final class NativeContext {
 
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final PeerVerifier verifier;
+  private final ClusterClock clock;
   private final @Nullable TicketKeys ticketKeys;
   private long contextAddress;
   private long chainAddress;
@@ -43,9 +43,11 @@ final class NativeContext {
       TlsMaterial material,
       TlsSettings.ClientCertificates clientCertificates,
       PeerVerifier verifier,
-      @Nullable TicketKeys ticketKeys)
+      @Nullable TicketKeys ticketKeys,
+      ClusterClock clock)
       throws IOException {
     this.verifier = verifier;
+    this.clock = clock;
     this.ticketKeys = ticketKeys;
     loadLibrary();
     try {
@@ -138,7 +140,7 @@ final class NativeContext {
   }
 
   private void rotateTicketKeys() {
-    long epochDay = LocalDate.ofInstant(Instant.now(), ZoneOffset.UTC).toEpochDay();
+    long epochDay = TimeUnit.MILLISECONDS.toDays(clock.getTimeMillis());
     if (ticketKeys != null && epochDay != ticketEpochDay) {
       SSLContext.setSessionTicketKeys(contextAddress, ticketKeys.deriveKeys(epochDay));
       ticketEpochDay = epochDay;

@@ -21,6 +21,7 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -59,6 +60,24 @@ public record Pem(Path file, String text) {
     }
     if (certificates.isEmpty()) {
       throw new IOException(file + " holds no PEM certificate");
+    }
+    return List.copyOf(certificates);
+  }
+
+  /** Returns the certificates that parse, and passes the first error to {@code errors}. */
+  List<X509Certificate> parseUsableCertificates(Consumer<String> errors) {
+    try {
+      return parseCertificates();
+    } catch (IOException e) {
+      errors.accept(String.valueOf(e.getMessage()));
+    }
+    List<X509Certificate> certificates = new ArrayList<>();
+    for (String part : text.split("(?=-----BEGIN )", -1)) {
+      try {
+        certificates.addAll(new Pem(file, part).parseCertificates());
+      } catch (IOException _) {
+        // The first error of the whole file has been reported.
+      }
     }
     return List.copyOf(certificates);
   }

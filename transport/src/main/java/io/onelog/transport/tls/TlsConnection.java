@@ -23,7 +23,8 @@ final class TlsConnection implements Connection, ConnectionHandler {
   private @Nullable ConnectionHandler handler;
   private @Nullable TlsHandshake handshake;
   private @Nullable TlsSession session;
-  private @Nullable PeerIdentity peerIdentity;
+  private @Nullable TlsEndpoint endpoint;
+  private @Nullable VerifiedPeer peer;
   private @Nullable WireWriter earlyOutput;
   private boolean isReadEnabled = true;
   private boolean isInputEnded;
@@ -44,6 +45,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
       boolean isServer,
       Function<Connection, ConnectionHandler> handlerFactory,
       Runnable onEstablished) {
+    this.endpoint = endpoint;
     handshake =
         new TlsHandshake(
             network.loop,
@@ -59,7 +61,10 @@ final class TlsConnection implements Connection, ConnectionHandler {
       TlsSession established, ByteBuffer records, Runnable onEstablished) {
     handshake = null;
     session = established;
-    peerIdentity = established.getPeerIdentity();
+    peer = established.getPeer();
+    if (peer != null) {
+      network.trustMonitor.addConnection(this);
+    }
     socket.setReadEnabled(isReadEnabled);
     if (earlyOutput != null) {
       write(earlyOutput.getView());
@@ -201,6 +206,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
 
   @Override
   public void onClosed() {
+    network.trustMonitor.removeConnection(this);
     isClosing = true;
     if (handshake != null) {
       handshake.cancel();
@@ -223,7 +229,11 @@ final class TlsConnection implements Connection, ConnectionHandler {
 
   @Override
   public @Nullable PeerIdentity getPeerIdentity() {
-    return peerIdentity;
+    return peer == null ? null : peer.identity();
+  }
+
+  boolean isPeerTrusted() {
+    return requireNonNull(endpoint).getVerifier().isStillTrusted(requireNonNull(peer));
   }
 
   @Override

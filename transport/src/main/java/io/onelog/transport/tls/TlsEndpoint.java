@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.onelog.core.net.PeerIdentity;
+import io.onelog.core.time.ClusterClock;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.PriorityBlockingQueue;
@@ -38,6 +39,7 @@ public final class TlsEndpoint {
 
   private final String listenerName;
   private final TlsSettings settings;
+  private final ClusterClock clock;
   private final @Nullable Integer clusterNodeId;
   private final HandshakeMetrics handshakeMetrics;
   private final AtomicLong handshakeCount = new AtomicLong();
@@ -46,17 +48,19 @@ public final class TlsEndpoint {
   /** The queue holds at most one step per unauthenticated connection. */
   private final ThreadPoolExecutor executor;
 
-  private @Nullable NativeContext context;
+  private volatile @Nullable NativeContext context;
 
   private TlsEndpoint(
       String listenerName,
       TlsSettings settings,
       @Nullable Integer clusterNodeId,
       int threadCount,
+      ClusterClock clock,
       MeterRegistry metrics)
       throws IOException {
     this.listenerName = listenerName;
     this.settings = settings;
+    this.clock = clock;
     this.clusterNodeId = clusterNodeId;
     this.handshakeMetrics = new HandshakeMetrics(listenerName, metrics);
     this.executor =
@@ -71,41 +75,48 @@ public final class TlsEndpoint {
     Gauge.builder("onelog.tls.handshakes.queued", executor.getQueue()::size)
         .tag("listener", listenerName)
         .register(metrics);
-    this.reloader = new CertificateReloader(listenerName, settings, metrics, this::installMaterial);
+    this.reloader =
+        new CertificateReloader(listenerName, settings, clock, metrics, this::installMaterial);
   }
 
   /** Reads the files of a listener for devices or clients. */
   public static TlsEndpoint openForClients(
-      String listenerName, TlsSettings settings, int threadCount, MeterRegistry metrics)
+      String listenerName,
+      TlsSettings settings,
+      int threadCount,
+      ClusterClock clock,
+      MeterRegistry metrics)
       throws IOException {
-    return new TlsEndpoint(listenerName, settings, null, threadCount, metrics);
+    return new TlsEndpoint(listenerName, settings, null, threadCount, clock, metrics);
   }
 
   /**
    * Reads the files for connections between nodes, in both directions. Only nodes' certificates are
    * accepted. Sessions are not resumed, because whoever has a ticket key can forge any identity.
    */
-  public static TlsEndpoint openForCluster(int nodeId, TlsSettings settings, MeterRegistry metrics)
+  public static TlsEndpoint openForCluster(
+      int nodeId, TlsSettings settings, ClusterClock clock, MeterRegistry metrics)
       throws IOException {
-    return new TlsEndpoint("cluster", settings, nodeId, 1, metrics);
+    return new TlsEndpoint("cluster", settings, nodeId, 1, clock, metrics);
   }
 
-  /** Reads the files, which blocks. New contents apply to later handshakes only. */
+  /** Reads the files, which blocks. */
   public void checkFiles() {
     reloader.checkFiles();
   }
 
   private void installMaterial(TlsMaterial material) throws IOException {
     PeerVerifier verifier =
-        new PeerVerifier(material, settings.defaultKind(), clusterNodeId != null);
+        new PeerVerifier(material, settings.defaultKind(), clusterNodeId != null, clock);
     if (clusterNodeId == null) {
       TicketKeys ticketKeys = new TicketKeys(listenerName, settings, material);
       replaceContext(
-          new NativeContext(material, settings.clientCertificates(), verifier, ticketKeys));
+          new NativeContext(material, settings.clientCertificates(), verifier, ticketKeys, clock));
     } else {
       checkOwnCertificate(material, verifier, clusterNodeId);
       replaceContext(
-          new NativeContext(material, TlsSettings.ClientCertificates.REQUIRED, verifier, null));
+          new NativeContext(
+              material, TlsSettings.ClientCertificates.REQUIRED, verifier, null, clock));
     }
   }
 
@@ -115,11 +126,11 @@ public final class TlsEndpoint {
     X509Certificate[] chain = material.identity().chain().toArray(X509Certificate[]::new);
     String prefix = "other nodes would refuse " + settings.certificateFile() + ": ";
     try {
-      PeerIdentity identity = verifier.verifyChain(chain, false);
+      PeerIdentity identity = verifier.verifyChainIgnoringTime(chain, false).identity();
       if (!identity.isNode(nodeId)) {
         throw new IOException(prefix + "it is for node " + identity.name() + ", not " + nodeId);
       }
-      verifier.verifyChain(chain, true);
+      verifier.verifyChainIgnoringTime(chain, true);
     } catch (PeerVerifier.RefusedException e) {
       throw new IOException(prefix + e.getMessage(), e);
     }
@@ -135,6 +146,10 @@ public final class TlsEndpoint {
   /** Returns the current context with a reference that the caller must release. */
   synchronized NativeContext acquireContext() {
     return requireNonNull(context).retain();
+  }
+
+  PeerVerifier getVerifier() {
+    return requireNonNull(context).getVerifier();
   }
 
   long allocateHandshakeNumber() {

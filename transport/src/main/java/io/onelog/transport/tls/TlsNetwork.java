@@ -30,6 +30,7 @@ public final class TlsNetwork implements Network {
   final RecordBuffers buffers;
   final ReceiveBufferPool receiveBufferPool = new ReceiveBufferPool(MAX_IDLE_RECEIVE_BYTES);
   final Counter recordErrorCounter;
+  final TrustMonitor trustMonitor;
 
   private final Network delegate;
   private final Map<HostPort, TlsEndpoint> listenerEndpoints;
@@ -49,6 +50,7 @@ public final class TlsNetwork implements Network {
     this.loop = environment.loop();
     this.buffers = new RecordBuffers(loop);
     this.recordErrorCounter = environment.metrics().counter("onelog.tls.record.errors");
+    this.trustMonitor = new TrustMonitor(environment);
     this.delegate = delegate;
     this.listenerEndpoints = listenerEndpoints;
     this.dialEndpoint = dialEndpoint;

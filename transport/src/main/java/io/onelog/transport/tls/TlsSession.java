@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.netty.channel.unix.Buffer;
 import io.netty.internal.tcnative.CertificateVerifier;
 import io.netty.internal.tcnative.SSL;
-import io.onelog.core.net.PeerIdentity;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -59,7 +58,7 @@ final class TlsSession {
   private final boolean isServer;
   private final long ssl;
   private final long bio;
-  private @Nullable PeerIdentity peerIdentity;
+  private @Nullable VerifiedPeer peer;
 
   /** Takes over one reference to {@code context}. */
   TlsSession(NativeContext context, boolean isServer) throws IOException {
@@ -120,7 +119,7 @@ final class TlsSession {
     byte[] certificate = step.isResumed ? SSL.getPeerCertificate(ssl) : null;
     try {
       if (certificate != null) {
-        peerIdentity = context.getVerifier().verifyLeaf(Pem.decodeCertificate(certificate));
+        peer = context.getVerifier().verifyLeaf(Pem.decodeCertificate(certificate));
       }
       step.isComplete = true;
     } catch (CertificateException e) {
@@ -137,7 +136,7 @@ final class TlsSession {
       for (int index = 0; index < chain.length; index++) {
         chain[index] = Pem.decodeCertificate(encodedChain[index]);
       }
-      session.peerIdentity = session.context.getVerifier().verifyChain(chain, !session.isServer);
+      session.peer = session.context.getVerifier().verifyChain(chain, !session.isServer);
       return CertificateVerifier.X509_V_OK;
     } catch (CertificateException | RuntimeException e) {
       HandshakeFailure failure = classifyRefusal(e);
@@ -159,8 +158,8 @@ final class TlsSession {
   /**
    * Returns the identity in the peer's certificate. It is proven once the handshake is complete.
    */
-  @Nullable PeerIdentity getPeerIdentity() {
-    return peerIdentity;
+  @Nullable VerifiedPeer getPeer() {
+    return peer;
   }
 
   /** Consumes {@code input} until it is empty or {@code plaintext} has no room for a record. */

@@ -53,7 +53,7 @@ class NodeAuthenticationTest {
   private TlsEndpoint openEndpoint(int nodeId, CertifiedKey identity) throws IOException {
     TlsSettings settings =
         fixture.writeSettings("node-" + nodeId, identity, ClientCertificates.REQUIRED);
-    return TlsEndpoint.openForCluster(nodeId, settings, fixture.metrics);
+    return TlsEndpoint.openForCluster(nodeId, settings, fixture.loop.getClock(), fixture.metrics);
   }
 
   /** Starts a messenger that says it is {@code claimedId}. */
@@ -128,7 +128,10 @@ class NodeAuthenticationTest {
     TlsSettings settings =
         fixture.writeSettings(
             "other", issueCertificate(OTHER_CA, Kind.NODE, "2"), ClientCertificates.NONE);
-    TestNode other = startNode(2, TlsEndpoint.openForClients("x", settings, 1, fixture.metrics));
+    TestNode other =
+        startNode(
+            2,
+            TlsEndpoint.openForClients("x", settings, 1, fixture.loop.getClock(), fixture.metrics));
     sendNote(startNode(1, 1), 2, other.address(), "note");
     waitUntil(() -> fixture.getCount("onelog.tls.refusals", "reason", "untrusted") > 0);
     assertThat(received).isEmpty();

@@ -3,6 +3,7 @@ package io.onelog.transport.tls;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.net.PeerIdentity.Kind;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.transport.tls.TlsSettings.ClientCertificates;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -60,8 +61,9 @@ final class TlsEngineBenchmark {
         new NativeContext(
             material,
             ClientCertificates.OPTIONAL,
-            new PeerVerifier(material, Kind.DEVICE, false),
-            new TicketKeys("mqtt", settings, material));
+            new PeerVerifier(material, Kind.DEVICE, false, ClusterClock.createForHost()),
+            new TicketKeys("mqtt", settings, material),
+            ClusterClock.createForHost());
   }
 
   static void main(String[] arguments) throws Exception {

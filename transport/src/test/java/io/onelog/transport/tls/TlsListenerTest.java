@@ -61,7 +61,8 @@ class TlsListenerTest {
   }
 
   private TlsEndpoint openEndpoint(TlsSettings settings) throws IOException {
-    return TlsEndpoint.openForClients("mqtt", settings, 2, fixture.metrics);
+    return TlsEndpoint.openForClients(
+        "mqtt", settings, 2, fixture.loop.getClock(), fixture.metrics);
   }
 
   private HostPort listenWithIdentityReply(ClientCertificates mode) throws Exception {

@@ -1,0 +1,17 @@
+package io.onelog.transport.tls;
+
+import io.onelog.core.net.PeerIdentity;
+import java.security.PublicKey;
+import java.util.List;
+
+/**
+ * A peer's identity, with the conditions under which its connection may stay open.
+ *
+ * @param verifiedAtMillis the monotonic time of the verification
+ * @param authorityKeys the keys that must remain in the CA file
+ */
+record VerifiedPeer(
+    PeerIdentity identity,
+    long notAfterMillis,
+    long verifiedAtMillis,
+    List<PublicKey> authorityKeys) {}
