@@ -10,6 +10,8 @@ import io.onelog.core.net.Network;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.clock.ClockReport;
+import io.onelog.metadata.clock.ClockSynchronizer;
 import io.onelog.metadata.consensus.ConsensusLog;
 import io.onelog.metadata.service.MetadataService;
 import io.onelog.replication.ReplicaManager;
@@ -38,6 +40,7 @@ public final class Node {
   private final Environment environment;
   private final NetworkMessenger messenger;
   private final MetadataService metadata;
+  private final ClockSynchronizer clock;
   private final CredentialClient credentials;
   private final @Nullable StorageRole storage;
   private final DeviceRelease deviceRelease;
@@ -72,6 +75,15 @@ public final class Node {
             messenger,
             fileSystem,
             consensusLog);
+    clock =
+        new ClockSynchronizer(
+            environment,
+            config.modules().clock(),
+            messenger,
+            config.voters().keySet(),
+            metadata.getClient(),
+            fileSystem);
+    clock.start();
     credentials =
         new CredentialClient(
             environment.loop(), config.modules().session(), messenger, metadata.getClient());
@@ -95,6 +107,10 @@ public final class Node {
 
   public MetadataService getMetadataService() {
     return metadata;
+  }
+
+  public ClockReport getClockReport() {
+    return clock.getReport();
   }
 
   public CredentialClient getCredentialClient() {
@@ -176,7 +192,8 @@ public final class Node {
   /** Starts answering the HTTP API's queries, and returns the client that sends them. */
   QueryClient startQueries() {
     StorageAccess access = storage == null ? null : storage.getAccess();
-    new QueryServer(environment, metadata, access, config.dataDirectory()).register(messenger);
+    new QueryServer(environment, metadata, clock, access, config.dataDirectory())
+        .register(messenger);
     if (access != null) {
       new GroupLagGauges(environment, metadata.getClient(), access).start();
     }

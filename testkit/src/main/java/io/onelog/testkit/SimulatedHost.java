@@ -72,9 +72,22 @@ public final class SimulatedHost {
     clockOffsetMillis += getTrueTimeMillis() - getWallClockMillis();
   }
 
+  public boolean isClockWrong() {
+    return clockRate != 1 || Math.abs(getWallClockMillis() - getTrueTimeMillis()) > 1;
+  }
+
+  /** Returns whether the monotonic clock behind cluster time has ever run at a wrong rate. */
+  public boolean hadWrongClockRate() {
+    return getOscillatorNanos() != simulator.getNowNanos();
+  }
+
   /** Returns what a correct wall clock shows. */
   public long getTrueTimeMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(simulator.getNowNanos()) + EPOCH_OFFSET_MILLIS;
+    return toTrueTimeMillis(simulator.getNowNanos());
+  }
+
+  public static long toTrueTimeMillis(long simulatedNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(simulatedNanos) + EPOCH_OFFSET_MILLIS;
   }
 
   long getOscillatorNanos() {

@@ -9,7 +9,7 @@ package io.onelog.core.time;
  * @param maxLeadMillis how far the estimate may be ahead of the true time
  * @param maxLagMillis how far the estimate may be behind the true time
  * @param agreedUntilMillis the cluster time at which the last agreement expires
- * @param uptimeOriginMillis agreed time minus agreed uptime
+ * @param agreedUptimeMillis the sum of the intervals between consecutive agreements
  * @param hasBounds whether {@code maxLeadMillis} and {@code maxLagMillis} are known
  */
 public record Calibration(
@@ -18,5 +18,5 @@ public record Calibration(
     long maxLeadMillis,
     long maxLagMillis,
     long agreedUntilMillis,
-    long uptimeOriginMillis,
+    long agreedUptimeMillis,
     boolean hasBounds) {}

@@ -11,17 +11,19 @@ import java.util.function.LongSupplier;
 public final class ClusterClock {
   private static final long NANOS_PER_MILLI = 1_000_000;
 
+  /** The {@link Calibration#agreedUntilMillis} of a process outside a cluster. */
+  private static final long STANDALONE = Long.MAX_VALUE;
+
   private final LongSupplier monotonicNanos;
   private final LongSupplier hostMillis;
+  private final long startMillis;
   private volatile Calibration calibration;
 
   public ClusterClock(LongSupplier monotonicNanos, LongSupplier hostMillis) {
     this.monotonicNanos = monotonicNanos;
     this.hostMillis = hostMillis;
-    long startMillis = getHostMillis();
-    calibration =
-        new Calibration(
-            startMillis - getMonotonicMillis(), 0, 0, 0, Long.MAX_VALUE, startMillis, true);
+    startMillis = getHostMillis();
+    calibration = new Calibration(startMillis - getMonotonicMillis(), 0, 0, 0, STANDALONE, 0, true);
   }
 
   public static ClusterClock createForHost() {
@@ -56,7 +58,8 @@ public final class ClusterClock {
    * before this process has seen an agreement.
    */
   public long getAgreedMillis() {
-    return computeAgreedMillis(calibration);
+    Calibration current = calibration;
+    return Math.min(computeTimeMillis(current), current.agreedUntilMillis());
   }
 
   /**
@@ -65,7 +68,9 @@ public final class ClusterClock {
    */
   public long getAgreedUptimeMillis() {
     Calibration current = calibration;
-    return computeAgreedMillis(current) - current.uptimeOriginMillis();
+    return current.agreedUntilMillis() == STANDALONE
+        ? computeTimeMillis(current) - startMillis
+        : current.agreedUptimeMillis();
   }
 
   /** Returns false while a node has read no clock but its own, so that the bounds prove nothing. */
@@ -89,9 +94,5 @@ public final class ClusterClock {
 
   private long computeTimeMillis(Calibration current) {
     return Math.max(current.floorMillis(), getMonotonicMillis() + current.offsetMillis());
-  }
-
-  private long computeAgreedMillis(Calibration current) {
-    return Math.min(computeTimeMillis(current), current.agreedUntilMillis());
   }
 }

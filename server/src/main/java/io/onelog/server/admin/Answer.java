@@ -2,6 +2,7 @@ package io.onelog.server.admin;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.TypeId;
+import io.onelog.metadata.clock.ClockReport;
 import io.onelog.replication.RetentionHold;
 import io.onelog.session.shard.SessionAdministration;
 import io.onelog.transport.Message;
@@ -29,6 +30,7 @@ public sealed interface Answer {
   record NodeReport(
       boolean isControllerReachable,
       boolean isVoterLagging,
+      ClockReport clock,
       List<ReplicaReport> replicas,
       List<RetentionHold> retentionHolds,
       LoadSample load)

@@ -7,6 +7,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.clock.ClockSynchronizer;
 import io.onelog.metadata.service.MetadataService;
 import io.onelog.replication.Replica;
 import io.onelog.session.shard.SessionAdministration;
@@ -31,6 +32,7 @@ public final class QueryServer {
 
   private final EventLoop loop;
   private final MetadataService metadata;
+  private final ClockSynchronizer clock;
   private final @Nullable StorageAccess storage;
   private final LoadSampler loadSampler;
   private final List<Consumer<Answer>> reportCallbacks = new ArrayList<>();
@@ -43,10 +45,12 @@ public final class QueryServer {
   public QueryServer(
       Environment environment,
       MetadataService metadata,
+      ClockSynchronizer clock,
       @Nullable StorageAccess storage,
       @Nullable Path dataDirectory) {
     this.loop = environment.loop();
     this.metadata = metadata;
+    this.clock = clock;
     this.storage = storage;
     this.loadSampler = new LoadSampler(environment.metrics(), dataDirectory);
   }
@@ -116,6 +120,7 @@ public final class QueryServer {
         new Answer.NodeReport(
             metadata.getClient().isControllerReachable(),
             metadata.isVoterLagging(),
+            clock.getReport(),
             storage == null
                 ? List.of()
                 : storage.replicas().getReplicas().stream()

@@ -1,6 +1,7 @@
 package io.onelog.server.api;
 
 import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.clock.ClockState;
 import io.onelog.replication.RetentionHold;
 import io.onelog.server.admin.Answer;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ public record Health(Status status, String clusterId, int answeredBy, List<Probl
     }
     checkShards(snapshot, problems);
     checkNodes(snapshot, problems);
+    checkClocks(snapshot, problems);
     addProblem(
         problems,
         Status.DEGRADED,
@@ -126,6 +128,24 @@ public record Health(Status status, String clusterId, int answeredBy, List<Probl
           "cannot reach the controller",
           selectReports(snapshot, report -> !report.isControllerReachable()));
     }
+  }
+
+  private static void checkClocks(ClusterSnapshot snapshot, List<Problem> problems) {
+    List<String> skews = new ArrayList<>();
+    for (NodeInfo node : snapshot.getMetadata().getNodes()) {
+      Answer.NodeReport report = snapshot.findReport(node.id());
+      if (report != null && report.clock().isSkewed()) {
+        long skewSeconds = Math.round(report.clock().skewMillis() / 1000.0);
+        skews.add("node %d (%+d s)".formatted(node.id(), skewSeconds));
+      }
+    }
+    addProblem(problems, Status.DEGRADED, "clock_skew", "clock differs from cluster time", skews);
+    addProblem(
+        problems,
+        Status.DEGRADED,
+        "clock_disagreement",
+        "deletion and session expiry are paused, because no majority of clocks agrees, on",
+        selectReports(snapshot, report -> report.clock().state() != ClockState.AGREED));
   }
 
   private static List<String> selectNodes(ClusterSnapshot snapshot, NodeView.State state) {

@@ -3,6 +3,7 @@ package io.onelog.server.config;
 import io.onelog.kafka.KafkaConfig;
 import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.clock.ClockConfig;
 import io.onelog.metadata.ratis.RatisConfig;
 import io.onelog.mqtt.MqttConfig;
 import io.onelog.mqtt.ReleaseConfig;
@@ -20,6 +21,7 @@ import io.onelog.transport.TransportConfig;
 public record ModuleConfigs(
     TransportConfig transport,
     MetadataConfig metadata,
+    ClockConfig clock,
     RatisConfig raft,
     StorageConfig storage,
     ReplicationConfig replication,
@@ -35,6 +37,7 @@ public record ModuleConfigs(
     return new ModuleConfigs(
         TransportConfig.DEFAULT,
         MetadataConfig.DEFAULT.withClusterSettings(clusterSettings),
+        ClockConfig.DEFAULT,
         RatisConfig.DEFAULT,
         StorageConfig.DEFAULT,
         ReplicationConfig.DEFAULT,

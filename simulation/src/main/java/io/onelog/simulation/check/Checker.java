@@ -32,6 +32,7 @@ public abstract class Checker {
         new CredentialChecker(coverage),
         new NodeLossChecker(history),
         new RetainedChecker(history),
+        new TimeChecker(history, cluster, coverage),
         new PlacementChecker(cluster));
   }
 

@@ -7,6 +7,7 @@ import io.onelog.simulation.client.kafka.LatestOffsetProbe;
 import io.onelog.simulation.client.kafka.Producer;
 import io.onelog.simulation.client.mqtt.Device;
 import io.onelog.simulation.client.mqtt.DeviceProfile;
+import io.onelog.simulation.client.mqtt.ExpiryProbe;
 import io.onelog.simulation.client.mqtt.LimitClient;
 import io.onelog.simulation.client.mqtt.MeterClients;
 import io.onelog.simulation.cluster.ClusterShape;
@@ -86,6 +87,9 @@ public final class Workload {
           context -> new GroupMember(context, groupId, protocol, drawRequestTimeout()));
     }
     addClient("probe", LatestOffsetProbe::new);
+    if (Draws.drawChance(random, 40)) {
+      addClient("expiry", ExpiryProbe::new);
+    }
     if (Draws.drawChance(random, 40)) {
       MeterClients.addClients(this);
     }

@@ -107,6 +107,13 @@ public record ClusterShape(
         .toList();
   }
 
+  /** Returns the age below which no record may be deleted, or 0 if size deletes records too. */
+  public long getMinRetentionMillis() {
+    return tuning.containsKey(Tuning.RETENTION_BYTES)
+        ? 0
+        : Long.parseLong(tuning.getOrDefault(Tuning.RETENTION_MS, Long.toString(Long.MAX_VALUE)));
+  }
+
   /** Returns whether retention deletes records during a run. */
   public boolean hasRetention() {
     return tuning.containsKey(Tuning.RETENTION_BYTES) || tuning.containsKey(Tuning.RETENTION_MS);

@@ -103,6 +103,10 @@ public final class SimulatedCluster {
     hasAuthenticatingListeners = true;
   }
 
+  public Simulator getSimulator() {
+    return simulator;
+  }
+
   public ClusterShape getShape() {
     return shape;
   }

@@ -116,7 +116,7 @@ final class Tuning {
       tuning.put(RETENTION_BYTES, Draws.drawElement(random, List.of("1", "4KiB", "16KiB")));
     }
     if (Draws.drawChance(random, 20)) {
-      tuning.put(RETENTION_MS, Draws.drawElement(random, List.of("100", "5000")));
+      tuning.put(RETENTION_MS, Draws.drawElement(random, List.of("100", "5000", "15000")));
     }
     return tuning;
   }

@@ -31,7 +31,6 @@ import org.slf4j.LoggerFactory;
 public final class FaultInjector {
   private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
   private static final String SCRATCH_STREAM = "scratch";
-  private static final int MAX_CLOCK_JUMP_SECONDS = 30;
   private static final int MAX_SPARE_BYTES = 80 << 10;
 
   private final Simulator simulator;
@@ -40,6 +39,7 @@ public final class FaultInjector {
   private final Coverage coverage;
   private final RandomGenerator random;
   private final DataLossFaults dataLoss;
+  private final ClockFaults clocks;
   private final Operator operator;
 
   /** Each kind appears as often as its weight. */
@@ -59,6 +59,7 @@ public final class FaultInjector {
     this.coverage = coverage;
     this.random = simulator.getRandom().split();
     this.dataLoss = new DataLossFaults(random, cluster);
+    this.clocks = new ClockFaults(random);
     this.operator = new Operator(simulator, cluster, coverage, this::startAddedNode);
     int enabledPercent = Draws.drawValue(random, 15, 30, 50, 100);
     for (Fault fault : Fault.values()) {
@@ -208,10 +209,9 @@ public final class FaultInjector {
       case OLDER_DISK -> {
         return dataLoss.restoreOlderDisk();
       }
-      case CLOCK_JUMP ->
-          host.adjustClock(
-              Duration.ofSeconds(
-                  random.nextInt(-MAX_CLOCK_JUMP_SECONDS, MAX_CLOCK_JUMP_SECONDS + 1)));
+      case CLOCK_JUMP -> {
+        return clocks.changeClock(host);
+      }
       case STREAM_CHURN -> node.getProcess().execute(() -> createOrDeleteStream(node));
       case NODE_ADDITION,
           NODE_DRAIN,

@@ -1,6 +1,7 @@
 package io.onelog.simulation.history;
 
 import io.onelog.session.CredentialChange;
+import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
@@ -16,6 +17,12 @@ public sealed interface Event {
   /** A replica, a Fetch response or a Produce response has shown a committed record. */
   record RecordSeen(String witness, TopicPartition partition, long offset, Message message)
       implements Event {}
+
+  /** A record of {@code message} has the timestamp {@code timestampMillis}. */
+  record TimestampSeen(Message message, long timestampMillis) implements Event {}
+
+  /** Something whose {@code lifetime} began no earlier than {@code startNanos} is gone. */
+  record Expired(String subject, long startNanos, Duration lifetime) implements Event {}
 
   /** A consumer at {@code position} has been given the record at {@code offset}. */
   record Consumed(String consumer, TopicPartition partition, long position, long offset)

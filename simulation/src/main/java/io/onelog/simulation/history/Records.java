@@ -27,6 +27,7 @@ public final class Records {
       for (Record record : batch) {
         Message message = history.findMessage(witness, record.value());
         history.recordEvent(new Event.RecordSeen(witness, partition, record.offset(), message));
+        history.recordEvent(new Event.TimestampSeen(message, record.timestamp()));
         items.add(new Item(record.offset(), batch.partitionLeaderEpoch(), message));
       }
     }

@@ -1,0 +1,12 @@
+package io.onelog.metadata.clock;
+
+import io.onelog.core.codec.TypeId;
+import io.onelog.transport.Message;
+
+/**
+ * Asks a time source for its clocks.
+ *
+ * @param bootId identifies the process whose monotonic clock gave {@code sentAtMillis}
+ */
+@TypeId(180)
+public record ClockRequest(long bootId, long sentAtMillis) implements Message {}

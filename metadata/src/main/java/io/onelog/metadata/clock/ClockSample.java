@@ -1,0 +1,26 @@
+package io.onelog.metadata.clock;
+
+/** A response, which its sender created between the request and {@code receivedAtMillis}. */
+record ClockSample(ClockResponse response, long receivedAtMillis) {
+  ClockState getState() {
+    return response.state();
+  }
+
+  long getSentAtMillis() {
+    return response.request().sentAtMillis();
+  }
+
+  OffsetRange getHostOffset() {
+    return computeOffset(response.hostMillis());
+  }
+
+  OffsetRange getClusterOffset() {
+    return computeOffset(response.clusterMillis());
+  }
+
+  /** The extra millisecond on each side covers the truncation of both clocks. */
+  private OffsetRange computeOffset(long remoteMillis) {
+    return new OffsetRange(
+        remoteMillis - receivedAtMillis - 1, remoteMillis - getSentAtMillis() + 1);
+  }
+}

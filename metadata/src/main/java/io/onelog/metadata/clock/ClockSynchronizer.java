@@ -1,0 +1,169 @@
+package io.onelog.metadata.clock;
+
+import io.micrometer.core.instrument.Gauge;
+import io.onelog.core.Environment;
+import io.onelog.core.disk.FileSystem;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.core.time.ClusterClock;
+import io.onelog.metadata.MetadataView;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import io.onelog.transport.PeerListener;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Polls the {@link TimeSources} and keeps this process's {@link ClusterClock} on their majority's
+ * time. Every node computes that for itself, so it needs no leader. Confined to the main loop.
+ */
+public final class ClockSynchronizer implements PeerListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClockSynchronizer.class);
+
+  private final EventLoop loop;
+  private final ClusterClock clock;
+  private final ClockConfig config;
+  private final Messenger messenger;
+  private final Set<Integer> configuredVoterIds;
+  private final MetadataView metadata;
+  private final @Nullable AgreedTimeFile file;
+  private final TimeEstimator estimator;
+  private final int nodeId;
+  private final long bootId;
+  private final long savedMillis;
+  private final Map<Integer, ClockSample> samples = new TreeMap<>();
+  private TimeSources sources = new TimeSources(List.of(), false);
+  private volatile ClockReport report = new ClockReport(ClockState.UNSYNCHRONIZED, 0, false);
+
+  /**
+   * Marks the loop's clock as unsynchronized and reads the saved time, which blocks.
+   *
+   * @param fileSystem null on a gateway-only node
+   */
+  public ClockSynchronizer(
+      Environment environment,
+      ClockConfig config,
+      Messenger messenger,
+      Set<Integer> configuredVoterIds,
+      MetadataView metadata,
+      @Nullable FileSystem fileSystem) {
+    this.loop = environment.loop();
+    this.clock = loop.getClock();
+    this.config = config;
+    this.messenger = messenger;
+    this.configuredVoterIds = configuredVoterIds;
+    this.metadata = metadata;
+    file = fileSystem == null ? null : new AgreedTimeFile(fileSystem);
+    savedMillis = file == null ? 0 : file.readTime();
+    estimator = new TimeEstimator(clock, config);
+    nodeId = messenger.getLocalEndpoint().nodeId();
+    bootId = loop.getRandom().nextLong();
+    Gauge.builder("onelog.clock.skew.seconds", () -> report.skewMillis() / 1000.0)
+        .register(environment.metrics());
+    Gauge.builder("onelog.clock.agreed", () -> report.state() == ClockState.AGREED ? 1 : 0)
+        .register(environment.metrics());
+    updateClock();
+  }
+
+  /** Starts polling and answering polls. */
+  public void start() {
+    messenger.register(
+        ClockRequest.class, (peer, request) -> messenger.send(peer, createResponse(request)));
+    messenger.register(ClockResponse.class, this::onResponse);
+    messenger.addListener(this);
+    metadata.addListener(
+        _ -> {
+          if (!sources.equals(selectSources())) {
+            pollSources();
+          }
+        });
+    loop.execute(this::pollSources);
+    loop.schedulePeriodic(config.pollInterval(), this::pollSources);
+  }
+
+  public ClockReport getReport() {
+    return report;
+  }
+
+  /** A booting node thereby has a source's time before it has any metadata from that source. */
+  @Override
+  public void onConnected(Endpoint peer) {
+    if (peer.isMain() && sources.nodeIds().contains(peer.nodeId())) {
+      sendRequest(peer.nodeId());
+    }
+  }
+
+  private TimeSources selectSources() {
+    return TimeSources.selectSources(configuredVoterIds, metadata.getMetadata());
+  }
+
+  private void pollSources() {
+    sources = selectSources();
+    sources.nodeIds().forEach(this::sendRequest);
+    updateClock();
+  }
+
+  private void sendRequest(int sourceId) {
+    if (sourceId != nodeId) {
+      messenger.send(Endpoint.ofNode(sourceId), createRequest());
+    }
+  }
+
+  private ClockRequest createRequest() {
+    return new ClockRequest(bootId, clock.getMonotonicMillis());
+  }
+
+  private ClockResponse createResponse(ClockRequest request) {
+    return new ClockResponse(
+        request, clock.getHostMillis(), clock.getTimeMillis(), estimator.getState(), savedMillis);
+  }
+
+  private void onResponse(Endpoint peer, ClockResponse response) {
+    long nowMillis = clock.getMonotonicMillis();
+    if (response.request().bootId() == bootId && response.request().sentAtMillis() <= nowMillis) {
+      samples.put(peer.nodeId(), new ClockSample(response, nowMillis));
+      updateClock();
+    }
+  }
+
+  private void updateClock() {
+    ClockSample own = new ClockSample(createResponse(createRequest()), clock.getMonotonicMillis());
+    long oldestMillis = own.receivedAtMillis() - config.getSampleTimeoutMillis();
+    samples.keySet().retainAll(sources.nodeIds());
+    samples.values().removeIf(sample -> sample.getSentAtMillis() < oldestMillis);
+    List<OffsetRange> votes = new ArrayList<>();
+    samples.values().forEach(sample -> votes.add(sample.getHostOffset()));
+    if (sources.nodeIds().contains(nodeId)) {
+      votes.add(own.getHostOffset());
+    }
+    estimator.updateClock(
+        own, samples.values(), sources.findMajorityOffset(votes, config.maxSkew().toMillis()));
+    if (file != null && estimator.getState() == ClockState.AGREED) {
+      file.saveTime(clock.getAgreedMillis());
+    }
+    updateReport();
+  }
+
+  private void updateReport() {
+    ClockReport previous = report;
+    ClockState state = estimator.getState();
+    long skewMillis = clock.getHostMillis() - clock.getTimeMillis();
+    boolean isSkewed = Math.abs(skewMillis) > config.maxSkew().toMillis();
+    report = new ClockReport(state, skewMillis, isSkewed);
+    if (isSkewed && !previous.isSkewed()) {
+      LOGGER.warn("This host's clock differs from cluster time: skewMillis={}", skewMillis);
+    }
+    if (previous.state() == ClockState.AGREED && state != ClockState.AGREED) {
+      LOGGER.warn(
+          "No majority of the nodes {} confirms cluster time; deletion and session expiry pause",
+          sources.nodeIds());
+    } else if (previous.state() != ClockState.AGREED && state == ClockState.AGREED) {
+      LOGGER.info("A majority of the nodes {} agrees on the time", sources.nodeIds());
+    }
+  }
+}

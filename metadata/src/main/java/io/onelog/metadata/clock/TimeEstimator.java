@@ -1,0 +1,180 @@
+package io.onelog.metadata.clock;
+
+import io.onelog.core.time.Calibration;
+import io.onelog.core.time.ClusterClock;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calibrates a {@link ClusterClock} from samples of other clocks. The offset from the monotonic
+ * clock moves only as far as a sample proves it wrong, so a delayed response changes nothing.
+ */
+final class TimeEstimator {
+  /** A wall clock at most this far past the saved time is taken to show a short outage. */
+  private static final long SHORT_OUTAGE_MILLIS = Duration.ofMinutes(15).toMillis();
+
+  private static final long NO_STEP = Long.MAX_VALUE;
+
+  private final ClusterClock clock;
+  private final ClockConfig config;
+  private final long maxSkewMillis;
+  private final long startMillis;
+  private ClockState state = ClockState.UNSYNCHRONIZED;
+  private long offsetMillis;
+  private long agreedUntilMillis;
+  private long agreedUptimeMillis;
+  private long lastUpdateMillis;
+  private long stepDueMillis = NO_STEP;
+
+  TimeEstimator(ClusterClock clock, ClockConfig config) {
+    this.clock = clock;
+    this.config = config;
+    maxSkewMillis = config.maxSkew().toMillis();
+    startMillis = clock.getMonotonicMillis();
+  }
+
+  ClockState getState() {
+    return state;
+  }
+
+  /**
+   * Recalibrates the clock.
+   *
+   * @param peers the unexpired samples of the other time sources
+   * @param majority the offset on which a majority of wall clocks agrees, or null
+   */
+  void updateClock(ClockSample own, Collection<ClockSample> peers, @Nullable OffsetRange majority) {
+    ClockState previousState = state;
+    long previousOffsetMillis = offsetMillis;
+    if (state == ClockState.UNSYNCHRONIZED) {
+      offsetMillis = own.response().hostMillis() - own.receivedAtMillis();
+      followPeer(peers, ClockState.HOLDOVER);
+    } else {
+      state = ClockState.HOLDOVER;
+    }
+    if (majority == null) {
+      stepDueMillis = NO_STEP;
+      followPeer(peers, ClockState.AGREED);
+    } else {
+      followMajority(majority, peers, own.receivedAtMillis());
+    }
+    LongSummaryStatistics bounds =
+        switch (state) {
+          case AGREED -> new LongSummaryStatistics();
+          case HOLDOVER ->
+              summarizeOffsets(
+                  peers.stream()
+                      .filter(peer -> peer.getState() != ClockState.UNSYNCHRONIZED)
+                      .map(ClockSample::getClusterOffset));
+          case UNSYNCHRONIZED ->
+              followPlausibleClock(Stream.concat(Stream.of(own), peers.stream()).toList());
+        };
+    bounds.accept(offsetMillis);
+    boolean isStep = Math.abs(offsetMillis - previousOffsetMillis) > maxSkewMillis;
+    publishCalibration(
+        bounds,
+        state != ClockState.UNSYNCHRONIZED || !peers.isEmpty(),
+        isStep,
+        !isStep && previousState == ClockState.AGREED && state == ClockState.AGREED);
+  }
+
+  /**
+   * Takes the cluster time of the most confident peer, if its state is at least {@code minState}.
+   */
+  private void followPeer(Collection<ClockSample> peers, ClockState minState) {
+    peers.stream()
+        .filter(peer -> peer.getState().compareTo(minState) >= 0)
+        .max(Comparator.comparing(ClockSample::getState))
+        .ifPresent(
+            peer -> {
+              offsetMillis = chooseOffset(peer.getClusterOffset());
+              state = ClockState.HOLDOVER;
+            });
+  }
+
+  /** A step waits for the step delay, unless a peer has already agreed on the new time. */
+  private void followMajority(OffsetRange majority, Collection<ClockSample> peers, long nowMillis) {
+    long targetMillis = chooseOffset(majority);
+    boolean isConfirmed =
+        peers.stream()
+            .anyMatch(
+                peer ->
+                    peer.getState() == ClockState.AGREED
+                        && peer.getClusterOffset().computeDistance(targetMillis) <= maxSkewMillis);
+    if (state == ClockState.UNSYNCHRONIZED
+        || majority.computeDistance(offsetMillis) <= maxSkewMillis
+        || isConfirmed
+        || nowMillis >= stepDueMillis) {
+      offsetMillis = targetMillis;
+      state = ClockState.AGREED;
+      stepDueMillis = NO_STEP;
+    } else if (stepDueMillis == NO_STEP) {
+      stepDueMillis = nowMillis + config.getStepDelayMillis();
+    }
+  }
+
+  /**
+   * Chooses among wall clocks that form no majority, and returns the offsets of those that may be
+   * right. A clock before the saved time is wrong. Among the others, one that shows a short outage
+   * is preferred, and otherwise the latest, because a late timestamp expires nothing early.
+   */
+  private LongSummaryStatistics followPlausibleClock(List<ClockSample> samples) {
+    long savedMillis =
+        samples.stream().mapToLong(sample -> sample.response().savedMillis()).max().orElseThrow();
+    List<ClockSample> plausible =
+        samples.stream()
+            .filter(sample -> sample.response().hostMillis() >= savedMillis - maxSkewMillis)
+            .toList();
+    LongSummaryStatistics offsets =
+        summarizeOffsets(
+            (plausible.isEmpty() ? samples : plausible).stream().map(ClockSample::getHostOffset));
+    long outageMillis = clock.getMonotonicMillis() + offsets.getMin() - savedMillis;
+    offsetMillis =
+        !plausible.isEmpty() && outageMillis <= SHORT_OUTAGE_MILLIS + getUptimeMillis()
+            ? offsets.getMin()
+            : offsets.getMax();
+    return offsets;
+  }
+
+  /** A step goes to the lower bound, which is never ahead, however long the request waited. */
+  private long chooseOffset(OffsetRange range) {
+    return range.computeDistance(offsetMillis) > maxSkewMillis
+        ? range.min()
+        : range.clampOffset(offsetMillis);
+  }
+
+  private long getUptimeMillis() {
+    return clock.getMonotonicMillis() - startMillis;
+  }
+
+  private LongSummaryStatistics summarizeOffsets(Stream<OffsetRange> offsets) {
+    return offsets.mapToLong(offset -> offset.clampOffset(offsetMillis)).summaryStatistics();
+  }
+
+  private void publishCalibration(
+      LongSummaryStatistics bounds, boolean hasBounds, boolean isStep, boolean advancesUptime) {
+    long floorMillis = isStep ? 0 : clock.getTimeMillis();
+    long timeMillis = Math.max(floorMillis, clock.getMonotonicMillis() + offsetMillis);
+    // The agreement expires by itself, in case this loop is paused before the next update.
+    agreedUntilMillis =
+        state == ClockState.AGREED
+            ? timeMillis + 2 * config.pollInterval().toMillis()
+            : Math.min(agreedUntilMillis, timeMillis);
+    agreedUptimeMillis += advancesUptime ? timeMillis - lastUpdateMillis : 0;
+    lastUpdateMillis = timeMillis;
+    clock.setCalibration(
+        new Calibration(
+            offsetMillis,
+            floorMillis,
+            offsetMillis - bounds.getMin(),
+            bounds.getMax() - offsetMillis,
+            agreedUntilMillis,
+            agreedUptimeMillis,
+            hasBounds));
+  }
+}

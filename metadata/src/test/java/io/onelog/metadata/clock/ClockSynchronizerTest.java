@@ -1,0 +1,228 @@
+package io.onelog.metadata.clock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.onelog.core.time.ClusterClock;
+import io.onelog.metadata.MutableMetadataView;
+import io.onelog.testkit.SimulatedHost;
+import io.onelog.testkit.SimulatedProcess;
+import io.onelog.testkit.Simulator;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.NetworkMessenger;
+import io.onelog.transport.TransportConfig;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes 0 to 2 are the time sources, and node 3 is a gateway. */
+class ClockSynchronizerTest {
+  private static final List<Integer> NODE_IDS = List.of(0, 1, 2, 3);
+  private static final int GATEWAY_ID = 3;
+  private static final int PORT = 7070;
+  private static final long MAX_ERROR_MILLIS = 20;
+
+  private record TestNode(SimulatedProcess process, ClockSynchronizer synchronizer) {}
+
+  private final Simulator simulator = new Simulator(1);
+  private final TestNode[] nodes = new TestNode[NODE_IDS.size()];
+  private Set<Integer> voterIds = Set.of(0, 1, 2);
+
+  @BeforeEach
+  void startCluster() {
+    NODE_IDS.forEach(this::startNode);
+    simulator.runFor(Duration.ofSeconds(2));
+    assertStates(ClockState.AGREED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, PT6H", "1, -PT6H", "2, P4000D", "3, P40D", "3, -P4000D", "0, PT3S", "0, PT1.5S"})
+  void shouldIgnoreAndReportStepOfOneClock(int nodeId, Duration step) {
+    getHost(nodeId).adjustClock(step);
+    assertTrueTimeFor(30, MAX_ERROR_MILLIS);
+
+    assertStates(ClockState.AGREED);
+    ClockReport report = nodes[nodeId].synchronizer().getReport();
+    assertThat(report.skewMillis()).isCloseTo(step.toMillis(), within(MAX_ERROR_MILLIS));
+    assertThat(report.isSkewed()).isEqualTo(step.abs().toSeconds() > 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, P40D", "0, -P40D", "3, P40D", "3, -P40D"})
+  void shouldTakeClusterTimeWhenBootingWithWrongClock(int nodeId, Duration step) {
+    stopNode(nodeId);
+    getHost(nodeId).adjustClock(step);
+    startNode(nodeId);
+    assertThat(getClock(nodeId).hasBounds()).isFalse();
+    assertThat(getClock(nodeId).getAgreedMillis()).isZero();
+
+    assertTrueTimeFor(10, MAX_ERROR_MILLIS);
+    assertStates(ClockState.AGREED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"P40D", "-P40D"})
+  void shouldPauseOnlyDeletionWhileOneNodeIsDownAndAnotherWrong(Duration step) {
+    stopNode(2);
+    getHost(0).adjustClock(step);
+    assertTrueTimeFor(5, MAX_ERROR_MILLIS);
+    long agreedMillis = getClock(1).getAgreedMillis();
+    long uptimeMillis = getClock(1).getAgreedUptimeMillis();
+    stopNode(0);
+    startNode(0);
+    assertTrueTimeFor(60, MAX_ERROR_MILLIS);
+
+    assertStates(ClockState.HOLDOVER);
+    assertThat(getClock(1).getAgreedMillis()).isEqualTo(agreedMillis);
+    startNode(2);
+    assertTrueTimeFor(3, MAX_ERROR_MILLIS);
+    assertStates(ClockState.AGREED);
+    assertThat(getClock(1).getAgreedMillis()).isEqualTo(getClock(1).getTimeMillis());
+    assertThat(getClock(1).getAgreedUptimeMillis() - uptimeMillis).isBetween(1L, 3000L);
+  }
+
+  @Test
+  void shouldNotCombineClocksThatAreWrongOneAfterAnother() {
+    getHost(0).adjustClock(Duration.ofHours(6));
+    assertTrueTimeFor(10, MAX_ERROR_MILLIS);
+    nodes[0].process().pause();
+    getHost(0).correctClock();
+    getHost(1).adjustClock(Duration.ofHours(6));
+
+    assertTrueTimeFor(20, MAX_ERROR_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 0.99, 1.01, 2, 10})
+  void shouldBoundErrorOfWrongClockRate(double rate) {
+    long uptimeMillis = getClock(0).getAgreedUptimeMillis();
+    getHost(0).setClockRate(rate);
+    assertTrueTimeFor(300, 5000);
+
+    assertThat(nodes[0].synchronizer().getReport().isSkewed()).isTrue();
+    assertThat(getClock(0).getAgreedUptimeMillis() - uptimeMillis).isLessThan(305_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"P40D", "-P40D"})
+  void shouldFollowClocksThatAreCorrectedTogether(Duration step) {
+    NODE_IDS.forEach(this::stopNode);
+    NODE_IDS.forEach(id -> getHost(id).adjustClock(step));
+    startCluster();
+    NODE_IDS.forEach(id -> getHost(id).correctClock());
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertTrueTimeFor(1, MAX_ERROR_MILLIS);
+    assertStates(ClockState.AGREED);
+    assertThat(getClock(0).getAgreedUptimeMillis()).isBetween(2_000L, 13_000L);
+  }
+
+  @Test
+  void shouldNotReverseTimeForSmallCorrection() {
+    long previousMillis = getClock(0).getTimeMillis();
+    NODE_IDS.forEach(id -> getHost(id).adjustClock(Duration.ofSeconds(-1)));
+    for (int count = 0; count < 300; count++) {
+      simulator.runFor(Duration.ofMillis(10));
+      assertThat(getClock(0).getTimeMillis()).isGreaterThanOrEqualTo(previousMillis);
+      previousMillis = getClock(0).getTimeMillis();
+    }
+
+    assertThat(previousMillis).isCloseTo(getClock(0).getHostMillis(), within(MAX_ERROR_MILLIS));
+  }
+
+  @Test
+  void shouldAgreeAfterDaysOfDowntimeWithOneWrongClock() {
+    NODE_IDS.forEach(this::stopNode);
+    simulator.runFor(Duration.ofDays(5));
+    getHost(0).adjustClock(Duration.ofDays(-5));
+    startCluster();
+
+    assertTrueTimeFor(10, MAX_ERROR_MILLIS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PT1M, P40D", "PT1M, -PT6H", "P5D, -PT6H", "P5D, -P4000D"})
+  void shouldChooseBetweenTwoClocksBySavedTime(Duration downtime, Duration step) {
+    NODE_IDS.forEach(this::stopNode);
+    simulator.runFor(downtime);
+    getHost(0).adjustClock(step);
+    List.of(0, 1, GATEWAY_ID).forEach(this::startNode);
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertTrueTimeFor(1200, MAX_ERROR_MILLIS);
+    assertStates(ClockState.UNSYNCHRONIZED);
+    assertThat(getClock(0).getAgreedMillis()).isZero();
+  }
+
+  @Test
+  void shouldNotLetSingleVoterDecideBeforeStorageNodesAreKnown() {
+    NODE_IDS.forEach(this::stopNode);
+    voterIds = Set.of(0);
+    NODE_IDS.forEach(this::startNode);
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertStates(ClockState.UNSYNCHRONIZED);
+  }
+
+  private void startNode(int nodeId) {
+    SimulatedProcess process = getHost(nodeId).startProcess();
+    NetworkMessenger messenger =
+        new NetworkMessenger(
+            process.getEnvironment(),
+            process.getNetwork(),
+            Endpoint.ofNode(nodeId),
+            TransportConfig.DEFAULT);
+    messenger.listen(getHost(nodeId).getAddress(PORT), getHost(nodeId).getAddress(PORT));
+    NODE_IDS.forEach(id -> messenger.setAddress(id, getHost(id).getAddress(PORT)));
+    ClockSynchronizer synchronizer =
+        new ClockSynchronizer(
+            process.getEnvironment(),
+            ClockConfig.DEFAULT,
+            messenger,
+            voterIds,
+            new MutableMetadataView(),
+            nodeId == GATEWAY_ID ? null : process.getFileSystem());
+    synchronizer.start();
+    nodes[nodeId] = new TestNode(process, synchronizer);
+  }
+
+  private void stopNode(int nodeId) {
+    nodes[nodeId].process().crash();
+  }
+
+  private SimulatedHost getHost(int nodeId) {
+    return simulator.getHost("node" + nodeId);
+  }
+
+  private ClusterClock getClock(int nodeId) {
+    return nodes[nodeId].process().getClock();
+  }
+
+  private List<TestNode> listRunningNodes() {
+    return Arrays.stream(nodes).filter(node -> node.process().isAlive()).toList();
+  }
+
+  private void assertStates(ClockState expected) {
+    assertThat(listRunningNodes())
+        .extracting(node -> node.synchronizer().getReport().state())
+        .containsOnly(expected);
+  }
+
+  private void assertTrueTimeFor(int seconds, long maxErrorMillis) {
+    for (int count = 0; count < 10 * seconds; count++) {
+      simulator.runFor(Duration.ofMillis(100));
+      long trueMillis = getHost(0).getTrueTimeMillis();
+      for (TestNode node : listRunningNodes()) {
+        ClusterClock clock = node.process().getClock();
+        assertThat(clock.getTimeMillis()).isCloseTo(trueMillis, within(maxErrorMillis));
+        assertThat(clock.getAgreedMillis()).isLessThanOrEqualTo(trueMillis + maxErrorMillis);
+      }
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package io.onelog.simulation.fault;
+
+import io.onelog.simulation.cluster.Draws;
+import io.onelog.testkit.SimulatedHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes clocks wrong. Most seeds have one wrong clock at a time, by any amount or rate, which must
+ * change nothing. The others step any number of clocks by a little, which must not break
+ * replication. No repair corrects a clock, so it stays wrong through restarts and recovery.
+ */
+final class ClockFaults {
+  private static final int MAX_SMALL_STEP_SECONDS = 30;
+  private static final Duration MAX_STEP = Duration.ofDays(4_000);
+
+  private final RandomGenerator random;
+  private final boolean stepsManyClocks;
+  private @Nullable SimulatedHost wrongHost;
+
+  ClockFaults(RandomGenerator random) {
+    this.random = random;
+    stepsManyClocks = Draws.drawChance(random, 25);
+  }
+
+  /** Changes the clock of {@code host}, and returns a description. */
+  String changeClock(SimulatedHost host) {
+    if (stepsManyClocks) {
+      return stepClock(host, Duration.ofSeconds(random.nextInt(MAX_SMALL_STEP_SECONDS + 1)));
+    }
+    if (wrongHost != null) {
+      wrongHost.correctClock();
+    }
+    wrongHost = host;
+    if (Draws.drawChance(random, 10)) {
+      double rate = Draws.drawElement(random, List.of(0.1, 0.9, 1.1, 10.0));
+      host.setClockRate(rate);
+      return host.getName() + " rate=" + rate;
+    }
+    double exponent = random.nextDouble(Math.log((double) MAX_STEP.toSeconds()));
+    return stepClock(host, Duration.ofSeconds((long) Math.exp(exponent)));
+  }
+
+  private String stepClock(SimulatedHost host, Duration size) {
+    Duration step = random.nextBoolean() ? size : size.negated();
+    host.adjustClock(step);
+    return host.getName() + " step=" + step;
+  }
+}
