@@ -1,6 +1,5 @@
 package io.onelog.metadata;
 
-import io.onelog.core.ShardId;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -25,19 +24,5 @@ public final class GroupDirectory {
   /** Returns all groups by ascending id. */
   public Collection<GroupInfo> getGroups() {
     return Collections.unmodifiableCollection(groupsById.values());
-  }
-
-  /** Returns the group with the lowest committed offset in {@code shardId}, or null if none. */
-  public @Nullable GroupInfo findSlowestGroup(ShardId shardId) {
-    GroupInfo slowest = null;
-    long lowestOffset = Long.MAX_VALUE;
-    for (GroupInfo group : groupsById.values()) {
-      CommittedOffset committed = group.offsets().get(shardId);
-      if (committed != null && committed.offset() >= 0 && committed.offset() < lowestOffset) {
-        slowest = group;
-        lowestOffset = committed.offset();
-      }
-    }
-    return slowest;
   }
 }

@@ -4,6 +4,7 @@ import static io.onelog.replication.TestCluster.SHARD;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.StreamConfig;
@@ -15,6 +16,7 @@ import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -70,7 +72,8 @@ class RetentionTest {
 
     assertThat(cluster.getReplica(leaderId).getLogStartOffset()).isEqualTo(123);
     assertThat(cluster.getNode(leaderId).replication().getRetentionHolds())
-        .containsExactly(new RetentionHold(SHARD, "group billing", 123, 1000));
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("heldBytes")
+        .containsExactly(new RetentionHold(SHARD, "group billing", 123, 1000, 0));
     commitGroupOffset(1000);
     cluster.runFor(SEVERAL_CHECKS);
     assertThat(cluster.getReplica(leaderId).getLogStartOffset()).isEqualTo(1000);
@@ -89,7 +92,8 @@ class RetentionTest {
 
     assertThat(cluster.getReplica(leaderId).getLogStartOffset()).isEqualTo(77);
     assertThat(cluster.getNode(leaderId).replication().getRetentionHolds())
-        .containsExactly(new RetentionHold(SHARD, RetentionHold.SESSIONS, 77, 1000));
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("heldBytes")
+        .containsExactly(new RetentionHold(SHARD, RetentionHold.SESSIONS, 77, 1000, 0));
   }
 
   @Test
@@ -102,6 +106,72 @@ class RetentionTest {
     assertThat(cluster.getReplica(leaderId).getLogStartOffset()).isEqualTo(1000);
     assertThat(cluster.getEventCount(leaderId, ReplicationEvent.UNREAD_RECORDS_DELETED))
         .isEqualTo(877);
+  }
+
+  @Test
+  void shouldNameEveryHolderWithItsBytes() {
+    cluster.writeBatches(100);
+    commitGroupOffset(123);
+    cluster.setRetentionGuard(
+        new RetentionGuard() {
+          @Override
+          public void limitLogStart(ShardId shardId, long offset, LongConsumer callback) {
+            callback.accept(Math.min(offset, 500));
+          }
+
+          @Override
+          public List<RetentionGuard.Reader> listReaders(ShardId shardId) {
+            return List.of(new RetentionGuard.Reader("charger", 500));
+          }
+        });
+    configureRetention(SHORT_RETENTION_MS, StreamConfig.UNLIMITED, false);
+
+    assertThat(cluster.getNode(leaderId).replication().getRetentionHolds())
+        .allMatch(hold -> hold.heldBytes() > 0)
+        .map(RetentionHold::holder)
+        .containsExactly("group billing", "client charger");
+
+    configureStream(config -> config.withMaxUnreadMs(SHORT_RETENTION_MS));
+    assertThat(cluster.getNode(leaderId).replication().listUnreadDeletions())
+        .containsExactly(
+            new UnreadRecords("group billing", SHARD.streamId(), 877),
+            new UnreadRecords("client charger", SHARD.streamId(), 500));
+  }
+
+  @Test
+  void shouldCountUnreadRecordsOfReleasedGroup() {
+    cluster.writeBatches(100);
+    commitGroupOffset(123);
+    executeCommand(new Command.ReleaseGroup("billing", null));
+    configureRetention(SHORT_RETENTION_MS, StreamConfig.UNLIMITED, false);
+
+    assertThat(cluster.getReplica(leaderId).getLogStartOffset()).isEqualTo(1000);
+    assertThat(cluster.getEventCount(leaderId, ReplicationEvent.UNREAD_RECORDS_DELETED))
+        .isEqualTo(877);
+  }
+
+  @Test
+  void shouldCountUnreadRecordsOfOverlappingExplicitDeletionsOnce() {
+    cluster.writeBatches(100);
+    commitGroupOffset(123);
+    cluster.getReplica(leaderId).advanceLogStart(200, _ -> {});
+    cluster.getReplica(leaderId).advanceLogStart(300, _ -> {});
+    cluster.runFor(SEVERAL_CHECKS);
+
+    assertThat(cluster.getEventCount(leaderId, ReplicationEvent.UNREAD_RECORDS_DELETED))
+        .isEqualTo(177);
+  }
+
+  @Test
+  void shouldHoldOnlyUpToUnreadSizeLimitEvenWithoutGuardAnswer() {
+    cluster.writeBatches(300);
+    commitGroupOffset(0);
+    cluster.setRetentionGuard((shardId, offset, callback) -> {});
+    configureStream(
+        config -> config.withRetentionMs(SHORT_RETENTION_MS).withMaxUnreadBytes(100_000));
+
+    assertThat(cluster.getNode(leaderId).store().openLog(SHARD).getSizeBytes())
+        .isBetween(100_000L, 140_000L);
   }
 
   @Test

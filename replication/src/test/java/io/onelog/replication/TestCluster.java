@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** A started cluster of {@link HashingStateMachine}s, with the steps that the scenarios share. */
@@ -250,6 +251,16 @@ final class TestCluster {
         .start(
             (replica, stream) ->
                 new HashingStateMachine(replica, getHistory(replica.getShardId()), node.process()),
-            (shardId, offset, callback) -> retentionGuard.limitLogStart(shardId, offset, callback));
+            new RetentionGuard() {
+              @Override
+              public void limitLogStart(ShardId shardId, long offset, LongConsumer callback) {
+                retentionGuard.limitLogStart(shardId, offset, callback);
+              }
+
+              @Override
+              public List<RetentionGuard.Reader> listReaders(ShardId shardId) {
+                return retentionGuard.listReaders(shardId);
+              }
+            });
   }
 }

@@ -20,6 +20,8 @@ enum TopicSetting {
   RETENTION_MS("retention.ms", Type.LONG),
   RETENTION_BYTES("retention.bytes", Type.LONG),
   DELETE_UNREAD("retention.delete.unread", Type.BOOLEAN),
+  MAX_UNREAD_MS("retention.unread.max.ms", Type.LONG),
+  MAX_UNREAD_BYTES("retention.unread.max.bytes", Type.LONG),
   PINNED("replicas.pinned", Type.BOOLEAN),
   MQTT_TEMPLATE(TopicHandler.TEMPLATE_KEY, Type.STRING),
   MQTT_MESSAGE_EXPIRY("mqtt.message.expiry.seconds", Type.LONG),
@@ -111,6 +113,8 @@ enum TopicSetting {
       case RETENTION_MS -> Long.toString(config.retentionMs());
       case RETENTION_BYTES -> Long.toString(config.retentionBytes());
       case DELETE_UNREAD -> Boolean.toString(config.deleteUnread());
+      case MAX_UNREAD_MS -> Long.toString(config.maxUnreadMs());
+      case MAX_UNREAD_BYTES -> Long.toString(config.maxUnreadBytes());
       case PINNED -> Boolean.toString(config.isPinned());
       case MQTT_TEMPLATE -> config.template().toString();
       case MQTT_MESSAGE_EXPIRY -> Long.toString(config.messageExpirySeconds());
@@ -145,6 +149,8 @@ enum TopicSetting {
       case RETENTION_MS -> config.withRetentionMs(parseLimit(text));
       case RETENTION_BYTES -> config.withRetentionBytes(parseLimit(text));
       case DELETE_UNREAD -> config.withDeleteUnread(SettingValues.parseBoolean(key, text));
+      case MAX_UNREAD_MS -> config.withMaxUnreadMs(parseLimit(text));
+      case MAX_UNREAD_BYTES -> config.withMaxUnreadBytes(parseLimit(text));
       case PINNED -> config.withPinned(SettingValues.parseBoolean(key, text));
       case MQTT_TEMPLATE -> config.withTemplate(TopicTemplate.parse(text));
       case MQTT_MESSAGE_EXPIRY -> config.withMessageExpirySeconds(parseMessageExpiry(text));

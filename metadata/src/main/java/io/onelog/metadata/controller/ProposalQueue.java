@@ -30,7 +30,7 @@ final class ProposalQueue {
   private final ConsensusLog log;
   private final long retryIntervalNanos;
   private final long groupProtectionAgeMs;
-  private final long runningTimeOriginNanos;
+  private final long runningTimeOriginMs;
   private final RecordBuffer urgentRecords;
   private final RecordBuffer groupRecords;
   private final Map<ControllerRecord, Long> proposalTimesNanos = new HashMap<>();
@@ -42,8 +42,7 @@ final class ProposalQueue {
     this.log = log;
     this.groupProtectionAgeMs = config.groupProtectionAge().toMillis();
     this.retryIntervalNanos = config.retryInterval().toNanos();
-    this.runningTimeOriginNanos =
-        loop.getMonotonicNanos() - Duration.ofMillis(runningTimeMs).toNanos();
+    this.runningTimeOriginMs = loop.getClock().getAgreedUptimeMillis() - runningTimeMs;
     this.urgentRecords = new RecordBuffer(Duration.ZERO);
     this.groupRecords = new RecordBuffer(config.groupCommitInterval());
   }
@@ -97,8 +96,7 @@ final class ProposalQueue {
 
     private void flush() {
       if (!isClosed && !records.isEmpty()) {
-        long runningTimeMs =
-            Duration.ofNanos(loop.getMonotonicNanos() - runningTimeOriginNanos).toMillis();
+        long runningTimeMs = loop.getClock().getAgreedUptimeMillis() - runningTimeOriginMs;
         log.append(
             ControllerEntry.CODEC.encode(
                 new ControllerEntry(runningTimeMs, records, groupProtectionAgeMs)));

@@ -57,12 +57,12 @@ class GroupRulesTest extends StateMachineTestBase {
   void shouldReleaseRetentionWhenOffsetsAreDeleted() {
     commitOffset("fast", -1, 9);
     commitOffset("slow", -1, 3);
-    assertThat(stateMachine.getGroups().findSlowestGroup(SHARD)).isEqualTo(getGroup("slow"));
+    assertThat(listHolders()).containsExactly("fast", "slow");
     executeCommand(0, new Command.DeleteOffsets("slow", List.of(SHARD)));
-    assertThat(stateMachine.getGroups().findSlowestGroup(SHARD)).isEqualTo(getGroup("fast"));
+    assertThat(listHolders()).containsExactly("fast");
     executeCommand(0, new Command.DeleteStream(SHARD.streamId()));
     commitOffset("slow", -1, 3);
-    assertThat(stateMachine.getGroups().findSlowestGroup(SHARD)).isNull();
+    assertThat(listHolders()).isEmpty();
   }
 
   @Test
@@ -87,5 +87,12 @@ class GroupRulesTest extends StateMachineTestBase {
 
   private GroupInfo getGroup(String groupId) {
     return requireNonNull(stateMachine.getGroups().getGroup(groupId));
+  }
+
+  private List<String> listHolders() {
+    return stateMachine.getGroups().getGroups().stream()
+        .filter(group -> group.hasOffsetIn(SHARD.streamId()))
+        .map(GroupInfo::groupId)
+        .toList();
   }
 }

@@ -10,6 +10,7 @@ import io.onelog.metadata.MetadataClient;
 import io.onelog.replication.ReplicationConfig;
 import io.onelog.replication.ReplicationConfig.Limits;
 import io.onelog.replication.ReplicationConfig.Timeouts;
+import io.onelog.replication.UnreadRecordTotals;
 import io.onelog.storage.LogStore;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Lane;
@@ -31,6 +32,7 @@ public final class ReplicationContext {
   private final Messenger messenger;
   private final MetadataClient metadataClient;
   private final Map<ReplicationEvent, Counter> counters = new EnumMap<>(ReplicationEvent.class);
+  private final UnreadRecordTotals unreadDeletions;
   private long tickNanos;
 
   public ReplicationContext(
@@ -43,6 +45,7 @@ public final class ReplicationContext {
     this.slices =
         new SliceScheduler(loop, Math.ceilDiv(config.limits().chunkBytes(), SLICES_PER_CHUNK));
     this.config = config;
+    this.unreadDeletions = new UnreadRecordTotals(loop);
     this.store = store;
     this.messenger = messenger;
     this.metadataClient = metadataClient;
@@ -115,6 +118,10 @@ public final class ReplicationContext {
   /** Returns whether a peer that was asked at tick time {@code start} should have answered. */
   public boolean isResponseOverdue(long start) {
     return hasElapsed(start, getTimeouts().responseTimeout());
+  }
+
+  public UnreadRecordTotals getUnreadDeletions() {
+    return unreadDeletions;
   }
 
   public void countEvent(ReplicationEvent event) {

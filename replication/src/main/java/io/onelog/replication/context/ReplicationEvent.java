@@ -30,7 +30,7 @@ public enum ReplicationEvent {
   SCRUB_DAMAGED_READS,
   /** Passes that have verified or repaired every entry of which a live replica has a copy. */
   SCRUB_PASSES,
-  /** Records that retention deleted before a consumer group had read them. */
+  /** Records that were deleted before a consumer group had read them. */
   UNREAD_RECORDS_DELETED;
 
   /** Returns the name of the event's counter. */

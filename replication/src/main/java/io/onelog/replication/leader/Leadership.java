@@ -29,6 +29,7 @@ public final class Leadership {
   private final ReplicationContext context;
   private final GroupCommit groupCommit;
   private final ReplicaLog log;
+  private final UnreadDeletionCounter unreadDeletions;
   private final ShardLog storedLog;
   private final ShardStateMachine stateMachine;
   private final int epoch;
@@ -62,6 +63,7 @@ public final class Leadership {
     this.context = context;
     this.groupCommit = groupCommit;
     this.log = log;
+    this.unreadDeletions = new UnreadDeletionCounter(context, log.getShardId());
     this.storedLog = log.getStoredLog();
     this.stateMachine = log.getDriver().getStateMachine();
     this.epoch = shard.leaderEpoch();
@@ -141,9 +143,23 @@ public final class Leadership {
   public void advanceLogStart(long offset, ResultCallback callback) {
     flushStateMachine();
     ByteBuffer state = ByteBuffer.allocate(Long.BYTES);
-    state.putLong(0, Math.min(offset, log.getCommitOffset()));
+    long startOffset = log.getLogStartOffset();
+    long endOffset = Math.min(offset, log.getCommitOffset());
+    state.putLong(0, endOffset);
     long index = appendControlEntry(EntryType.LOG_START, state);
-    commitWaiters.addWaiter(index, context.getTickNanos(), callback);
+    commitWaiters.addWaiter(
+        index,
+        context.getTickNanos(),
+        isCommitted -> {
+          if (isCommitted) {
+            unreadDeletions.countForGroups(startOffset, endOffset);
+          }
+          callback.onResult(isCommitted);
+        });
+  }
+
+  UnreadDeletionCounter getUnreadDeletions() {
+    return unreadDeletions;
   }
 
   /** Starts a round whose answer proves that a quorum had not yet voted in a later epoch. */

@@ -1,16 +1,16 @@
 package io.onelog.replication.leader;
 
-import static java.util.Objects.requireNonNull;
-
-import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.RetentionHold;
 import io.onelog.replication.context.ReplicationContext;
-import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.log.ReplicaLog;
 import io.onelog.storage.SegmentSummary;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,12 +21,18 @@ public final class RetentionEnforcer {
   /** Gives readers time for records whose timestamps had expired when they were written. */
   private static final long MIN_STORAGE_MS = 60_000;
 
+  /** Bounds a node's report. The slowest holders of each shard are the ones that it names. */
+  private static final int MAX_HOLD_COUNT = 32;
+
+  private record Position(String holder, long offset) {}
+
   private final ReplicationContext context;
   private final Leadership leadership;
   private final ReplicaLog log;
   private final RetentionGuard guard;
   private final DelayedOffset storedOffset = new DelayedOffset();
-  private @Nullable RetentionHold hold;
+  private List<RetentionHold> holds = List.of();
+  private boolean awaitsGuard;
   private boolean holdLogged;
   private boolean advancing;
 
@@ -38,9 +44,9 @@ public final class RetentionEnforcer {
     this.guard = guard;
   }
 
-  /** Returns the reader that limited the last check, or null if none did. */
-  public @Nullable RetentionHold getHold() {
-    return hold;
+  /** Returns the readers that limited the last check, the slowest first. */
+  public List<RetentionHold> getHolds() {
+    return holds;
   }
 
   /** Runs one check. Without the controller it does nothing, since it may not know every group. */
@@ -50,84 +56,110 @@ public final class RetentionEnforcer {
         || !context.getMetadataClient().isControllerReachable()) {
       return;
     }
-    long expiredOffset =
-        config.cleanup().isCompacted()
-            ? log.getStateMachine().compactLog(config)
-            : Math.min(findExpiredOffset(config), log.getStateMachine().findLogStartLimit(config));
-    if (expiredOffset <= log.getLogStartOffset()) {
-      hold = null;
-    } else if (config.deleteUnread()) {
-      hold = null;
-      RetentionHold overtaken = findGroupHold(expiredOffset);
-      if (overtaken != null) {
-        long firstUnreadOffset = Math.max(overtaken.heldOffset(), log.getLogStartOffset());
-        context.countEvents(
-            ReplicationEvent.UNREAD_RECORDS_DELETED, expiredOffset - firstUnreadOffset);
-      }
-      advanceLogStart(expiredOffset);
-    } else {
-      RetentionHold groupHold = findGroupHold(expiredOffset);
-      long candidateOffset = groupHold == null ? expiredOffset : groupHold.heldOffset();
-      hold =
-          groupHold != null ? groupHold : createSessionHold(log.getLogStartOffset(), expiredOffset);
-      guard.limitLogStart(
-          log.getShardId(),
-          candidateOffset,
-          offset -> onGuardAnswered(offset, candidateOffset, expiredOffset));
-    }
-  }
-
-  /** Reads the groups again, because one may have moved back while the guard was asked. */
-  private void onGuardAnswered(long guardOffset, long candidateOffset, long expiredOffset) {
-    if (!leadership.isReady() || advancing) {
-      return;
-    }
-    RetentionHold limit = findGroupHold(expiredOffset);
-    if (guardOffset < candidateOffset && (limit == null || guardOffset < limit.heldOffset())) {
-      limit = createSessionHold(guardOffset, expiredOffset);
-    }
-    hold = limit;
-    if (limit != null && !holdLogged) {
-      LOGGER.warn("Retention is held back: {}", limit);
-    }
-    holdLogged = limit != null;
-    advanceLogStart(Math.min(candidateOffset, limit == null ? guardOffset : limit.heldOffset()));
-  }
-
-  private RetentionHold createSessionHold(long heldOffset, long expiredOffset) {
-    return new RetentionHold(log.getShardId(), RetentionHold.SESSIONS, heldOffset, expiredOffset);
-  }
-
-  private @Nullable RetentionHold findGroupHold(long expiredOffset) {
-    GroupInfo group = context.getMetadataClient().getGroups().findSlowestGroup(log.getShardId());
-    if (group == null) {
-      return null;
-    }
-    long offset = requireNonNull(group.offsets().get(log.getShardId())).offset();
-    return offset >= expiredOffset
-        ? null
-        : new RetentionHold(log.getShardId(), "group " + group.groupId(), offset, expiredOffset);
-  }
-
-  /** Returns the end of the oldest segments that are too old, or that the size limit can spare. */
-  private long findExpiredOffset(StreamConfig config) {
-    long oldestKeptMillis = context.getLoop().getClock().getAgreedMillis() - config.retentionMs();
     long storedEndOffset =
         storedOffset.updateOffset(
             log.getCommitOffset(),
             Math.clamp(config.retentionMs() / 2, 0, MIN_STORAGE_MS),
             context.getTickNanos());
+    long expiredOffset =
+        config.cleanup().isCompacted()
+            ? log.getStateMachine().compactLog(config)
+            : Math.min(
+                findExpiredOffset(config.retentionMs(), config.retentionBytes(), storedEndOffset),
+                log.getStateMachine().findLogStartLimit(config));
+    if (expiredOffset <= log.getLogStartOffset()) {
+      holds = List.of();
+      awaitsGuard = false;
+      return;
+    }
+    // Readers hold nothing below this offset.
+    long forcedOffset =
+        config.deleteUnread()
+            ? expiredOffset
+            : Math.min(
+                expiredOffset,
+                findExpiredOffset(config.maxUnreadMs(), config.maxUnreadBytes(), storedEndOffset));
+    if (awaitsGuard) {
+      // The last query got no answer, so a session may need any record.
+      applyLimits(List.of(new Position(RetentionHold.SESSIONS, 0)), forcedOffset, expiredOffset);
+    }
+    awaitsGuard = true;
+    guard.limitLogStart(
+        log.getShardId(),
+        expiredOffset,
+        offset -> {
+          awaitsGuard = false;
+          if (leadership.isReady() && !advancing) {
+            applyLimits(listSessionPositions(offset), forcedOffset, expiredOffset);
+          }
+        });
+  }
+
+  /** Reads the groups only now, because one may have moved back while the guard was asked. */
+  private void applyLimits(List<Position> sessions, long forcedOffset, long expiredOffset) {
+    long minOffset = Math.max(forcedOffset, log.getLogStartOffset());
+    holds =
+        Stream.concat(streamGroupPositions(), sessions.stream())
+            .filter(position -> Math.max(minOffset, position.offset()) < expiredOffset)
+            .sorted(Comparator.comparingLong(Position::offset))
+            .limit(MAX_HOLD_COUNT)
+            .map(
+                position ->
+                    createHold(
+                        position.holder(), Math.max(minOffset, position.offset()), expiredOffset))
+            .toList();
+    if (!holds.isEmpty() && !holdLogged) {
+      LOGGER.warn("Retention is held back: {}", holds.getFirst());
+    }
+    holdLogged = !holds.isEmpty();
+    advanceLogStart(holds.isEmpty() ? expiredOffset : holds.getFirst().heldOffset(), sessions);
+  }
+
+  private List<Position> listSessionPositions(long guardOffset) {
+    List<Position> positions = new ArrayList<>();
+    for (RetentionGuard.Reader reader : guard.listReaders(log.getShardId())) {
+      positions.add(
+          new Position(RetentionHold.formatClientHolder(reader.clientId()), reader.offset()));
+    }
+    if (positions.stream().allMatch(position -> position.offset() > guardOffset)) {
+      positions.add(new Position(RetentionHold.SESSIONS, guardOffset));
+    }
+    return positions;
+  }
+
+  private Stream<Position> streamGroupPositions() {
+    StreamInfo stream = context.getMetadata().getStream(log.getShardId().streamId());
+    return context.getMetadataClient().getGroups().getGroups().stream()
+        .filter(group -> stream != null && group.holdsStream(stream))
+        .map(
+            group ->
+                new Position(
+                    RetentionHold.formatGroupHolder(group.groupId()),
+                    group.getFirstUnreadOffset(log.getShardId())));
+  }
+
+  private RetentionHold createHold(String holder, long heldOffset, long expiredOffset) {
+    long heldBytes =
+        log.getStoredLog().getSegments().stream()
+            .filter(
+                segment -> segment.endOffset() > heldOffset && segment.endOffset() <= expiredOffset)
+            .mapToLong(SegmentSummary::sizeBytes)
+            .sum();
+    return new RetentionHold(log.getShardId(), holder, heldOffset, expiredOffset, heldBytes);
+  }
+
+  /** Returns the end of the oldest segments that are too old, or that the size limit can spare. */
+  private long findExpiredOffset(long maxAgeMs, long maxBytes, long storedEndOffset) {
+    long oldestKeptMillis = context.getLoop().getClock().getAgreedMillis() - maxAgeMs;
     long remainingBytes = log.getStoredLog().getSizeBytes();
     long expiredOffset = 0;
     for (SegmentSummary segment : log.getStoredLog().getSegments()) {
       remainingBytes -= segment.sizeBytes();
       boolean isTooOld =
-          config.retentionMs() != StreamConfig.UNLIMITED
+          maxAgeMs != StreamConfig.UNLIMITED
               && segment.maxTimestamp() < oldestKeptMillis
               && segment.endOffset() <= storedEndOffset;
-      boolean isOverSize =
-          config.retentionBytes() != StreamConfig.UNLIMITED
-              && remainingBytes >= config.retentionBytes();
+      boolean isOverSize = maxBytes != StreamConfig.UNLIMITED && remainingBytes >= maxBytes;
       if (!isTooOld && !isOverSize) {
         break;
       }
@@ -136,10 +168,23 @@ public final class RetentionEnforcer {
     return Math.min(expiredOffset, log.getCommitOffset());
   }
 
-  private void advanceLogStart(long offset) {
-    if (offset > log.getLogStartOffset()) {
+  private void advanceLogStart(long offset, List<Position> sessions) {
+    long startOffset = log.getLogStartOffset();
+    if (offset > startOffset) {
       advancing = true;
-      leadership.advanceLogStart(offset, isCommitted -> advancing = false);
+      leadership.advanceLogStart(
+          offset,
+          isCommitted -> {
+            advancing = false;
+            if (isCommitted) {
+              for (Position session : sessions) {
+                leadership
+                    .getUnreadDeletions()
+                    .countForHolder(
+                        session.holder(), offset - Math.max(startOffset, session.offset()));
+              }
+            }
+          });
     }
   }
 }

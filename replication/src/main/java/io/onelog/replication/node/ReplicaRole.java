@@ -68,8 +68,8 @@ final class ReplicaRole {
     return leadership;
   }
 
-  @Nullable RetentionHold getRetentionHold() {
-    return retentionEnforcer == null ? null : retentionEnforcer.getHold();
+  List<RetentionHold> getRetentionHolds() {
+    return retentionEnforcer == null ? List.of() : retentionEnforcer.getHolds();
   }
 
   boolean hasConnectedPeer() {

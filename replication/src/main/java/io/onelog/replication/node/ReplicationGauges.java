@@ -7,6 +7,7 @@ import io.onelog.replication.leader.Leadership;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /** Publishes a sample of the replicas' state, which a metrics thread may read at any time. */
 final class ReplicationGauges {
@@ -50,7 +51,14 @@ final class ReplicationGauges {
                 .count(),
             lagEntries,
             lagEntries == 0 ? 0 : catchUpSeconds,
-            holds.stream().mapToLong(RetentionHold::getHeldRecordCount).sum());
+            holds.stream()
+                .collect(
+                    Collectors.toMap(
+                        RetentionHold::shardId, RetentionHold::getHeldRecordCount, Math::max))
+                .values()
+                .stream()
+                .mapToLong(Long::longValue)
+                .sum());
   }
 
   private void registerGauge(MeterRegistry metrics, String name, ToDoubleFunction<Sample> value) {

@@ -15,6 +15,7 @@ import io.onelog.replication.ReplicationConfig;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.RetentionHold;
 import io.onelog.replication.ShardStateMachineFactory;
+import io.onelog.replication.UnreadRecords;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.follower.AckSender;
 import io.onelog.replication.leader.GroupCommit;
@@ -28,7 +29,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,9 +106,13 @@ public final class ReplicationService implements ReplicaManager {
   /** Returns the readers that hold back retention in the shards that this node leads. */
   public List<RetentionHold> getRetentionHolds() {
     return replicas.getReplicas().stream()
-        .map(replica -> replica.getRole().getRetentionHold())
-        .filter(Objects::nonNull)
+        .flatMap(replica -> replica.getRole().getRetentionHolds().stream())
         .toList();
+  }
+
+  /** Returns the records that this node has recently deleted before a reader had read them. */
+  public List<UnreadRecords> listUnreadDeletions() {
+    return context.getUnreadDeletions().listTotals();
   }
 
   /**

@@ -1,0 +1,53 @@
+package io.onelog.replication.leader;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.RetentionHold;
+import io.onelog.replication.UnreadRecords;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.context.ReplicationEvent;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Counts and logs the records that a leader deletes before a known reader has read them. */
+final class UnreadDeletionCounter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(UnreadDeletionCounter.class);
+
+  private final ReplicationContext context;
+  private final ShardId shardId;
+
+  /** The end of the last counted deletion, which a concurrent one may overlap. */
+  private long countedEndOffset;
+
+  UnreadDeletionCounter(ReplicationContext context, ShardId shardId) {
+    this.context = context;
+    this.shardId = shardId;
+  }
+
+  /** Counts a committed deletion for every group that reads the stream, released or not. */
+  void countForGroups(long startOffset, long endOffset) {
+    long firstOffset = Math.max(startOffset, countedEndOffset);
+    countedEndOffset = Math.max(countedEndOffset, endOffset);
+    StreamInfo stream = context.getMetadata().getStream(shardId.streamId());
+    long maxRecordCount = 0;
+    for (GroupInfo group : context.getMetadataClient().getGroups().getGroups()) {
+      if (stream != null && group.readsStream(stream)) {
+        long recordCount = endOffset - Math.max(firstOffset, group.getFirstUnreadOffset(shardId));
+        countForHolder(RetentionHold.formatGroupHolder(group.groupId()), recordCount);
+        maxRecordCount = Math.max(maxRecordCount, recordCount);
+      }
+    }
+    context.countEvents(ReplicationEvent.UNREAD_RECORDS_DELETED, maxRecordCount);
+  }
+
+  void countForHolder(String holder, long recordCount) {
+    if (recordCount > 0
+        && context
+            .getUnreadDeletions()
+            .addRecords(new UnreadRecords(holder, shardId.streamId(), recordCount))) {
+      LOGGER.warn(
+          "Deleted {} records of shardId={} that {} had not read", recordCount, shardId, holder);
+    }
+  }
+}
