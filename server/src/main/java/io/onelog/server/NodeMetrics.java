@@ -40,7 +40,8 @@ final class NodeMetrics {
     }
     MetadataClient client = node.getMetadataService().getClient();
     NodeMetrics metrics = new NodeMetrics(registry, mainLoop, client);
-    metrics.addGauge("onelog.node.ready", () -> node.isReady() ? 1 : 0);
+    metrics.addGauge(
+        "onelog.node.ready", () -> node.hasCurrentMetadata() && !node.isReleasingDevices() ? 1 : 0);
     metrics.addGauge(
         "onelog.node.controller.reachable", () -> client.isControllerReachable() ? 1 : 0);
     metrics.addGauge(
