@@ -41,13 +41,34 @@ class RandomFaultTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void shouldDeliverEveryMessageOnceInShardOrder(long seed) {
+    runScenario(seed, 0);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void shouldDeliverBroadcastsOnceInShardOrder(long seed) {
+    runScenario(seed, 24);
+  }
+
+  /** The broadcast subscribers are offline for long periods, so that their filters have queues. */
+  private void runScenario(long seed, int broadcastSubscriberCount) {
     cluster =
         new SessionCluster(
             seed, seed % 4 == 0 ? SessionConfig.DEFAULT : SessionCluster.TINY_CONFIG);
     random = new SplittableRandom(seed);
     addSubscriber("+", 1);
     addSubscriber("+", 2);
+    List<Device> broadcastDevices = new ArrayList<>();
+    for (int count = 0; count < broadcastSubscriberCount; count++) {
+      addSubscriber("+", 2);
+      broadcastDevices.add(
+          subscribers
+              .getLast()
+              .device()
+              .subscribe("devices/k" + random.nextInt(KEY_COUNT) + "/commands", 2));
+    }
     for (int step = 0; step < STEP_COUNT; step++) {
+      broadcastDevices.forEach(this::changeConnectionRarely);
       if (random.nextInt(6) == 0) {
         injectFault();
       } else if (random.nextInt(40) == 0) {
@@ -60,6 +81,7 @@ class RandomFaultTest {
     }
     stopFaults();
     cluster.runForSeconds(6);
+    broadcastDevices.forEach(device -> device.startConnect(0));
     for (Subscriber subscriber : subscribers) {
       if (subscriber.qos() == 2 && subscriber.device().closeReason != null) {
         subscriber.device().startConnect(1);
@@ -82,6 +104,14 @@ class RandomFaultTest {
         .filter(payload -> payload.startsWith(keyPrefix))
         .forEach(device.payloads::add);
     subscribers.add(new Subscriber(device, keyPrefix, qos));
+  }
+
+  private void changeConnectionRarely(Device device) {
+    switch (random.nextInt(150)) {
+      case 0 -> device.startConnect(random.nextInt(2));
+      case 1, 2, 3, 4 -> device.dropConnection();
+      default -> {}
+    }
   }
 
   private void publishMessage() {

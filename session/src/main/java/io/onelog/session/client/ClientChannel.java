@@ -179,7 +179,7 @@ final class ClientChannel {
     section.events().forEach(this::handleEvent);
     if (section.sentBytes() != receivedBytes) {
       // Every section reports the new value. Acknowledgments usually cause one soon enough.
-      long step = Math.max(1, limits.channelWindowBytes() / 4);
+      long step = ShardFrame.computeWindowStep(limits.channelWindowBytes());
       windowUpdateDue |= section.sentBytes() / step != receivedBytes / step;
       receivedBytes = section.sentBytes();
       if (windowUpdateDue) {

@@ -7,6 +7,15 @@ import java.util.List;
 /** The events for one gateway from the session shards that one storage node leads. */
 @TypeId(401)
 public record ShardFrame(List<Section> sections) implements Message {
+  private static final int MAX_WINDOW_STEP_BYTES = 4096;
+
+  /**
+   * Returns the delivery bytes after which a gateway confirms them without waiting for a request.
+   */
+  public static long computeWindowStep(int windowBytes) {
+    return Math.clamp(windowBytes / 4, 1, MAX_WINDOW_STEP_BYTES);
+  }
+
   /**
    * The next events of one channel.
    *

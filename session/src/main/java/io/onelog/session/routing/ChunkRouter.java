@@ -3,8 +3,7 @@ package io.onelog.session.routing;
 import io.onelog.core.ShardId;
 import io.onelog.session.protocol.Chunk;
 import io.onelog.session.protocol.SourceMessage;
-import io.onelog.session.state.ActiveSubscription;
-import io.onelog.session.state.SessionIds;
+import io.onelog.session.state.IndexEntry;
 import io.onelog.session.state.SubscriptionIndex;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,15 +14,14 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** Matches each polled record once, and hands it to the session shards that have yet to see it. */
 final class ChunkRouter {
-  private static final Comparator<ActiveSubscription> BY_SHARD_AND_SESSION =
-      Comparator.comparingInt(ChunkRouter::getShardIndex)
-          .thenComparingLong(subscription -> subscription.getSession().getSessionId());
+  private static final Comparator<IndexEntry> BY_SHARD =
+      Comparator.comparingInt(IndexEntry::getShardIndex);
 
   private record Receiver(RouteTarget target, long[] positions) {}
 
   private final SubscriptionIndex index;
   private final Map<Integer, RouteTarget> targets;
-  private final List<ActiveSubscription> matches = new ArrayList<>();
+  private final List<IndexEntry> matches = new ArrayList<>();
 
   /** The writable targets of the stream being routed, by session shard index. */
   private final Int2ObjectHashMap<Receiver> receivers = new Int2ObjectHashMap<>();
@@ -58,15 +56,15 @@ final class ChunkRouter {
   private void routeMessage(ShardId source, Chunk chunk, SourceMessage message) {
     index.collectMatches(message.message().topic(), matches);
     matches.removeIf(
-        subscription -> {
-          Receiver receiver = receivers.get(getShardIndex(subscription));
+        match -> {
+          Receiver receiver = receivers.get(match.getShardIndex());
           return receiver == null || !needsOffset(receiver, chunk, message.offset());
         });
-    matches.sort(BY_SHARD_AND_SESSION);
+    matches.sort(BY_SHARD);
     int start = 0;
     for (int end = 1; end <= matches.size(); end++) {
-      int shardIndex = getShardIndex(matches.get(start));
-      if (end == matches.size() || getShardIndex(matches.get(end)) != shardIndex) {
+      int shardIndex = matches.get(start).getShardIndex();
+      if (end == matches.size() || matches.get(end).getShardIndex() != shardIndex) {
         Objects.requireNonNull(receivers.get(shardIndex))
             .target()
             .routeMessage(source, message, matches.subList(start, end));
@@ -80,9 +78,5 @@ final class ChunkRouter {
   private static boolean needsOffset(Receiver receiver, Chunk chunk, long offset) {
     long position = receiver.positions()[chunk.shardIndex()];
     return chunk.fromOffset() <= position && position <= offset;
-  }
-
-  private static int getShardIndex(ActiveSubscription subscription) {
-    return SessionIds.getShardIndex(subscription.getSession().getSessionId());
   }
 }

@@ -3,6 +3,7 @@ package io.onelog.session.routing;
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
@@ -50,11 +51,14 @@ public final class LogReader {
   private final MetadataView metadataView;
   private final FrameBatcher<ReadFrame.Read> batcher;
   private final CoalescingTimer sendTimer;
+  private final CoalescingTimer frameTimer;
   private final Counter reads;
   private final Counter retries;
   private final Queue<Task> waiting = new ArrayDeque<>();
   private final List<Task> failed = new ArrayList<>();
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private final ReadCache cache = new ReadCache();
+  private final BudgetedJob sendJob;
   private long lastReadId;
 
   /** Creates the reader and registers it with {@code messenger} and {@code metadataView}. */
@@ -69,7 +73,9 @@ public final class LogReader {
     // A reply to an earlier boot of this node must not match a read of this one.
     lastReadId = loop.getRandom().nextLong();
     batcher = new FrameBatcher<>(messenger, ReadFrame::new);
-    sendTimer = new CoalescingTimer(loop, Duration.ZERO, this::sendReads);
+    sendJob = new BudgetedJob(loop, this::startNextRead);
+    sendTimer = new CoalescingTimer(loop, Duration.ZERO, sendJob::runSteps);
+    frameTimer = new CoalescingTimer(loop, Duration.ZERO, batcher::sendFrames);
     reads = environment.metrics().counter("onelog.session.reads");
     retries = environment.metrics().counter("onelog.session.reads.retried");
     messenger.register(
@@ -82,7 +88,16 @@ public final class LogReader {
           }
         });
     metadataView.addListener(
-        metadata -> failAttempts(attempt -> !metadata.isAlive(attempt.replica().nodeId())));
+        metadata -> {
+          // A cached message has the default expiry of its stream, which may have changed or be
+          // deleted.
+          cache.clear();
+          failAttempts(attempt -> !metadata.isAlive(attempt.replica().nodeId()));
+        });
+  }
+
+  public ReadCache getCache() {
+    return cache;
   }
 
   /**
@@ -92,7 +107,7 @@ public final class LogReader {
    */
   public void readRecords(
       ShardId source, Selection selection, BooleanSupplier isNeeded, Consumer<Chunk> callback) {
-    reads.increment();
+
     waiting.add(new Task(source, selection, isNeeded, callback, 0));
     sendTimer.request();
   }
@@ -108,19 +123,26 @@ public final class LogReader {
     }
   }
 
-  private void sendReads() {
-    ClusterMetadata metadata = metadataView.getMetadata();
-    while (!waiting.isEmpty() && attempts.size() < config.routing().maxReadsInFlight()) {
-      Task task = waiting.remove();
-      if (task.isNeeded().getAsBoolean()) {
-        sendRead(task, metadata);
+  private boolean startNextRead() {
+    if (waiting.isEmpty() || attempts.size() >= config.routing().maxReadsInFlight()) {
+      return false;
+    }
+    Task task = waiting.remove();
+    if (task.isNeeded().getAsBoolean()) {
+      Chunk cached = cache.findChunk(task.source(), task.selection());
+      if (cached == null) {
+        sendRead(task, metadataView.getMetadata());
+      } else {
+        loop.getWorkBudget().charge(cached.messages().size());
+        task.callback().accept(cached);
       }
     }
-    batcher.sendFrames();
+    return true;
   }
 
   private void sendRead(Task task, ClusterMetadata metadata) {
     Selection selection = task.selection();
+    reads.increment(task.attemptCount() == 0 ? 1 : 0);
     if (metadata.isStreamDeleted(task.source().streamId())) {
       task.callback()
           .accept(
@@ -142,6 +164,7 @@ public final class LogReader {
         replica,
         new ReadFrame.Read(lastReadId, task.source(), selection),
         READ_OVERHEAD_BYTES + (long) wordCount * Long.BYTES);
+    frameTimer.request();
   }
 
   private static int chooseReplica(ShardInfo shard, int attemptCount) {
@@ -160,6 +183,7 @@ public final class LogReader {
     if (chunk == null) {
       retryLater(attempt.task());
     } else if (attempt.task().isNeeded().getAsBoolean()) {
+      cache.putChunk(attempt.task().source(), attempt.task().selection(), chunk);
       attempt.task().callback().accept(chunk);
     }
   }

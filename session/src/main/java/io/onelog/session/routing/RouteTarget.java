@@ -2,7 +2,7 @@ package io.onelog.session.routing;
 
 import io.onelog.core.ShardId;
 import io.onelog.session.protocol.SourceMessage;
-import io.onelog.session.state.ActiveSubscription;
+import io.onelog.session.state.IndexEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +23,9 @@ public interface RouteTarget {
   /**
    * Routes {@code message}, which is at or after the position in {@code source}.
    *
-   * @param matches the matching subscriptions, grouped by session; valid only during the call
+   * @param matches the matching filters of the shard; valid only during the call
    */
-  void routeMessage(ShardId source, SourceMessage message, List<ActiveSubscription> matches);
+  void routeMessage(ShardId source, SourceMessage message, List<IndexEntry> matches);
 
   /** The answer to a poll of the stream has been routed. */
   void onPositionsAdvanced(int streamId);

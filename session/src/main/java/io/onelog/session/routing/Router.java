@@ -35,7 +35,7 @@ public final class Router {
       Messenger messenger,
       MetadataView metadataView,
       SubscriptionIndex index) {
-    interests = new StreamInterests(index, config.routing().keyBucketCount(), loop.getRandom());
+    interests = new StreamInterests(loop, index, config.routing().keyBucketCount());
     context =
         new StreamPoller.Context(
             loop,

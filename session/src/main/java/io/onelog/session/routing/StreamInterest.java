@@ -23,14 +23,24 @@ public final class StreamInterest {
   private final int shardCount;
   private final StreamMatcher matcher;
   private final int bucketCount;
+  private final int version;
   private final Int2IntCounterMap filterCountsBySessionShard = new Int2IntCounterMap(0);
   private final Int2IntCounterMap filterCountsByBucket = new Int2IntCounterMap(0);
   private final BitSet buckets = new BitSet();
   private int anyKeyFilterCount;
   private long filterVersion;
 
+  /** Whether some subscriptions are not counted yet. Any shard and any key may then be needed. */
+  private boolean counting;
+
   StreamInterest(
-      int streamId, int shardCount, StreamMatcher matcher, int bucketCount, long filterVersion) {
+      int streamId,
+      int shardCount,
+      StreamMatcher matcher,
+      int bucketCount,
+      int version,
+      long filterVersion) {
+    this.version = version;
     this.streamId = streamId;
     this.shardCount = shardCount;
     this.matcher = matcher;
@@ -50,15 +60,15 @@ public final class StreamInterest {
     return matcher.getTemplate().isCatchAll();
   }
 
-  /** Returns whether a subscription in session shard {@code shardIndex} overlaps the stream. */
+  /** Returns whether a subscription in session shard {@code shardIndex} may overlap the stream. */
   public boolean hasSubscribers(int shardIndex) {
-    return filterCountsBySessionShard.get(shardIndex) > 0;
+    return counting || filterCountsBySessionShard.get(shardIndex) > 0;
   }
 
   /** Returns a filter for the keys of one session's {@code subscriptions}. */
   public KeyFilter createKeyFilter(List<ActiveSubscription> subscriptions) {
     StreamInterest session =
-        new StreamInterest(streamId, shardCount, matcher, SESSION_FILTER_BUCKETS, 0);
+        new StreamInterest(streamId, shardCount, matcher, SESSION_FILTER_BUCKETS, 0, 0);
     for (ActiveSubscription subscription : subscriptions) {
       String filter = subscription.getFilter();
       session.countFilter(filter, StreamMatcher.splitLevels(filter), RESERVED, 1);
@@ -76,6 +86,16 @@ public final class StreamInterest {
                 KeyEncoding.forTemplate(matcher.getTemplate()).decode(keyText), shardCount));
   }
 
+  /** Returns the number of the change of streams that created this interest. */
+  int getVersion() {
+    return version;
+  }
+
+  void setCounting(boolean counting) {
+    this.counting = counting;
+    filterVersion++;
+  }
+
   StreamMatcher getMatcher() {
     return matcher;
   }
@@ -86,7 +106,7 @@ public final class StreamInterest {
   }
 
   KeyFilter getKeyFilter() {
-    return anyKeyFilterCount > 0
+    return counting || anyKeyFilterCount > 0
         ? KeyFilter.ALL_KEYS
         : new KeyFilter(bucketCount, buckets.toLongArray());
   }

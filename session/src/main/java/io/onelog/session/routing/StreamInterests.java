@@ -1,9 +1,8 @@
 package io.onelog.session.routing;
 
+import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.session.state.ActiveSubscription;
-import io.onelog.session.state.SessionIds;
 import io.onelog.session.state.SubscriptionIndex;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,25 +16,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link StreamInterest} per stream in step with the node's subscriptions and metadata. */
 public final class StreamInterests {
-  private final SubscriptionIndex index;
+  private final SubscriptionCounter counter;
   private final int keyBucketCount;
   private final RandomGenerator random;
   private final SortedMap<Integer, StreamInterest> interests = new TreeMap<>();
   private final Map<String, Integer> reservationCounts = new HashMap<>();
   private int nextStreamId;
 
-  /** Subscriptions that start with {@code $}: only they can overlap a default template. */
-  private long dollarFilterCount;
-
-  StreamInterests(SubscriptionIndex index, int keyBucketCount, RandomGenerator random) {
-    this.index = index;
+  StreamInterests(EventLoop loop, SubscriptionIndex index, int keyBucketCount) {
     this.keyBucketCount = keyBucketCount;
-    this.random = random;
-    index.setListener(
-        (subscription, delta) -> {
-          dollarFilterCount += subscription.getFilter().startsWith("$") ? delta : 0;
-          countSubscription(interests.values(), subscription, delta);
-        });
+    random = loop.getRandom();
+    counter = new SubscriptionCounter(loop, index, interests.values());
+    index.setListener(counter);
   }
 
   /** Returns the known streams, in id order. */
@@ -59,7 +51,7 @@ public final class StreamInterests {
    */
   public List<StreamInterest> reserveFilter(String filter) {
     reservationCounts.merge(filter, 1, Integer::sum);
-    countFilter(interests.values(), filter, StreamInterest.RESERVED, 1);
+    countFilter(interests.values(), filter, 1);
     String[] levels = StreamMatcher.splitLevels(filter);
     return interests.values().stream()
         .filter(interest -> interest.getMatcher().overlapsFilter(levels))
@@ -69,7 +61,7 @@ public final class StreamInterests {
   /** Ends one reservation of {@code filter}. */
   public void releaseFilter(String filter) {
     reservationCounts.computeIfPresent(filter, (_, count) -> count == 1 ? null : count - 1);
-    countFilter(interests.values(), filter, StreamInterest.RESERVED, -1);
+    countFilter(interests.values(), filter, -1);
   }
 
   /** Adds and removes streams to match {@code metadata}, and returns whether any changed. */
@@ -87,34 +79,24 @@ public final class StreamInterests {
         // A random first version cannot be mistaken for one that a source remembers.
         added.add(
             new StreamInterest(
-                stream.id(), stream.getShardCount(), matcher, keyBucketCount, random.nextLong()));
+                stream.id(),
+                stream.getShardCount(),
+                matcher,
+                keyBucketCount,
+                counter.getNextVersion(),
+                random.nextLong()));
       }
     }
     added.forEach(interest -> interests.put(interest.getStreamId(), interest));
-    if (added.stream().anyMatch(this::canOverlapSubscriptions)) {
-      index.forEachSubscription(subscription -> countSubscription(added, subscription, 1));
-    }
-    reservationCounts.forEach(
-        (filter, count) -> countFilter(added, filter, StreamInterest.RESERVED, count));
+    counter.countSubscriptions(added);
+    reservationCounts.forEach((filter, count) -> countFilter(added, filter, count));
     return true;
   }
 
-  private boolean canOverlapSubscriptions(StreamInterest interest) {
-    return dollarFilterCount > 0
-        || !interest.getMatcher().getTemplate().beforeKey().startsWith("$");
-  }
-
-  private static void countSubscription(
-      Collection<StreamInterest> streams, ActiveSubscription subscription, int delta) {
-    int shardIndex = SessionIds.getShardIndex(subscription.getSession().getSessionId());
-    countFilter(streams, subscription.getFilter(), shardIndex, delta);
-  }
-
-  private static void countFilter(
-      Collection<StreamInterest> streams, String filter, int sessionShardIndex, int delta) {
+  private static void countFilter(Collection<StreamInterest> streams, String filter, int delta) {
     String[] levels = StreamMatcher.splitLevels(filter);
     for (StreamInterest interest : streams) {
-      interest.countFilter(filter, levels, sessionShardIndex, delta);
+      interest.countFilter(filter, levels, StreamInterest.RESERVED, delta);
     }
   }
 }

@@ -20,6 +20,9 @@ final class Attachment extends InboxOwner {
   /** Inbox entries below this sequence are committed, so their packet ids are final. */
   long committedSequence;
 
+  /** The end of the inbox after the session last took records from the queues of its filters. */
+  long dequeuedSequence;
+
   /** The QoS 1 and 2 entries below {@link #sendSequence} that are not complete. */
   int inFlightCount;
 

@@ -12,8 +12,10 @@ import io.onelog.session.routing.StreamInterest;
 import io.onelog.session.state.ActiveSubscription;
 import io.onelog.session.state.BacklogCursor;
 import io.onelog.session.state.DeliveryOptions;
+import io.onelog.session.state.FilterQueues;
 import io.onelog.session.state.InboxEntry;
 import io.onelog.session.state.Operation;
+import io.onelog.session.state.PublishOptions;
 import io.onelog.session.state.RetainedScan;
 import io.onelog.session.state.Session;
 import io.onelog.stream.mapping.TopicFilter;
@@ -179,7 +181,8 @@ final class BacklogReader<T extends InboxOwner> {
             requireNonNull(session.findSubscription(cursor.retainedScans().getFirst().filter())));
     List<InboxEntry> entries = new ArrayList<>();
     for (SourceMessage message : messages) {
-      DeliveryOptions options = InboxPolicy.mergeSubscriptions(subscription, message.message());
+      DeliveryOptions options =
+          PublishOptions.of(message.message()).mergeSubscriptions(subscription);
       if (options != null) {
         cache.offerMessage(owner, session.getInbox().getEndSequence() + entries.size(), message);
         entries.add(
@@ -203,6 +206,8 @@ final class BacklogReader<T extends InboxOwner> {
     long nextOffset =
         Math.min(
             Math.min(chunk.nextOffset(), cursors.getPosition(source)), cursor.getNextScanOffset());
+    // A queued record that the cursor had passed would be delivered twice.
+    nextOffset = Math.min(nextOffset, FilterQueues.findFirstQueuedOffset(session, source));
     long firstSequence = session.getInbox().getEndSequence();
     int freeCount = policy.getFreeCount(session);
     List<InboxEntry> entries = new ArrayList<>();
@@ -236,6 +241,6 @@ final class BacklogReader<T extends InboxOwner> {
         matches.add(subscription);
       }
     }
-    return InboxPolicy.mergeSubscriptions(matches, message.message());
+    return PublishOptions.of(message.message()).mergeSubscriptions(matches);
   }
 }

@@ -27,6 +27,7 @@ final class Dispatcher {
   private final Consumer<Session> onEntryCompleted;
   private final DeliveryGuard guard;
   private final PayloadReader payloads;
+  private final QueueReader queues;
   private final BacklogReader<Attachment> backlogs;
 
   Dispatcher(
@@ -44,6 +45,7 @@ final class Dispatcher {
     this.log = log;
     this.cache = cache;
     payloads = new PayloadReader(context, log, cache, this::dispatchInbox);
+    queues = new QueueReader(context, replica, log, policy, cache, this::dispatchAfterCommit);
     backlogs =
         new BacklogReader<>(
             context, replica, log, cache::offerMessage, cursors, policy, this::dispatchAfterCommit);
@@ -78,6 +80,11 @@ final class Dispatcher {
     backlogs.scheduleRefill(attachment);
   }
 
+  /** A record was added to the queue of one of the session's filters. */
+  void requestQueuedRecords(Attachment attachment) {
+    queues.requestTurn(attachment);
+  }
+
   /** Starts the refills that were scheduled. The shard must be writable. */
   void resumeRefills() {
     backlogs.resumeRefills();
@@ -105,6 +112,7 @@ final class Dispatcher {
     if (inbox.getSpan() > 0 || !attachment.session.getBacklog().isEmpty()) {
       dispatchAfterCommit(attachment);
     }
+    queues.requestTurn(attachment);
   }
 
   void handleComplete(Attachment attachment, long sequence) {
@@ -133,6 +141,7 @@ final class Dispatcher {
 
   /** Continues the connections that wait for room in the window of {@code channel}. */
   void resumeChannel(GatewayChannel channel) {
+    queues.resumeChannel(channel);
     for (Attachment waiting = channel.pollWaitingAttachment();
         waiting != null;
         waiting = channel.pollWaitingAttachment()) {
@@ -150,6 +159,7 @@ final class Dispatcher {
         && dispatchEntry(attachment, attachment.sendSequence)) {
       attachment.sendSequence++;
     }
+    queues.requestTurn(attachment);
     backlogs.refillInbox(attachment);
   }
 

@@ -27,6 +27,7 @@ final class GatewayChannel {
   private final Long2ObjectHashMap<Attachment> attachmentsByConnectionId =
       new Long2ObjectHashMap<>();
   private final SequencedSet<Attachment> waitingForWindow = new LinkedHashSet<>();
+  private final SequencedSet<Attachment> queueReaders = new LinkedHashSet<>();
   private final DeferredRequests deferredRequests = new DeferredRequests();
 
   private long nextReceiveSequence;
@@ -100,6 +101,7 @@ final class GatewayChannel {
     closed = true;
     events = null;
     waitingForWindow.clear();
+    queueReaders.clear();
     sender.sendReset(gateway, shardIndex, channelId);
   }
 
@@ -118,11 +120,24 @@ final class GatewayChannel {
   void removeAttachment(Attachment attachment) {
     attachmentsByConnectionId.remove(attachment.connectionId);
     waitingForWindow.remove(attachment);
+    queueReaders.remove(attachment);
   }
 
   /** Returns whether another delivery, of any size, may be sent. */
   boolean hasWindow() {
     return sentBytes - receivedBytes < windowBytes;
+  }
+
+  /** Returns whether so little is unconfirmed that a command would not wait behind a broadcast. */
+  boolean hasWindowForQueuedRecords() {
+    return sentBytes - receivedBytes < 2 * ShardFrame.computeWindowStep(windowBytes);
+  }
+
+  /**
+   * Returns the connections that wait for a turn of the {@link QueueReader}, which changes the set.
+   */
+  SequencedSet<Attachment> getQueueReaders() {
+    return queueReaders;
   }
 
   void awaitWindow(Attachment attachment) {

@@ -2,6 +2,7 @@ package io.onelog.session.shard;
 
 import io.onelog.core.ShardId;
 import io.onelog.session.state.BacklogCursor;
+import io.onelog.session.state.FilterQueues;
 import io.onelog.session.state.Session;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,10 +26,13 @@ abstract class InboxOwner {
     return sourcesInRead == null ? 0 : sourcesInRead.size();
   }
 
-  /** Returns the first backlog cursor whose source is not being read, or null. */
+  /**
+   * Returns the first backlog cursor that is neither being read nor waiting for a queued record.
+   */
   @Nullable BacklogCursor findIdleCursor() {
     for (BacklogCursor cursor : session.getBacklog()) {
-      if (sourcesInRead == null || !sourcesInRead.contains(cursor.source())) {
+      if ((sourcesInRead == null || !sourcesInRead.contains(cursor.source()))
+          && cursor.offset() < FilterQueues.findFirstQueuedOffset(session, cursor.source())) {
         return cursor;
       }
     }

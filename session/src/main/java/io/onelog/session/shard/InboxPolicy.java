@@ -1,20 +1,16 @@
 package io.onelog.session.shard;
 
 import io.onelog.session.SessionConfig;
-import io.onelog.session.Subscription;
-import io.onelog.session.state.ActiveSubscription;
-import io.onelog.session.state.DeliveryOptions;
 import io.onelog.session.state.Session;
 import io.onelog.session.state.ShardState;
-import io.onelog.stream.mapping.MqttMessage;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The rules that live routing and refills share: what an inbox takes, and how much. */
 final class InboxPolicy {
   /** The capacity of every inbox while the shard holds more than {@code maxShardReferences}. */
   private static final int REDUCED_CAPACITY = 16;
+
+  /** The capacity of a filter's queue, as a multiple of that of an inbox. */
+  private static final int INBOXES_PER_QUEUE = 4;
 
   private final SessionConfig.Limits limits;
   private final ShardState state;
@@ -24,29 +20,11 @@ final class InboxPolicy {
     this.state = state;
   }
 
-  /**
-   * Merges one session's {@code matches} for {@code message} into a single delivery, or returns
-   * null if none of them applies.
-   */
-  static @Nullable DeliveryOptions mergeSubscriptions(
-      List<ActiveSubscription> matches, MqttMessage message) {
-    int qos = -1;
-    boolean retain = false;
-    List<Integer> identifiers = new ArrayList<>(0);
-    for (ActiveSubscription match : matches) {
-      Subscription options = match.getOptions();
-      if (options.noLocal()
-          && message.properties().publisherId() == match.getSession().getSessionId()) {
-        continue;
-      }
-      qos = Math.max(qos, Math.min(options.qos(), message.qos()));
-      retain |= options.retainAsPublished() && message.retain();
-      if (options.identifier() != 0) {
-        identifiers.add(options.identifier());
-      }
-    }
-    identifiers.sort(null);
-    return qos < 0 ? null : new DeliveryOptions(qos, retain, List.copyOf(identifiers));
+  /** Returns the number of records above which a filter's queue is compacted. */
+  int getQueueCapacity() {
+    return state.getQueues().getRecordCount() < limits.maxShardReferences()
+        ? INBOXES_PER_QUEUE * limits.inboxCapacity()
+        : REDUCED_CAPACITY;
   }
 
   /**

@@ -6,14 +6,31 @@ import io.onelog.session.protocol.SourceMessage;
 import io.onelog.session.routing.RouteTarget;
 import io.onelog.session.state.ActiveSubscription;
 import io.onelog.session.state.DeliveryOptions;
+import io.onelog.session.state.FilterQueues;
+import io.onelog.session.state.IndexEntry;
 import io.onelog.session.state.Operation;
+import io.onelog.session.state.PublishOptions;
 import io.onelog.session.state.Session;
+import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SubscriberSet;
+import io.onelog.session.state.SubscriptionRing;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the live records that match a shard's subscriptions into references in its inboxes. */
+/**
+ * Turns the live records that match a shard's subscriptions into references: in the inboxes of a
+ * few sessions, or else in the queues of the matching filters.
+ */
 final class InboxRouter implements RouteTarget {
+  /** The most subscriptions of a shard for which a record goes straight into inboxes. */
+  private static final int MAX_DIRECT_SUBSCRIPTIONS = 16;
+
+  private static final Comparator<ActiveSubscription> BY_SESSION =
+      Comparator.comparingLong(subscription -> subscription.getSession().getSessionId());
+
+  private final QueueWriter queues;
   private final SessionMetrics metrics;
   private final Replica replica;
   private final OperationLog log;
@@ -24,6 +41,7 @@ final class InboxRouter implements RouteTarget {
   private final ShareGroups groups;
 
   // The outcome of the record being routed.
+  private final List<ActiveSubscription> matches = new ArrayList<>();
   private final List<Operation.Recipient> recipients = new ArrayList<>();
   private final List<Long> overflowedSessionIds = new ArrayList<>();
   private final List<Session> routedGroups = new ArrayList<>();
@@ -33,6 +51,7 @@ final class InboxRouter implements RouteTarget {
   InboxRouter(
       ShardContext context,
       Replica replica,
+      ShardState state,
       OperationLog log,
       StreamCursors cursors,
       InboxPolicy policy,
@@ -47,6 +66,7 @@ final class InboxRouter implements RouteTarget {
     this.policy = policy;
     this.attachments = attachments;
     this.dispatcher = dispatcher;
+    queues = new QueueWriter(context, state, log, policy, this::onRecordQueued);
   }
 
   @Override
@@ -65,8 +85,71 @@ final class InboxRouter implements RouteTarget {
   }
 
   @Override
-  public void routeMessage(
-      ShardId source, SourceMessage message, List<ActiveSubscription> matches) {
+  public void onPositionsAdvanced(int streamId) {
+    cursors.completeBarriers(streamId);
+  }
+
+  @Override
+  public void onStreamsChanged() {
+    cursors.reconcileStreams();
+  }
+
+  @Override
+  public void routeMessage(ShardId source, SourceMessage message, List<IndexEntry> entries) {
+    if (collectDirectMatches(source, entries)) {
+      routeToInboxes(source, message);
+    } else {
+      queues.enqueueMessage(source, message, entries);
+    }
+    matches.clear();
+  }
+
+  /**
+   * Fills {@link #matches} from {@code entries}, and returns false if the record must be queued.
+   */
+  private boolean collectDirectMatches(ShardId source, List<IndexEntry> entries) {
+    for (IndexEntry entry : entries) {
+      if (entry instanceof SubscriberSet set) {
+        if (set.getOffline().getSize() > 1
+            || matches.size() + set.getSize() > MAX_DIRECT_SUBSCRIPTIONS) {
+          return false;
+        }
+        addMatches(set.getConnected());
+        addMatches(set.getOffline());
+      } else {
+        matches.add((ActiveSubscription) entry);
+      }
+    }
+    matches.sort(BY_SESSION);
+    Session previous = null;
+    for (ActiveSubscription match : matches) {
+      Session session = match.getSession();
+      if (!session.equals(previous)
+          && session.findBacklogCursor(source) == null
+          && FilterQueues.findFirstQueuedOffset(session, source) != Long.MAX_VALUE) {
+        return false;
+      }
+      previous = session;
+    }
+    return true;
+  }
+
+  private void addMatches(SubscriptionRing ring) {
+    for (int count = ring.getSize(); count > 0; count--) {
+      matches.add(ring.rotateFirst());
+    }
+  }
+
+  private void onRecordQueued(Session session) {
+    Attachment attachment = attachments.findActiveAttachment(session);
+    if (attachment != null) {
+      dispatcher.requestQueuedRecords(attachment);
+    } else if (session.isShareGroup()) {
+      groups.onRouted(session);
+    }
+  }
+
+  private void routeToInboxes(ShardId source, SourceMessage message) {
     int start = 0;
     for (int end = 1; end <= matches.size(); end++) {
       Session session = matches.get(start).getSession();
@@ -92,19 +175,13 @@ final class InboxRouter implements RouteTarget {
     overflowedAttachments.clear();
   }
 
-  @Override
-  public void onPositionsAdvanced(int streamId) {
-    cursors.completeBarriers(streamId);
-  }
-
-  @Override
-  public void onStreamsChanged() {
-    cursors.reconcileStreams();
-  }
-
   private void addSession(
-      Session session, ShardId source, SourceMessage message, List<ActiveSubscription> matches) {
-    DeliveryOptions options = InboxPolicy.mergeSubscriptions(matches, message.message());
+      Session session,
+      ShardId source,
+      SourceMessage message,
+      List<ActiveSubscription> subscriptions) {
+    DeliveryOptions options =
+        PublishOptions.of(message.message()).mergeSubscriptions(subscriptions);
     if (options == null || session.findBacklogCursor(source) != null) {
       return;
     }

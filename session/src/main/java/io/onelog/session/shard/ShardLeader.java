@@ -65,7 +65,8 @@ public final class ShardLeader {
             context, state, log, attachments, policy, dispatcher::dispatchAfterCommit, leaderEpoch);
     groups = new ShareGroups(context, replica, state, log, cursors, policy);
     inboxRouter =
-        new InboxRouter(context, replica, log, cursors, policy, attachments, dispatcher, groups);
+        new InboxRouter(
+            context, replica, state, log, cursors, policy, attachments, dispatcher, groups);
     FenceClient fences =
         context.fenceClients().createFenceClient(state.getShardIndex(), leaderEpoch);
     usedShards = new UsedShardManager(state, log, fences);
@@ -208,6 +209,7 @@ public final class ShardLeader {
     context.router().restartPolls(inboxRouter);
     long nowNanos = context.loop().getMonotonicNanos();
     for (GatewayChannel channel : channels.values()) {
+      dispatcher.resumeChannel(channel);
       DeferredRequests deferred = channel.getDeferredRequests();
       while (!deferred.isEmpty() && replica.isWritable()) {
         handleRequest(channel, deferred.removeOldestRequest(nowNanos));

@@ -2,12 +2,13 @@ package io.onelog.session.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.core.loop.BudgetedJob;
 import io.onelog.replication.Replica;
 import io.onelog.security.Principal;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.Subscription;
 import io.onelog.session.protocol.ShareFrame;
+import io.onelog.session.state.FilterQueues;
 import io.onelog.session.state.GroupMember;
 import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
@@ -15,7 +16,6 @@ import io.onelog.session.state.SessionIds;
 import io.onelog.session.state.ShardState;
 import io.onelog.session.state.ShareChange;
 import io.onelog.transport.Endpoint;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -31,6 +31,9 @@ import java.util.TreeSet;
  * The groups' side of shared subscriptions: it leases each queue's entries to members in rotation.
  */
 final class ShareGroups {
+  /** The records that a group takes from the queue of its filter in one step. */
+  private static final int MAX_DEQUEUE_RECORDS = 128;
+
   /** A member's latest report, and the node that sent it. */
   private record Reporter(Endpoint peer, ShareFrame.Report report) {}
 
@@ -56,7 +59,8 @@ final class ShareGroups {
   private final OperationLog log;
   private final StreamCursors cursors;
   private final BacklogReader<Group> backlogs;
-  private final CoalescingTimer leaseTimer;
+  private final InboxPolicy policy;
+  private final BudgetedJob leaseJob;
   private final Map<Long, Group> groups = new HashMap<>();
   private final SequencedSet<Group> dueGroups = new LinkedHashSet<>();
 
@@ -80,7 +84,8 @@ final class ShareGroups {
     backlogs =
         new BacklogReader<>(
             context, replica, log, (_, _, _) -> {}, cursors, policy, this::scheduleLeases);
-    leaseTimer = new CoalescingTimer(context.loop(), Duration.ZERO, this::leaseDueGroups);
+    this.policy = policy;
+    leaseJob = new BudgetedJob(context.loop(), this::leaseNextGroup);
   }
 
   /** A report that cannot be handled now is ignored, since the member repeats it. */
@@ -118,6 +123,7 @@ final class ShareGroups {
   /** Must be called only while the shard is writable. */
   void onTick() {
     backlogs.resumeRefills();
+    leaseJob.runSteps();
   }
 
   void close() {
@@ -228,16 +234,30 @@ final class ShareGroups {
 
   private void scheduleLeases(Group group) {
     dueGroups.add(group);
-    leaseTimer.request();
+    leaseJob.scheduleSteps();
   }
 
-  private void leaseDueGroups() {
-    while (!dueGroups.isEmpty()) {
-      Group group = dueGroups.removeFirst();
-      if (group.isActive()) {
-        leaseEntries(group);
-        backlogs.refillInbox(group);
-      }
+  private boolean leaseNextGroup() {
+    if (dueGroups.isEmpty() || !replica.isWritable()) {
+      return false;
+    }
+    Group group = dueGroups.removeFirst();
+    if (group.isActive()) {
+      leaseEntries(group);
+      takeQueuedRecords(group);
+      backlogs.refillInbox(group);
+    }
+    return true;
+  }
+
+  private void takeQueuedRecords(Group group) {
+    int count = Math.min(MAX_DEQUEUE_RECORDS, policy.getFreeCount(group.session));
+    if (count > 0
+        && !group.readyMemberIds.isEmpty()
+        && FilterQueues.hasQueuedRecords(group.session)) {
+      log.appendOperation(new Operation.Dequeue(group.session.getSessionId(), count));
+      context.loop().getWorkBudget().charge(count);
+      dueGroups.add(group);
     }
   }
 

@@ -1,6 +1,8 @@
 package io.onelog.session.state;
 
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 
 /**
  * The positions of a filter's wildcards. Filters of one shape differ only in their literal levels,
@@ -11,6 +13,12 @@ import java.util.BitSet;
  * @param multiLevelWildcard whether the filter ends with {@code #}
  */
 record FilterShape(int levelCount, BitSet singleLevelWildcards, boolean multiLevelWildcard) {
+  /** A total order in which shapes with fewer levels come first. */
+  static final Comparator<FilterShape> BY_LEVEL_COUNT =
+      Comparator.comparingInt(FilterShape::levelCount)
+          .thenComparing(FilterShape::multiLevelWildcard)
+          .thenComparing(shape -> shape.singleLevelWildcards().toLongArray(), Arrays::compare);
+
   private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
   static FilterShape of(String filter) {

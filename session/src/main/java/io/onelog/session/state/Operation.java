@@ -137,4 +137,26 @@ public sealed interface Operation {
   /** Changes nothing. Its commit shows that its leader still led after the preceding reads. */
   @TypeId(21)
   record Barrier() implements Operation {}
+
+  /**
+   * Routes one record to the queues of {@code filters}, and moves the cursor of {@code source} past
+   * it.
+   */
+  @TypeId(22)
+  record Enqueue(ShardId source, long offset, PublishOptions options, List<String> filters)
+      implements Operation {}
+
+  /** Has a session take about {@code maxCount} records from the queues of its filters. */
+  @TypeId(23)
+  record Dequeue(long sessionId, int maxCount) implements Operation {}
+
+  /** Replaces older records in the queue of {@code filter} with ranges of the log. */
+  @TypeId(24)
+  record CompactQueue(String filter) implements Operation {}
+
+  /**
+   * Drops the records of {@code source} below {@code nextOffset} from the queue of {@code filter}.
+   */
+  @TypeId(25)
+  record ReleaseQueued(String filter, ShardId source, long nextOffset) implements Operation {}
 }

@@ -1,6 +1,7 @@
 package io.onelog.session.state;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.AddedIn;
 import io.onelog.security.Principal;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.Subscription;
@@ -265,7 +266,8 @@ public final class Session {
         subscriptions.stream().map(ActiveSubscription::getOptions).toList(),
         usedShards,
         inbox.takeImage(),
-        List.copyOf(getBacklog()));
+        List.copyOf(getBacklog()),
+        subscriptions.stream().mapToLong(subscription -> subscription.queuePosition).toArray());
   }
 
   static Session restoreImage(Image image) {
@@ -275,6 +277,9 @@ public final class Session {
     session.startedSequence = image.startedSequence();
     session.retainedCallNumber = image.retainedCallNumber();
     image.subscriptions().forEach(session::addSubscription);
+    for (int index = 0; index < image.queuePositions().length; index++) {
+      session.subscriptions.get(index).queuePosition = image.queuePositions()[index];
+    }
     session.usedShards = image.usedShards().length == 0 ? UsedShards.NONE : image.usedShards();
     session.inbox.restoreImage(image.inbox());
     image.backlog().forEach(session::putBacklogCursor);
@@ -290,5 +295,6 @@ public final class Session {
       List<Subscription> subscriptions,
       long[] usedShards,
       Inbox.Image inbox,
-      List<BacklogCursor> backlog) {}
+      List<BacklogCursor> backlog,
+      @AddedIn(formatVersion = 4) long[] queuePositions) {}
 }

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param connectedAtMs when the latest connection began
  * @param disconnectedAtMs when it ended; meaningless while {@code isConnected}
  * @param pendingCount the unfinished inbox entries, of which {@code pending} lists the oldest
- * @param backlog by stream shard, the first record that is not yet matched against the
- *     subscriptions because the inbox was full
+ * @param backlog by stream shard, the first record that has yet to enter the inbox, from the log or
+ *     from the queue of a filter
  */
 public record SessionDescription(
     boolean isConnected,
@@ -72,6 +72,8 @@ public record SessionDescription(
     }
     Map<ShardId, Long> backlog = new TreeMap<>();
     session.getBacklog().forEach(cursor -> backlog.put(cursor.source(), cursor.offset()));
+    FilterQueues.forEachQueuedOffset(
+        session, (source, offset) -> backlog.merge(source, offset, Math::min));
     Will will = session.getWill();
     return new SessionDescription(
         session.isConnected(),

@@ -1,5 +1,6 @@
 package io.onelog.session.state;
 
+import io.onelog.core.codec.AddedIn;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
@@ -10,13 +11,15 @@ import java.util.List;
  * The snapshot format of a session shard. Records are in {@link RecordCodec} encoding.
  *
  * <pre>
- * int8           version, 3
+ * int8           version, 4; version 3 has sessions to the end
  * Header
- * Session.Image  repeated to the end
+ * Session.Image  repeated sessionCount times
+ * QueueSnapshot  parts, repeated to the end
  * </pre>
  */
 public final class ShardSnapshot {
-  private static final byte VERSION = 3;
+  private static final byte VERSION = 4;
+  private static final byte OLDEST_VERSION = 3;
   private static final RecordCodec<Header> HEADER_CODEC = RecordCodec.of(Header.class);
 
   record Header(
@@ -25,7 +28,9 @@ public final class ShardSnapshot {
       List<DueWill> dueWills,
       List<EndedSession> endedSessions,
       ShareState.Image shares,
-      byte[] credentials) {}
+      byte[] credentials,
+      @AddedIn(formatVersion = 4) long nextQueueSequence,
+      @AddedIn(formatVersion = 4, defaultValue = Integer.MAX_VALUE) int sessionCount) {}
 
   private ShardSnapshot() {}
 
@@ -42,22 +47,32 @@ public final class ShardSnapshot {
             List.copyOf(state.getDueWills().values()),
             List.copyOf(state.getEndedSessions().values()),
             state.getShares().takeImage(),
-            state.getCredentials().takeImage()));
-    return state.beginEncodingSessions(writer);
+            state.getCredentials().takeImage(),
+            state.getQueues().getNextSequence(),
+            state.getSessions().size()));
+    SlicedTask sessions = state.beginEncodingSessions(writer);
+    QueueSnapshot queues = new QueueSnapshot(state.getQueues());
+    return sliceBytes -> sessions.runSlice(sliceBytes) && queues.encodeSlice(writer, sliceBytes);
   }
 
   /** Returns a task that fills the empty {@code state} from {@code snapshot}. */
   public static SlicedTask beginRestore(byte[] snapshot, ShardState state) {
     WireReader reader = new WireReader(snapshot);
     int version = reader.readByte();
-    if (version != VERSION) {
+    if (version < OLDEST_VERSION || version > VERSION) {
       throw new IllegalStateException("unsupported session snapshot version=" + version);
     }
-    state.restoreHeader(HEADER_CODEC.read(reader));
+    reader.setFormatVersion(version);
+    Header header = HEADER_CODEC.read(reader);
+    state.restoreHeader(header);
     return sliceBytes -> {
       int endRemaining = Math.max(0, reader.getBuffer().remaining() - sliceBytes);
       while (reader.getBuffer().remaining() > endRemaining) {
-        state.addSession(Session.restoreImage(SessionEncoder.CODEC.read(reader)));
+        if (state.getSessions().size() < header.sessionCount()) {
+          state.addSession(Session.restoreImage(SessionEncoder.CODEC.read(reader)));
+        } else {
+          QueueSnapshot.restorePart(reader, state.getQueues());
+        }
       }
       return !reader.hasRemaining();
     };

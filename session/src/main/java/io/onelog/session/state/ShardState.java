@@ -32,6 +32,7 @@ public final class ShardState {
   private final SortedMap<Long, EndedSession> endedSessions = new TreeMap<>();
   private final ShareState shares = new ShareState(this);
   private final CredentialTable credentials = new CredentialTable();
+  private final FilterQueues queues;
   private long lastConnectionEpoch;
   private long referenceCount;
   private int snapshotNumber;
@@ -41,6 +42,8 @@ public final class ShardState {
   public ShardState(int shardIndex, SubscriptionIndex index) {
     this.shardIndex = shardIndex;
     this.index = index;
+    queues = new FilterQueues(this, index);
+    index.addShard(this);
   }
 
   public int getShardIndex() {
@@ -68,6 +71,15 @@ public final class ShardState {
 
   public ShareState getShares() {
     return shares;
+  }
+
+  public FilterQueues getQueues() {
+    return queues;
+  }
+
+  /** Returns the sessions that have inbox entries or backlog cursors. */
+  public Collection<Session> getSessionsWithUnreadMessages() {
+    return sessionsWithUnreadMessages.values();
   }
 
   public Collection<Session> getSessions() {
@@ -103,6 +115,11 @@ public final class ShardState {
           }
         });
     shares.forEachLeasedOffset(visitor);
+    for (FilterQueue queue : queues.getQueuesByFilter().values()) {
+      queue
+          .getSources()
+          .forEach(source -> visitor.accept(source, queue.getRecords(source).getFirst().offset()));
+    }
     for (Session session : sessionsWithUnreadMessages.values()) {
       session.getBacklog().forEach(cursor -> visitor.accept(cursor.source(), cursor.offset()));
       Inbox inbox = session.getInbox();
@@ -119,6 +136,10 @@ public final class ShardState {
   public void apply(Operation operation) {
     switch (operation) {
       case Operation.Route route -> applyRoute(route);
+      case Operation.Enqueue enqueue -> applyEnqueue(enqueue);
+      case Operation.Dequeue dequeue -> queues.applyDequeue(dequeue);
+      case Operation.CompactQueue compact -> queues.applyCompact(compact);
+      case Operation.ReleaseQueued release -> queues.applyRelease(release);
       case Operation.CompleteDelivery complete ->
           completeEntry(getSession(complete.sessionId()), complete.sequence());
       case Operation.MarkReceived received ->
@@ -149,6 +170,7 @@ public final class ShardState {
 
   /** Takes the shard's subscriptions out of the node's index. The state is unusable afterwards. */
   public void close() {
+    index.removeShard(this);
     for (Session session : sessionsById.values()) {
       session.getSubscriptions().forEach(index::removeSubscription);
     }
@@ -161,6 +183,7 @@ public final class ShardState {
   void restoreHeader(ShardSnapshot.Header header) {
     lastConnectionEpoch = header.lastConnectionEpoch();
     header.cursors().forEach(this::apply);
+    queues.restoreNextSequence(header.nextQueueSequence());
     shares.restoreImage(header.shares());
     credentials.restoreImage(header.credentials());
     header.dueWills().forEach(will -> dueWills.put(will.connectionEpoch(), will));
@@ -191,7 +214,7 @@ public final class ShardState {
     session.snapshotNumber = snapshotNumber;
     sessionsByClientId.put(session.getClientId(), session);
     sessionsById.put(session.getSessionId(), session);
-    session.getSubscriptions().forEach(index::addSubscription);
+    session.getSubscriptions().forEach(queues::addSubscription);
     trackUnreadMessages(session, 0);
   }
 
@@ -204,6 +227,19 @@ public final class ShardState {
     int previousSpan = session.getInbox().getSpan();
     session.getInbox().addEntry(entry);
     trackUnreadMessages(session, previousSpan);
+  }
+
+  void putBacklogCursor(Session session, BacklogCursor cursor) {
+    session.putBacklogCursor(cursor);
+    trackUnreadMessages(session, session.getInbox().getSpan());
+  }
+
+  boolean hasCursor(ShardId source) {
+    return cursorsByStreamId.containsKey(source.streamId());
+  }
+
+  long getCursor(ShardId source) {
+    return getStreamCursors(source)[source.index()];
   }
 
   void completeEntry(Session session, long sequence) {
@@ -219,6 +255,7 @@ public final class ShardState {
       addSession(session);
     }
     prepareChange(session).connect(connect);
+    session.getSubscriptions().forEach(queues::updateSubscription);
     lastConnectionEpoch = connect.connectionEpoch();
   }
 
@@ -228,6 +265,7 @@ public final class ShardState {
         session, Math.max(session.getStartedSequence(), disconnect.startedSequence()));
     int previousSpan = session.getInbox().getSpan();
     session.disconnect(disconnect);
+    session.getSubscriptions().forEach(queues::updateSubscription);
     trackUnreadMessages(session, previousSpan);
   }
 
@@ -237,7 +275,7 @@ public final class ShardState {
     sessionsById.remove(session.getSessionId());
     sessionsWithUnreadMessages.remove(session.getSessionId());
     referenceCount -= session.getInbox().getSpan();
-    session.getSubscriptions().forEach(index::removeSubscription);
+    session.getSubscriptions().forEach(queues::removeSubscription);
     List<ShardId> usedShards = session.getUsedShards();
     if (!usedShards.isEmpty()) {
       endedSessions.put(
@@ -263,7 +301,7 @@ public final class ShardState {
     Session session = getSession(start.sessionId());
     session.setRetainedCallNumber(start.callNumber());
     for (ShardId source : start.sources()) {
-      long offset = getStreamCursors(source)[source.index()];
+      long offset = getCursor(source);
       BacklogCursor cursor =
           Objects.requireNonNullElse(
               session.findBacklogCursor(source), BacklogCursor.of(source, offset));
@@ -283,11 +321,13 @@ public final class ShardState {
     ActiveSubscription existing = session.findSubscription(options.filter());
     if (existing != null) {
       existing.setOptions(options);
+      queues.updateSubscription(existing);
       return;
     }
-    index.addSubscription(session.addSubscription(options));
+    queues.addCursorsInQueuedSources(session);
+    queues.addSubscription(session.addSubscription(options));
     for (BacklogCursor cursor : List.copyOf(session.getBacklog())) {
-      long startOffset = getStreamCursors(cursor.source())[cursor.source().index()];
+      long startOffset = getCursor(cursor.source());
       session.putBacklogCursor(cursor.withStartOffset(options.filter(), startOffset));
     }
   }
@@ -295,7 +335,7 @@ public final class ShardState {
   private void unsubscribe(Session session, String filter) {
     ActiveSubscription subscription = Objects.requireNonNull(session.findSubscription(filter));
     session.removeSubscription(subscription);
-    index.removeSubscription(subscription);
+    queues.removeSubscription(subscription);
     for (BacklogCursor cursor : List.copyOf(session.getBacklog())) {
       session.putBacklogCursor(cursor.withoutFilter(filter));
     }
@@ -303,7 +343,11 @@ public final class ShardState {
 
   private void dropCursors(int streamId) {
     cursorsByStreamId.remove(streamId);
-    for (Session session : sessionsWithUnreadMessages.values().toArray(new Session[0])) {
+    List<Session> affected =
+        sessionsWithUnreadMessages.values().stream()
+            .filter(session -> !session.getBacklog().isEmpty())
+            .toList();
+    for (Session session : affected) {
       prepareChange(session);
       for (BacklogCursor cursor : List.copyOf(session.getBacklog())) {
         if (cursor.source().streamId() == streamId) {
@@ -312,6 +356,11 @@ public final class ShardState {
       }
       trackUnreadMessages(session, session.getInbox().getSpan());
     }
+  }
+
+  private void applyEnqueue(Operation.Enqueue enqueue) {
+    getStreamCursors(enqueue.source())[enqueue.source().index()] = enqueue.offset() + 1;
+    queues.applyEnqueue(enqueue);
   }
 
   private void applyRoute(Operation.Route route) {
@@ -334,8 +383,7 @@ public final class ShardState {
     int previousSpan = session.getInbox().getSpan();
     refill.entries().forEach(session.getInbox()::addEntry);
     BacklogCursor cursor = Objects.requireNonNull(session.findBacklogCursor(source));
-    if (cursor.retainedScans().isEmpty()
-        && refill.nextOffset() >= getStreamCursors(source)[source.index()]) {
+    if (cursor.retainedScans().isEmpty() && refill.nextOffset() >= getCursor(source)) {
       session.removeBacklogCursor(source);
     } else {
       session.putBacklogCursor(cursor.withOffset(refill.nextOffset()));

@@ -1,17 +1,21 @@
 package io.onelog.session.state;
 
 import io.onelog.stream.mapping.TopicFilter;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The subscriptions of every session shard replica on a node, followers included, so that a new
- * leader routes at once. There is one hash table per {@link FilterShape}: a match costs one lookup
- * per shape in use, however many subscriptions there are, and a subscription costs one table slot.
+ * leader routes at once. There is one hash table per {@link FilterShape}, with one {@link
+ * IndexEntry} per filter and session shard. A match costs one lookup per shape that has no more
+ * levels than the topic, however many subscriptions there are.
  */
 public final class SubscriptionIndex {
   /** Is told of each change after the index has made it. */
@@ -20,78 +24,151 @@ public final class SubscriptionIndex {
     void onSubscriptionCountChanged(ActiveSubscription subscription, int delta);
   }
 
-  private final Map<FilterShape, Long2ObjectHashMap<ActiveSubscription>> tables =
-      new LinkedHashMap<>();
+  private final SortedMap<FilterShape, Long2ObjectHashMap<IndexEntry>> tables =
+      new TreeMap<>(FilterShape.BY_LEVEL_COUNT);
+  private final Set<ShardState> shards = new LinkedHashSet<>();
   private Listener listener = (_, _) -> {};
 
   public void setListener(Listener listener) {
     this.listener = listener;
   }
 
-  /** Adds the subscriptions whose filters match {@code topic} to {@code matches}. */
-  public void collectMatches(String topic, List<ActiveSubscription> matches) {
+  /** Returns the shards whose subscriptions are in the index. */
+  public List<ShardState> listShards() {
+    return List.copyOf(shards);
+  }
+
+  /**
+   * Adds the entries whose filters match {@code topic} to {@code matches}, and returns the number
+   * of shapes examined.
+   */
+  public int collectMatches(String topic, List<IndexEntry> matches) {
     int levelCount = 1;
     for (int index = topic.indexOf('/'); index >= 0; index = topic.indexOf('/', index + 1)) {
       levelCount++;
     }
-    for (Map.Entry<FilterShape, Long2ObjectHashMap<ActiveSubscription>> table : tables.entrySet()) {
+    int shapeCount = 0;
+    for (Map.Entry<FilterShape, Long2ObjectHashMap<IndexEntry>> table : tables.entrySet()) {
+      if (table.getKey().levelCount() > levelCount) {
+        break;
+      }
+      shapeCount++;
       if (!table.getKey().acceptsLevelCount(levelCount)) {
         continue;
       }
-      ActiveSubscription candidate = table.getValue().get(table.getKey().hashLiteralLevels(topic));
+      IndexEntry candidate = table.getValue().get(table.getKey().hashLiteralLevels(topic));
       for (; candidate != null; candidate = candidate.next) {
         if (TopicFilter.matches(candidate.getFilter(), topic)) {
           matches.add(candidate);
         }
       }
     }
+    return shapeCount;
   }
 
-  /** Visits every subscription. */
-  public void forEachSubscription(Consumer<ActiveSubscription> visitor) {
-    for (Long2ObjectHashMap<ActiveSubscription> table : tables.values()) {
-      for (ActiveSubscription first : table.values()) {
-        for (ActiveSubscription current = first; current != null; current = current.next) {
-          visitor.accept(current);
-        }
-      }
-    }
+  void addShard(ShardState shard) {
+    shards.add(shard);
+  }
+
+  void removeShard(ShardState shard) {
+    shards.remove(shard);
   }
 
   void addSubscription(ActiveSubscription subscription) {
-    FilterShape shape = FilterShape.of(subscription.getFilter());
-    ActiveSubscription next =
-        tables
-            .computeIfAbsent(shape, _ -> new Long2ObjectHashMap<>())
-            .put(shape.hashLiteralLevels(subscription.getFilter()), subscription);
-    subscription.next = next;
-    if (next != null) {
-      next.previous = subscription;
+    IndexEntry existing = findEntry(subscription.getShardIndex(), subscription.getFilter());
+    if (existing == null) {
+      linkEntry(subscription);
+    } else {
+      convertToSet(existing).addMember(subscription);
     }
     listener.onSubscriptionCountChanged(subscription, 1);
   }
 
   void removeSubscription(ActiveSubscription subscription) {
-    ActiveSubscription previous = subscription.previous;
-    ActiveSubscription next = subscription.next;
+    SubscriberSet set = subscription.set;
+    if (set == null) {
+      unlinkEntry(subscription);
+    } else {
+      set.removeMember(subscription);
+      removeSetIfUnused(set);
+    }
+    listener.onSubscriptionCountChanged(subscription, -1);
+  }
+
+  /** Session shard {@code shardIndex} must have a subscription to {@code filter}. */
+  SubscriberSet getOrCreateSet(int shardIndex, String filter) {
+    return convertToSet(Objects.requireNonNull(findEntry(shardIndex, filter)));
+  }
+
+  /** Removes an empty {@code set}, and replaces one that has no queue with its only member. */
+  void removeSetIfUnused(SubscriberSet set) {
+    if (set.getSize() == 0) {
+      unlinkEntry(set);
+    } else if (set.getSize() == 1 && set.queue == null) {
+      ActiveSubscription member =
+          (set.getConnected().getSize() == 1 ? set.getConnected() : set.getOffline()).rotateFirst();
+      set.removeMember(member);
+
+      linkEntry(member);
+      unlinkEntry(set);
+    }
+  }
+
+  private SubscriberSet convertToSet(IndexEntry entry) {
+    if (entry instanceof SubscriberSet existing) {
+      return existing;
+    }
+    SubscriberSet set = new SubscriberSet(entry.getFilter(), entry.getShardIndex());
+    linkEntry(set);
+    unlinkEntry(entry);
+    set.addMember((ActiveSubscription) entry);
+    return set;
+  }
+
+  private @Nullable IndexEntry findEntry(int shardIndex, String filter) {
+    FilterShape shape = FilterShape.of(filter);
+    Long2ObjectHashMap<IndexEntry> table = tables.get(shape);
+    IndexEntry entry = table == null ? null : table.get(shape.hashLiteralLevels(filter));
+    while (entry != null
+        && (entry.getShardIndex() != shardIndex || !entry.getFilter().equals(filter))) {
+      entry = entry.next;
+    }
+    return entry;
+  }
+
+  private void linkEntry(IndexEntry entry) {
+    FilterShape shape = FilterShape.of(entry.getFilter());
+    IndexEntry next =
+        tables
+            .computeIfAbsent(shape, _ -> new Long2ObjectHashMap<>())
+            .put(shape.hashLiteralLevels(entry.getFilter()), entry);
+    entry.previous = null;
+    entry.next = next;
+    if (next != null) {
+      next.previous = entry;
+    }
+  }
+
+  private void unlinkEntry(IndexEntry entry) {
+    IndexEntry previous = entry.previous;
+    IndexEntry next = entry.next;
     if (next != null) {
       next.previous = previous;
     }
     if (previous != null) {
       previous.next = next;
-    } else {
-      FilterShape shape = FilterShape.of(subscription.getFilter());
-      Long2ObjectHashMap<ActiveSubscription> table = Objects.requireNonNull(tables.get(shape));
-      long hash = shape.hashLiteralLevels(subscription.getFilter());
-      if (next != null) {
-        table.put(hash, next);
-      } else {
-        table.remove(hash);
-      }
-      if (table.isEmpty()) {
-        tables.remove(shape);
-      }
+      return;
     }
-    listener.onSubscriptionCountChanged(subscription, -1);
+    FilterShape shape = FilterShape.of(entry.getFilter());
+    Long2ObjectHashMap<IndexEntry> table = Objects.requireNonNull(tables.get(shape));
+    long hash = shape.hashLiteralLevels(entry.getFilter());
+    if (next != null) {
+      table.put(hash, next);
+    } else {
+      table.remove(hash);
+    }
+    if (table.isEmpty()) {
+      tables.remove(shape);
+    }
   }
 }

@@ -6,6 +6,7 @@ import io.onelog.session.Subscription;
 import io.onelog.stream.mapping.TopicFilter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -32,8 +33,16 @@ class SubscriptionIndexTest {
       }
     }
 
-    List<ActiveSubscription> matches = new ArrayList<>();
-    index.collectMatches(topic, matches);
+    List<IndexEntry> entries = new ArrayList<>();
+    index.collectMatches(topic, entries);
+    List<IndexEntry> matches = new ArrayList<>();
+    for (IndexEntry entry : entries) {
+      if (entry instanceof SubscriberSet set) {
+        Stream.generate(set.getOffline()::rotateFirst).limit(set.getSize()).forEach(matches::add);
+      } else {
+        matches.add(entry);
+      }
+    }
     assertThat(matches).containsExactlyInAnyOrderElementsOf(expected);
   }
 

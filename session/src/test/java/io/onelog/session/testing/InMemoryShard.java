@@ -53,6 +53,10 @@ public final class InMemoryShard {
     return entries.size();
   }
 
+  public long getStateBytes() {
+    return entries.stream().mapToLong(entry -> entry.sliceState().remaining()).sum();
+  }
+
   public int getUncommittedCount() {
     return entries.size() - commitIndex;
   }

@@ -1,0 +1,113 @@
+package io.onelog.session.routing;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.protocol.Chunk;
+import io.onelog.session.protocol.KeyFilter;
+import io.onelog.session.protocol.MessageSizes;
+import io.onelog.session.protocol.Selection;
+import io.onelog.session.protocol.SourceMessage;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's latest broadcast messages and read results. Sessions that resume after a broadcast ask
+ * for the same records, which are then read from the log once.
+ */
+public final class ReadCache {
+  private static final long CAPACITY_BYTES = 16 << 20;
+
+  /** The key, the chunk and the table's node. */
+  private static final long ENTRY_OVERHEAD_BYTES = 256;
+
+  /** A search from {@code offset} with a key filter or, without {@code filterWords}, one record. */
+  private record Key(
+      ShardId source, long offset, int bucketCount, @Nullable LongBuffer filterWords) {
+    static Key ofRecord(ShardId source, long offset) {
+      return new Key(source, offset, 0, null);
+    }
+
+    static Key ofSearch(ShardId source, Selection selection) {
+      KeyFilter filter = selection.filter();
+      return new Key(
+          source, selection.fromOffset(), filter.bucketCount(), LongBuffer.wrap(filter.words()));
+    }
+  }
+
+  private record Value(List<SourceMessage> messages, long nextOffset, long sizeBytes) {}
+
+  /** In order of last use. */
+  private final SequencedMap<Key, Value> values = new LinkedHashMap<>(16, 0.75f, true);
+
+  private long sizeBytes;
+
+  ReadCache() {}
+
+  /** Returns the message at {@code offset} of {@code source}, if it is cached. */
+  public @Nullable SourceMessage findMessage(ShardId source, long offset) {
+    Value value = values.get(Key.ofRecord(source, offset));
+    return value == null ? null : value.messages().getFirst();
+  }
+
+  /** Keeps {@code message}, which is a record of {@code source}. */
+  public void putMessage(ShardId source, SourceMessage message) {
+    putValue(Key.ofRecord(source, message.offset()), List.of(message), message.offset() + 1);
+  }
+
+  /** Returns the beginning of {@code selection}, or null. A search may exceed its message limit. */
+  @Nullable Chunk findChunk(ShardId source, Selection selection) {
+    if (selection.retained() != null) {
+      return null;
+    }
+    if (selection.offsets().length == 0) {
+      Value value = values.get(Key.ofSearch(source, selection));
+      return value == null || value.nextOffset() > selection.endOffset()
+          ? null
+          : new Chunk(source.index(), selection.fromOffset(), value.nextOffset(), value.messages());
+    }
+    List<SourceMessage> messages = new ArrayList<>();
+    for (long offset : selection.offsets()) {
+      SourceMessage message = findMessage(source, offset);
+      if (message == null) {
+        break;
+      }
+      messages.add(message);
+    }
+    return messages.isEmpty()
+        ? null
+        : new Chunk(
+            source.index(), selection.fromOffset(), messages.getLast().offset() + 1, messages);
+  }
+
+  void putChunk(ShardId source, Selection selection, Chunk chunk) {
+    if (selection.offsets().length > 0) {
+      chunk.messages().forEach(message -> putMessage(source, message));
+    } else if (selection.retained() == null && chunk.nextOffset() > chunk.fromOffset()) {
+      putValue(Key.ofSearch(source, selection), chunk.messages(), chunk.nextOffset());
+    }
+  }
+
+  void clear() {
+    values.clear();
+    sizeBytes = 0;
+  }
+
+  private void putValue(Key key, List<SourceMessage> messages, long nextOffset) {
+    if (values.containsKey(key)) {
+      return;
+    }
+    long valueBytes = ENTRY_OVERHEAD_BYTES + key.bucketCount() / Byte.SIZE;
+    for (SourceMessage message : messages) {
+      valueBytes += MessageSizes.estimateBytes(message.message());
+    }
+    values.put(key, new Value(messages, nextOffset, valueBytes));
+    sizeBytes += valueBytes;
+    while (sizeBytes > CAPACITY_BYTES && values.size() > 1) {
+      sizeBytes -= Objects.requireNonNull(values.pollFirstEntry()).getValue().sizeBytes();
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package io.onelog.session.state;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The subscriptions of one session shard to one filter, as a node of the {@link SubscriptionIndex}.
+ */
+public abstract sealed class IndexEntry permits ActiveSubscription, SubscriberSet {
+  /** The neighbors in a hash chain or, for a member of a set, in a {@link SubscriptionRing}. */
+  @Nullable IndexEntry previous;
+
+  @Nullable IndexEntry next;
+
+  /** Returns the topic filter. */
+  public abstract String getFilter();
+
+  /** Returns the index of the session shard. */
+  public abstract int getShardIndex();
+}
