@@ -96,15 +96,24 @@ public final class StateBudget {
       return pool.limitBytes - pool.usedBytes;
     }
 
-    /** Returns the limit of the shard's pool. */
-    public long getPoolLimitBytes() {
+    /** Returns whether the pool stays within {@code percent} of its limit after the growth. */
+    public boolean hasRoom(long growthBytes, int percent) {
       updatePools();
-      return pool.limitBytes;
+      return pool.usedBytes + growthBytes <= pool.limitBytes * percent / 100;
+    }
+
+    /**
+     * Returns whether the shard may grow if half of the limit is shared, and the other half is
+     * reserved for the shards in equal parts. No shard can then exhaust the room of another.
+     */
+    public boolean hasSharedOrReservedRoom(long growthBytes) {
+      return hasRoom(growthBytes, 50) || usedBytes + growthBytes <= getEqualPartBytes() / 2;
     }
 
     /** Returns the shard's part of the limit if all shards of its pool had the same size. */
     public long getEqualPartBytes() {
-      return getPoolLimitBytes() / Math.max(1, pool.shardCount);
+      updatePools();
+      return pool.limitBytes / Math.max(1, pool.shardCount);
     }
 
     public void countRefusal() {

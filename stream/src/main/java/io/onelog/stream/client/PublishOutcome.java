@@ -8,7 +8,8 @@ public enum PublishOutcome {
   FENCED,
   /**
    * Nothing was written, because the connection's will has been published, or its gateway had not
-   * heard from the session shard for too long.
+   * heard from the session shard for too long, or the shard has no memory for another QoS 2 packet
+   * id. The device must reconnect.
    */
   OWNERSHIP_EXPIRED,
   /** Nothing was written, because the shard has no space for the retained message. */

@@ -1,6 +1,7 @@
 package io.onelog.stream.retained;
 
 import io.onelog.metadata.TopicTemplate;
+import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.stream.mapping.RecordDecoder;
 import io.onelog.stream.record.RecordReader;
 import java.util.ArrayDeque;
@@ -22,19 +23,28 @@ import java.util.Queue;
  * a replacement that is no larger     the table's capacity of 2 * maxBytes
  * a will, which cannot be refused     any size; above the capacity the table does not store it
  * </pre>
+ *
+ * <p>The shards of a node also share a memory budget, of which new topics may take 80% and larger
+ * replacements 90%. The rest is for wills.
  */
 public final class RetainedQuota {
+  private static final int NEW_TOPIC_PERCENT = 80;
+  private static final int REPLACEMENT_PERCENT = 90;
+
   /** An uncommitted change of {@code topic}, which is committed with {@code endOffset}. */
   private record Reservation(String topic, long sizeBytes, long growthBytes, long endOffset) {}
 
   private final RetainedTable table;
   private final TopicTemplate template;
   private final long maxBytes;
+  private final StateBudget.Account account;
   private final Queue<Reservation> reservations = new ArrayDeque<>();
   private final Map<String, Reservation> latestByTopic = new HashMap<>();
   private long reservedBytes;
 
-  public RetainedQuota(RetainedTable table, TopicTemplate template, long maxBytes) {
+  public RetainedQuota(
+      RetainedTable table, TopicTemplate template, long maxBytes, StateBudget.Account account) {
+    this.account = account;
     this.table = table;
     this.template = template;
     this.maxBytes = maxBytes;
@@ -52,7 +62,7 @@ public final class RetainedQuota {
    */
   public boolean tryReserve(RecordReader records, long endOffset, long nowMs) {
     Map<String, Long> sizesByTopic = new LinkedHashMap<>();
-    long usedBytes = table.getSizeBytes() + reservedBytes;
+    long usedBytes = getUsedBytes();
     while (records.next()) {
       String topic = findRetainedTopic(records);
       if (topic.isEmpty()) {
@@ -65,20 +75,40 @@ public final class RetainedQuota {
       if (newBytes > 0 && excessBytes > 0 && excessBytes > table.getExpiredBytes(nowMs)) {
         return false;
       }
+      if (newBytes > oldBytes
+          && !account.hasRoom(
+              usedBytes - getUsedBytes() - table.getExpiredBytes(nowMs),
+              oldBytes == 0 ? NEW_TOPIC_PERCENT : REPLACEMENT_PERCENT)) {
+        account.countRefusal();
+        return false;
+      }
       sizesByTopic.put(topic, newBytes);
     }
     sizesByTopic.forEach((topic, sizeBytes) -> addReservation(topic, sizeBytes, endOffset));
     return true;
   }
 
-  /** Reserves space like {@link #tryReserve}, whatever the size of the table. */
-  public void forceReserve(RecordReader records, long endOffset) {
+  /**
+   * Reserves space for a will, whatever the size of the table. Returns false if the memory budget
+   * has none, in which case the will must only remove the message of its topic.
+   */
+  public boolean reserveWill(RecordReader records, long endOffset) {
+    boolean fits = true;
     while (records.next()) {
       String topic = findRetainedTopic(records);
       if (!topic.isEmpty()) {
-        addReservation(topic, RetainedTable.measureRecord(topic, records), endOffset);
+        long sizeBytes = RetainedTable.measureRecord(topic, records);
+        long growthBytes = sizeBytes - getLatestSizeBytes(topic);
+        fits = growthBytes <= Math.max(0, account.getFreeBytes());
+        addReservation(topic, fits ? sizeBytes : 0, endOffset);
       }
     }
+    return fits;
+  }
+
+  /** Returns the size of the table once the accepted records are committed. */
+  public long getUsedBytes() {
+    return Math.max(0, table.getSizeBytes() + reservedBytes);
   }
 
   /** Must follow each {@link RetainedTable#commitChanges}, with the same offset. */
@@ -115,5 +145,6 @@ public final class RetainedQuota {
     reservations.add(reservation);
     latestByTopic.put(topic, reservation);
     reservedBytes += reservation.growthBytes();
+    account.setUsedBytes(getUsedBytes());
   }
 }

@@ -17,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +70,7 @@ public final class RetainedTable {
     return messagesByTopic.size();
   }
 
-  long getSizeBytes() {
+  public long getSizeBytes() {
     return sizeBytes;
   }
 
@@ -101,6 +102,12 @@ public final class RetainedTable {
 
   /** Queues the change of each retained record that {@code records} has yet to read. */
   public void addRecords(TopicTemplate template, RecordReader records, Policy policy) {
+    addRecords(template, records, policy, _ -> false);
+  }
+
+  /** The same, except that a record whose offset {@code isUnretained} does not fit. */
+  public void addRecords(
+      TopicTemplate template, RecordReader records, Policy policy, LongPredicate isUnretained) {
     while (records.next()) {
       MqttMessage message =
           RecordDecoder.isRetained(records) ? RecordDecoder.decodeMessage(template, records) : null;
@@ -108,7 +115,10 @@ public final class RetainedTable {
         RetainedMessage retained =
             new RetainedMessage(records.getOffset(), records.getTimestamp(), message);
         Stored stored = encodeMessage(retained, measureRecord(message.topic(), records));
-        uncommittedChanges.add(new Change(stored, policy));
+        uncommittedChanges.add(
+            new Change(
+                stored,
+                isUnretained.test(stored.offset()) ? new Policy(policy.nowMs(), 0) : policy));
       }
     }
   }

@@ -7,17 +7,17 @@ import io.onelog.stream.mapping.ProducedRecordCheck;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
+import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.retained.RetainedQuota;
 import io.onelog.stream.shard.EntryBufferPool.EntryBuffer;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Validates, deduplicates and appends the batches of Kafka producers, for one leader epoch. */
 final class ProduceHandler {
-  /** Bounds the state changes that one batch adds to its entry. */
-  private static final int MAX_EXPIRIES_PER_BATCH = 64;
 
   private final ShardContext context;
   private final Replica replica;
@@ -25,7 +25,9 @@ final class ProduceHandler {
   private final EntryAppender appender;
   private final Supplier<StreamConfig> config;
   private final ProducedRecordCheck recordCheck;
+  private final Consumer<RecordReader> recordChecks;
   private final RetainedQuota retainedQuota;
+  private final ProducerAdmission producerAdmission;
   private final RecordBatch batch = new RecordBatch();
   private final long epochStartLoggedTimeMs;
   private final long epochStartNanos;
@@ -51,7 +53,9 @@ final class ProduceHandler {
       EntryAppender appender,
       Supplier<StreamConfig> config,
       ProducedRecordCheck recordCheck,
-      RetainedQuota retainedQuota) {
+      RetainedQuota retainedQuota,
+      ProducerAdmission producerAdmission) {
+    this.producerAdmission = producerAdmission;
     this.retainedQuota = retainedQuota;
     this.context = context;
     this.replica = replica;
@@ -59,6 +63,7 @@ final class ProduceHandler {
     this.appender = appender;
     this.config = config;
     this.recordCheck = recordCheck;
+    recordChecks = new RecordSizeCheck(context.view()).andThen(recordCheck);
     epochStartLoggedTimeMs = state.getProducers().getLoggedTimeMs();
     epochStartNanos = context.loop().getMonotonicNanos();
   }
@@ -81,7 +86,7 @@ final class ProduceHandler {
               ? Long.MAX_VALUE
               : context.loop().getClock().getLatestMillis()
                   + context.config().maxTimestampLead().toMillis();
-      maxTimestamp = context.validator().validate(source, timestampLimit, recordCheck);
+      maxTimestamp = context.validator().validate(source, timestampLimit, recordChecks);
       if (!isDuplicate) {
         stored = convertNewBatch(source, stream.batches(), nowMillis);
         maxTimestamp = batch.hasLogAppendTime() ? nowMillis : maxTimestamp;
@@ -166,6 +171,16 @@ final class ProduceHandler {
   }
 
   private void appendBatch(ByteBuffer source, long maxTimestamp, ProduceCallback callback) {
+    long ledNanos = context.loop().getMonotonicNanos() - epochStartNanos;
+    long loggedTimeMs = epochStartLoggedTimeMs + TimeUnit.NANOSECONDS.toMillis(ledNanos);
+    if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID
+        && !producerAdmission.admitProducer(batch.getProducerId(), loggedTimeMs)) {
+      context.refuseBatch(
+          callback,
+          ProduceError.POLICY_VIOLATION,
+          "shard " + replica.getShardId() + " has no memory for another idempotent producer");
+      return;
+    }
     EntryBuffer entry = appender.getOpenEntry();
     long baseOffset = entry.batches().getEndOffset();
     long appendTimeMillis = batch.hasLogAppendTime() ? maxTimestamp : RecordBatch.NO_TIMESTAMP;
@@ -177,14 +192,15 @@ final class ProduceHandler {
         context.refuseBatch(
             callback,
             ProduceError.POLICY_VIOLATION,
-            "retained messages exceed maxRetainedBytes=" + context.config().maxRetainedBytes());
+            "retained messages exceed the memory budget or maxRetainedBytes="
+                + context.config().maxRetainedBytes());
         return;
       }
       appender.markRetainedRecord();
     }
     entry.batches().appendBatch(source, maxTimestamp);
     if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID) {
-      long ledNanos = context.loop().getMonotonicNanos() - epochStartNanos;
+
       state.addProducerBatch(
           new ProducerTable.Batch(
               batch.getProducerId(),
@@ -193,25 +209,13 @@ final class ProduceHandler {
               batch.getRecordCount(),
               baseOffset,
               appendTimeMillis,
-              epochStartLoggedTimeMs + TimeUnit.NANOSECONDS.toMillis(ledNanos)),
+              loggedTimeMs),
           entry.changes());
-      expireProducers(entry);
     }
     appender.awaitCommit(
         new Reply(context, callback, ProduceResult.createSuccess(baseOffset, appendTimeMillis)));
     if (appender.isFull()) {
       appender.flush();
-    }
-  }
-
-  private void expireProducers(EntryBuffer entry) {
-    for (int i = 0; i < MAX_EXPIRIES_PER_BATCH; i++) {
-      long producerId = state.getProducers().findExpiredProducer(context.config());
-      if (producerId == RecordBatch.NO_PRODUCER_ID) {
-        return;
-      }
-      state.expireProducer(producerId, entry.changes());
-      context.metrics().expiredProducers.increment();
     }
   }
 }

@@ -14,6 +14,9 @@ final class ProducerTable {
   /** Kafka clients keep at most this many batches of a partition in flight to one node. */
   private static final int REMEMBERED_BATCH_COUNT = 5;
 
+  /** The heap cost of a producer with all of its batches. */
+  static final int PRODUCER_BYTES = 400;
+
   /** Ordered from the least to the most recently active producer. */
   private final LinkedHashMap<Long, ArrayDeque<Batch>> batchesByProducer = new LinkedHashMap<>();
 
@@ -119,16 +122,28 @@ final class ProducerTable {
     loggedTimeMs = Math.max(loggedTimeMs, batch.loggedTimeMs());
   }
 
-  /** Returns the least recently active producer if it is due to expire, or else a negative id. */
-  long findExpiredProducer(ShardConfig config) {
+  /**
+   * Returns the least recently active producer if it last wrote before {@code timeMs}, or else a
+   * negative id.
+   */
+  long findProducerIdleSince(long timeMs) {
     if (batchesByProducer.isEmpty()) {
       return RecordBatch.NO_PRODUCER_ID;
     }
     Batch oldest = batchesByProducer.firstEntry().getValue().getLast();
-    boolean isDue =
-        batchesByProducer.size() > config.maxProducerCount()
-            || loggedTimeMs - oldest.loggedTimeMs() > config.producerExpiry().toMillis();
-    return isDue ? oldest.producerId() : RecordBatch.NO_PRODUCER_ID;
+    return oldest.loggedTimeMs() < timeMs ? oldest.producerId() : RecordBatch.NO_PRODUCER_ID;
+  }
+
+  boolean hasProducer(long producerId) {
+    return batchesByProducer.containsKey(producerId);
+  }
+
+  int getCount() {
+    return batchesByProducer.size();
+  }
+
+  long getSizeBytes() {
+    return (long) getCount() * PRODUCER_BYTES;
   }
 
   void expireProducer(long producerId) {

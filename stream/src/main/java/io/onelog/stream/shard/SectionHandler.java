@@ -1,6 +1,7 @@
 package io.onelog.stream.shard;
 
 import io.onelog.core.codec.WireReader;
+import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.stream.protocol.ChannelId;
 import io.onelog.stream.protocol.FrameBatcher;
@@ -27,6 +28,7 @@ final class SectionHandler {
   private final ShardState state;
   private final EntryAppender appender;
   private final RetainedQuota retainedQuota;
+  private final StateBudget.Account packetIds;
   private final ConnectionOrderGuard orderGuard;
   private final Operation operation = new Operation();
   private final LongArrayList newlyFenced = new LongArrayList();
@@ -49,7 +51,9 @@ final class SectionHandler {
       Replica replica,
       ShardState state,
       EntryAppender appender,
-      RetainedQuota retainedQuota) {
+      RetainedQuota retainedQuota,
+      StateBudget.Account packetIds) {
+    this.packetIds = packetIds;
     this.retainedQuota = retainedQuota;
     this.context = context;
     this.replica = replica;
@@ -126,7 +130,9 @@ final class SectionHandler {
     OperationType type = operation.getType();
     if (type != OperationType.OPEN_SESSION
         && type != OperationType.CLOSE_SESSION
-        && !(passFence(entry) && passClientFence(entry, channel, sequence))) {
+        && !(passFence(entry)
+            && passClientFence(entry, channel, sequence)
+            && admitPacketId(entry, sequence))) {
       context.metrics().fencedOperations.increment();
       newlyFenced.addLong(sequence);
       return;
@@ -167,7 +173,9 @@ final class SectionHandler {
     RecordReader record = context.recordReader().wrap(batch.finish());
     long endOffset = entry.batches().getEndOffset() + 1;
     if (channel.isFromSessionShard()) {
-      retainedQuota.forceReserve(record, endOffset);
+      if (!retainedQuota.reserveWill(record, endOffset)) {
+        state.markUnretainedWill(endOffset - 1, entry.changes());
+      }
       return true;
     }
     return retainedQuota.tryReserve(record, endOffset, context.loop().getClock().getAgreedMillis());
@@ -203,6 +211,30 @@ final class SectionHandler {
         yield false;
       }
     };
+  }
+
+  /**
+   * Returns whether there is memory for the packet id, if any, that the operation holds. Otherwise
+   * it fences the connection, so that no later publish overtakes this one before the device resends
+   * it.
+   */
+  private boolean admitPacketId(EntryBuffer entry, long sequence) {
+    if (operation.getPacketId() == 0
+        || !operation.getType().isPublish()
+        || packetIds.hasSharedOrReservedRoom(1)) {
+      return true;
+    }
+    SessionFence session = state.findSession(operation.getSessionId());
+    if (session == null || session.hasSlotFor(operation.getPacketId())) {
+      return true;
+    }
+    packetIds.countRefusal();
+    state.raiseSessionEpoch(
+        operation.getSessionId(),
+        ClientFences.getExcludingFence(operation.getConnectionEpoch()),
+        entry.changes());
+    newlyRefused.addLong(sequence);
+    return false;
   }
 
   private void appendUnlessHeld(EntryBuffer entry) {

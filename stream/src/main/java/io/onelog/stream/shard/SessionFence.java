@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 final class SessionFence {
   private static final int NO_PACKET_ID = 0;
 
+  private static final int SET_BYTES = 56;
+
+  /** An empty set up to this capacity may be kept for the next publishes. */
+  private static final int MAX_IDLE_CAPACITY = 32;
+
   private long connectionEpoch;
   private int inlinePacketId = NO_PACKET_ID;
   private @Nullable IntHashSet otherPacketIds;
@@ -51,6 +56,27 @@ final class SessionFence {
       return true;
     }
     return otherPacketIds != null && otherPacketIds.remove(packetId);
+  }
+
+  /** Returns whether holding {@code packetId} takes no further memory. */
+  boolean hasSlotFor(int packetId) {
+    return inlinePacketId == NO_PACKET_ID || isPacketIdHeld(packetId);
+  }
+
+  /** Returns the heap cost of the held ids beyond the first. */
+  int getPacketIdBytes() {
+    return otherPacketIds == null || otherPacketIds.isEmpty()
+        ? 0
+        : SET_BYTES + otherPacketIds.capacity() * Integer.BYTES;
+  }
+
+  /** Frees an empty set, unless it is small and {@code keepsSmallSet}. */
+  void trimPacketIds(boolean keepsSmallSet) {
+    if (otherPacketIds != null
+        && otherPacketIds.isEmpty()
+        && !(keepsSmallSet && otherPacketIds.capacity() <= MAX_IDLE_CAPACITY)) {
+      otherPacketIds = null;
+    }
   }
 
   int[] getSortedPacketIds() {

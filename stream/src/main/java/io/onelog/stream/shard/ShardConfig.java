@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param maxTimestampLead how far a produced timestamp may lie in the future, where it would hold
  *     back retention
  * @param producerExpiry how long a shard remembers a Kafka producer that has stopped writing
- * @param maxProducerCount the producers per shard above which the least recent one expires early
+ * @param maxProducerCount the producers per shard at which a new one needs an idle one to expire
  * @param maxRetainedBytes the heap per shard above which retained messages on new topics are
  *     refused
  */

@@ -30,7 +30,8 @@ record ShardContext(
     BatchWriter scratchBatch,
     TopicResolver resolver,
     FrameBatcher responses,
-    Compactor compactor) {
+    Compactor compactor,
+    ShardBudgets budgets) {
 
   void refuseSection(Endpoint sender, Section section, SectionRefusal reason) {
     metrics.countRefusal(reason);

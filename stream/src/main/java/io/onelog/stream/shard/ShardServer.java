@@ -67,7 +67,8 @@ public final class ShardServer {
             new BatchWriter(),
             new TopicResolver(view),
             responses,
-            compactor);
+            compactor,
+            new ShardBudgets(view, environment.metrics()));
     this.view = view;
     this.nodeId = messenger.getLocalEndpoint().nodeId();
 

@@ -11,6 +11,7 @@ import io.onelog.stream.retained.RetainedTable;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * 8 RETAINED_RECORDS  firstOffset, nowMs, maxBytes (the entry has retained records from there on)
  * 9 RETAINED_TABLE    0, the table's own encoding (only in snapshots)
  * 10 WRITER_REFUSALS  as WRITER, then SequenceList refused (used only if that is not empty)
+ * 12 UNRETAINED_WILL   offset (a retained record of the entry for which there is no memory)
  * 15 CLIENT_FENCE      floorEpoch, minEpoch, int64 clientKey
  * 16 FENCES_COLLECTED  0
  * 20 CHUNK            length, then record batches that compaction has kept (changes nothing)
@@ -50,11 +52,15 @@ final class ShardState {
   private static final byte RETAINED_RECORDS = 8;
   private static final byte RETAINED_TABLE = 9;
   private static final byte WRITER_REFUSALS = 10;
+  private static final byte UNRETAINED_WILL = 12;
 
   private static final byte CLIENT_FENCE = 15;
   private static final byte FENCES_COLLECTED = 16;
   private static final byte CHUNK = 20;
   private static final byte CHUNK_INDEX = 21;
+
+  /** Few sessions publish fast enough that a new set of packet ids for each burst would matter. */
+  private static final int MAX_SESSIONS_WITH_IDLE_SETS = 1024;
 
   private final Long2ObjectHashMap<WriterState> writers = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<SessionFence> sessions = new Long2ObjectHashMap<>();
@@ -66,6 +72,8 @@ final class ShardState {
   private RetainedTable.@Nullable Policy retainedPolicy;
 
   private long firstRetainedOffset;
+  private final LongHashSet unretainedOffsets = new LongHashSet();
+  private long packetIdBytes;
 
   RetainedTable getRetainedTable() {
     return retained;
@@ -82,6 +90,17 @@ final class ShardState {
     }
   }
 
+  /** Keeps the retained record at {@code offset} of the current entry out of the table. */
+  void markUnretainedWill(long offset, WireWriter log) {
+    unretainedOffsets.add(offset);
+    startChange(UNRETAINED_WILL, offset, log);
+  }
+
+  /** Returns the sum of {@link SessionFence#getPacketIdBytes}. */
+  long getPacketIdBytes() {
+    return packetIdBytes;
+  }
+
   /** Returns whether the current entry needs {@link #applyRetainedRecords}. */
   boolean hasRetainedRecords() {
     return retainedPolicy != null;
@@ -91,7 +110,9 @@ final class ShardState {
     retained.addRecords(
         template,
         reader.wrap(records, firstRetainedOffset),
-        Objects.requireNonNull(retainedPolicy));
+        Objects.requireNonNull(retainedPolicy),
+        unretainedOffsets::contains);
+    unretainedOffsets.clear();
     retainedPolicy = null;
   }
 
@@ -137,14 +158,14 @@ final class ShardState {
   }
 
   void closeSession(long sessionId, WireWriter log) {
-    if (sessions.remove(sessionId) != null) {
+    if (removeSession(sessionId)) {
       startChange(SESSION_CLOSED, sessionId, log);
     }
   }
 
   /** Holds {@code packetId} for an open session, and returns whether it was free. */
   boolean holdPacketId(long sessionId, int packetId, WireWriter log) {
-    boolean wasFree = getSession(sessionId).holdPacketId(packetId);
+    boolean wasFree = addPacketId(sessionId, packetId);
     if (wasFree) {
       startChange(ID_HELD, sessionId, log).writeUnsignedVarint(packetId);
     }
@@ -152,7 +173,7 @@ final class ShardState {
   }
 
   void releasePacketId(long sessionId, int packetId, WireWriter log) {
-    if (getSession(sessionId).releasePacketId(packetId)) {
+    if (removePacketId(sessionId, packetId)) {
       startChange(ID_RELEASED, sessionId, log).writeUnsignedVarint(packetId);
     }
   }
@@ -203,9 +224,10 @@ final class ShardState {
                   SequenceList.read(input),
                   type == WRITER ? SequenceList.EMPTY : SequenceList.read(input)));
       case SESSION_EPOCH -> getOrCreateSession(id).raiseEpoch(input.readUnsignedVarint());
-      case SESSION_CLOSED -> sessions.remove(id);
-      case ID_HELD -> getSession(id).holdPacketId(readPacketId(input));
-      case ID_RELEASED -> getSession(id).releasePacketId(readPacketId(input));
+      case SESSION_CLOSED -> removeSession(id);
+      case ID_HELD -> addPacketId(id, readPacketId(input));
+      case ID_RELEASED -> removePacketId(id, readPacketId(input));
+      case UNRETAINED_WILL -> unretainedOffsets.add(id);
       case PRODUCER_BATCH ->
           producers.addBatch(
               new ProducerTable.Batch(
@@ -295,6 +317,29 @@ final class ShardState {
       throw new DecodeException("packetId=" + packetId + " is outside 1 to 65535");
     }
     return (int) packetId;
+  }
+
+  private boolean removeSession(long sessionId) {
+    SessionFence removed = sessions.remove(sessionId);
+    packetIdBytes -= removed == null ? 0 : removed.getPacketIdBytes();
+    return removed != null;
+  }
+
+  private boolean addPacketId(long sessionId, int packetId) {
+    SessionFence session = getSession(sessionId);
+    packetIdBytes -= session.getPacketIdBytes();
+    boolean wasFree = session.holdPacketId(packetId);
+    packetIdBytes += session.getPacketIdBytes();
+    return wasFree;
+  }
+
+  private boolean removePacketId(long sessionId, int packetId) {
+    SessionFence session = getSession(sessionId);
+    packetIdBytes -= session.getPacketIdBytes();
+    boolean wasHeld = session.releasePacketId(packetId);
+    session.trimPacketIds(sessions.size() <= MAX_SESSIONS_WITH_IDLE_SETS);
+    packetIdBytes += session.getPacketIdBytes();
+    return wasHeld;
   }
 
   private SessionFence getOrCreateSession(long sessionId) {

@@ -28,6 +28,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
 
   private final Runnable leadershipListener;
 
+  private final ShardBudgets.Accounts accounts;
   private StreamConfig config;
 
   private ShardState state = new ShardState();
@@ -48,6 +49,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
     this.replica = replica;
     template = stream.config().template();
     config = stream.config();
+    accounts = context.budgets().openAccounts(replica.getShardId());
     recordCheck = new ProducedRecordCheck(context.resolver(), stream, replica.getShardId().index());
   }
 
@@ -67,6 +69,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
     if (state.hasRetainedRecords()) {
       applyRetainedRecords(entry.sliceRecords());
     }
+    updateAccounts();
   }
 
   @Override
@@ -80,6 +83,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
     if (snapshot != null) {
       state.apply(ByteBuffer.wrap(snapshot));
     }
+    updateAccounts();
   }
 
   @Override
@@ -94,13 +98,24 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
     EntryAppender appender =
         new EntryAppender(context, replica, state, this::getConfig, this::applyRetainedRecords);
     RetainedQuota quota =
-        new RetainedQuota(getRetainedTable(), template, context.config().maxRetainedBytes());
+        new RetainedQuota(
+            getRetainedTable(),
+            template,
+            context.config().maxRetainedBytes(),
+            accounts.retainedMessages());
     leadership =
         new Leadership(
             appender,
-            new SectionHandler(context, replica, state, appender, quota),
+            new SectionHandler(context, replica, state, appender, quota, accounts.packetIds()),
             new ProduceHandler(
-                context, replica, state, appender, this::getConfig, recordCheck, quota),
+                context,
+                replica,
+                state,
+                appender,
+                this::getConfig,
+                recordCheck,
+                quota,
+                new ProducerAdmission(context, state, appender, accounts.producers())),
             quota);
     leadershipListener.run();
   }
@@ -156,9 +171,21 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
     return mayHaveChunks ? new CompactedRecords(context.loop(), log, compacted) : log;
   }
 
-  /** The shard holds nothing but memory. */
   @Override
-  public void close() {}
+  public void close() {
+    accounts.close();
+  }
+
+  private void updateAccounts() {
+    accounts
+        .retainedMessages()
+        .setUsedBytes(
+            leadership == null
+                ? state.getRetainedTable().getSizeBytes()
+                : leadership.retainedQuota().getUsedBytes());
+    accounts.packetIds().setUsedBytes(state.getPacketIdBytes());
+    accounts.producers().setUsedBytes(state.getProducers().getSizeBytes());
+  }
 
   /** Returns the stream's current settings, or its last ones if it has been deleted. */
   private StreamConfig getConfig() {
@@ -183,5 +210,6 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
         context.metrics().unretainedWills.increment(unretainedCount);
       }
     }
+    updateAccounts();
   }
 }

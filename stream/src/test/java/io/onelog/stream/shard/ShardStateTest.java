@@ -105,11 +105,19 @@ class ShardStateTest {
     addBatch(1, 0, 0, 0);
     addBatch(2, 0, 0, 0);
     addBatch(1, 0, 1, expiryMs);
-    assertThat(state.getProducers().findExpiredProducer(ShardConfig.DEFAULT)).isNegative();
+    assertThat(
+            state
+                .getProducers()
+                .findProducerIdleSince(state.getProducers().getLoggedTimeMs() - expiryMs))
+        .isNegative();
 
     addBatch(1, 0, 2, expiryMs + 1);
 
-    assertThat(state.getProducers().findExpiredProducer(ShardConfig.DEFAULT)).isEqualTo(2);
+    assertThat(
+            state
+                .getProducers()
+                .findProducerIdleSince(state.getProducers().getLoggedTimeMs() - expiryMs))
+        .isEqualTo(2);
   }
 
   @Test

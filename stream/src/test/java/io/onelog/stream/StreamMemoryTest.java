@@ -1,0 +1,138 @@
+package io.onelog.stream;
+
+import static io.onelog.stream.KafkaBatches.createBatch;
+import static io.onelog.stream.KafkaBatches.createIdempotentBatch;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.capacity.HeapShare;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import io.onelog.stream.client.PublishClient;
+import io.onelog.stream.client.PublishOutcome;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.record.Compression;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.retained.RetainedSource;
+import io.onelog.stream.shard.ProduceResult;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+/** One replica has a small heap, and the others have no limit. */
+class StreamMemoryTest {
+  private final StreamCluster cluster = new StreamCluster(1);
+
+  @Test
+  void shouldRefuseANewProducerAndNotForgetOneThatMayRetry() {
+    shrinkFollower(HeapShare.PRODUCERS.computeRequiredHeapBytes(1800));
+    produce(createIdempotentBatch(1, 0, 0, "a"));
+    produce(createIdempotentBatch(2, 0, 0, "b"));
+
+    assertThat(produce(createIdempotentBatch(3, 0, 0, "c")))
+        .isEqualTo(ProduceError.POLICY_VIOLATION);
+    assertThat(produce(createIdempotentBatch(1, 0, 0, "a"))).isEqualTo(ProduceError.NONE);
+    assertThat(produce(createIdempotentBatch(2, 0, 1, "d"))).isEqualTo(ProduceError.NONE);
+    assertThat(cluster.readValues()).containsExactly("a", "b", "d");
+
+    cluster.simulator.runFor(Duration.ofMinutes(6));
+    assertThat(produce(createIdempotentBatch(3, 0, 0, "e"))).isEqualTo(ProduceError.NONE);
+  }
+
+  @Test
+  void shouldRefuseOnlyTheRetainedMessagesThatNeedMoreMemory() {
+    assertThat(produce(createRetainedBatch("a", 10))).isEqualTo(ProduceError.NONE);
+    assertThat(produce(createRetainedBatch("b", 10))).isEqualTo(ProduceError.NONE);
+    shrinkFollower(HeapShare.RETAINED_MESSAGES.computeRequiredHeapBytes(400));
+
+    assertThat(produce(createRetainedBatch("c", 10))).isEqualTo(ProduceError.POLICY_VIOLATION);
+    assertThat(produce(createRetainedBatch("a", 10))).isEqualTo(ProduceError.NONE);
+    assertThat(produce(createRetainedBatch("a", 0))).isEqualTo(ProduceError.NONE);
+    assertThat(produce(createRetainedBatch("b", 0))).isEqualTo(ProduceError.NONE);
+    assertThat(produce(createRetainedBatch("c", 10))).isEqualTo(ProduceError.NONE);
+  }
+
+  @Test
+  void shouldRefuseARecordThatTheSmallestNodeCouldNotDeliver() {
+    ByteBuffer batch = createBatch(Compression.GZIP, new SimpleRecord(0, null, new byte[3 << 20]));
+    assertThat(produce(batch)).isEqualTo(ProduceError.NONE);
+
+    shrinkFollower(160 << 20);
+
+    assertThat(produce(batch)).isEqualTo(ProduceError.MESSAGE_TOO_LARGE);
+  }
+
+  @Test
+  void shouldEndAConnectionThatHoldsMorePacketIdsThanFit() {
+    shrinkFollower(HeapShare.PACKET_IDS.computeRequiredHeapBytes(1));
+    cluster.openSession(7, 1, 1);
+    var first = cluster.new Connection(StreamCluster.FIRST_GATEWAY, 7, 1);
+    assertThat(first.publish("a", 1)).isEqualTo(PublishOutcome.COMMITTED);
+
+    assertThat(first.publish("b", 2)).isEqualTo(PublishOutcome.OWNERSHIP_EXPIRED);
+    assertThat(first.publish("c", PublishClient.NO_PACKET_ID)).isEqualTo(PublishOutcome.FENCED);
+
+    var second = cluster.new Connection(StreamCluster.FIRST_GATEWAY, 7, 2);
+    second.release(1);
+    assertThat(second.publish("b", 2)).isEqualTo(PublishOutcome.COMMITTED);
+    assertThat(cluster.readValues()).containsExactly("a", "b");
+  }
+
+  @Test
+  void shouldPublishButNotRetainAWillThatDoesNotFit() {
+    shrinkFollower(HeapShare.RETAINED_MESSAGES.computeRequiredHeapBytes(400));
+    PublishClient wills =
+        cluster.getService(cluster.waitForLeader()).createFenceClient(0, 1).getPublishClient();
+    for (String key : List.of("a", "b")) {
+      var will =
+          new MqttMessage(
+              "devices/" + key + "/readings", 1, true, key.getBytes(UTF_8), MessageProperties.NONE);
+      Publication publication = new Publication().setMessage(will);
+      wills.publish(
+          wills.resolve(publication),
+          publication,
+          7,
+          1,
+          PublishClient.NO_PACKET_ID,
+          (_, _) -> {},
+          0);
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.readValues()).containsExactly("a", "b");
+    for (int nodeId = 0; nodeId < StreamCluster.STORAGE_NODE_COUNT; nodeId++) {
+      var replica = (RetainedSource) cluster.getReplica(nodeId).getStateMachine();
+      assertThat(replica.getRetainedTable().getCount()).isOne();
+    }
+  }
+
+  private void shrinkFollower(long heapBytes) {
+    int nodeId = (cluster.waitForLeader() + 1) % StreamCluster.STORAGE_NODE_COUNT;
+    cluster.getProcess(nodeId).crash();
+    cluster.metadata.startNode(
+        ClusterMetadataBuilder.createDescriptor(nodeId, NodeRole.values())
+            .withHeapBytes(heapBytes));
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+  }
+
+  private static ByteBuffer createRetainedBatch(String key, int payloadBytes) {
+    Header[] headers = {new RecordHeader("mqtt.retain", "1".getBytes(UTF_8))};
+    return createBatch(
+        Compression.NONE,
+        new SimpleRecord(0, key.getBytes(UTF_8), new byte[payloadBytes], headers));
+  }
+
+  private ProduceError produce(ByteBuffer batch) {
+    StreamService leader = cluster.getService(cluster.waitForLeader());
+    return cluster
+        .<ProduceResult>waitForResult(
+            done -> leader.produce(cluster.shard, batch.duplicate(), done::accept))
+        .error();
+  }
+}
