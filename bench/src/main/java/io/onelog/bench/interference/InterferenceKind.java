@@ -7,6 +7,8 @@ public enum InterferenceKind {
   NEW_SESSIONS,
   RETAINED_TOPICS,
   LARGE_RECORD,
+  BROADCAST,
+  STREAM_CHANGES,
   USER_PROPERTIES,
   RECORD_HEADERS;
 
@@ -15,6 +17,8 @@ public enum InterferenceKind {
       case NEW_SESSIONS -> new NewSessionsInterference();
       case RETAINED_TOPICS -> new RetainedTopicsInterference();
       case LARGE_RECORD -> new LargeRecordInterference();
+      case BROADCAST -> new BroadcastInterference();
+      case STREAM_CHANGES -> new StreamChangesInterference();
       case USER_PROPERTIES -> new UserPropertiesInterference();
       case RECORD_HEADERS -> new RecordHeadersInterference();
     };
