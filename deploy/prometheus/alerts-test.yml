@@ -14,6 +14,18 @@ tests:
           - exp_labels: {job: onelog, severity: critical}
             exp_annotations: {summary: 64 shards have no leader}
 
+  - name: A clock that stays behind is reported
+    interval: 1m
+    input_series:
+      - {series: 'onelog_clock_skew_seconds{instance="a"}', values: -21600x5}
+      - {series: 'onelog_clock_skew_seconds{instance="b"}', values: 0.01x5}
+    alert_rule_test:
+      - alertname: OnelogClockSkewed
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: The clock of a differs from cluster time}
+
   - name: Only a large lag that grows is reported
     interval: 1m
     input_series:

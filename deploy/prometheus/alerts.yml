@@ -109,8 +109,29 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} uses over 95% of its file descriptors"
 
+  - name: onelog-clocks
+    rules:
+      - alert: OnelogClockSkewed
+        expr: abs(onelog_clock_skew_seconds) > 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from cluster time"
+      - alert: OnelogClocksDisagree
+        expr: min by (job) (onelog_clock_agreed) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: No majority of clocks agrees, so deletion and session expiry are paused
+
   - name: onelog-security
     rules:
+      - alert: OnelogJwtKeysInvalid
+        expr: rate(onelog_security_jwt_reloads_failed_total[2m]) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read its JWT keys, and accepts no new token"
       - alert: OnelogCertificateExpiring
         expr: min by (instance) (onelog_tls_expiry_timestamp_seconds) - time() < 21 * 86400
         labels: {severity: warning}
@@ -121,4 +142,4 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot read its new TLS files, and uses the old ones"
+          summary: "{{ $labels.instance }} cannot use all of its TLS files"

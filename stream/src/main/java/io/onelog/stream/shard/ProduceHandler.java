@@ -30,7 +30,7 @@ final class ProduceHandler {
   private final ProducerAdmission producerAdmission;
   private final RecordBatch batch = new RecordBatch();
   private final long epochStartLoggedTimeMs;
-  private final long epochStartNanos;
+  private final long epochStartUptimeMs;
 
   private record Reply(ShardContext context, ProduceCallback callback, ProduceResult result)
       implements CommitWaiter {
@@ -65,7 +65,7 @@ final class ProduceHandler {
     this.recordCheck = recordCheck;
     recordChecks = new RecordSizeCheck(context.view()).andThen(recordCheck);
     epochStartLoggedTimeMs = state.getProducers().getLoggedTimeMs();
-    epochStartNanos = context.loop().getMonotonicNanos();
+    epochStartUptimeMs = context.loop().getClock().getAgreedUptimeMillis();
   }
 
   void produce(ByteBuffer source, ProduceCallback callback) {
@@ -171,8 +171,8 @@ final class ProduceHandler {
   }
 
   private void appendBatch(ByteBuffer source, long maxTimestamp, ProduceCallback callback) {
-    long ledNanos = context.loop().getMonotonicNanos() - epochStartNanos;
-    long loggedTimeMs = epochStartLoggedTimeMs + TimeUnit.NANOSECONDS.toMillis(ledNanos);
+    long ledMs = context.loop().getClock().getAgreedUptimeMillis() - epochStartUptimeMs;
+    long loggedTimeMs = epochStartLoggedTimeMs + ledMs;
     if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID
         && !producerAdmission.admitProducer(batch.getProducerId(), loggedTimeMs)) {
       context.refuseBatch(

@@ -1,5 +1,7 @@
 package io.onelog.systemtests.cluster;
 
+import java.util.ArrayList;
+import java.nio.file.StandardCopyOption;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -35,6 +37,7 @@ public final class ClusterNode {
   private List<String> commandPrefix = List.of();
   private ProcessHandle process;
   private boolean isKilled;
+  private boolean hasAdjustableClock;
 
   ClusterNode(JsonNode description, LocalCluster cluster) throws IOException {
     this.cluster = cluster;
@@ -82,6 +85,22 @@ public final class ClusterNode {
     commandPrefix = prefix;
   }
 
+  /**
+   * Sets the node's wall clock to the true time plus {@code offset}, within a second. The first
+   * call restarts a running node, so that it boots with that clock.
+   */
+  public void setClockOffset(Duration offset) throws IOException {
+    Path temporaryFile = Path.of(getClockFile() + ".tmp");
+    Files.writeString(temporaryFile, "%+d%n".formatted(offset.toSeconds()));
+    Files.move(temporaryFile, getClockFile(), StandardCopyOption.ATOMIC_MOVE);
+    boolean needsRestart = !hasAdjustableClock && !isKilled;
+    hasAdjustableClock = true;
+    if (needsRestart) {
+      kill();
+      restart();
+    }
+  }
+
   /** Sends SIGKILL and waits until the process has exited. */
   public void kill() {
     isKilled = true;
@@ -120,9 +139,13 @@ public final class ClusterNode {
   /** Starts the killed node again. It does not wait, because readiness may need other nodes. */
   public void restart() throws IOException {
     assertThat(isKilled).as("%s is killed", this).isTrue();
+    List<String> prefix = new ArrayList<>(commandPrefix);
+    if (hasAdjustableClock) {
+      prefix.addAll(List.of(System.getProperty("onelog.launcher").replace("bin/onelog", "scripts/with-clock"), getClockFile().toString()));
+    }
     process =
         cluster
-            .launch(logFile, commandPrefix, "server", "--config", getPath("config").toString())
+            .launch(logFile, prefix, "server", "--config", getPath("config").toString())
             .toHandle();
     isKilled = false;
   }
@@ -137,6 +160,11 @@ public final class ClusterNode {
         .filter(line -> Arrays.stream(labels).allMatch(line::contains))
         .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
         .sum();
+  }
+
+  /** Returns the body of {@code /v1/health}. */
+  public String fetchHealth() throws IOException, InterruptedException {
+    return fetchPath("/v1/health").body();
   }
 
   /** Returns the id of the controller's leader in this node's view. */
@@ -212,6 +240,10 @@ public final class ClusterNode {
       request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(login));
     }
     return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private Path getClockFile() {
+    return cluster.getDirectory().resolve("node-" + getId() + ".clock");
   }
 
   private Path getPath(String key) {

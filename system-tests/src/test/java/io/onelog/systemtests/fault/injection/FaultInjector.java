@@ -36,6 +36,9 @@ public final class FaultInjector {
   /** Exceeds the interval at which a node measures its free space. */
   private static final Duration FULL_DISK_DETECTION_TIME = Duration.ofSeconds(3);
 
+  /** Exceeds the time for which a sample of another node's clock counts. */
+  private static final Duration CLOCK_DETECTION_TIME = Duration.ofSeconds(4);
+
   private static final Duration MIN_OUTAGE_DURATION = Duration.ofSeconds(2);
   private static final int CORRUPTED_FILE_COUNT = 8;
   private static final int VOTER_COUNT = 3;
@@ -88,6 +91,7 @@ public final class FaultInjector {
               List.of(cluster.getNode(anyNode.fetchControllerId()));
           case KILL_IN_SUCCESSION, KILL_TWO, KILL_ALL, FILL_ALL_DISKS -> cluster.getNodes();
           case CUT_LINK, KILL_DURING_MOVES -> storage.subList(0, 2);
+          case CLOCK_STEP -> List.of(anyNode, storage.get(storage.getFirst() == anyNode ? 1 : 0));
           case CORRUPT_CONTROLLER ->
               storage.stream().filter(node -> node.getId() < VOTER_COUNT).limit(1).toList();
           default -> storage.subList(0, 1);
@@ -111,6 +115,7 @@ public final class FaultInjector {
         node.restart();
       }
       case KILL_DURING_MOVES -> killDuringMoves(affected);
+      case CLOCK_STEP -> stepClock(node, affected.getLast());
       case ERASE_DISK -> restartNode(node, node::eraseData);
       case RESTORE_OLDER_DISK -> restoreOlderDisk(node);
       case CORRUPT_WAL -> corruptFiles(node, "log/wal");
@@ -142,6 +147,20 @@ public final class FaultInjector {
     node.freeze();
     whileFrozen.run();
     node.resume();
+  }
+
+  /** The first offset puts every certificate outside its validity, in either direction. */
+  private void stepClock(ClusterNode node, ClusterNode otherNode) throws Exception {
+    int sign = random.nextBoolean() ? 1 : -1;
+    for (Duration offset : List.of(Duration.ofDays(800L * sign), Duration.ofDays(-40L * sign))) {
+      node.setClockOffset(offset);
+      cluster.awaitRecovery();
+      await("leadership of " + node).atMost(LocalCluster.TIMEOUT).until(node::isLeadingPreferredShards);
+      Thread.sleep(CLOCK_DETECTION_TIME);
+      load.awaitProgress();
+    }
+    restartNode(otherNode, () -> { Thread.sleep(CLOCK_DETECTION_TIME); load.awaitProgress(); });
+    node.setClockOffset(Duration.ZERO);
   }
 
   private void killInSuccession(List<ClusterNode> nodes) throws Exception {

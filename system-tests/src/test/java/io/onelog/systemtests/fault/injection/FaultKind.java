@@ -23,6 +23,8 @@ public enum FaultKind {
   PLANNED_RESTART,
   /** A node is drained and undrained. During each set of moves, a node is killed or erased. */
   KILL_DURING_MOVES,
+  /** A node's clock is years wrong, then days wrong the other way while another node is down. */
+  CLOCK_STEP,
   ERASE_DISK,
   /** A node returns with a copy of its disk that was taken some seconds before it was killed. */
   RESTORE_OLDER_DISK,

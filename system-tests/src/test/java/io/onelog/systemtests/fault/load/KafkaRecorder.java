@@ -1,5 +1,6 @@
 package io.onelog.systemtests.fault.load;
 
+import java.lang.management.ManagementFactory;
 import io.onelog.systemtests.fault.history.Event.OffsetReported;
 import io.onelog.systemtests.fault.history.Event.OffsetsRequested;
 import io.onelog.systemtests.fault.history.Event.Produced;
@@ -25,6 +26,11 @@ import org.apache.kafka.common.errors.RetriableException;
 
 /** Turns the results of Kafka's Java clients into events. */
 record KafkaRecorder(History history) {
+  private static final long START_MILLIS = ManagementFactory.getRuntimeMXBean().getStartTime();
+
+  /** A timestamp further than this outside the run came from a wrong clock. */
+  private static final long MAX_SKEW_MILLIS = 60_000;
+
   void sendMessage(KafkaProducer<String, byte[]> producer, Message message) {
     history.record(new Sent(message, false));
     producer.send(
@@ -49,6 +55,10 @@ record KafkaRecorder(History history) {
       for (ConsumerRecord<String, byte[]> record : records.records(shard)) {
         Message message = Message.decode(new Series(shard.topic(), record.key()), record.value());
         history.record(new Read(reader, group, shard, record.offset(), message));
+        if (record.timestamp() < START_MILLIS - MAX_SKEW_MILLIS
+            || record.timestamp() > System.currentTimeMillis() + MAX_SKEW_MILLIS) {
+          history.record(new Refused(reader, false, message + " has timestamp=" + record.timestamp()));
+        }
       }
     }
     return records;
