@@ -35,6 +35,8 @@ enum CloseCause {
   AUTHENTICATION_OVERLOAD(ReasonCode.SERVER_BUSY),
   TOKEN_EXPIRED(ReasonCode.MAXIMUM_CONNECT_TIME),
   REVOKED(ReasonCode.NOT_AUTHORIZED),
+  /** The device was revoked or deleted while its CONNECT was pending. A retry gets the verdict. */
+  CREDENTIAL_CHANGED(ReasonCode.SERVER_UNAVAILABLE),
   /** The client id's session or password belongs to another principal. */
   FOREIGN_CLIENT_ID(ReasonCode.NOT_AUTHORIZED),
   CLIENT_ID_NOT_AUTHORIZED(ReasonCode.NOT_AUTHORIZED),

@@ -11,7 +11,6 @@ import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.retained.RetainedQuota;
 import io.onelog.stream.shard.EntryBufferPool.EntryBuffer;
 import java.nio.ByteBuffer;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

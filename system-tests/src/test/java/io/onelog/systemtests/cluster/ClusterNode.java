@@ -1,7 +1,5 @@
 package io.onelog.systemtests.cluster;
 
-import java.util.ArrayList;
-import java.nio.file.StandardCopyOption;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -18,7 +16,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -141,7 +141,10 @@ public final class ClusterNode {
     assertThat(isKilled).as("%s is killed", this).isTrue();
     List<String> prefix = new ArrayList<>(commandPrefix);
     if (hasAdjustableClock) {
-      prefix.addAll(List.of(System.getProperty("onelog.launcher").replace("bin/onelog", "scripts/with-clock"), getClockFile().toString()));
+      prefix.addAll(
+          List.of(
+              System.getProperty("onelog.launcher").replace("bin/onelog", "scripts/with-clock"),
+              getClockFile().toString()));
     }
     process =
         cluster

@@ -72,7 +72,7 @@ public record Pem(Path file, String text) {
       errors.accept(String.valueOf(e.getMessage()));
     }
     List<X509Certificate> certificates = new ArrayList<>();
-    for (String part : text.split("(?=-----BEGIN )", -1)) {
+    for (String part : text.split("(?m)^(?=.*-----BEGIN )", -1)) {
       try {
         certificates.addAll(new Pem(file, part).parseCertificates());
       } catch (IOException _) {
@@ -114,15 +114,17 @@ public record Pem(Path file, String text) {
 
   private List<Block> splitBlocks() throws IOException {
     List<Block> blocks = new ArrayList<>();
-    Matcher begin = BEGIN_LINE.matcher(text);
+    // A block that is commented out must not stay in use.
+    String active = text.replaceAll("(?m)^\\h*(#|//|;).*", "");
+    Matcher begin = BEGIN_LINE.matcher(active);
     int index = 0;
     while (begin.find(index)) {
       String endLine = "-----END " + begin.group(1) + "-----";
-      int end = text.indexOf(endLine, begin.end());
+      int end = active.indexOf(endLine, begin.end());
       if (end < 0) {
         throw new IOException(file + " is truncated: " + endLine + " is missing");
       }
-      blocks.add(new Block(begin.group(1), text.substring(begin.end(), end)));
+      blocks.add(new Block(begin.group(1), active.substring(begin.end(), end)));
       index = end + endLine.length();
     }
     return blocks;

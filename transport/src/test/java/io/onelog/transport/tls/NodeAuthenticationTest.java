@@ -23,6 +23,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.SSLContext;
@@ -96,6 +97,17 @@ class NodeAuthenticationTest {
     sendNote(second, 1, first.address(), "reply");
     waitUntil(() -> received.size() == 2);
     assertThat(received).isEqualTo(List.of("1/0 " + large, "2/0 reply"));
+  }
+
+  @Test
+  void shouldJudgeDatesOfNodesOnlyOnceClusterTimeIsKnown() throws Exception {
+    fixture.setClusterTime(Duration.ofDays(2), false);
+    sendNote(startNode(1, 1), 2, startNode(2, 2).address(), "note");
+    waitUntil(() -> received.size() == 1);
+
+    fixture.setClusterTime(Duration.ofDays(2), true);
+
+    waitUntil(() -> fixture.getCount("onelog.tls.connections.distrusted") > 0);
   }
 
   @Test

@@ -11,6 +11,8 @@ import io.onelog.core.HostPort;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.PeerIdentity.Kind;
+import io.onelog.core.time.Calibration;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.transport.netty.NettyEventLoop;
 import io.onelog.transport.netty.NettyNetwork;
 import io.onelog.transport.tls.CertificateAuthority.Validity;
@@ -154,6 +156,13 @@ final class TlsFixture implements AutoCloseable {
       socket.getOutputStream().write(0);
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
+  }
+
+  /** Sets cluster time to the host's time plus {@code offset}. */
+  void setClusterTime(Duration offset, boolean hasBounds) {
+    ClusterClock clock = loop.getClock();
+    long offsetMillis = clock.getHostMillis() + offset.toMillis() - clock.getMonotonicMillis();
+    clock.setCalibration(new Calibration(offsetMillis, 0, 0, 0, 0, 0, hasBounds));
   }
 
   double getCount(String name, String... tags) {

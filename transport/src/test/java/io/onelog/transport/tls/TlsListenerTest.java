@@ -25,6 +25,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -267,6 +268,56 @@ class TlsListenerTest {
     endpoint.checkFiles();
 
     expectRefusal(client, address, TLS_1_3, "untrusted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"malformed", "truncated", "commented", "invalid-key", "short-secret"})
+  void shouldRemoveAuthorityAndItsConnectionsDespiteOtherErrors(String variant) throws Exception {
+    TlsSettings settings = writeSettings(ClientCertificates.REQUIRED);
+    String removed = Pem.formatCertificates(CA.signer().chain());
+    String kept = Pem.formatCertificates(OTHER_CA.signer().chain());
+    Path caFile = Files.writeString(requireNonNull(settings.caFile()), removed + kept);
+    TlsEndpoint endpoint = openEndpoint(settings);
+    HostPort address = fixture.listenWithIdentityReply(endpoint);
+    SSLContext removedClient = createClient(issueCertificate(CA, Kind.DEVICE, "removed"));
+    SSLContext keptClient = createClient(issueCertificate(OTHER_CA, Kind.DEVICE, "kept"));
+    try (SSLSocket removedSocket = openSocket(removedClient, address, TLS_1_2);
+        SSLSocket keptSocket = openSocket(keptClient, address, TLS_1_2)) {
+      removedSocket.startHandshake();
+      keptSocket.startHandshake();
+
+      Files.writeString(caFile, kept);
+      switch (variant) {
+        case "malformed" -> Files.writeString(caFile, removed.replace("MII", "AAA") + kept);
+        case "truncated" -> Files.writeString(caFile, kept + removed.substring(0, 200));
+        case "commented" -> Files.writeString(caFile, removed.replaceAll("(?m)^", "# ") + kept);
+        case "invalid-key" -> Files.writeString(settings.keyFile(), "");
+        default -> Files.writeString(requireNonNull(settings.ticketSecretFile()), "short");
+      }
+      endpoint.checkFiles();
+      endpoint.checkFiles();
+
+      expectRefusal(removedClient, address, TLS_1_2, "untrusted");
+      assertThat(removedSocket.getInputStream().read()).isNegative();
+      keptSocket.getOutputStream().write(0);
+      assertThat(keptSocket.getInputStream().readAllBytes())
+          .asString(UTF_8)
+          .isEqualTo("DEVICE kept");
+    }
+  }
+
+  @Test
+  void shouldJudgeCertificateByClusterTimeAndCloseConnectionAtExpiry() throws Exception {
+    HostPort address = listenWithIdentityReply(ClientCertificates.REQUIRED);
+    CertifiedKey device = issueCertificate(CA, Kind.DEVICE, "d");
+    try (SSLSocket socket = openSocket(createClient(device), address, TLS_1_2)) {
+      socket.startHandshake();
+
+      fixture.setClusterTime(Duration.ofDays(2), true);
+
+      assertThat(socket.getInputStream().read()).isNegative();
+    }
+    expectRefusal(createClient(device), address, TLS_1_3, "expired");
   }
 
   @Test

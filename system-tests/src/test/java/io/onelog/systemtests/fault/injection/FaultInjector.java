@@ -155,11 +155,18 @@ public final class FaultInjector {
     for (Duration offset : List.of(Duration.ofDays(800L * sign), Duration.ofDays(-40L * sign))) {
       node.setClockOffset(offset);
       cluster.awaitRecovery();
-      await("leadership of " + node).atMost(LocalCluster.TIMEOUT).until(node::isLeadingPreferredShards);
+      await("leadership of " + node)
+          .atMost(LocalCluster.TIMEOUT)
+          .until(node::isLeadingPreferredShards);
       Thread.sleep(CLOCK_DETECTION_TIME);
       load.awaitProgress();
     }
-    restartNode(otherNode, () -> { Thread.sleep(CLOCK_DETECTION_TIME); load.awaitProgress(); });
+    restartNode(
+        otherNode,
+        () -> {
+          Thread.sleep(CLOCK_DETECTION_TIME);
+          load.awaitProgress();
+        });
     node.setClockOffset(Duration.ZERO);
   }
 

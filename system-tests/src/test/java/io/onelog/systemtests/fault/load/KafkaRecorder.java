@@ -1,6 +1,5 @@
 package io.onelog.systemtests.fault.load;
 
-import java.lang.management.ManagementFactory;
 import io.onelog.systemtests.fault.history.Event.OffsetReported;
 import io.onelog.systemtests.fault.history.Event.OffsetsRequested;
 import io.onelog.systemtests.fault.history.Event.Produced;
@@ -10,6 +9,7 @@ import io.onelog.systemtests.fault.history.Event.Sent;
 import io.onelog.systemtests.fault.history.History;
 import io.onelog.systemtests.fault.history.Message;
 import io.onelog.systemtests.fault.history.Message.Series;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -57,7 +57,8 @@ record KafkaRecorder(History history) {
         history.record(new Read(reader, group, shard, record.offset(), message));
         if (record.timestamp() < START_MILLIS - MAX_SKEW_MILLIS
             || record.timestamp() > System.currentTimeMillis() + MAX_SKEW_MILLIS) {
-          history.record(new Refused(reader, false, message + " has timestamp=" + record.timestamp()));
+          history.record(
+              new Refused(reader, false, message + " has timestamp=" + record.timestamp()));
         }
       }
     }
