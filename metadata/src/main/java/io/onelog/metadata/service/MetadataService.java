@@ -7,6 +7,7 @@ import io.onelog.core.HostPort;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.client.ControllerClient;
@@ -25,6 +26,7 @@ public final class MetadataService {
   private final @Nullable Controller controller;
   private final @Nullable ConsensusLog log;
   private final @Nullable VoterLagMonitor lagMonitor;
+  private final @Nullable SavedImage savedImage;
 
   /**
    * Creates the components. The service keeps the addresses in {@code messenger} up to date.
@@ -67,6 +69,15 @@ public final class MetadataService {
                 environment, config, voterTracker, messenger, requireNonNull(identityManager), log);
     this.client =
         new ControllerClient(environment, config, node, voterTracker, messenger, identityManager);
+    this.savedImage =
+        node.hasRole(NodeRole.STORAGE)
+            ? new SavedImage(
+                environment.loop(),
+                config,
+                client,
+                requireNonNull(fileSystem),
+                requireNonNull(identityManager)::getUnrefutedDiskId)
+            : null;
     this.lagMonitor =
         controller == null
             ? null
@@ -90,6 +101,14 @@ public final class MetadataService {
     return requireNonNull(identityManager);
   }
 
+  /**
+   * Returns a view of the image that a storage node's previous boot saved. It is empty unless this
+   * boot is late to register and nothing shows its disk to be old or damaged.
+   */
+  public MetadataView getSavedView() {
+    return requireNonNull(savedImage).getView();
+  }
+
   /** Returns whether this node leads the controller. */
   public boolean isControllerLeader() {
     return controller != null && controller.isLeader();
@@ -105,6 +124,9 @@ public final class MetadataService {
    * A {@link io.onelog.metadata.NodeRefusedException} may later escape to the loop.
    */
   public void start() {
+    if (savedImage != null) {
+      savedImage.start();
+    }
     if (identityManager == null) {
       client.start();
       return;

@@ -191,7 +191,7 @@ final class ReplicaRole {
     damageReporter.close();
   }
 
-  private void enterEpoch(int newEpoch) {
+  void enterEpoch(int newEpoch) {
     if (newEpoch > epoch) {
       endRole();
       epoch = newEpoch;

@@ -6,11 +6,12 @@ import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.CommitListener;
+import io.onelog.replication.ReadableReplicas;
 import io.onelog.replication.Replica;
-import io.onelog.replication.ReplicaManager;
 import io.onelog.replication.ReplicationConfig;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.RetentionHold;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * Runs the replicas that the metadata assigns to this node. It holds none until this boot has
  * registered with the controller. A disk failure is thrown on the loop, which stops the node.
  */
-public final class ReplicationService implements ReplicaManager {
+public final class ReplicationService implements ReadableReplicas {
   private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(20);
 
   /** Shards fill at similar rates, so these limits spread their snapshots over several ticks. */
@@ -50,6 +51,7 @@ public final class ReplicationService implements ReplicaManager {
   private final ReplicationGauges gauges;
   private final LogScrubber scrubber;
   private final ReplicaRemover remover;
+  private final ReadOnlyReplicas readOnlyReplicas;
   private long retentionCheckedAtNanos;
   private long sampledAtNanos;
   private @Nullable NodeServices services;
@@ -68,6 +70,7 @@ public final class ReplicationService implements ReplicaManager {
     scrubber = new LogScrubber(context, config.scrub(), replicas);
     router = new MessageRouter(context, replicas, groupCommit);
     remover = new ReplicaRemover(context, replicas);
+    readOnlyReplicas = new ReadOnlyReplicas(context);
     router.registerWith(messenger);
   }
 
@@ -91,6 +94,22 @@ public final class ReplicationService implements ReplicaManager {
   @Override
   public @Nullable Replica getReplica(ShardId shardId) {
     return replicas.getReplica(shardId);
+  }
+
+  /** Serves reads by the images of {@code savedView} until this boot has registered. */
+  public void followSavedImages(MetadataView savedView) {
+    savedView.addListener(image -> readOnlyReplicas.onSavedImage(requireNonNull(services), image));
+  }
+
+  @Override
+  public MetadataView getReadableView() {
+    return readOnlyReplicas.getView();
+  }
+
+  @Override
+  public @Nullable Replica getReadableReplica(ShardId shardId) {
+    Replica replica = replicas.getReplica(shardId);
+    return replica == null ? readOnlyReplicas.getReplica(shardId) : replica;
   }
 
   @Override
@@ -146,6 +165,7 @@ public final class ReplicationService implements ReplicaManager {
     if (metadata.getIncarnation(context.getNodeId()) == 0) {
       return;
     }
+    readOnlyReplicas.onCurrentImage(metadata);
     removeObsoleteReplicas(metadata);
     for (StreamInfo stream : metadata.getStreams()) {
       for (int index = 0; index < stream.getShardCount(); index++) {

@@ -246,6 +246,7 @@ public final class SimulatedReplicationCluster {
     ReplicationService replication =
         new ReplicationService(
             node.getEnvironment(), options.replication(), store, node.messenger(), client);
+    replication.followSavedImages(node.service().getSavedView());
     StorageNode storageNode =
         new StorageNode(
             node.id(), node.process(), node.messenger(), node.getClient(), store, replication);

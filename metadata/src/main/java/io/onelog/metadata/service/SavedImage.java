@@ -1,0 +1,150 @@
+package io.onelog.metadata.service;
+
+import io.onelog.core.codec.DecodeException;
+import io.onelog.core.disk.FileSystem;
+import io.onelog.core.disk.IoExecutor;
+import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.consensus.ChecksumFrame;
+import io.onelog.metadata.protocol.MetadataDelta;
+import io.onelog.metadata.state.VersionedCodec;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a storage node's latest metadata image on its disk. If the next boot cannot register, that
+ * image tells it which streams its logs belong to and who may read them.
+ */
+final class SavedImage {
+  private static final Logger LOG = LoggerFactory.getLogger(SavedImage.class);
+  private static final String PATH = "metadata-image";
+  private static final VersionedCodec<Contents> CODEC = new VersionedCodec<>(Contents.class, 4);
+
+  /**
+   * The file's payload.
+   *
+   * @param diskId the disk with which the node had registered
+   * @param image relative to the empty image
+   */
+  record Contents(long diskId, MetadataDelta image) {}
+
+  private final EventLoop loop;
+  private final MetadataConfig config;
+  private final MetadataClient client;
+  private final FileSystem fileSystem;
+  private final IoExecutor executor;
+  private final LongSupplier unrefutedDiskId;
+  private final CoalescingTimer saveTimer;
+  private final MutableMetadataView view = new MutableMetadataView();
+  private boolean isSaving;
+  private boolean hasLoggedFailure;
+
+  /** {@code unrefutedDiskId} gives 0 while the disk is known to be old or damaged. */
+  SavedImage(
+      EventLoop loop,
+      MetadataConfig config,
+      MetadataClient client,
+      FileSystem fileSystem,
+      LongSupplier unrefutedDiskId) {
+    this.loop = loop;
+    this.config = config;
+    this.client = client;
+    this.fileSystem = fileSystem;
+    this.executor = fileSystem.createExecutor("metadata-image");
+    this.unrefutedDiskId = unrefutedDiskId;
+    this.saveTimer = new CoalescingTimer(loop, config.heartbeatInterval(), this::saveImage);
+  }
+
+  MetadataView getView() {
+    return view;
+  }
+
+  /** An ordinary boot registers before the image is loaded, and so replays its logs only once. */
+  void start() {
+    client.addListener(_ -> saveTimer.request());
+    loop.schedule(config.failureTimeout().multipliedBy(2), this::loadImage);
+  }
+
+  private void loadImage() {
+    if (client.getIncarnation() == 0) {
+      executor.submit(
+          this::readContents,
+          contents -> contents.ifPresent(this::publishImage),
+          failure -> LOG.warn("Cannot read {}: {}", PATH, failure.toString()));
+    }
+  }
+
+  private Optional<Contents> readContents() throws IOException {
+    try {
+      return Optional.ofNullable(fileSystem.readFile(PATH))
+          .map(ChecksumFrame::unwrap)
+          .map(CODEC::decode);
+    } catch (DecodeException failure) {
+      throw new IOException(failure);
+    }
+  }
+
+  private void publishImage(Contents contents) {
+    if (isUsable(contents)) {
+      LOG.info(
+          "This node has not registered, and falls back on the saved metadata of version={}",
+          contents.image().version());
+      view.publish(contents.image().applyTo(ClusterMetadata.EMPTY, ShardInfo.NO_NODE));
+      withdrawWhenUnusable(contents);
+    }
+  }
+
+  private void withdrawWhenUnusable(Contents contents) {
+    if (isUsable(contents)) {
+      loop.schedule(config.heartbeatInterval().dividedBy(4), () -> withdrawWhenUnusable(contents));
+    } else {
+      view.publish(ClusterMetadata.EMPTY);
+    }
+  }
+
+  private boolean isUsable(Contents contents) {
+    return client.getIncarnation() == 0
+        && contents.diskId() != 0
+        && contents.diskId() == unrefutedDiskId.getAsLong();
+  }
+
+  private void saveImage() {
+    if (isSaving) {
+      saveTimer.request();
+      return;
+    }
+    isSaving = true;
+    ClusterMetadata image = client.getMetadata();
+    long diskId = unrefutedDiskId.getAsLong();
+    executor.submit(
+        () -> {
+          Contents contents =
+              new Contents(diskId, MetadataDelta.between(ClusterMetadata.EMPTY, image));
+          fileSystem.replaceFile(PATH, ChecksumFrame.wrap(CODEC.encode(contents)));
+          return true;
+        },
+        _ -> {
+          isSaving = false;
+          hasLoggedFailure = false;
+        },
+        this::onSaveFailed);
+  }
+
+  private void onSaveFailed(IOException failure) {
+    isSaving = false;
+    if (!hasLoggedFailure) {
+      hasLoggedFailure = true;
+      LOG.warn("Cannot write {}, and will retry: {}", PATH, failure.toString());
+    }
+    saveTimer.request();
+  }
+}
