@@ -68,7 +68,7 @@ public final class SnapshotInstaller {
     } else {
       storedLog.reset(origin.firstIndex(), origin.startOffset(), origin.epochHistory());
     }
-    log.getDriver().loadSnapshot(snapshot);
+    log.getDriver().loadLeaderSnapshot(snapshot);
     ackSender.requestSync();
     context.countEvent(ReplicationEvent.SNAPSHOTS_INSTALLED);
   }
