@@ -33,7 +33,8 @@ export function renderDashboard(overview) {
   document.title = `Onelog: ${health.status}`;
   updateElement("health", createPill(health.status));
   updateElement("cluster-name", `Cluster ${health.cluster_id}, via node ${health.answered_by}`);
-  updateElement("problems", ...health.problems.map((p) => createElement("p", `notice ${p.severity}`, p.message)));
+  const findings = [...health.problems, ...health.warnings];
+  updateElement("problems", ...findings.map((p) => createElement("p", `notice ${p.severity}`, p.message)));
   const tiles = [
     ["Nodes up", `${nodes.filter((node) => node.state === "up").length} of ${nodes.length}`],
     ["Connected devices", formatCount(sumGauges("mqtt_connections"))],

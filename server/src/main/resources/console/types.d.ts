@@ -72,6 +72,7 @@ interface Overview {
     cluster_id: string;
     answered_by: number;
     problems: { severity: string; message: string }[];
+    warnings: { severity: string; message: string }[];
   };
   nodes: ClusterNode[];
   streams: Stream[];

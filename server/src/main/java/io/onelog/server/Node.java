@@ -15,7 +15,6 @@ import io.onelog.metadata.clock.ClockSynchronizer;
 import io.onelog.metadata.consensus.ConsensusLog;
 import io.onelog.metadata.service.MetadataService;
 import io.onelog.replication.ReplicaManager;
-import io.onelog.server.admin.GroupLagGauges;
 import io.onelog.server.admin.QueryClient;
 import io.onelog.server.admin.QueryServer;
 import io.onelog.server.admin.StorageAccess;
@@ -194,9 +193,7 @@ public final class Node {
     StorageAccess access = storage == null ? null : storage.getAccess();
     new QueryServer(environment, metadata, clock, access, config.dataDirectory())
         .register(messenger);
-    if (access != null) {
-      new GroupLagGauges(environment, metadata.getClient(), access).start();
-    }
+
     return new QueryClient(environment, messenger);
   }
 

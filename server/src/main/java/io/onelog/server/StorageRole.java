@@ -11,6 +11,7 @@ import io.onelog.metadata.MetadataClient;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.replication.node.ReplicationService;
+import io.onelog.server.admin.RetentionMonitor;
 import io.onelog.server.admin.StorageAccess;
 import io.onelog.server.config.ModuleConfigs;
 import io.onelog.server.config.NodeConfig;
@@ -69,7 +70,12 @@ final class StorageRole {
             config.security().authenticatesKafka()
                 ? UserAuthenticators.create(environment.loop(), metadata)
                 : null);
-    access = new StorageAccess(replication, streams, replication::getRetentionHolds);
+    access =
+        new StorageAccess(
+            replication,
+            streams,
+            new RetentionMonitor(
+                environment, metadata, replication, modules.storage().minFreeBytes()));
     replication.start(
         (replica, stream) ->
             stream.isInternal()

@@ -34,6 +34,7 @@ public final class HealthCommand extends ApiCommand {
     Health health = awaitHealth(client);
     Table problems = new Table();
     health.problems().forEach(p -> problems.addRow(p.severity(), p.message()));
+    health.warnings().forEach(warning -> problems.addRow("warning", warning.message()));
     output.printResult(
         health,
         () -> {

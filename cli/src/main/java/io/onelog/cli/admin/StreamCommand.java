@@ -77,6 +77,8 @@ public final class StreamCommand {
               .addRow("Retention time", formatDuration(stream.retentionMs()))
               .addRow("Retention size per shard", formatBytes(stream.retentionBytes()))
               .addRow("Deletes unread records", stream.deleteUnread())
+              .addRow("Unread time limit", formatDuration(stream.maxUnreadMs()))
+              .addRow("Unread size limit", formatBytes(stream.maxUnreadBytes()))
               .addRow("Message expiry", formatDuration(Math.max(-1, expirySeconds * 1000)))
               .addRow("Records", stream.recordCount())
               .addRow("Size", formatBytes(stream.sizeBytes()));
@@ -121,6 +123,20 @@ public final class StreamCommand {
     private @Nullable Boolean deleteUnread;
 
     @Option(
+        names = "--max-unread-time",
+        paramLabel = "DURATION",
+        converter = Quantities.MillisConverter.class,
+        description = "The age at which expired records are deleted even if unread, or unlimited.")
+    private @Nullable Long maxUnreadMs;
+
+    @Option(
+        names = "--max-unread-size",
+        paramLabel = "SIZE",
+        converter = Quantities.BytesConverter.class,
+        description = "The size per shard above which they are, or unlimited.")
+    private @Nullable Long maxUnreadBytes;
+
+    @Option(
         names = "--message-expiry",
         paramLabel = "DURATION",
         converter = Quantities.MillisConverter.class,
@@ -136,7 +152,15 @@ public final class StreamCommand {
     StreamSettings toSettings(@Nullable String template) {
       Long expirySeconds = messageExpiryMs == null ? null : Math.floorDiv(messageExpiryMs, 1000);
       return new StreamSettings(
-          shardCount, template, policy, retentionMs, retentionBytes, deleteUnread, expirySeconds);
+          shardCount,
+          template,
+          policy,
+          retentionMs,
+          retentionBytes,
+          deleteUnread,
+          maxUnreadMs,
+          maxUnreadBytes,
+          expirySeconds);
     }
   }
 

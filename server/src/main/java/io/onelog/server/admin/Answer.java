@@ -2,8 +2,8 @@ package io.onelog.server.admin;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.TypeId;
+import io.onelog.metadata.GroupProtection;
 import io.onelog.metadata.clock.ClockReport;
-import io.onelog.replication.RetentionHold;
 import io.onelog.session.shard.SessionAdministration;
 import io.onelog.transport.Message;
 import java.util.List;
@@ -32,7 +32,7 @@ public sealed interface Answer {
       boolean isVoterLagging,
       ClockReport clock,
       List<ReplicaReport> replicas,
-      List<RetentionHold> retentionHolds,
+      RetentionReport retention,
       LoadSample load)
       implements Answer {}
 
@@ -53,9 +53,13 @@ public sealed interface Answer {
   @TypeId(5)
   record Groups(List<GroupReport> groups) implements Answer {}
 
-  /** A consumer group with its committed offsets. */
+  /** A consumer group with its committed offset, or -1, in every shard of its streams. */
   record GroupReport(
-      String groupId, int generation, List<MemberReport> members, Map<ShardId, Long> offsets) {}
+      String groupId,
+      int generation,
+      List<MemberReport> members,
+      GroupProtection protection,
+      Map<ShardId, Long> offsets) {}
 
   /** A member of a consumer group. */
   record MemberReport(String memberId, String clientId, String clientHost) {}

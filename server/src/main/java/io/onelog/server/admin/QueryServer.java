@@ -126,7 +126,7 @@ public final class QueryServer {
                 : storage.replicas().getReplicas().stream()
                     .map(QueryServer::describeReplica)
                     .toList(),
-            storage == null ? List.of() : storage.retentionHolds().get(),
+            storage == null ? RetentionReport.EMPTY : storage.retention().createReport(),
             load);
     reportCallbacks.forEach(callback -> callback.accept(report));
     reportCallbacks.clear();
@@ -155,20 +155,27 @@ public final class QueryServer {
     return new Answer.Groups(
         client.getGroups().getGroups().stream()
             .filter(group -> groupId == null || group.groupId().equals(groupId))
-            .map(QueryServer::describeGroup)
+            .map(this::describeGroup)
             .toList());
   }
 
-  private static Answer.GroupReport describeGroup(GroupInfo group) {
+  private Answer.GroupReport describeGroup(GroupInfo group) {
     Map<ShardId, Long> offsets = new TreeMap<>();
-    group.offsets().forEach((shardId, committed) -> offsets.put(shardId, committed.offset()));
-    offsets.values().removeIf(offset -> offset < 0);
+    for (StreamInfo stream : group.listStreams(metadata.getClient().getMetadata())) {
+      for (int index = 0; index < stream.getShardCount(); index++) {
+        offsets.put(new ShardId(stream.id(), index), -1L);
+      }
+    }
+    group
+        .offsets()
+        .forEach((shardId, committed) -> offsets.put(shardId, Math.max(-1, committed.offset())));
     return new Answer.GroupReport(
         group.groupId(),
         group.membership().generation(),
         group.membership().members().stream()
             .map(m -> new Answer.MemberReport(m.memberId(), m.clientId(), m.clientHost()))
             .toList(),
+        group.protection(),
         offsets);
   }
 

@@ -8,12 +8,15 @@ import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.RetentionHold;
+import io.onelog.replication.UnreadRecords;
 import io.onelog.server.admin.Answer;
+import io.onelog.server.admin.RetentionReport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One node's metadata image, with the reports that the nodes gave at about the same time. */
@@ -91,7 +94,15 @@ final class ClusterSnapshot {
   }
 
   List<RetentionHold> listRetentionHolds() {
-    return reports.values().stream().flatMap(report -> report.retentionHolds().stream()).toList();
+    return reports.values().stream()
+        .flatMap(report -> report.retention().holds().stream())
+        .toList();
+  }
+
+  List<UnreadRecords> listUnreadRecords(Function<RetentionReport, List<UnreadRecords>> selector) {
+    return reports.values().stream()
+        .flatMap(report -> selector.apply(report.retention()).stream())
+        .toList();
   }
 
   /** Returns the storage nodes that answered: those that reach the controller first. */

@@ -9,6 +9,7 @@ import io.onelog.server.http.Request;
 import io.onelog.server.http.Routes;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Consumer groups and their lag. */
@@ -23,6 +24,18 @@ final class GroupRoutes {
     routes.addRoute("GET", "/v1/groups", Permission.DESCRIBE_CLUSTER, _ -> listGroups());
     routes.addRoute("GET", "/v1/groups/{id}", Permission.DESCRIBE_CLUSTER, this::describeGroup);
     routes.addRoute("DELETE", "/v1/groups/{id}", Permission.AUTHENTICATED, this::deleteGroup);
+    routes.addRoute(
+        "POST", "/v1/groups/{id}/protect", Permission.AUTHENTICATED, this::protectGroup);
+    routes.addRoute(
+        "POST",
+        "/v1/groups/{id}/release",
+        Permission.AUTHENTICATED,
+        request -> releaseGroup(request, null));
+    routes.addRoute(
+        "POST",
+        "/v1/groups/{id}/streams/{stream}/release",
+        Permission.AUTHENTICATED,
+        request -> releaseGroup(request, request.getPathParameter("stream")));
   }
 
   private GroupView.Listing listGroups() {
@@ -41,8 +54,20 @@ final class GroupRoutes {
   }
 
   private Object deleteGroup(Request request) {
+    return changeGroup(request, Command.DeleteGroup::new);
+  }
+
+  private Object protectGroup(Request request) {
+    return changeGroup(request, Command.ProtectGroup::new);
+  }
+
+  private Object releaseGroup(Request request, @Nullable String streamName) {
+    return changeGroup(request, groupId -> new Command.ReleaseGroup(groupId, streamName));
+  }
+
+  private Object changeGroup(Request request, Function<String, Command> commandFactory) {
     String groupId = request.getAuthorizedName("id", Permission.MANAGE_GROUP);
-    context.mainLoop().submitCommand(new Command.DeleteGroup(groupId));
+    context.mainLoop().submitCommand(commandFactory.apply(groupId));
     return Map.of("id", groupId);
   }
 

@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A consumer group in {@code GET /v1/groups}.
  *
- * @param lag the committed records after its offsets; null if a shard's leader did not answer
+ * @param lag the records that it has yet to read in all shards of its streams; null if a shard's
+ *     leader did not answer
+ * @param isProtected whether it is established, and so does not expire while it holds a stream
+ * @param releasedStreams those of {@code streams} in which it does not hold retention
  * @param heldRecords the expired records that retention keeps for it
  * @param offsets null in a listing
  */
@@ -20,15 +23,18 @@ public record GroupView(
     int generation,
     List<Answer.MemberReport> members,
     List<String> streams,
+    boolean isProtected,
+    List<String> releasedStreams,
     @Nullable Long lag,
     long heldRecords,
     @Nullable List<Position> offsets) {
-  /** A group's committed offset in one shard. */
+  /** A group's committed offset in one shard, which is -1 if it has none. */
   public record Position(
       String stream, int shard, long offset, @Nullable Long endOffset, @Nullable Long lag) {}
 
-  /** The expired records of one stream that a group or the MQTT sessions keep from deletion. */
-  public record StreamHold(String stream, String holder, int shardCount, long heldRecords) {}
+  /** The expired records of one stream that a group or an MQTT client keeps from deletion. */
+  public record StreamHold(
+      String stream, String holder, int shardCount, long heldRecords, long heldBytes) {}
 
   /** The body of {@code GET /v1/groups}. */
   public record Listing(List<GroupView> groups, List<StreamHold> retentionHolds) {}
@@ -39,13 +45,14 @@ public record GroupView(
       String stream = snapshot.getStreamName(hold.shardId().streamId());
       holds.merge(
           List.of(stream, hold.holder()),
-          new StreamHold(stream, hold.holder(), 1, hold.getHeldRecordCount()),
+          new StreamHold(stream, hold.holder(), 1, hold.getHeldRecordCount(), hold.heldBytes()),
           (sum, added) ->
               new StreamHold(
                   stream,
                   sum.holder(),
                   sum.shardCount() + 1,
-                  sum.heldRecords() + added.heldRecords()));
+                  sum.heldRecords() + added.heldRecords(),
+                  sum.heldBytes() + added.heldBytes()));
     }
     return new Listing(
         groups.stream().map(group -> describeGroup(snapshot, group, false)).toList(),
@@ -66,16 +73,21 @@ public record GroupView(
                       shardId.index(),
                       offset,
                       leader == null ? null : leader.commitOffset(),
-                      leader == null ? null : Math.max(0, leader.commitOffset() - offset)));
+                      leader == null
+                          ? null
+                          : Math.max(
+                              0, leader.commitOffset() - Math.max(offset, leader.startOffset()))));
             });
     return new GroupView(
         group.groupId(),
         group.generation(),
         group.members(),
         positions.stream().map(Position::stream).distinct().toList(),
+        !group.protection().isProvisional(),
+        group.protection().releasedStreamIds().stream().map(snapshot::getStreamName).toList(),
         Totals.sumIfKnown(positions, Position::lag),
         snapshot.listRetentionHolds().stream()
-            .filter(hold -> hold.holder().equals("group " + group.groupId()))
+            .filter(hold -> hold.holder().equals(RetentionHold.formatGroupHolder(group.groupId())))
             .mapToLong(RetentionHold::getHeldRecordCount)
             .sum(),
         includesOffsets ? positions : null);

@@ -2,7 +2,6 @@ package io.onelog.server.api;
 
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.clock.ClockState;
-import io.onelog.replication.RetentionHold;
 import io.onelog.server.admin.Answer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,14 +11,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of {@code GET /v1/health}.
  *
  * @param status the worst severity of {@code problems}
  * @param answeredBy the id of the node whose view this is
+ * @param warnings findings that need attention but do not lower the status
+ * @param secondsUntilDiskFull at the recent write rate, if nothing is deleted; null without writes
  */
-public record Health(Status status, String clusterId, int answeredBy, List<Problem> problems) {
+public record Health(
+    Status status,
+    String clusterId,
+    int answeredBy,
+    List<Problem> problems,
+    List<Problem> warnings,
+    @Nullable Long secondsUntilDiskFull) {
   private static final int MAX_NAMED_ITEMS = 5;
 
   /** In ascending order of severity. */
@@ -51,18 +59,19 @@ public record Health(Status status, String clusterId, int answeredBy, List<Probl
     checkShards(snapshot, problems);
     checkNodes(snapshot, problems);
     checkClocks(snapshot, problems);
-    addProblem(
-        problems,
-        Status.DEGRADED,
-        "retention_held",
-        "readers holding back retention",
-        snapshot.listRetentionHolds().stream().map(RetentionHold::holder).distinct().toList());
+    RetentionHealth retention = new RetentionHealth(snapshot);
+    List<Problem> warnings = new ArrayList<>();
+    for (Problem finding : retention.listFindings()) {
+      (finding.severity() == Status.HEALTHY ? warnings : problems).add(finding);
+    }
     problems.sort(Comparator.comparing(Problem::severity).reversed());
     return new Health(
         problems.isEmpty() ? Status.HEALTHY : problems.getFirst().severity(),
         snapshot.getMetadata().getClusterId(),
         snapshot.getLocalNodeId(),
-        problems);
+        problems,
+        warnings,
+        retention.getSecondsUntilFull());
   }
 
   private static void checkShards(ClusterSnapshot snapshot, List<Problem> problems) {
@@ -164,7 +173,7 @@ public record Health(Status status, String clusterId, int answeredBy, List<Probl
         .toList();
   }
 
-  private static void addProblem(
+  static void addProblem(
       List<Problem> problems, Status severity, String code, String subject, List<String> items) {
     if (!items.isEmpty()) {
       String named = items.stream().limit(MAX_NAMED_ITEMS).collect(Collectors.joining(", "));

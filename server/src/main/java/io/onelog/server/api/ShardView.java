@@ -47,7 +47,7 @@ public record ShardView(
    */
   public record LaggingReplica(int node, @Nullable Long lagRecords, @Nullable Long lagBytes) {}
 
-  /** The reader that keeps {@code heldRecords} expired records from being deleted. */
+  /** The slowest reader, which keeps {@code heldRecords} expired records from being deleted. */
   public record Hold(String holder, long heldRecords) {}
 
   /** The body of {@code GET /v1/shards}. */
@@ -57,7 +57,10 @@ public record ShardView(
   static List<ShardView> describeShards(ClusterSnapshot snapshot) {
     Map<ShardId, Hold> holds = new HashMap<>();
     for (RetentionHold hold : snapshot.listRetentionHolds()) {
-      holds.put(hold.shardId(), new Hold(hold.holder(), hold.getHeldRecordCount()));
+      holds.merge(
+          hold.shardId(),
+          new Hold(hold.holder(), hold.getHeldRecordCount()),
+          (first, second) -> second.heldRecords() > first.heldRecords() ? second : first);
     }
     List<ShardView> views = new ArrayList<>();
     snapshot

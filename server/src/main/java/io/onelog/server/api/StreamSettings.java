@@ -20,6 +20,8 @@ public record StreamSettings(
     @Nullable Long retentionMs,
     @Nullable Long retentionBytes,
     @Nullable Boolean deleteUnread,
+    @Nullable Long maxUnreadMs,
+    @Nullable Long maxUnreadBytes,
     @Nullable Long messageExpirySeconds) {
 
   /** Returns {@code config} with these settings. The controller checks their ranges. */
@@ -31,6 +33,8 @@ public record StreamSettings(
         .withRetentionMs(requireNonNullElse(retentionMs, config.retentionMs()))
         .withRetentionBytes(requireNonNullElse(retentionBytes, config.retentionBytes()))
         .withDeleteUnread(requireNonNullElse(deleteUnread, config.deleteUnread()))
+        .withMaxUnreadMs(requireNonNullElse(maxUnreadMs, config.maxUnreadMs()))
+        .withMaxUnreadBytes(requireNonNullElse(maxUnreadBytes, config.maxUnreadBytes()))
         .withMessageExpirySeconds(
             requireNonNullElse(messageExpirySeconds, config.messageExpirySeconds()));
   }

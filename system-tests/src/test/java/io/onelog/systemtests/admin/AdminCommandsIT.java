@@ -158,7 +158,7 @@ class AdminCommandsIT {
         .until(() -> api.fetchJson("/v1/groups").at("/groups/0/held_records").asInt() > 0);
 
     assertThat(cli.readOutput("group", "list"))
-        .containsPattern("billing\\\\u001b\\[2J +0 +5 +held\n")
+        .containsPattern("billing\\\\u001b\\[2J +0 +5 +held +no +-\n")
         .containsPattern("group billing\\\\u001b\\[2J +held +1 ");
     assertThat(cli.readOutput("group", "describe", groupId)).containsPattern("held +0 +1 +6 +5\n");
     assertThat(api.fetchJson("/v1/health").findValuesAsText("code")).contains("retention_held");

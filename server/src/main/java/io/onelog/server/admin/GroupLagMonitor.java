@@ -1,0 +1,146 @@
+package io.onelog.server.admin;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicaManager;
+import io.onelog.replication.RetentionHold;
+import io.onelog.replication.UnreadRecordTotals;
+import io.onelog.replication.UnreadRecords;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows each group's lag per stream, in the shards that this node leads. The sum over the nodes
+ * is the whole lag. Confined to the main loop.
+ */
+final class GroupLagMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupLagMonitor.class);
+
+  /**
+   * A group is idle after this time without progress, or after a quarter of a shorter retention.
+   */
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+
+  private record Key(String groupId, int streamId) {
+    UnreadRecords toUnreadRecords(long recordCount) {
+      return new UnreadRecords(RetentionHold.formatGroupHolder(groupId), streamId, recordCount);
+    }
+  }
+
+  private record Progress(long lag, long offsetSum, long changedAtNanos) {}
+
+  private final EventLoop loop;
+  private final MetadataClient metadata;
+  private final ReplicaManager replicas;
+  private final SeriesGauge lagGauge;
+  private final SeriesGauge idleGauge;
+  private final Counter removedRecords;
+  private final UnreadRecordTotals removedGroups;
+  private Map<Key, Progress> progressByKey = Map.of();
+  private List<UnreadRecords> idleGroups = List.of();
+
+  GroupLagMonitor(Environment environment, MetadataClient metadata, ReplicaManager replicas) {
+    this.loop = environment.loop();
+    this.metadata = metadata;
+    this.replicas = replicas;
+    lagGauge = new SeriesGauge(environment.metrics(), "onelog.group.lag.records", "group");
+    idleGauge = new SeriesGauge(environment.metrics(), "onelog.group.idle.lag.records", "group");
+    removedRecords = environment.metrics().counter("onelog.group.removed.unread.records");
+    removedGroups = new UnreadRecordTotals(loop);
+  }
+
+  List<UnreadRecords> listIdleGroups() {
+    return idleGroups;
+  }
+
+  List<UnreadRecords> listRemovedGroups() {
+    return removedGroups.listTotals();
+  }
+
+  void takeSample() {
+    reportRemovedGroups();
+    Map<Integer, List<Replica>> leadersByStream =
+        replicas.getReplicas().stream()
+            .filter(Replica::isLeader)
+            .collect(Collectors.groupingBy(replica -> replica.getShardId().streamId()));
+    long nowNanos = loop.getMonotonicNanos();
+    Map<Key, Progress> sample = new LinkedHashMap<>();
+    Map<SeriesGauge.Series, Long> lags = new HashMap<>();
+    Map<SeriesGauge.Series, Long> idleLags = new HashMap<>();
+    List<UnreadRecords> idle = new ArrayList<>();
+    for (GroupInfo group : metadata.getGroups().getGroups()) {
+      for (StreamInfo stream : group.listStreams(metadata.getMetadata())) {
+        List<Replica> leaders = leadersByStream.get(stream.id());
+        if (leaders == null) {
+          continue;
+        }
+        Key key = new Key(group.groupId(), stream.id());
+        Progress progress = measureProgress(group, leaders, progressByKey.get(key), nowNanos);
+        sample.put(key, progress);
+        var series = new SeriesGauge.Series(group.groupId(), stream.name());
+        lags.put(series, progress.lag());
+        if (!group.protection().isProvisional()
+            && group.holdsStream(stream)
+            && nowNanos - progress.changedAtNanos() > getIdleTimeoutNanos(stream.config())) {
+          idleLags.put(series, progress.lag());
+          idle.add(key.toUnreadRecords(progress.lag()));
+        }
+      }
+    }
+    progressByKey = sample;
+    idleGroups = idle;
+    lagGauge.setValues(lags);
+    idleGauge.setValues(idleLags);
+  }
+
+  private static Progress measureProgress(
+      GroupInfo group, List<Replica> leaders, @Nullable Progress previous, long nowNanos) {
+    long lag = 0;
+    long offsetSum = 0;
+    for (Replica leader : leaders) {
+      long offset = group.getFirstUnreadOffset(leader.getShardId());
+      long startOffset = leader.getStateMachine().extendRecords(leader).getLogStartOffset();
+      lag += Math.max(0, leader.getCommitOffset() - Math.max(offset, startOffset));
+      offsetSum += offset;
+    }
+    return new Progress(
+        lag,
+        offsetSum,
+        previous != null && lag > 0 && previous.offsetSum() == offsetSum
+            ? previous.changedAtNanos()
+            : nowNanos);
+  }
+
+  private static long getIdleTimeoutNanos(StreamConfig config) {
+    return config.retentionMs() == StreamConfig.UNLIMITED
+        ? IDLE_TIMEOUT.toNanos()
+        : Math.min(IDLE_TIMEOUT.toNanos(), TimeUnit.MILLISECONDS.toNanos(config.retentionMs() / 4));
+  }
+
+  private void reportRemovedGroups() {
+    progressByKey.forEach(
+        (key, progress) -> {
+          if (progress.lag() > 0 && metadata.getGroups().getGroup(key.groupId()) == null) {
+            UnreadRecords unread = key.toUnreadRecords(progress.lag());
+            removedGroups.addRecords(unread);
+            removedRecords.increment((double) progress.lag());
+            LOG.warn("A group with unread records has expired or was deleted: {}", unread);
+          }
+        });
+  }
+}

@@ -1,0 +1,114 @@
+package io.onelog.server.admin;
+
+import io.micrometer.core.instrument.Gauge;
+import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.Replica;
+import io.onelog.replication.RetentionHold;
+import io.onelog.replication.UnreadRecords;
+import io.onelog.replication.node.ReplicationService;
+import io.onelog.storage.SegmentSummary;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * Samples the readers that are behind on this node, for metrics and reports. Confined to the main
+ * loop.
+ */
+public final class RetentionMonitor {
+  private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(5);
+
+  /** The write rate is a moving average over about an hour of samples. */
+  private static final int RATE_SAMPLE_COUNT = 720;
+
+  /** With ids of 1,024 characters, this keeps a report below the limit of a message. */
+  private static final int MAX_REPORTED_COUNT = 1_000;
+
+  private final MetadataClient metadata;
+  private final ReplicationService replication;
+  private final long minFreeBytes;
+  private final GroupLagMonitor groups;
+  private final SeriesGauge heldRecords;
+  private final SeriesGauge heldBytes;
+  private Map<ShardId, Long> replicaSizes = Map.of();
+  private int rateSampleCount;
+  private volatile double writtenBytesPerSecond;
+
+  /** Creates the monitor and starts its timer. */
+  public RetentionMonitor(
+      Environment environment,
+      MetadataClient metadata,
+      ReplicationService replication,
+      long minFreeBytes) {
+    this.metadata = metadata;
+    this.replication = replication;
+    this.minFreeBytes = minFreeBytes;
+    groups = new GroupLagMonitor(environment, metadata, replication);
+    heldRecords =
+        new SeriesGauge(environment.metrics(), "onelog.retention.holder.records", "holder");
+    heldBytes = new SeriesGauge(environment.metrics(), "onelog.retention.holder.bytes", "holder");
+    Gauge.builder("onelog.retention.written.bytes.per.second", () -> writtenBytesPerSecond)
+        .register(environment.metrics());
+    environment.loop().schedulePeriodic(SAMPLE_INTERVAL, this::takeSample);
+  }
+
+  public RetentionReport createReport() {
+    return new RetentionReport(
+        selectLargest(replication.getRetentionHolds(), RetentionHold::heldBytes),
+        selectLargest(groups.listIdleGroups(), UnreadRecords::recordCount),
+        replication.listUnreadDeletions(),
+        groups.listRemovedGroups(),
+        (long) Math.ceil(writtenBytesPerSecond),
+        minFreeBytes);
+  }
+
+  private static <T> List<T> selectLargest(List<T> items, ToLongFunction<T> size) {
+    return items.stream()
+        .sorted(Comparator.comparingLong(size).reversed())
+        .limit(MAX_REPORTED_COUNT)
+        .toList();
+  }
+
+  private void takeSample() {
+    groups.takeSample();
+    heldRecords.setValues(sumHolds(RetentionHold::getHeldRecordCount));
+    heldBytes.setValues(sumHolds(RetentionHold::heldBytes));
+    sampleWriteRate();
+  }
+
+  private Map<SeriesGauge.Series, Long> sumHolds(ToLongFunction<RetentionHold> value) {
+    Map<SeriesGauge.Series, Long> sums = new HashMap<>();
+    for (RetentionHold hold : replication.getRetentionHolds()) {
+      StreamInfo stream = metadata.getMetadata().getStream(hold.shardId().streamId());
+      if (stream != null) {
+        sums.merge(
+            new SeriesGauge.Series(hold.holder(), stream.name()),
+            value.applyAsLong(hold),
+            Long::sum);
+      }
+    }
+    return sums;
+  }
+
+  private void sampleWriteRate() {
+    Map<ShardId, Long> sizes = new HashMap<>();
+    long addedBytes = 0;
+    for (Replica replica : replication.getReplicas()) {
+      long sizeBytes = replica.getSegments().stream().mapToLong(SegmentSummary::sizeBytes).sum();
+      sizes.put(replica.getShardId(), sizeBytes);
+      addedBytes +=
+          Math.max(0, sizeBytes - replicaSizes.getOrDefault(replica.getShardId(), sizeBytes));
+    }
+    replicaSizes = sizes;
+    rateSampleCount = Math.min(rateSampleCount + 1, RATE_SAMPLE_COUNT);
+    double average = writtenBytesPerSecond;
+    writtenBytesPerSecond =
+        average + ((double) addedBytes / SAMPLE_INTERVAL.toSeconds() - average) / rateSampleCount;
+  }
+}
