@@ -9,9 +9,11 @@ import io.onelog.transport.tls.CertifiedKey;
 import io.onelog.transport.tls.Pem;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -101,8 +103,11 @@ public record CertificateDirectory(Path directory) {
   /** A temporary file starts readable by its owner only, and a node never sees it half written. */
   private static void writeFile(Path file, String text, String permissions) throws IOException {
     Path temporaryFile = Files.createTempFile(file.resolveSibling("."), null, null);
-    Files.writeString(temporaryFile, text);
+    Files.writeString(temporaryFile, text, StandardOpenOption.SYNC);
     Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(permissions));
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    try (FileChannel directory = FileChannel.open(file.resolveSibling("."))) {
+      directory.force(true);
+    }
   }
 }

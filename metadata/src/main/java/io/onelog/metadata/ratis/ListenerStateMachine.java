@@ -6,6 +6,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.consensus.ChecksumFrame;
 import io.onelog.metadata.consensus.ConsensusLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -39,6 +40,7 @@ final class ListenerStateMachine extends BaseStateMachine {
   private final EventLoop loop;
   private final ConsensusLog.Listener listener;
   private final Events events;
+  private final VoterStorage voterStorage;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private volatile long configurationTerm;
   private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
@@ -56,7 +58,9 @@ final class ListenerStateMachine extends BaseStateMachine {
     void onLogFailed(Throwable cause);
   }
 
-  ListenerStateMachine(EventLoop loop, ConsensusLog.Listener listener, Events events) {
+  ListenerStateMachine(
+      EventLoop loop, ConsensusLog.Listener listener, Events events, VoterStorage voterStorage) {
+    this.voterStorage = voterStorage;
     this.loop = loop;
     this.listener = listener;
     this.events = events;
@@ -98,6 +102,12 @@ final class ListenerStateMachine extends BaseStateMachine {
 
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    try {
+      // A leader has counted its own copy, which may be in a new segment.
+      voterStorage.syncLog();
+    } catch (IOException failure) {
+      throw new UncheckedIOException("cannot sync the directory of the log", failure);
+    }
     LogEntryProto entry = transaction.getLogEntry();
     byte[] data = entry.getStateMachineLogEntry().getLogData().toByteArray();
     loop.execute(() -> listener.onCommitted(entry.getIndex(), data));
@@ -164,9 +174,7 @@ final class ListenerStateMachine extends BaseStateMachine {
     if (snapshot == null) {
       throw new IOException("checksum mismatch in " + path);
     }
-    // Ratis does not sync a snapshot that it has received.
-    VoterDirectories.syncPath(path);
-    VoterDirectories.syncPath(requireNonNull(path.getParent()));
+    voterStorage.syncSnapshots();
     setLastAppliedTermIndex(info.getTermIndex());
     loop.execute(() -> listener.onSnapshot(info.getIndex(), snapshot));
   }

@@ -4,6 +4,7 @@ import io.onelog.metadata.ratis.RpcChannel.Method;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -23,14 +24,18 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 /** One Ratis server's outgoing RPCs. It sends nothing until the server's storage is verified. */
 final class MessengerRpc implements RaftServerRpc {
   private final RpcChannel channel;
+  private final VoterStorage storage;
   private volatile boolean isEnabled;
+  private volatile CompletableFuture<AppendEntriesReplyProto> appendReply =
+      new CompletableFuture<>();
 
-  MessengerRpc(RpcChannel channel) {
+  MessengerRpc(RpcChannel channel, VoterStorage storage) {
+    this.storage = storage;
     this.channel = channel;
   }
 
   /** Passes an incoming request to {@code server} and returns the encoded reply. */
-  static byte[] dispatchRequest(RaftServer server, RpcChannel.Request request) throws IOException {
+  byte[] dispatchRequest(RaftServer server, RpcChannel.Request request) throws IOException {
     // Ratis does not check the addressee, and a new identity must not answer for the old one.
     if (!request.targetPeerId().equals(server.getId().toString())) {
       throw new IOException(
@@ -40,12 +45,16 @@ final class MessengerRpc implements RaftServerRpc {
     MessageLite reply =
         switch (request.method()) {
           case REQUEST_VOTE -> server.requestVote(RequestVoteRequestProto.parseFrom(body));
-          case APPEND_ENTRIES -> server.appendEntries(AppendEntriesRequestProto.parseFrom(body));
+          case APPEND_ENTRIES -> appendEntries(server, AppendEntriesRequestProto.parseFrom(body));
           case INSTALL_SNAPSHOT ->
               server.installSnapshot(InstallSnapshotRequestProto.parseFrom(body));
           case START_LEADER_ELECTION ->
               server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(body));
         };
+    if (request.method() == Method.INSTALL_SNAPSHOT) {
+      storage.syncSnapshots();
+    }
+    storage.syncLog();
     return reply.toByteArray();
   }
 
@@ -109,13 +118,30 @@ final class MessengerRpc implements RaftServerRpc {
   @Override
   public void close() {
     isEnabled = false;
+    appendReply.cancel(false);
+  }
+
+  /**
+   * A server that closes itself never completes a running append, which would block all later RPCs.
+   */
+  private AppendEntriesReplyProto appendEntries(
+      RaftServer server, AppendEntriesRequestProto request) throws IOException {
+    CompletableFuture<AppendEntriesReplyProto> reply = server.appendEntriesAsync(request);
+    appendReply = reply;
+    requireEnabled();
+    return reply.join();
+  }
+
+  private void requireEnabled() throws IOException {
+    if (!isEnabled) {
+      throw new IOException("the local voter is not running");
+    }
   }
 
   private byte[] call(RaftRpcRequestProto header, Method method, MessageLite request)
       throws IOException {
-    if (!isEnabled) {
-      throw new IOException("the local voter is not running");
-    }
+    requireEnabled();
+    storage.syncLog();
     RaftPeerId target = RaftPeerId.valueOf(header.getReplyId());
     return channel.call(
         PeerIds.getNodeId(target), target.toString(), method, request.toByteArray());

@@ -324,7 +324,10 @@ public final class RatisConsensusLog implements ConsensusLog {
 
     @Override
     public void onAdmitted() {
-      runOnVoter(_ -> directories.deleteOthers(membership.voterId()));
+      // For a replaced voter id, the others include its successor.
+      if (equals(run)) {
+        runOnVoter(_ -> directories.deleteOthers(membership.voterId()));
+      }
     }
 
     @Override
@@ -373,26 +376,37 @@ public final class RatisConsensusLog implements ConsensusLog {
           && directories.isWritable()
           && !tryStartVoter()
           && directories.isWritable()) {
-        loop.execute(listener::onStorageDamaged);
+        executeIfCurrent(listener::onStorageDamaged);
         return;
       }
       if (voter == null) {
         loop.execute(this::scheduleRestart);
       }
-      loop.execute(listener::onOpened);
+      executeIfCurrent(listener::onOpened);
+    }
+
+    /** Runs {@code callback} on the main loop, unless this voter id has been replaced by then. */
+    private void executeIfCurrent(Runnable callback) {
+      loop.execute(
+          () -> {
+            if (equals(run)) {
+              callback.run();
+            }
+          });
     }
 
     private boolean tryStartVoter() {
       Path directory = directories.getDirectory(membership.voterId());
+      VoterStorage storage = new VoterStorage(directory, membership.clusterId());
       try {
         voter =
             RatisVoter.start(
                 config,
-                directory,
+                storage,
                 messenger.getLocalEndpoint().nodeId(),
                 membership,
                 channel,
-                new ListenerStateMachine(loop, listener, this));
+                new ListenerStateMachine(loop, listener, this, storage));
         return true;
       } catch (IOException | RuntimeException failure) {
         LOG.warn("Cannot start the voter in {}: {}", directory, failure.toString());

@@ -2,12 +2,9 @@ package io.onelog.metadata.ratis;
 
 import io.onelog.metadata.consensus.ConsensusLog;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -29,34 +26,34 @@ import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.storage.RaftStorage.StartupOption;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a Ratis server. Only its {@code get} and {@code has} methods do not block. */
 final class RatisVoter {
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final MessengerRpc rpc;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
 
-  private RatisVoter(RaftServer server, RaftServer.Division division) {
+  private RatisVoter(RaftServer server, RaftServer.Division division, MessengerRpc rpc) {
+    this.rpc = rpc;
     this.server = server;
     this.division = division;
   }
 
   /**
-   * Recovers or formats {@code directory} and starts the server. A voter that is no founder starts
+   * Recovers or formats {@code storage} and starts the server. A voter that is no founder starts
    * with an empty configuration, in which it cannot vote or run for election.
    *
    * @throws IOException if the directory is damaged or cannot be used
    */
   static RatisVoter start(
       RatisConfig config,
-      Path directory,
+      VoterStorage storage,
       int nodeId,
       ConsensusLog.Membership membership,
       RpcChannel channel,
@@ -67,30 +64,22 @@ final class RatisVoter {
         membership.founders().entrySet().stream()
             .map(entry -> PeerIds.createPeer(entry.getKey(), entry.getValue()))
             .toList();
-    RaftGroupId groupId = RaftGroupId.valueOf(new UUID(membership.clusterId(), 0));
-    boolean isFormatted = Files.exists(directory.resolve(groupId.getUuid() + "/current/raft-meta"));
-    if (isFormatted) {
-      // Ratis treats what it recovers as durable, but after a crash it may be in the page cache
-      // only.
-      VoterDirectories.syncTree(directory);
-    } else {
-      FileUtils.deleteFully(directory);
-      Files.createDirectories(directory);
-    }
-    MessengerRpc rpc = new MessengerRpc(channel);
+    RaftGroupId groupId = storage.getGroupId();
+    MessengerRpc rpc = new MessengerRpc(channel, storage);
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(self.getId())
             .setGroup(RaftGroup.valueOf(groupId, founders.contains(self) ? founders : List.of()))
-            .setOption(isFormatted ? StartupOption.RECOVER : StartupOption.FORMAT)
-            .setProperties(config.toProperties(directory))
+            .setOption(storage.prepareStart())
+            .setProperties(config.toProperties(storage.getDirectory()))
             .setParameters(MessengerRpcType.createParameters(rpc))
             .setStateMachine(stateMachine)
             .build();
     try {
       server.start();
-      RatisVoter voter = new RatisVoter(server, server.getDivision(groupId));
+      RatisVoter voter = new RatisVoter(server, server.getDivision(groupId), rpc);
       voter.verifyLog(membership.minimumIndex());
+      storage.syncParents();
       rpc.enable();
       return voter;
     } catch (IOException | RuntimeException failure) {
@@ -140,7 +129,7 @@ final class RatisVoter {
   }
 
   byte[] handleRequest(RpcChannel.Request request) throws IOException {
-    return MessengerRpc.dispatchRequest(server, request);
+    return rpc.dispatchRequest(server, request);
   }
 
   CompletableFuture<RaftClientReply> append(byte[] entry) throws IOException {

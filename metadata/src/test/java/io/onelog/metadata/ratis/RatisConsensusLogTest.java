@@ -15,12 +15,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jdk.jfr.consumer.RecordingStream;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -239,11 +243,7 @@ class RatisConsensusLogTest {
     waitForConvergence();
     int nodeId = (waitForLeader() + (isLeaderAffected ? 0 : 1)) % FOUNDERS.size();
     TestVoter affected = requireNonNull(voters.get(nodeId));
-    Path segment = listFiles(nodeId, "log_inprogress_").getFirst();
-    List<Path> obstacles = new ArrayList<>();
-    for (int offset = 1; offset <= MAX_SEGMENT_ENTRIES; offset++) {
-      obstacles.add(segment.resolveSibling("log_inprogress_" + (affected.state.index() + offset)));
-    }
+    List<Path> obstacles = new ArrayList<>(listNextSegments(nodeId));
     for (Path obstacle : obstacles) {
       Files.createSymbolicLink(obstacle, directory.resolve("missing/file"));
     }
@@ -259,6 +259,79 @@ class RatisConsensusLogTest {
     commitEntries(1);
     waitForConvergence();
     assertThat(affected.isDamaged).isFalse();
+  }
+
+  /** Ratis closes its server when the name of its next segment is taken. */
+  @Test
+  void shouldResumeAfterRatisHasClosedItself() throws IOException {
+    commitEntries(1);
+    waitForConvergence();
+    int nodeId = (waitForLeader() + 1) % FOUNDERS.size();
+    TestVoter affected = requireNonNull(voters.get(nodeId));
+    List<Path> obstacles = listNextSegments(nodeId);
+    for (Path obstacle : obstacles) {
+      Files.createDirectory(obstacle);
+    }
+    commitEntries(MAX_SEGMENT_ENTRIES);
+    assertThat(affected.state.entries()).hasSizeLessThan(expectedEntries.size());
+
+    for (Path obstacle : obstacles) {
+      FileUtils.deleteFully(obstacle);
+    }
+    commitEntries(1);
+
+    waitUntil(() -> affected.isDamaged || affected.state.entries().equals(expectedEntries));
+    assertThat(affected.isDamaged).isFalse();
+  }
+
+  @Test
+  void shouldSyncDirectoryOfNewSegments() throws IOException {
+    commitEntries(1);
+    waitForConvergence();
+    Set<String> syncedPaths = ConcurrentHashMap.newKeySet();
+
+    try (RecordingStream recording = new RecordingStream()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.onEvent(event -> syncedPaths.add(String.valueOf(event.getString("path"))));
+      recording.startAsync();
+      commitEntries(MAX_SEGMENT_ENTRIES);
+      waitForConvergence();
+      recording.stop();
+    }
+
+    stopVoters();
+    for (int nodeId : FOUNDERS.keySet()) {
+      assertThat(syncedPaths)
+          .contains(String.valueOf(listFiles(nodeId, "raft-meta").getFirst().getParent()));
+    }
+  }
+
+  /** A new term commits a configuration, which the old voter reports after its replacement. */
+  @Test
+  void shouldKeepDirectoryOfNewVoterIdAfterLateAdmissionOfOldOne() throws IOException {
+    commitEntries(1);
+    waitForConvergence();
+    int leaderId = waitForLeader();
+    int nodeId = (leaderId + 1) % FOUNDERS.size();
+    TestVoter voter = requireNonNull(voters.get(nodeId));
+    voter.isDelayingAdmissions = true;
+    stopVoter(leaderId);
+    waitUntil(() -> !voter.delayedAdmissions.isEmpty());
+
+    voter.replaceVoter(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0));
+    waitUntil(() -> voter.isOpen);
+    voter.deliverDelayedAdmissions();
+    stopVoter(nodeId);
+
+    assertThat(directory.resolve(nodeId + "/voter-20")).isNotEmptyDirectory();
+  }
+
+  private List<Path> listNextSegments(int nodeId) throws IOException {
+    Path segment = listFiles(nodeId, "log_inprogress_").getFirst();
+    long appliedIndex = requireNonNull(voters.get(nodeId)).state.index();
+    return IntStream.rangeClosed(1, MAX_SEGMENT_ENTRIES)
+        .mapToObj(offset -> segment.resolveSibling("log_inprogress_" + (appliedIndex + offset)))
+        .toList();
   }
 
   private TestVoter startVoter(int nodeId, long voterId, long minimumIndex) {

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.onelog.core.Environment;
 import io.onelog.core.HostPort;
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.consensus.ConsensusLog;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -35,6 +36,8 @@ final class TestVoter implements ConsensusLog.Listener {
   volatile boolean isLeader;
   volatile boolean isDamaged;
   volatile boolean hasLoadedSnapshot;
+  volatile boolean isDelayingAdmissions;
+  final List<Runnable> delayedAdmissions = new CopyOnWriteArrayList<>();
 
   private final NettyEventLoop loop;
   private final ConsensusLog log;
@@ -59,7 +62,10 @@ final class TestVoter implements ConsensusLog.Listener {
                 messenger.setAddress(peerId, addresses.get(peerId));
               }
               return RatisConsensusLog.create(
-                  environment, wrapMessenger(messenger), directory, CONFIG);
+                  new Environment(wrapLoop(), environment.metrics()),
+                  wrapMessenger(messenger),
+                  directory,
+                  CONFIG);
             });
     loop.execute(() -> log.open(membership, this));
   }
@@ -86,6 +92,38 @@ final class TestVoter implements ConsensusLog.Listener {
                 isMuted && method.getName().equals("send")
                     ? null
                     : method.invoke(messenger, arguments));
+  }
+
+  private EventLoop wrapLoop() {
+    return (EventLoop)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {EventLoop.class},
+            (_, method, arguments) ->
+                isDelayingAdmissions && isReportingAdmission()
+                    ? delayedAdmissions.add((Runnable) arguments[0])
+                    : method.invoke(loop, arguments));
+  }
+
+  private static boolean isReportingAdmission() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames.anyMatch(
+                    frame -> frame.getMethodName().equals("notifyConfigurationChanged")));
+  }
+
+  void deliverDelayedAdmissions() {
+    delayedAdmissions.forEach(loop::execute);
+  }
+
+  void replaceVoter(ConsensusLog.Membership membership) {
+    isOpen = false;
+    loop.execute(
+        () -> {
+          log.retireVoter();
+          log.open(membership, this);
+        });
   }
 
   void ensureVoter(int nodeId, long newVoterId) {

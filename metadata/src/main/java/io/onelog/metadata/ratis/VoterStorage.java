@@ -1,0 +1,70 @@
+package io.onelog.metadata.ratis;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.storage.RaftStorage.StartupOption;
+import org.apache.ratis.util.FileUtils;
+
+/**
+ * The files of one Ratis server. Ratis 3.2.2 syncs no directory, so a power loss could undo its
+ * rename of {@code raft-meta} (the term and vote), or the creation or deletion of a log segment.
+ * {@link #syncLog} therefore precedes every output of the server: a request, a reply, or an applied
+ * entry. All methods block.
+ */
+final class VoterStorage {
+  private final Path directory;
+  private final RaftGroupId groupId;
+  private final Path groupDirectory;
+  private final DirectorySyncer logSyncer;
+
+  VoterStorage(Path directory, long clusterId) {
+    this.directory = directory.toAbsolutePath();
+    this.groupId = RaftGroupId.valueOf(new UUID(clusterId, 0));
+    this.groupDirectory = directory.resolve(groupId.getUuid().toString());
+    this.logSyncer = new DirectorySyncer(groupDirectory.resolve("current"));
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  RaftGroupId getGroupId() {
+    return groupId;
+  }
+
+  /** Makes formatted storage durable, and empties any other. */
+  StartupOption prepareStart() throws IOException {
+    if (Files.exists(groupDirectory.resolve("current/raft-meta"))) {
+      // Ratis treats what it recovers as durable, but after a crash it may be in the page cache.
+      VoterDirectories.syncTree(directory);
+      return StartupOption.RECOVER;
+    }
+    FileUtils.deleteFully(directory);
+    Files.createDirectories(directory);
+    return StartupOption.FORMAT;
+  }
+
+  /** Syncs the parents of the log's directory, up to the node's data directory. */
+  void syncParents() throws IOException {
+    Path root = requireNonNull(directory.getParent());
+    for (Path path : List.of(groupDirectory, directory, root, requireNonNull(root.getParent()))) {
+      VoterDirectories.syncPath(path);
+    }
+  }
+
+  void syncLog() throws IOException {
+    logSyncer.syncChanges();
+  }
+
+  /** Ratis installs a received snapshot by renaming its directory, and syncs none of it. */
+  void syncSnapshots() throws IOException {
+    VoterDirectories.syncTree(groupDirectory.resolve("sm"));
+    VoterDirectories.syncPath(groupDirectory);
+  }
+}
