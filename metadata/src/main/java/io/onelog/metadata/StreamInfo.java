@@ -1,5 +1,6 @@
 package io.onelog.metadata;
 
+import io.onelog.core.codec.AddedIn;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -11,9 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param id never reused within a cluster
  * @param uuid the Kafka topic id
  * @param shards by shard index; only a stream without MQTT topics can get more
+ * @param inheritedProducerIdLimit producers with a lower id may have written to a deleted stream of
+ *     this name
  */
 public record StreamInfo(
-    int id, UUID uuid, String name, StreamConfig config, List<ShardInfo> shards) {
+    int id,
+    UUID uuid,
+    String name,
+    StreamConfig config,
+    List<ShardInfo> shards,
+    @AddedIn(formatVersion = 4) long inheritedProducerIdLimit) {
 
   /** The id of the internal stream whose shards hold MQTT sessions. Clients never see it. */
   public static final int SESSION_STREAM_ID = 0;
@@ -22,6 +30,10 @@ public record StreamInfo(
 
   public StreamInfo {
     shards = List.copyOf(shards);
+  }
+
+  public StreamInfo(int id, UUID uuid, String name, StreamConfig config, List<ShardInfo> shards) {
+    this(id, uuid, name, config, shards, 0);
   }
 
   /** Applies Kafka's rule for topic names. Such a name is also a valid MQTT topic level. */
@@ -43,10 +55,10 @@ public record StreamInfo(
   }
 
   public StreamInfo withConfig(StreamConfig newConfig) {
-    return new StreamInfo(id, uuid, name, newConfig, shards);
+    return new StreamInfo(id, uuid, name, newConfig, shards, inheritedProducerIdLimit);
   }
 
   public StreamInfo withShards(List<ShardInfo> newShards) {
-    return new StreamInfo(id, uuid, name, config, newShards);
+    return new StreamInfo(id, uuid, name, config, newShards, inheritedProducerIdLimit);
   }
 }

@@ -43,6 +43,9 @@ final class ControllerState {
   /** The greatest leader epoch of any deleted stream. */
   int retiredLeaderEpoch;
 
+  /** The value of {@link #nextProducerId} when a stream was last deleted. */
+  long retiredProducerIdLimit;
+
   final SortedMap<Integer, NodeSession> sessions = new TreeMap<>();
 
   private final SortedMap<Integer, NodeInfo> nodes = new TreeMap<>();
@@ -71,7 +74,8 @@ final class ControllerState {
       List<NodeInfo> nodes,
       List<StreamInfo> streams,
       List<GroupInfo> groups,
-      @AddedIn(formatVersion = 4) int retiredLeaderEpoch) {}
+      @AddedIn(formatVersion = 4) int retiredLeaderEpoch,
+      @AddedIn(formatVersion = 4) long retiredProducerIdLimit) {}
 
   static ControllerState decodeSnapshot(byte[] bytes) {
     Snapshot snapshot = SNAPSHOT_CODEC.decode(bytes);
@@ -89,6 +93,7 @@ final class ControllerState {
     state.nextProducerId = snapshot.nextProducerId();
     state.nextStreamId = snapshot.nextStreamId();
     state.retiredLeaderEpoch = snapshot.retiredLeaderEpoch();
+    state.retiredProducerIdLimit = snapshot.retiredProducerIdLimit();
     state.accessControl = snapshot.accessControl();
     state.membership = snapshot.membership();
     return state;
@@ -112,7 +117,8 @@ final class ControllerState {
             List.copyOf(nodes.values()),
             List.copyOf(streams.values()),
             List.copyOf(groups.values()),
-            retiredLeaderEpoch);
+            retiredLeaderEpoch,
+            retiredProducerIdLimit);
     return () -> SNAPSHOT_CODEC.encode(snapshot);
   }
 

@@ -73,6 +73,7 @@ final class StreamRules {
     state.removeStream(stream.id());
     GroupRules.removeStream(state, stream);
     if (command.retiresLeaderEpochs()) {
+      state.retiredProducerIdLimit = state.nextProducerId;
       for (ShardInfo shard : stream.shards()) {
         state.retiredLeaderEpoch = Math.max(state.retiredLeaderEpoch, shard.leaderEpoch());
       }
@@ -269,7 +270,13 @@ final class StreamRules {
       ControllerState state, String name, List<ShardInfo> shards, StreamConfig config) {
     int streamId = state.getMetadata().getNextStreamId();
     state.putStream(
-        new StreamInfo(streamId, new UUID(state.clusterId, streamId), name, config, shards));
+        new StreamInfo(
+            streamId,
+            new UUID(state.clusterId, streamId),
+            name,
+            config,
+            shards,
+            state.retiredProducerIdLimit));
     return streamId;
   }
 

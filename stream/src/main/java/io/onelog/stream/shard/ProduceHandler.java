@@ -2,6 +2,7 @@ package io.onelog.stream.shard;
 
 import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.stream.mapping.ProducedRecordCheck;
 import io.onelog.stream.record.InvalidBatchException;
@@ -27,6 +28,7 @@ final class ProduceHandler {
   private final Consumer<RecordReader> recordChecks;
   private final RetainedQuota retainedQuota;
   private final ProducerAdmission producerAdmission;
+  private final FirstSequenceGate firstSequences = new FirstSequenceGate();
   private final RecordBatch batch = new RecordBatch();
   private final long epochStartLoggedTimeMs;
   private final long epochStartUptimeMs;
@@ -131,9 +133,20 @@ final class ProduceHandler {
           "batchBytes=" + sizeBytes + " exceeds max.message.bytes=" + format.maxBatchBytes());
     }
     if (batch.wrap(stored, stored.position()).getProducerId() != RecordBatch.NO_PRODUCER_ID) {
-      state.getProducers().checkSequence(batch);
+      if (mayHaveLostState(batch.getProducerId())) {
+        firstSequences.checkFirstBatch(batch);
+      } else {
+        state.getProducers().checkSequence(batch);
+      }
     }
     return stored;
+  }
+
+  private boolean mayHaveLostState(long producerId) {
+    StreamInfo stream = context.view().getMetadata().getStream(replica.getShardId().streamId());
+    return (producerId <= state.getProducers().getMaxExpiredProducerId()
+            || (stream != null && producerId < stream.inheritedProducerIdLimit()))
+        && !state.getProducers().hasProducer(producerId);
   }
 
   /**
@@ -200,6 +213,12 @@ final class ProduceHandler {
     entry.batches().appendBatch(source, maxTimestamp);
     if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID) {
 
+      if (!state.getProducers().hasProducer(batch.getProducerId())) {
+        firstSequences.removeProducer(batch.getProducerId());
+        if (batch.getBaseSequence() != 0) {
+          state.adoptProducer(batch.getProducerId(), entry.changes());
+        }
+      }
       state.addProducerBatch(
           new ProducerTable.Batch(
               batch.getProducerId(),

@@ -6,6 +6,8 @@ import io.onelog.stream.record.RecordBatch;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,9 @@ final class ProducerTable {
 
   /** Ordered from the least to the most recently active producer. */
   private final LinkedHashMap<Long, ArrayDeque<Batch>> batchesByProducer = new LinkedHashMap<>();
+
+  /** The producers whose first batch in this table had a sequence above 0. */
+  private final SortedSet<Long> adoptedProducerIds = new TreeSet<>();
 
   private long maxExpiredProducerId = RecordBatch.NO_PRODUCER_ID;
   private long loggedTimeMs;
@@ -63,12 +68,13 @@ final class ProducerTable {
    * Returns whether {@code batch} repeats one that is older than all remembered ones. A client can
    * resend it that late if it was in flight to a former leader while later ones went to the next.
    *
-   * <p>The sequences of an epoch are appended from 0 without a gap, unless the producer's state may
-   * have expired. Sequences that may have wrapped are not compared.
+   * <p>The sequences of an epoch are appended from 0 without a gap, unless the producer was
+   * adopted. Sequences that may have wrapped are not compared.
    */
   boolean isForgottenDuplicate(RecordBatch batch) {
     ArrayDeque<Batch> batches = batchesByProducer.get(batch.getProducerId());
-    if (batches == null || batch.getProducerId() <= maxExpiredProducerId) {
+    if (batches == null
+        || (!adoptedProducerIds.isEmpty() && adoptedProducerIds.contains(batch.getProducerId()))) {
       return false;
     }
     Batch oldest = batches.getFirst();
@@ -85,16 +91,14 @@ final class ProducerTable {
   }
 
   /**
-   * Checks that {@code batch} is its producer's next one. An unknown producer must start at 0
-   * unless its state may have expired; otherwise a later batch could overtake a refused first one.
+   * Checks that {@code batch} is its producer's next one. An unknown producer must start at 0 or
+   * else a later batch could overtake a refused first one.
    *
    * @throws InvalidBatchException if it is not
    */
   void checkSequence(RecordBatch batch) {
     ArrayDeque<Batch> batches = batchesByProducer.get(batch.getProducerId());
-    if (batches == null && batch.getProducerId() <= maxExpiredProducerId) {
-      return;
-    }
+
     Batch last = batches == null ? null : batches.getLast();
     if (last != null && batch.getProducerEpoch() < last.epoch()) {
       throw new InvalidBatchException(
@@ -146,7 +150,16 @@ final class ProducerTable {
     return (long) getCount() * PRODUCER_BYTES;
   }
 
+  void adoptProducer(long producerId) {
+    adoptedProducerIds.add(producerId);
+  }
+
+  void forEachAdoptedProducer(Consumer<Long> visitor) {
+    adoptedProducerIds.forEach(visitor);
+  }
+
   void expireProducer(long producerId) {
+    adoptedProducerIds.remove(producerId);
     batchesByProducer.remove(producerId);
     maxExpiredProducerId = Math.max(maxExpiredProducerId, producerId);
   }

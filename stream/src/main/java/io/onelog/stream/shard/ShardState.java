@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * 16 FENCES_COLLECTED  0
  * 20 CHUNK            length, then record batches that compaction has kept (changes nothing)
  * 21 CHUNK_INDEX      0, then a ChunkIndex
+ * 30 PRODUCER_ADOPTED producerId (its first batch here has a sequence above 0)
  * </pre>
  */
 final class ShardState {
@@ -58,6 +59,7 @@ final class ShardState {
   private static final byte FENCES_COLLECTED = 16;
   private static final byte CHUNK = 20;
   private static final byte CHUNK_INDEX = 21;
+  private static final byte PRODUCER_ADOPTED = 30;
 
   /** Few sessions publish fast enough that a new set of packet ids for each burst would matter. */
   private static final int MAX_SESSIONS_WITH_IDLE_SETS = 1024;
@@ -183,6 +185,11 @@ final class ShardState {
     logProducerBatch(batch, log);
   }
 
+  void adoptProducer(long producerId, WireWriter log) {
+    producers.adoptProducer(producerId);
+    startChange(PRODUCER_ADOPTED, producerId, log);
+  }
+
   void expireProducer(long producerId, WireWriter log) {
     producers.expireProducer(producerId);
     startChange(PRODUCER_EXPIRED, producerId, log);
@@ -240,6 +247,7 @@ final class ShardState {
                   input.readUnsignedVarint()));
       case CLIENT_FENCE -> applyClientFence(id, input);
       case FENCES_COLLECTED -> clientFences.collectGeneration();
+      case PRODUCER_ADOPTED -> producers.adoptProducer(id);
       case PRODUCER_EXPIRED -> producers.expireProducer(id);
       case RETAINED_RECORDS -> {
         firstRetainedOffset = id;
@@ -274,6 +282,7 @@ final class ShardState {
       startChange(PRODUCER_EXPIRED, producers.getMaxExpiredProducerId(), log);
     }
     producers.forEachBatch(batch -> logProducerBatch(batch, log));
+    producers.forEachAdoptedProducer(producerId -> startChange(PRODUCER_ADOPTED, producerId, log));
     if (!retained.isUnused()) {
       retained.writeSnapshot(startChange(RETAINED_TABLE, 0, log));
     }

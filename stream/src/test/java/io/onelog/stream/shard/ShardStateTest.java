@@ -11,6 +11,7 @@ import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -82,18 +83,31 @@ class ShardStateTest {
   }
 
   @Test
-  void shouldAcceptNonZeroFirstSequenceOnlyIfStateMayHaveExpired() {
+  void shouldAcceptOnlyLowestRepeatedSequenceOfProducerWithLostState() {
     assertThat(findError(5, 0, 9)).isEqualTo(ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    FirstSequenceGate gate = new FirstSequenceGate();
 
-    state.expireProducer(5, log);
-
-    assertThat(findError(5, 0, 9)).isEqualTo(ProduceError.NONE);
-    assertThat(findError(6, 0, 9)).isEqualTo(ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    for (int sequence : List.of(10, 9, 10)) {
+      assertThatThrownBy(() -> gate.checkFirstBatch(wrapBatch(5, 0, sequence)))
+          .hasMessageContaining("resend");
+    }
+    gate.checkFirstBatch(wrapBatch(5, 0, 9));
+    gate.checkFirstBatch(wrapBatch(6, 0, 0));
   }
 
   @Test
-  void shouldNotTakeEarlierSequenceForDuplicateIfStateMayHaveExpired() {
+  void shouldRecognizeOldDuplicateAfterExpiryOfAnotherProducer() {
+    for (int sequence = 0; sequence < 7; sequence++) {
+      addBatch(4, 0, sequence, 0);
+    }
     state.expireProducer(5, log);
+
+    assertThat(state.getProducers().isForgottenDuplicate(wrapBatch(4, 0, 0))).isTrue();
+  }
+
+  @Test
+  void shouldNotTakeEarlierSequenceForDuplicateIfProducerWasAdopted() {
+    state.adoptProducer(5, log);
     addBatch(5, 0, 9, 0);
 
     assertThat(state.getProducers().isForgottenDuplicate(wrapBatch(5, 0, 8))).isFalse();
@@ -143,7 +157,10 @@ class ShardStateTest {
       case 3 ->
           leader.addProducerBatch(
               new ProducerTable.Batch(id, number / 4, 1, 2, 3, number - 1, 4), log);
-      case 4 -> leader.expireProducer(id, log);
+      case 4 -> {
+        leader.expireProducer(id, log);
+        leader.adoptProducer(number, log);
+      }
       case 5, 6 -> leader.releasePacketId(id, number, log);
       default -> leader.holdPacketId(id, number, log);
     }
