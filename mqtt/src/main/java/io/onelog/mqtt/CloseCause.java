@@ -16,6 +16,8 @@ enum CloseCause {
   BUFFER_OVERLOAD(null),
   KEEP_ALIVE_TIMEOUT(ReasonCode.KEEP_ALIVE_TIMEOUT),
   CONNECT_OVERLOAD(ReasonCode.SERVER_BUSY),
+  /** The session shard has no memory for the session, or for its growth. */
+  SESSION_MEMORY_LIMIT(ReasonCode.QUOTA_EXCEEDED),
   HOLD_TIMEOUT(ReasonCode.SERVER_BUSY),
   STREAM_DELETED(ReasonCode.SERVER_BUSY),
   /** A retained message was refused, and no negative acknowledgment can say so. */
@@ -58,6 +60,7 @@ enum CloseCause {
     return switch (reason) {
       case ADMINISTRATIVE_ACTION -> ADMINISTRATIVE_ACTION;
       case TAKEN_OVER -> TAKEN_OVER;
+      case MEMORY_LIMIT -> SESSION_MEMORY_LIMIT;
       case SERVER_BUSY -> CONNECT_OVERLOAD;
       case CONNECTION_LOST -> SESSION_LOST;
       case BAD_PASSWORD -> BAD_DEVICE_PASSWORD;

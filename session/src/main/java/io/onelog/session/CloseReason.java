@@ -14,6 +14,8 @@ public enum CloseReason {
    */
   CONNECTION_LOST,
 
+  /** The session shard has no memory for a new session, or for the growth of this one. */
+  MEMORY_LIMIT,
   /** The client id has no password, or another one. */
   BAD_PASSWORD,
 

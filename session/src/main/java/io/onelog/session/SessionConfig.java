@@ -18,8 +18,10 @@ public record SessionConfig(Limits limits, Timeouts timeouts, Routing routing) {
    *     gateways; see {@link #computeConnectWindow}
    * @param maxWaitingConnects further connects that wait in the gateway, per session shard
    * @param channelWindowBytes delivery bytes on their way from one session shard to one gateway
-   * @param messageCacheBytes bytes of routed messages that one session shard holds until they are
-   *     sent; a message that does not fit is read from the log again
+   * @param nodeWindowBytes the same from one node to all gateways, apart from a small reserve per
+   *     channel
+   * @param messageCacheBytes bytes of routed messages that one node holds until they are sent; a
+   *     message that does not fit is read from the log again
    * @param requestsPerCycle gateway requests that a storage node handles before it polls its
    *     sockets again
    */
@@ -30,10 +32,11 @@ public record SessionConfig(Limits limits, Timeouts timeouts, Routing routing) {
       int maxConnectsInFlight,
       int maxWaitingConnects,
       int channelWindowBytes,
+      int nodeWindowBytes,
       int messageCacheBytes,
       int requestsPerCycle) {
     public static final Limits DEFAULT =
-        new Limits(4096, 200_000, 1024, 128, 65_536, 1 << 20, 4 << 20, 256);
+        new Limits(4096, 200_000, 1024, 128, 65_536, 1 << 20, 8 << 20, 32 << 20, 256);
 
     /** Rejects an {@code inboxCapacity} that would repeat a packet id. */
     public Limits {

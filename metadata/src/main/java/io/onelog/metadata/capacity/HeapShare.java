@@ -11,16 +11,16 @@ import io.onelog.metadata.NodeRole;
  */
 public enum HeapShare {
   /** Sessions, subscriptions, wills, credentials, share groups and QoS 2 fences. */
-  SESSIONS(38, 0),
+  SESSIONS(42, 0),
   /** References to undelivered messages. */
   INBOXES(3, 0),
   /** Inbound QoS 2 packet ids beyond the first of each session and shard. */
   PACKET_IDS(1, 0),
   /** The latest batches of idempotent Kafka producers. */
   PRODUCERS(2, 0),
-  RETAINED_MESSAGES(8, 0),
+  RETAINED_MESSAGES(7, 0),
   /** The fixed cost of each shard replica. */
-  SHARD_REPLICAS(4, 0),
+  SHARD_REPLICAS(3, 0),
   /** The controller's tables and the node's images of them, all copies together. */
   CONTROLLER(6, 16),
   /** The fixed cost of each MQTT connection. */
@@ -28,13 +28,13 @@ public enum HeapShare {
   /** Unsent output and unhandled input of MQTT connections. */
   MQTT_BUFFERS(6, 24),
   /** Publishes that wait for their commit. */
-  PUBLISH_BUFFERS(4, 16),
+  PUBLISH_BUFFERS(3, 16),
   /** Requests and responses of Kafka connections. */
   KAFKA_BUFFERS(6, 0),
   /** Messages on their way from the log to the gateways. */
   DELIVERIES(4, 0),
   /** Segment indexes and the keys of a compaction pass. */
-  STORAGE_CACHES(3, 0);
+  STORAGE_CACHES(2, 0);
 
   /** The heap of an idle node, with its pooled buffers. */
   public static final long BASE_BYTES = 48 << 20;

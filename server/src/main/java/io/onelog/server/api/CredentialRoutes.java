@@ -140,22 +140,30 @@ public final class CredentialRoutes {
   }
 
   private CredentialOutcome applyChanges(List<CredentialChange> changes) {
-    return context
-        .mainLoop()
-        .<Optional<CredentialOutcome>>awaitResult(
-            callback ->
-                context
-                    .node()
-                    .getCredentialClient()
-                    .applyChanges(
-                        changes,
-                        COMMIT_TIMEOUT,
-                        outcome -> callback.accept(Optional.ofNullable(outcome))))
-        .orElseThrow(
-            () ->
-                new ApiException(
-                    Code.TIMEOUT,
-                    "a session shard did not commit the change in time; it may still be applied,"
-                        + " and repeating it is safe"));
+    CredentialOutcome result =
+        context
+            .mainLoop()
+            .<Optional<CredentialOutcome>>awaitResult(
+                callback ->
+                    context
+                        .node()
+                        .getCredentialClient()
+                        .applyChanges(
+                            changes,
+                            COMMIT_TIMEOUT,
+                            outcome -> callback.accept(Optional.ofNullable(outcome))))
+            .orElseThrow(
+                () ->
+                    new ApiException(
+                        Code.TIMEOUT,
+                        "a session shard did not commit the change in time; it may still be applied,"
+                            + " and repeating it is safe"));
+    if (result.refusedCount() > 0) {
+      throw new ApiException(
+          Code.CONFLICT,
+          "the storage nodes have no memory for %d of %d credentials; the others were stored"
+              .formatted(result.refusedCount(), changes.size()));
+    }
+    return result;
   }
 }

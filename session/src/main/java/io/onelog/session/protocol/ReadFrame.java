@@ -9,11 +9,20 @@ import org.jspecify.annotations.Nullable;
 /** Reads of committed records for inboxes: payloads to redeliver, and backlogs to refill from. */
 @TypeId(412)
 public record ReadFrame(List<Read> reads) implements Message {
-  /** One read, which any intact replica of {@code source} may answer. */
-  public record Read(long readId, ShardId source, Selection selection) {}
+  /**
+   * One read, which any intact replica of {@code source} may answer.
+   *
+   * @param allowsLargeMessage whether the result may hold a message above {@code maxReplyBytes}
+   */
+  public record Read(
+      long readId, ShardId source, Selection selection, boolean allowsLargeMessage) {}
 
-  /** The outcome of a read: a {@code chunk} that covers at least one offset, or null to retry. */
-  public record Result(long readId, @Nullable Chunk chunk) {}
+  /**
+   * The outcome of a read: a {@code chunk} that covers at least one offset, or null to retry.
+   *
+   * @param hasLargeMessage whether the chunk is null because the read did not allow one
+   */
+  public record Result(long readId, @Nullable Chunk chunk, boolean hasLargeMessage) {}
 
   /** The results that became ready together. They need not belong to one frame. */
   @TypeId(413)

@@ -40,7 +40,8 @@ public final class LogReader {
       Selection selection,
       BooleanSupplier isNeeded,
       Consumer<Chunk> callback,
-      int attemptCount) {}
+      int attemptCount,
+      boolean isLarge) {}
 
   private record Attempt(Task task, Endpoint replica, long deadlineNanos) {}
 
@@ -57,9 +58,14 @@ public final class LogReader {
   private final Queue<Task> waiting = new ArrayDeque<>();
   private final List<Task> failed = new ArrayList<>();
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
-  private final ReadCache cache = new ReadCache();
+  private final ReadCache cache;
+
+  /** The reads that have met a large message. One of them at a time continues. */
+  private final Queue<Task> waitingLarge = new ArrayDeque<>();
+
   private final BudgetedJob sendJob;
   private long lastReadId;
+  private boolean isLargeReadInFlight;
 
   /** Creates the reader and registers it with {@code messenger} and {@code metadataView}. */
   public LogReader(
@@ -69,6 +75,7 @@ public final class LogReader {
       MetadataView metadataView) {
     this.loop = environment.loop();
     this.config = config;
+    cache = new ReadCache(config.limits().messageCacheBytes() / 2);
     this.metadataView = metadataView;
     // A reply to an earlier boot of this node must not match a read of this one.
     lastReadId = loop.getRandom().nextLong();
@@ -108,7 +115,7 @@ public final class LogReader {
   public void readRecords(
       ShardId source, Selection selection, BooleanSupplier isNeeded, Consumer<Chunk> callback) {
 
-    waiting.add(new Task(source, selection, isNeeded, callback, 0));
+    waiting.add(new Task(source, selection, isNeeded, callback, 0, false));
     sendTimer.request();
   }
 
@@ -117,17 +124,18 @@ public final class LogReader {
     long nowNanos = loop.getMonotonicNanos();
     failAttempts(attempt -> nowNanos >= attempt.deadlineNanos());
     if (!failed.isEmpty()) {
-      waiting.addAll(failed);
+      failed.forEach(task -> (task.isLarge() ? waitingLarge : waiting).add(task));
       failed.clear();
       sendTimer.request();
     }
   }
 
   private boolean startNextRead() {
-    if (waiting.isEmpty() || attempts.size() >= config.routing().maxReadsInFlight()) {
+    Queue<Task> queue = isLargeReadInFlight || waitingLarge.isEmpty() ? waiting : waitingLarge;
+    if (queue.isEmpty() || attempts.size() >= config.routing().maxReadsInFlight()) {
       return false;
     }
-    Task task = waiting.remove();
+    Task task = queue.remove();
     if (task.isNeeded().getAsBoolean()) {
       Chunk cached = cache.findChunk(task.source(), task.selection());
       if (cached == null) {
@@ -158,11 +166,12 @@ public final class LogReader {
     }
     Endpoint replica = Endpoint.ofNode(nodeId);
     long deadlineNanos = loop.getMonotonicNanos() + config.timeouts().requestTimeout().toNanos();
+    isLargeReadInFlight |= task.isLarge();
     attempts.put(++lastReadId, new Attempt(task, replica, deadlineNanos));
     int wordCount = selection.offsets().length + selection.filter().words().length;
     batcher.addItem(
         replica,
-        new ReadFrame.Read(lastReadId, task.source(), selection),
+        new ReadFrame.Read(lastReadId, task.source(), selection, task.isLarge()),
         READ_OVERHEAD_BYTES + (long) wordCount * Long.BYTES);
     frameTimer.request();
   }
@@ -179,8 +188,19 @@ public final class LogReader {
       return;
     }
     sendTimer.request();
+    Task task = attempt.task();
+    isLargeReadInFlight &= !task.isLarge();
     Chunk chunk = result.chunk();
-    if (chunk == null) {
+    if (result.hasLargeMessage()) {
+      waitingLarge.add(
+          new Task(
+              task.source(),
+              task.selection(),
+              task.isNeeded(),
+              task.callback(),
+              task.attemptCount(),
+              true));
+    } else if (chunk == null) {
       retryLater(attempt.task());
     } else if (attempt.task().isNeeded().getAsBoolean()) {
       cache.putChunk(attempt.task().source(), attempt.task().selection(), chunk);
@@ -193,6 +213,7 @@ public final class LogReader {
       Attempt attempt = iterator.next();
       if (hasFailed.test(attempt)) {
         iterator.remove();
+        isLargeReadInFlight &= !attempt.task().isLarge();
         retryLater(attempt.task());
       }
     }
@@ -206,6 +227,7 @@ public final class LogReader {
             task.selection(),
             task.isNeeded(),
             task.callback(),
-            task.attemptCount() + 1));
+            task.attemptCount() + 1,
+            task.isLarge()));
   }
 }

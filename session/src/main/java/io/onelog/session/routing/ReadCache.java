@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * for the same records, which are then read from the log once.
  */
 public final class ReadCache {
-  private static final long CAPACITY_BYTES = 16 << 20;
+
+  private static final long MIN_CAPACITY_BYTES = 1 << 20;
 
   /** The key, the chunk and the table's node. */
   private static final long ENTRY_OVERHEAD_BYTES = 256;
@@ -43,9 +44,12 @@ public final class ReadCache {
   /** In order of last use. */
   private final SequencedMap<Key, Value> values = new LinkedHashMap<>(16, 0.75f, true);
 
+  private final long capacityBytes;
   private long sizeBytes;
 
-  ReadCache() {}
+  ReadCache(long capacityBytes) {
+    this.capacityBytes = Math.max(MIN_CAPACITY_BYTES, capacityBytes);
+  }
 
   /** Returns the message at {@code offset} of {@code source}, if it is cached. */
   public @Nullable SourceMessage findMessage(ShardId source, long offset) {
@@ -106,7 +110,7 @@ public final class ReadCache {
     }
     values.put(key, new Value(messages, nextOffset, valueBytes));
     sizeBytes += valueBytes;
-    while (sizeBytes > CAPACITY_BYTES && values.size() > 1) {
+    while (sizeBytes > capacityBytes && values.size() > 1) {
       sizeBytes -= Objects.requireNonNull(values.pollFirstEntry()).getValue().sizeBytes();
     }
   }

@@ -3,6 +3,9 @@ package io.onelog.session.service;
 import io.micrometer.core.instrument.Gauge;
 import io.onelog.core.Environment;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.capacity.HeapShare;
+import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.replication.RetentionGuard;
@@ -14,7 +17,9 @@ import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.UnreadOffsetsQuery;
 import io.onelog.session.routing.LogReader;
 import io.onelog.session.routing.Router;
+import io.onelog.session.shard.DeliveryWindow;
 import io.onelog.session.shard.EventSender;
+import io.onelog.session.shard.MessageCache;
 import io.onelog.session.shard.SessionAccess;
 import io.onelog.session.shard.SessionMetrics;
 import io.onelog.session.shard.SessionShard;
@@ -72,7 +77,13 @@ public final class SessionService {
             new LogReader(environment, config, messenger, metadataView),
             new EventSender(environment.loop(), messenger),
             shareTransport,
-            fenceClients);
+            fenceClients,
+            new MessageCache.Capacity(config.limits().messageCacheBytes()),
+            new DeliveryWindow(config.limits().nodeWindowBytes()),
+            new StateBudget(
+                HeapShare.SESSIONS, StreamInfo::isInternal, metadataView, environment.metrics()),
+            new StateBudget(
+                HeapShare.INBOXES, StreamInfo::isInternal, metadataView, environment.metrics()));
     source =
         new SourceService(
             environment, config.routing(), messenger, metadataView, replicas, decompressor);
@@ -146,6 +157,7 @@ public final class SessionService {
     referenceCount.set(references);
     context.router().onTick();
     context.logReader().onTick();
+    context.deliveryWindow().onTick();
     source.onTick();
     retentionGuard.onTick();
   }

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 final class CredentialHandler {
   private final ShardContext context;
   private final ShardState state;
+  private final MemoryAdmission memory;
   private final OperationLog log;
   private final SessionLifecycle lifecycle;
   private final ConnectHandler connects;
@@ -30,11 +31,13 @@ final class CredentialHandler {
   CredentialHandler(
       ShardContext context,
       ShardState state,
+      MemoryAdmission memory,
       OperationLog log,
       SessionLifecycle lifecycle,
       ConnectHandler connects) {
     this.context = context;
     this.state = state;
+    this.memory = memory;
     this.log = log;
     this.lifecycle = lifecycle;
     this.connects = connects;
@@ -73,6 +76,13 @@ final class CredentialHandler {
         isDelete || change.kind() == CredentialChange.Kind.REVOKE
             ? state.findSession(change.clientId())
             : null;
+    Credential empty = Credential.createEmpty(change.clientId());
+    if (session == null
+        && stored.equals(empty)
+        && !updated.equals(empty)
+        && !memory.admitCredential(updated.isRevoked())) {
+      return CredentialOutcome.REFUSED;
+    }
     boolean wasConnected = session != null && session.isConnected();
     if (wasConnected) {
       connects.endConnection(requireNonNull(session), CloseReason.REVOKED, false);

@@ -6,6 +6,7 @@ import io.onelog.core.LatencySampler;
 import io.onelog.replication.Replica;
 import io.onelog.session.Delivery;
 import io.onelog.session.protocol.Event;
+import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.PacketIds;
 import io.onelog.session.protocol.SourceMessage;
 import io.onelog.session.state.DeliveryOptions;
@@ -147,6 +148,7 @@ final class Dispatcher {
         waiting = channel.pollWaitingAttachment()) {
       dispatchInbox(waiting);
     }
+    context.deliveryWindow().resumeWaiters();
   }
 
   /** Sends as many entries as the connection takes, and refills the inbox if it has room. */
@@ -177,6 +179,9 @@ final class Dispatcher {
     if (entry.options().qos() > 0 && attachment.inFlightCount >= attachment.receiveMaximum) {
       return false;
     }
+    if (context.deliveryWindow().isWaiting(attachment)) {
+      return false;
+    }
     if (!attachment.channel.hasWindow()) {
       attachment.channel.awaitWindow(attachment);
       return false;
@@ -184,6 +189,11 @@ final class Dispatcher {
     SourceMessage message = cache.takeMessage(attachment, sequence);
     if (message == null) {
       payloads.readPayloads(attachment, entry.source());
+      return false;
+    }
+    int sizeBytes = MessageSizes.estimateBytes(message.message());
+    if (!context.deliveryWindow().checkOrAwaitRoom(attachment, sizeBytes, this::dispatchInbox)) {
+      cache.offerMessage(attachment, sequence, message);
       return false;
     }
     return switch (guard.checkDelivery(attachment, sequence, entry, message.message().topic())) {

@@ -23,6 +23,7 @@ final class GatewayChannel {
   private final long channelId;
   private final int windowBytes;
   private final EventSender sender;
+  private final DeliveryWindow nodeWindow;
   private final ShardState state;
   private final Long2ObjectHashMap<Attachment> attachmentsByConnectionId =
       new Long2ObjectHashMap<>();
@@ -34,6 +35,7 @@ final class GatewayChannel {
   private long nextSendSequence;
   private long sentBytes;
   private long receivedBytes;
+  private long bytesInNodeWindow;
   private int silentTickCount;
   private boolean closed;
 
@@ -48,6 +50,7 @@ final class GatewayChannel {
       GatewayFrame.Section first,
       int windowBytes,
       EventSender sender,
+      DeliveryWindow nodeWindow,
       ShardState state) {
     this.gateway = gateway;
     this.gatewayId = gatewayId;
@@ -55,6 +58,7 @@ final class GatewayChannel {
     this.channelId = first.channelId();
     this.windowBytes = windowBytes;
     this.sender = sender;
+    this.nodeWindow = nodeWindow;
     this.state = state;
   }
 
@@ -85,6 +89,7 @@ final class GatewayChannel {
     }
     silentTickCount = 0;
     receivedBytes = section.receivedBytes();
+    updateNodeWindow();
     if (section.heartbeat()) {
       startSection();
     }
@@ -99,6 +104,7 @@ final class GatewayChannel {
   /** Ends the channel and tells the gateway. Its attachments become inactive. */
   void close() {
     closed = true;
+    updateNodeWindow();
     events = null;
     waitingForWindow.clear();
     queueReaders.clear();
@@ -125,7 +131,10 @@ final class GatewayChannel {
 
   /** Returns whether another delivery, of any size, may be sent. */
   boolean hasWindow() {
-    return sentBytes - receivedBytes < windowBytes;
+    // A small message then waits for this gateway, and not behind the large ones of all gateways.
+    return nodeWindow.isCongested()
+        ? hasWindowForQueuedRecords()
+        : sentBytes - receivedBytes < windowBytes;
   }
 
   /** Returns whether so little is unconfirmed that a command would not wait behind a broadcast. */
@@ -140,6 +149,24 @@ final class GatewayChannel {
     return queueReaders;
   }
 
+  /**
+   * Returns whether a delivery of {@code sizeBytes} needs no room in the {@link DeliveryWindow}.
+   */
+  boolean fitsInReserve(long sizeBytes) {
+    return sentBytes - receivedBytes + sizeBytes <= getReserveBytes();
+  }
+
+  /** It exceeds what a gateway may leave unconfirmed, and what a broadcast may have in flight. */
+  private long getReserveBytes() {
+    return 3 * ShardFrame.computeWindowStep(windowBytes);
+  }
+
+  private void updateNodeWindow() {
+    long excessBytes = closed ? 0 : Math.max(0, sentBytes - receivedBytes - getReserveBytes());
+    nodeWindow.addInFlightBytes(excessBytes - bytesInNodeWindow);
+    bytesInNodeWindow = excessBytes;
+  }
+
   void awaitWindow(Attachment attachment) {
     waitingForWindow.add(attachment);
   }
@@ -152,6 +179,7 @@ final class GatewayChannel {
   void sendDelivery(Event.Deliver deliver) {
     int sizeBytes = MessageSizes.estimateBytes(deliver.delivery().message());
     sentBytes += sizeBytes;
+    updateNodeWindow();
     eventBytes += sizeBytes;
     sendEvent(deliver);
   }

@@ -1,5 +1,6 @@
 package io.onelog.session.shard;
 
+import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.state.Session;
 import io.onelog.session.state.ShardState;
@@ -12,17 +13,25 @@ final class InboxPolicy {
   /** The capacity of a filter's queue, as a multiple of that of an inbox. */
   private static final int INBOXES_PER_QUEUE = 4;
 
+  /** The capacity of an offline inbox while the shard holds twice that many. */
+  private static final int MIN_OFFLINE_CAPACITY = 2;
+
+  /** The heap cost of an inbox entry or of a queued record. */
+  static final int REFERENCE_BYTES = 64;
+
+  private final StateBudget.Account account;
   private final SessionConfig.Limits limits;
   private final ShardState state;
 
-  InboxPolicy(ShardContext context, ShardState state) {
+  InboxPolicy(ShardContext context, ShardState state, StateBudget.Account account) {
+    this.account = account;
     this.limits = context.config().limits();
     this.state = state;
   }
 
   /** Returns the number of records above which a filter's queue is compacted. */
   int getQueueCapacity() {
-    return state.getQueues().getRecordCount() < limits.maxShardReferences()
+    return state.getQueues().getRecordCount() < getMaxReferenceCount()
         ? INBOXES_PER_QUEUE * limits.inboxCapacity()
         : REDUCED_CAPACITY;
   }
@@ -32,22 +41,32 @@ final class InboxPolicy {
    * for refills, so that a busy source cannot starve them.
    */
   boolean hasRoomForLiveRecord(Session session) {
-    int capacity = session.getBacklog().isEmpty() ? getCapacity() : getCapacity() / 2;
+    int capacity = session.getBacklog().isEmpty() ? getCapacity(session) : getCapacity(session) / 2;
     return session.getInbox().getSpan() < capacity;
   }
 
   /** Returns whether the session has a backlog, and enough room to make a read worthwhile. */
   boolean needsRefill(Session session) {
-    return !session.getBacklog().isEmpty() && session.getInbox().getSpan() <= getCapacity() / 2;
+    return !session.getBacklog().isEmpty()
+        && session.getInbox().getSpan() <= getCapacity(session) / 2;
   }
 
   /** Returns how many more references the inbox takes, which may be negative. */
   int getFreeCount(Session session) {
-    return getCapacity() - session.getInbox().getSpan();
+    return getCapacity(session) - session.getInbox().getSpan();
   }
 
-  private int getCapacity() {
-    return state.getReferenceCount() < limits.maxShardReferences()
+  /** Inboxes may take two thirds of the shard's memory, and queues one. */
+  private long getMaxReferenceCount() {
+    return Math.min(limits.maxShardReferences(), account.getEqualPartBytes() / 3 / REFERENCE_BYTES);
+  }
+
+  private int getCapacity(Session session) {
+    long maxCount = getMaxReferenceCount();
+    if (!session.isConnected() && state.getReferenceCount() >= 2 * maxCount) {
+      return Math.min(limits.inboxCapacity(), MIN_OFFLINE_CAPACITY);
+    }
+    return state.getReferenceCount() < maxCount
         ? limits.inboxCapacity()
         : Math.min(limits.inboxCapacity(), REDUCED_CAPACITY);
   }

@@ -10,23 +10,34 @@ import org.jspecify.annotations.Nullable;
  * reads nothing twice. Connections that cannot send may fill only half of it, which keeps stalled
  * devices from slowing the others.
  */
-final class MessageCache {
-  private final long capacityBytes;
+public final class MessageCache {
+  /** The memory that the caches of a node's session shards share. */
+  public static final class Capacity {
+    private final long maxBytes;
+    private long usedBytes;
+
+    public Capacity(long maxBytes) {
+      this.maxBytes = maxBytes;
+    }
+  }
+
+  private final Capacity capacity;
   private long sizeBytes;
 
-  MessageCache(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+  MessageCache(Capacity capacity) {
+    this.capacity = capacity;
   }
 
   /** Returns whether there is room for messages that are not about to be sent. */
   boolean hasFreeCapacity() {
-    return sizeBytes < capacityBytes / 2;
+    return capacity.usedBytes < capacity.maxBytes / 2;
   }
 
   /** Keeps {@code message} for the entry at {@code sequence}, if there is room. */
   void offerMessage(Attachment attachment, long sequence, SourceMessage message) {
-    if (hasFreeCapacity()
-        || (sizeBytes < capacityBytes && attachment.messages == null && attachment.canSend())) {
+    if (MessageSizes.estimateBytes(message.message())
+            <= (capacity.maxBytes - capacity.usedBytes) / 2
+        && (hasFreeCapacity() || (attachment.messages == null && attachment.canSend()))) {
       putMessage(attachment, sequence, message);
     }
   }
@@ -37,7 +48,7 @@ final class MessageCache {
       attachment.messages = new Long2ObjectHashMap<>();
     }
     if (attachment.messages.put(sequence, message) == null) {
-      sizeBytes += MessageSizes.estimateBytes(message.message());
+      addBytes(MessageSizes.estimateBytes(message.message()));
     }
   }
 
@@ -49,7 +60,7 @@ final class MessageCache {
     Long2ObjectHashMap<SourceMessage> messages = attachment.messages;
     SourceMessage message = messages == null ? null : messages.remove(sequence);
     if (messages != null && message != null) {
-      sizeBytes -= MessageSizes.estimateBytes(message.message());
+      addBytes(-MessageSizes.estimateBytes(message.message()));
       attachment.messages = messages.isEmpty() ? null : messages;
     }
     return message;
@@ -58,9 +69,19 @@ final class MessageCache {
   void removeMessages(Attachment attachment) {
     if (attachment.messages != null) {
       for (SourceMessage message : attachment.messages.values()) {
-        sizeBytes -= MessageSizes.estimateBytes(message.message());
+        addBytes(-MessageSizes.estimateBytes(message.message()));
       }
       attachment.messages = null;
     }
+  }
+
+  /** Returns the memory of all messages. The cache is unusable afterwards. */
+  void close() {
+    addBytes(-sizeBytes);
+  }
+
+  private void addBytes(long deltaBytes) {
+    sizeBytes += deltaBytes;
+    capacity.usedBytes += deltaBytes;
   }
 }

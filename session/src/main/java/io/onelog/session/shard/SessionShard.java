@@ -1,6 +1,7 @@
 package io.onelog.session.shard;
 
 import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.SlicedTask;
@@ -19,6 +20,8 @@ public final class SessionShard implements ShardStateMachine {
   private final Replica replica;
   private final int shardIndex;
   private final Map<Integer, ShardLeader> leaders;
+  private final StateBudget.Account sessionAccount;
+  private final StateBudget.Account inboxAccount;
   private ShardState state;
   private @Nullable ShardLeader leader;
 
@@ -28,6 +31,8 @@ public final class SessionShard implements ShardStateMachine {
     this.replica = replica;
     this.shardIndex = replica.getShardId().index();
     this.leaders = leaders;
+    sessionAccount = context.sessionBudget().openAccount(replica.getShardId());
+    inboxAccount = context.inboxBudget().openAccount(replica.getShardId());
     state = new ShardState(shardIndex, context.subscriptionIndex());
   }
 
@@ -39,6 +44,7 @@ public final class SessionShard implements ShardStateMachine {
   @Override
   public void apply(Entry entry) {
     OperationLog.applyEntry(entry, state);
+    updateAccounts();
   }
 
   @Override
@@ -62,19 +68,32 @@ public final class SessionShard implements ShardStateMachine {
   public SlicedTask beginRestore(byte @Nullable [] snapshot) {
     state.close();
     state = new ShardState(shardIndex, context.subscriptionIndex());
-    return snapshot == null ? SlicedTask.COMPLETE : ShardSnapshot.beginRestore(snapshot, state);
+    SlicedTask restore =
+        snapshot == null ? SlicedTask.COMPLETE : ShardSnapshot.beginRestore(snapshot, state);
+    return sliceBytes -> {
+      boolean isComplete = restore.runSlice(sliceBytes);
+      updateAccounts();
+      return isComplete;
+    };
   }
 
   @Override
   public void flush() {
     if (leader != null) {
       leader.flush();
+      updateAccounts();
     }
   }
 
   @Override
   public void onLeadershipAcquired() {
-    leader = new ShardLeader(context, replica, state);
+    leader =
+        new ShardLeader(
+            context,
+            replica,
+            state,
+            new MemoryAdmission(state, sessionAccount),
+            new InboxPolicy(context, state, inboxAccount));
     leaders.put(shardIndex, leader);
     leader.start();
   }
@@ -105,5 +124,14 @@ public final class SessionShard implements ShardStateMachine {
   @Override
   public void close() {
     state.close();
+    sessionAccount.close();
+    inboxAccount.close();
+  }
+
+  private void updateAccounts() {
+    sessionAccount.setUsedBytes(state.getSizeBytes());
+    inboxAccount.setUsedBytes(
+        (state.getReferenceCount() + state.getQueues().getRecordCount())
+            * InboxPolicy.REFERENCE_BYTES);
   }
 }

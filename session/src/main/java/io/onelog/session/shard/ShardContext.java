@@ -1,6 +1,7 @@
 package io.onelog.session.shard;
 
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.routing.LogReader;
 import io.onelog.session.routing.Router;
@@ -18,7 +19,11 @@ public record ShardContext(
     LogReader logReader,
     EventSender eventSender,
     ShareTransport shareTransport,
-    FenceClientFactory fenceClients) {
+    FenceClientFactory fenceClients,
+    MessageCache.Capacity cacheCapacity,
+    DeliveryWindow deliveryWindow,
+    StateBudget sessionBudget,
+    StateBudget inboxBudget) {
 
   /** Creates the {@link FenceClient} of one leader epoch of one session shard. */
   @FunctionalInterface

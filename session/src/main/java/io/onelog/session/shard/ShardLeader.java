@@ -26,6 +26,7 @@ public final class ShardLeader {
   private final int leaderEpoch;
   private final OperationLog log;
   private final MessageCache cache;
+  private final MemoryAdmission memory;
   private final StreamCursors cursors;
   private final Dispatcher dispatcher;
   private final InboxRouter inboxRouter;
@@ -40,16 +41,22 @@ public final class ShardLeader {
   private final SessionAdministration administration;
   private final Map<Endpoint, GatewayChannel> channels = new TreeMap<>();
 
-  ShardLeader(ShardContext context, Replica replica, ShardState state) {
+  ShardLeader(
+      ShardContext context,
+      Replica replica,
+      ShardState state,
+      MemoryAdmission memory,
+      InboxPolicy policy) {
+    this.memory = memory;
     this.context = context;
     this.replica = replica;
     this.state = state;
     leaderEpoch = replica.getLeaderEpoch();
     log = new OperationLog(replica, state);
-    cache = new MessageCache(context.config().limits().messageCacheBytes());
+    cache = new MessageCache(context.cacheCapacity());
     AttachmentTable attachments = new AttachmentTable(cache);
     cursors = new StreamCursors(context, state, log);
-    InboxPolicy policy = new InboxPolicy(context, state);
+
     dispatcher =
         new Dispatcher(
             context,
@@ -75,10 +82,10 @@ public final class ShardLeader {
     connects =
         new ConnectHandler(
             context, replica, state, log, attachments, lifecycle, wills, dispatcher, members);
-    credentials = new CredentialHandler(context, state, log, lifecycle, connects);
+    credentials = new CredentialHandler(context, state, memory, log, lifecycle, connects);
     administration =
         new SessionAdministration(replica, state, log, attachments, lifecycle, connects);
-    subscribes = new SubscribeHandler(context, state, log, cursors, dispatcher, members);
+    subscribes = new SubscribeHandler(context, state, memory, log, cursors, dispatcher, members);
   }
 
   /** Returns the number of sessions in the shard, connected or not. */
@@ -116,7 +123,13 @@ public final class ShardLeader {
       channels.put(
           gateway,
           new GatewayChannel(
-              gateway, gatewayId, section, windowBytes, context.eventSender(), state));
+              gateway,
+              gatewayId,
+              section,
+              windowBytes,
+              context.eventSender(),
+              context.deliveryWindow(),
+              state));
     }
     GatewayChannel channel = channels.get(gateway);
     if (channel == null || channel.getChannelId() != section.channelId()) {
@@ -220,6 +233,7 @@ public final class ShardLeader {
   void close() {
     channels.values().forEach(GatewayChannel::close);
     context.router().removeTarget(state.getShardIndex());
+    cache.close();
     members.close();
     groups.close();
     cursors.close();
@@ -272,8 +286,16 @@ public final class ShardLeader {
       case Request.Subscribe subscribe -> subscribes.handleSubscribe(attachment, subscribe);
       case Request.Unsubscribe unsubscribe ->
           subscribes.handleUnsubscribe(attachment, unsubscribe.filters());
-      case Request.UseShard use -> usedShards.handleUseShard(attachment, use.shard());
+      case Request.UseShard use -> handleUseShard(attachment, use.shard());
       default -> throw new IllegalArgumentException("request=" + request + " needs no attachment");
+    }
+  }
+
+  private void handleUseShard(Attachment attachment, ShardId shard) {
+    if (memory.admitUsedShard(attachment.session, shard)) {
+      usedShards.handleUseShard(attachment, shard);
+    } else {
+      connects.endConnection(attachment.session, CloseReason.MEMORY_LIMIT, true);
     }
   }
 }

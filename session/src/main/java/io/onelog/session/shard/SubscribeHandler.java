@@ -28,6 +28,7 @@ final class SubscribeHandler {
 
   private final ShardContext context;
   private final ShardState state;
+  private final MemoryAdmission memory;
   private final OperationLog log;
   private final StreamCursors cursors;
   private final Dispatcher dispatcher;
@@ -36,12 +37,14 @@ final class SubscribeHandler {
   SubscribeHandler(
       ShardContext context,
       ShardState state,
+      MemoryAdmission memory,
       OperationLog log,
       StreamCursors cursors,
       Dispatcher dispatcher,
       ShareMembers members) {
     this.context = context;
     this.state = state;
+    this.memory = memory;
     this.log = log;
     this.cursors = cursors;
     this.dispatcher = dispatcher;
@@ -90,6 +93,14 @@ final class SubscribeHandler {
             barrierFilters,
             attachment::isActive,
             streamsByFilter -> {
+              Set<String> refusedFilters =
+                  findFiltersWithoutMemory(session, granted.keySet(), streamsByFilter);
+              granted.keySet().removeAll(refusedFilters);
+              for (int index = 0; index < results.size(); index++) {
+                if (refusedFilters.contains(request.subscriptions().get(index).filter())) {
+                  results.set(index, SubscribeResult.QUOTA_EXCEEDED);
+                }
+              }
               addSubscriptions(session, request.callNumber(), granted.values(), streamsByFilter);
               members.joinGroups(
                   session,
@@ -126,6 +137,32 @@ final class SubscribeHandler {
   private boolean hasSubscription(Session session, String filter) {
     return session.findSubscription(filter) != null
         || state.getShares().findMembership(session, filter) != null;
+  }
+
+  /**
+   * Runs after the barrier, so that no other request takes the memory before this one is logged.
+   */
+  private Set<String> findFiltersWithoutMemory(
+      Session session, Set<String> filters, Map<String, List<StreamInterest>> streamsByFilter) {
+    Set<String> refusedFilters = new HashSet<>();
+    int subscriptionCount =
+        session.getSubscriptions().size() + state.getShares().getMemberships(session).size();
+    long admittedBytes = 0;
+    for (String filter : filters) {
+      int scanCount =
+          listRetainedSources(filter, streamsByFilter.getOrDefault(filter, List.of())).size();
+      boolean isNew = !hasSubscription(session, filter);
+      subscriptionCount += isNew ? 1 : 0;
+      long growthBytes = MemoryAdmission.estimateSubscribeBytes(session, filter, isNew, scanCount);
+      if (growthBytes == 0
+          || memory.admitSubscriptions(admittedBytes + growthBytes, subscriptionCount)) {
+        admittedBytes += growthBytes;
+      } else {
+        context.metrics().refusedSubscriptions.increment();
+        refusedFilters.add(filter);
+      }
+    }
+    return refusedFilters;
   }
 
   private void addSubscriptions(

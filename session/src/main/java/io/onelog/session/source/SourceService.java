@@ -1,6 +1,7 @@
 package io.onelog.session.source;
 
 import io.onelog.core.Environment;
+import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataView;
@@ -13,12 +14,16 @@ import io.onelog.session.protocol.KeyFilter;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.Poll;
 import io.onelog.session.protocol.ReadFrame;
+import io.onelog.session.protocol.SourceMessage;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +36,8 @@ public final class SourceService {
   /** A node's latest poll of one stream, and the filter that it used. */
   private record Reader(long filterVersion, KeyFilter filter, PendingPoll poll) {}
 
+  private record QueuedRead(Endpoint peer, ReadFrame.Read read) {}
+
   private final EventLoop loop;
   private final SessionConfig.Routing config;
   private final Messenger messenger;
@@ -39,6 +46,10 @@ public final class SourceService {
   private final RetainedReader retainedReader;
   private final FrameBatcher<ReadFrame.Result> results;
   private final CoalescingTimer resultTimer;
+
+  /** Each peer has at most {@code maxReadsInFlight} reads here, and those that have timed out. */
+  private final Queue<QueuedRead> queuedReads = new ArrayDeque<>();
+
   private final Int2ObjectHashMap<Map<Endpoint, Reader>> readersByStreamId =
       new Int2ObjectHashMap<>();
 
@@ -59,8 +70,13 @@ public final class SourceService {
     results = new FrameBatcher<>(messenger, ReadFrame.Reply::new);
     resultTimer = new CoalescingTimer(loop, Duration.ZERO, results::sendFrames);
     messenger.register(Poll.class, this::handlePoll);
+    BudgetedJob readJob = new BudgetedJob(loop, this::handleNextRead);
     messenger.register(
-        ReadFrame.class, (peer, frame) -> frame.reads().forEach(read -> handleRead(peer, read)));
+        ReadFrame.class,
+        (peer, frame) -> {
+          frame.reads().forEach(read -> queuedReads.add(new QueuedRead(peer, read)));
+          readJob.runSteps();
+        });
     replicas.addCommitListener(this::scanCommittedRecords);
     metadataView.addListener(
         metadata -> readersByStreamId.keySet().removeIfInt(metadata::isStreamDeleted));
@@ -112,6 +128,14 @@ public final class SourceService {
     }
   }
 
+  private boolean handleNextRead() {
+    QueuedRead next = queuedReads.poll();
+    if (next != null) {
+      handleRead(next.peer(), next.read());
+    }
+    return next != null;
+  }
+
   private void handleRead(Endpoint peer, ReadFrame.Read read) {
     Replica replica = replicas.getReplica(read.source());
     if (replica != null && retainedReader.isResponsible(replica, read.selection())) {
@@ -133,13 +157,20 @@ public final class SourceService {
   }
 
   private void sendResult(Endpoint peer, ReadFrame.Read read, @Nullable Chunk chunk) {
-    long sizeBytes =
-        chunk == null
-            ? 0
-            : chunk.messages().stream()
+    LongSummaryStatistics sizes =
+        (chunk == null ? List.<SourceMessage>of() : chunk.messages())
+            .stream()
                 .mapToLong(message -> MessageSizes.estimateBytes(message.message()))
-                .sum();
-    results.addItem(peer, new ReadFrame.Result(read.readId(), chunk), sizeBytes);
+                .summaryStatistics();
+    boolean isLarge = sizes.getMax() > config.maxReplyBytes();
+    if (isLarge) {
+      loop.getWorkBudget().exhaust();
+    }
+    if (isLarge && !read.allowsLargeMessage()) {
+      results.addItem(peer, new ReadFrame.Result(read.readId(), null, true), 0);
+    } else {
+      results.addItem(peer, new ReadFrame.Result(read.readId(), chunk, false), sizes.getSum());
+    }
     resultTimer.request();
   }
 }

@@ -35,7 +35,7 @@ public final class Credential {
   }
 
   /** Returns the entry of a {@code clientId} that has no password and is not revoked. */
-  static Credential createEmpty(String clientId) {
+  public static Credential createEmpty(String clientId) {
     byte[] bytes = new byte[SIZE_BYTES];
     System.arraycopy(Sha256.hash(clientId.getBytes(UTF_8)), 0, bytes, 0, KEY_BYTES);
     return new Credential(bytes);

@@ -27,6 +27,10 @@ public final class CredentialTable {
     return size;
   }
 
+  long getSizeBytes() {
+    return slots.length;
+  }
+
   /** Returns the entry of {@code clientId}, which is empty if nothing is stored. */
   public Credential getCredential(String clientId) {
     Credential empty = Credential.createEmpty(clientId);

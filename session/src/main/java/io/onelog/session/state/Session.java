@@ -39,6 +39,12 @@ public final class Session {
   private long retainedCallNumber;
   private @Nullable Will will;
 
+  /** The size of the latest connection's will, which stays charged so that the next one fits. */
+  private int willReserveBytes;
+
+  /** The total of the shard, once the session belongs to one. */
+  @Nullable StateSize shardSize;
+
   /** Null for the device that is named by the client id and has no further role. */
   private @Nullable Principal principal;
 
@@ -178,6 +184,7 @@ public final class Session {
   }
 
   void connect(Operation.Connect connect) {
+    long previousBytes = StateSize.estimateConnectionBytes(this);
     connectionEpoch = connect.connectionEpoch();
     gatewayId = connect.gatewayId();
     connectionId = connect.connectionId();
@@ -187,6 +194,8 @@ public final class Session {
     principal = compactPrincipal(connect.principal());
     retainedCallNumber = 0;
     disconnectedAtMs = CONNECTED;
+    willReserveBytes = StateSize.estimateWillBytes(will);
+    addBytes(StateSize.estimateConnectionBytes(this) - previousBytes);
   }
 
   /** Avoids an object per session for the two kinds of principal that millions of them have. */
@@ -215,6 +224,7 @@ public final class Session {
     ActiveSubscription added = new ActiveSubscription(this, options);
     List<ActiveSubscription> updated = new ArrayList<>(subscriptions);
     updated.add(added);
+    addBytes(StateSize.estimateSubscriptionBytes(added.getFilter()));
     subscriptions = List.copyOf(updated);
     return added;
   }
@@ -222,14 +232,30 @@ public final class Session {
   void removeSubscription(ActiveSubscription removed) {
     List<ActiveSubscription> updated = new ArrayList<>(subscriptions);
     updated.remove(removed);
+    addBytes(-StateSize.estimateSubscriptionBytes(removed.getFilter()));
     subscriptions = List.copyOf(updated);
   }
 
   void addUsedShard(ShardId shard, boolean open) {
+    long previousBytes = StateSize.estimateConnectionBytes(this);
     usedShards = UsedShards.addShard(usedShards, shard, open);
+    addBytes(StateSize.estimateConnectionBytes(this) - previousBytes);
   }
 
-  List<ShardId> getUsedShards() {
+  public int getWillReserveBytes() {
+    return willReserveBytes;
+  }
+
+  boolean hasPrincipalObject() {
+    return principal != null && !isAnonymous();
+  }
+
+  public int getUsedShardCount() {
+    return usedShards.length;
+  }
+
+  /** Returns the stream shards in which the session may have QoS 2 state. */
+  public List<ShardId> getUsedShards() {
     return UsedShards.listShards(usedShards, false);
   }
 
@@ -238,13 +264,22 @@ public final class Session {
     if (backlog == null) {
       backlog = new LinkedHashMap<>();
     }
-    backlog.remove(cursor.source());
+    addBytes(
+        StateSize.estimateCursorBytes(cursor)
+            - StateSize.estimateCursorBytes(backlog.remove(cursor.source())));
     backlog.put(cursor.source(), cursor);
   }
 
   void removeBacklogCursor(ShardId source) {
-    if (backlog != null && backlog.remove(source) != null && backlog.isEmpty()) {
-      backlog = null;
+    if (backlog != null) {
+      addBytes(-StateSize.estimateCursorBytes(backlog.remove(source)));
+      backlog = backlog.isEmpty() ? null : backlog;
+    }
+  }
+
+  private void addBytes(long deltaBytes) {
+    if (shardSize != null) {
+      shardSize.addBytes(deltaBytes);
     }
   }
 
@@ -267,12 +302,14 @@ public final class Session {
         usedShards,
         inbox.takeImage(),
         List.copyOf(getBacklog()),
-        subscriptions.stream().mapToLong(subscription -> subscription.queuePosition).toArray());
+        subscriptions.stream().mapToLong(subscription -> subscription.queuePosition).toArray(),
+        willReserveBytes);
   }
 
   static Session restoreImage(Image image) {
     Session session = new Session(image.connect().clientId(), image.connect().sessionId());
     session.connect(image.connect());
+    session.willReserveBytes = Math.max(session.willReserveBytes, image.willReserveBytes());
     session.disconnectedAtMs = image.disconnectedAtMs();
     session.startedSequence = image.startedSequence();
     session.retainedCallNumber = image.retainedCallNumber();
@@ -296,5 +333,6 @@ public final class Session {
       long[] usedShards,
       Inbox.Image inbox,
       List<BacklogCursor> backlog,
-      @AddedIn(formatVersion = 4) long[] queuePositions) {}
+      @AddedIn(formatVersion = 4) long[] queuePositions,
+      @AddedIn(formatVersion = 4) int willReserveBytes) {}
 }

@@ -33,6 +33,7 @@ public final class ShardState {
   private final ShareState shares = new ShareState(this);
   private final CredentialTable credentials = new CredentialTable();
   private final FilterQueues queues;
+  private final StateSize size = new StateSize();
   private long lastConnectionEpoch;
   private long referenceCount;
   private int snapshotNumber;
@@ -84,6 +85,17 @@ public final class ShardState {
 
   public Collection<Session> getSessions() {
     return sessionsById.values();
+  }
+
+  /** Returns the estimated heap of everything except inboxes and queues. */
+  public long getSizeBytes() {
+    return size.getTotalBytes()
+        + credentials.getSizeBytes()
+        + (long) endedSessions.size() * StateSize.USED_SHARD_BYTES;
+  }
+
+  void addBytes(long deltaBytes) {
+    size.addBytes(deltaBytes);
   }
 
   /** Returns the sum of the spans of all inboxes. */
@@ -186,7 +198,7 @@ public final class ShardState {
     queues.restoreNextSequence(header.nextQueueSequence());
     shares.restoreImage(header.shares());
     credentials.restoreImage(header.credentials());
-    header.dueWills().forEach(will -> dueWills.put(will.connectionEpoch(), will));
+    header.dueWills().forEach(this::addDueWill);
     header.endedSessions().forEach(ended -> endedSessions.put(ended.sessionId(), ended));
   }
 
@@ -212,6 +224,8 @@ public final class ShardState {
 
   void addSession(Session session) {
     session.snapshotNumber = snapshotNumber;
+    session.shardSize = size;
+    size.addBytes(StateSize.estimateTotalBytes(session));
     sessionsByClientId.put(session.getClientId(), session);
     sessionsById.put(session.getSessionId(), session);
     session.getSubscriptions().forEach(queues::addSubscription);
@@ -271,6 +285,8 @@ public final class ShardState {
 
   private void endSession(Session session) {
     shares.endMemberships(session);
+    size.addBytes(-StateSize.estimateTotalBytes(session));
+    session.shardSize = null;
     sessionsByClientId.remove(session.getClientId());
     sessionsById.remove(session.getSessionId());
     sessionsWithUnreadMessages.remove(session.getSessionId());
@@ -286,13 +302,18 @@ public final class ShardState {
   private void triggerWill(Session session) {
     Will will = Objects.requireNonNull(session.getWill());
     long epoch = session.getConnectionEpoch();
-    dueWills.put(
-        epoch, new DueWill(session.getSessionId(), epoch, session.getClientId(), will.message()));
+    addDueWill(new DueWill(session.getSessionId(), epoch, session.getClientId(), will.message()));
     session.clearWill();
   }
 
+  private void addDueWill(DueWill will) {
+    dueWills.put(will.connectionEpoch(), will);
+    size.addBytes(StateSize.estimateWillBytes(will.message()));
+  }
+
   private void completeWill(Operation.CompleteWill complete) {
-    dueWills.remove(complete.connectionEpoch());
+    DueWill will = dueWills.remove(complete.connectionEpoch());
+    size.addBytes(will == null ? 0 : -StateSize.estimateWillBytes(will.message()));
     long willId = SessionIds.getWillId(complete.connectionEpoch());
     endedSessions.put(willId, new EndedSession(willId, complete.openedShards()));
   }

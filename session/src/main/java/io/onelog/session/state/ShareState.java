@@ -168,6 +168,7 @@ public final class ShareState {
 
   private void addMembership(Membership membership) {
     memberships.put(membership.getMemberId(), membership);
+    shard.addBytes(StateSize.estimateSubscriptionBytes(membership.subscription.filter()));
     membershipsBySessionId
         .computeIfAbsent(membership.getSessionId(), (long _) -> new ArrayList<>(1))
         .add(membership);
@@ -175,6 +176,7 @@ public final class ShareState {
 
   private void removeMembership(long memberId) {
     Membership removed = requireNonNull(memberships.remove(memberId));
+    shard.addBytes(-StateSize.estimateSubscriptionBytes(removed.subscription.filter()));
     List<Membership> remaining = requireNonNull(membershipsBySessionId.get(removed.getSessionId()));
     remaining.remove(removed);
     if (remaining.isEmpty()) {

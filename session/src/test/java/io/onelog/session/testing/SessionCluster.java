@@ -7,6 +7,7 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.access.AccessChange;
+import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.session.CredentialChange;
@@ -40,7 +41,7 @@ public final class SessionCluster {
   /** Limits so small that a few messages reach every one of them. */
   public static final SessionConfig TINY_CONFIG =
       new SessionConfig(
-          new SessionConfig.Limits(4, 1000, 4, 2, 100, 256, 512, 2),
+          new SessionConfig.Limits(4, 1000, 4, 2, 100, 256, 512, 512, 2),
           SessionConfig.Timeouts.DEFAULT,
           new SessionConfig.Routing(64, 300, 2, Duration.ofSeconds(1), Duration.ofSeconds(1)));
 
@@ -155,6 +156,13 @@ public final class SessionCluster {
 
   public ClusterMetadata getMetadata() {
     return latestView.getMetadata();
+  }
+
+  /** Sets the heap of one storage node so that {@code share} has {@code shareBytes}. */
+  public void setShareBytes(HeapShare share, long shareBytes) {
+    metadata.setShareBytes(0, share, shareBytes);
+    publishMetadata();
+    settle();
   }
 
   public void changeAccess(AccessChange change) {
