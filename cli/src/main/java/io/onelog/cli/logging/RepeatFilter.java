@@ -4,7 +4,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.FilterReply;
-import io.onelog.server.http.ChangeLog;
+import io.onelog.security.AuditLog;
 import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.event.KeyValuePair;
@@ -32,7 +32,7 @@ final class RepeatFilter extends Filter<ILoggingEvent> {
 
   @Override
   public synchronized FilterReply decide(ILoggingEvent event) {
-    if (ChangeLog.LOGGER_NAME.equals(event.getLoggerName())) {
+    if (AuditLog.LOGGER_NAME.equals(event.getLoggerName())) {
       return FilterReply.NEUTRAL;
     }
     long windowIndex = event.getTimeStamp() / WINDOW_MS;

@@ -10,8 +10,8 @@ import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import ch.qos.logback.core.spi.FilterReply;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.onelog.security.AuditLog;
 import io.onelog.server.config.LogConfig.Format;
-import io.onelog.server.http.ChangeLog;
 import java.io.IOException;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -46,7 +46,7 @@ class LoggingTest {
   @Test
   void shouldPassEveryAdministrativeChange() {
     LoggingEvent event = createEvent("User {}", 0);
-    event.setLoggerName(ChangeLog.LOGGER_NAME);
+    event.setLoggerName(AuditLog.LOGGER_NAME);
 
     assertThat(IntStream.range(0, 100).mapToObj(_ -> filter.decide(event)))
         .containsOnly(FilterReply.NEUTRAL);

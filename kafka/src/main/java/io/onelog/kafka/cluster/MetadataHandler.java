@@ -9,6 +9,7 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.security.AuditLog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +66,19 @@ public final class MetadataHandler {
           Command create =
               new Command.CreateStream(
                   name, defaults.shardCount(), defaults.createConfig(name), false);
-          cluster.getClient().submit(create, _ -> completion.completeOperation());
+          cluster
+              .getClient()
+              .submit(
+                  create,
+                  result -> {
+                    if (result.isOk()) {
+                      AuditLog.logChange(
+                          request.getPermissions().getPrincipal().name(),
+                          "applied",
+                          "the automatic creation of topic " + name);
+                    }
+                    completion.completeOperation();
+                  });
         }
       }
     }

@@ -76,6 +76,7 @@ public final class ApiRegistry {
       request.closeConnection(CloseReason.UNAUTHORIZED_REQUEST, "api=" + api.key());
     }
     if (request.isPending()) {
+      AdminAudit.auditRequest(request, body);
       api.handleRequest(request, body);
     }
   }

@@ -23,6 +23,7 @@ public final class Request {
   private @Nullable ApiMessage response;
   private @Nullable Runnable closeListener;
   private @Nullable Consumer<ApiMessage> responseEditor;
+  private @Nullable Consumer<ApiMessage> responseListener;
   private boolean completed;
 
   Request(ClientConnection connection, RequestHeaderData header, int frameBytes, int memoryBytes) {
@@ -64,6 +65,11 @@ public final class Request {
     responseEditor = body -> editor.accept(bodyType.cast(body));
   }
 
+  /** Shows {@code listener} the handler's response, before any editor. */
+  void setResponseListener(Consumer<ApiMessage> listener) {
+    responseListener = listener;
+  }
+
   /** Starts none of the connection's later requests before {@code delay} has passed. */
   public void delayNextRequest(Duration delay) {
     connection.delayNextRequest(delay);
@@ -84,6 +90,9 @@ public final class Request {
    * so any other response is written during this call and may refer to borrowed records.
    */
   public void respond(ApiMessage body) {
+    if (responseListener != null) {
+      responseListener.accept(body);
+    }
     if (responseEditor != null) {
       responseEditor.accept(body);
     }

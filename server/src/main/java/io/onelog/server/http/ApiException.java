@@ -20,7 +20,9 @@ public final class ApiException extends RuntimeException {
     /** The request had no effect, and may succeed later. */
     UNAVAILABLE(503),
     /** The outcome is unknown. */
-    TIMEOUT(504);
+    TIMEOUT(504),
+    /** The change is committed, but some node has not confirmed that it enforces it. */
+    PENDING(504);
 
     private final int httpStatus;
 

@@ -1,16 +1,10 @@
 package io.onelog.server.http;
 
+import io.onelog.security.AuditLog;
 import io.onelog.server.http.ApiException.Code;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Logs who changed what through the API. A body may hold a secret, and is never logged. */
-public final class ChangeLog {
-  /** The log never suppresses repeated events of this logger. */
-  public static final String LOGGER_NAME = "io.onelog.Audit";
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(LOGGER_NAME);
-
+final class ChangeLog {
   private ChangeLog() {}
 
   /** Calls the handler of {@code route}, and logs a change that was or may have been made. */
@@ -21,6 +15,8 @@ public final class ChangeLog {
     } catch (RuntimeException e) {
       if (!(e instanceof ApiException refusal) || refusal.getCode() == Code.TIMEOUT) {
         logChange(route, rawPath, request, "may have applied");
+      } else if (refusal.getCode() == Code.PENDING) {
+        logChange(route, rawPath, request, "applied, pending enforcement,");
       }
       throw e;
     }
@@ -32,13 +28,10 @@ public final class ChangeLog {
       Routes.Route route, String rawPath, Request request, String outcome) {
     if (route.isLogged()) {
       String description = request.getChangeDescription();
-      LOGGER.info(
-          "User '{}' {} {} {}{}",
+      AuditLog.logChange(
           request.getCaller().getName(),
           outcome,
-          route.method(),
-          rawPath,
-          description.isEmpty() ? "" : ": " + description);
+          route.method() + " " + rawPath + (description.isEmpty() ? "" : ": " + description));
     }
   }
 }

@@ -3,9 +3,12 @@ package io.onelog.server.http;
 import io.onelog.server.http.ApiException.Code;
 import java.security.SecureRandom;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /**
  * The bearer tokens of console logins, which spare a browser from keeping the password. They exist
@@ -41,7 +44,10 @@ public final class Logins {
     this.monotonicNanos = monotonicNanos;
   }
 
-  /** Returns a token for {@code caller}. Above the limit, the oldest login ends. */
+  /**
+   * Returns a token for {@code caller}. Above the limit, the user with the most logins loses its
+   * oldest, so one user cannot end the logins of another.
+   */
   public synchronized String createToken(Caller caller) {
     if (caller instanceof Login login) {
       // A token cannot be exchanged for one that expires later.
@@ -52,9 +58,23 @@ public final class Logins {
     String token = Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
     logins.put(token, new Login(token, caller, monotonicNanos.getAsLong()));
     if (logins.size() > config.maxLogins()) {
-      logins.pollFirstEntry();
+      evictLogin(caller.getName());
     }
     return token;
+  }
+
+  /** In a tie, {@code requesterName} loses an earlier login if it has one. */
+  private void evictLogin(String requesterName) {
+    Map<String, Long> counts =
+        logins.values().stream()
+            .collect(Collectors.groupingBy(Login::getName, Collectors.counting()));
+    long maxCount = Collections.max(counts.values());
+    boolean isRequesterLargest = maxCount > 1 && counts.getOrDefault(requesterName, 0L) == maxCount;
+    logins.values().stream()
+        .filter(login -> counts.getOrDefault(login.getName(), 0L) == maxCount)
+        .filter(login -> !isRequesterLargest || login.getName().equals(requesterName))
+        .findFirst()
+        .ifPresent(login -> logins.remove(login.token()));
   }
 
   /** Invalidates the token with which {@code caller} authenticated, if there is one. */

@@ -1,5 +1,6 @@
 package io.onelog.server.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,34 @@ class LoginsTest {
     }
 
     assertRefused(token);
+  }
+
+  @Test
+  void shouldKeepLoginOfOtherUserAboveLimit() {
+    Caller viewer =
+        new Caller() {
+          @Override
+          public String getName() {
+            return "viewer";
+          }
+
+          @Override
+          public boolean isValid() {
+            return true;
+          }
+
+          @Override
+          public boolean isAllowed(Permission permission, String resource) {
+            return false;
+          }
+        };
+    String firstViewerToken = logins.createToken(viewer);
+    for (int i = 0; i < HttpConfig.DEFAULT.maxLogins(); i++) {
+      logins.createToken(viewer);
+    }
+
+    assertThat(logins.authenticateToken(token).getName()).isEqualTo(Caller.ANONYMOUS.getName());
+    assertRefused(firstViewerToken);
   }
 
   private void assertRefused(String refusedToken) {
