@@ -8,7 +8,9 @@ import io.onelog.server.config.NodeConfig;
 import io.onelog.server.config.NodeConfigReader;
 import io.onelog.server.config.NodeResources;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,9 +36,14 @@ final class ServerCommand implements Callable<Integer> {
         NodeConfigReader.readConfig(configFile, System.getenv(), NodeResources.measureProcess());
     StartupChecks.checkHost(config);
     LogConfigurator.configureNodeLog(config.log());
+    OwnerOnlyFiles.restrictNewFiles();
+    if (config.dataDirectory() != null) {
+      OwnerOnlyFiles.restrictExistingFiles(config.dataDirectory());
+    }
     Server server = new Server(config, ServerCommand::haltProcess);
     if (config.pidFile() != null) {
       AtomicFiles.writeString(config.pidFile(), ProcessHandle.current().pid() + "\n");
+      Files.setPosixFilePermissions(config.pidFile(), PosixFilePermissions.fromString("rw-r--r--"));
     }
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
     Thread.currentThread().join();
