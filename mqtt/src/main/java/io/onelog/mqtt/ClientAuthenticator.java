@@ -1,6 +1,7 @@
 package io.onelog.mqtt;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.Environment;
 import io.onelog.core.net.PeerIdentity;
@@ -17,6 +18,7 @@ import io.onelog.session.Login;
 import io.onelog.session.Will;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,15 +37,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Revocation and the ownership of the session are left to the session shard.
  */
 public final class ClientAuthenticator {
-  private static final long NO_EXPIRY = Long.MAX_VALUE;
-
   /** Longer than any process runs, and short enough to add to the monotonic clock. */
   private static final long MAX_VALIDITY_MS = Duration.ofDays(36_500).toMillis();
 
   sealed interface Outcome {}
 
-  /** The connection may go on until the monotonic time {@code expiryNanos}. */
-  record Accepted(Login login, Permissions permissions, long expiryNanos) implements Outcome {}
+  /** The connection may go on while {@code token}, if it has one, is valid. */
+  record Accepted(Login login, Permissions permissions, JwtResult.@Nullable Accepted token)
+      implements Outcome {}
 
   record Refused(CloseCause cause) implements Outcome {}
 
@@ -69,6 +70,15 @@ public final class ClientAuthenticator {
 
   void addChangeListener(Runnable listener) {
     authorizer.addChangeListener(listener);
+    if (tokens != null) {
+      tokens.setChangeListener(listener);
+    }
+  }
+
+  /** Returns how much longer {@code token} is valid: 0 if it has expired or its key is removed. */
+  long computeRemainingNanos(JwtResult.Accepted token) {
+    long remainingMillis = requireNonNull(tokens).computeRemainingMillis(token);
+    return TimeUnit.MILLISECONDS.toNanos(Math.min(remainingMillis, MAX_VALIDITY_MS));
   }
 
   /** Passes the outcome to {@code callback} on the loop, during this call or later. */
@@ -82,7 +92,7 @@ public final class ClientAuthenticator {
       callback.accept(new Refused(CloseCause.AUTHENTICATION_OVERLOAD));
     } else if (certificateKind == PeerIdentity.Kind.DEVICE
         && certificateName.equals(request.clientId())) {
-      callback.accept(authorizeDevice(request, null, NO_EXPIRY));
+      callback.accept(authorizeDevice(request, null, null));
     } else if (userName != null && password != null && users.hasUser(userName)) {
       users.authenticatePassword(
           userName,
@@ -100,14 +110,14 @@ public final class ClientAuthenticator {
           password, request.clientId(), result -> callback.accept(authorizeToken(request, result)));
     } else {
       byte[] digest = digester.digestPassword(request.clientId(), password);
-      callback.accept(authorizeDevice(request, digest, NO_EXPIRY));
+      callback.accept(authorizeDevice(request, digest, null));
     }
   }
 
   private Outcome authorizeUser(
       ConnectRequest request, AuthenticationResult result, CloseCause refusalCause) {
     if (result instanceof AuthenticationResult.Accepted(Principal principal)) {
-      return authorizeLogin(request, new Login(principal, null), NO_EXPIRY);
+      return authorizeLogin(request, new Login(principal, null), null);
     }
     return new Refused(
         result == AuthenticationResult.Refused.UNAVAILABLE
@@ -117,14 +127,7 @@ public final class ClientAuthenticator {
 
   private Outcome authorizeToken(ConnectRequest request, JwtResult result) {
     return switch (result) {
-      case JwtResult.Accepted(long validUntilMs) -> {
-        long validityMs =
-            Math.min(
-                validUntilMs - environment.loop().getClock().getEarliestMillis(), MAX_VALIDITY_MS);
-        long expiryNanos =
-            environment.loop().getMonotonicNanos() + Duration.ofMillis(validityMs).toNanos();
-        yield authorizeDevice(request, null, expiryNanos);
-      }
+      case JwtResult.Accepted token -> authorizeDevice(request, null, token);
       case JwtResult.Refused refused -> {
         environment
             .metrics()
@@ -132,7 +135,7 @@ public final class ClientAuthenticator {
                 "onelog.mqtt.tokens.refused", "reason", refused.name().toLowerCase(Locale.ROOT))
             .increment();
         yield new Refused(
-            refused == JwtResult.Refused.OVERLOADED
+            refused == JwtResult.Refused.OVERLOADED || refused == JwtResult.Refused.UNAVAILABLE
                 ? CloseCause.AUTHENTICATION_OVERLOAD
                 : CloseCause.BAD_TOKEN);
       }
@@ -140,12 +143,15 @@ public final class ClientAuthenticator {
   }
 
   private Outcome authorizeDevice(
-      ConnectRequest request, byte @Nullable [] passwordDigest, long expiryNanos) {
+      ConnectRequest request,
+      byte @Nullable [] passwordDigest,
+      JwtResult.@Nullable Accepted token) {
     Login login = new Login(new Principal.Device(request.clientId()), passwordDigest);
-    return authorizeLogin(request, login, expiryNanos);
+    return authorizeLogin(request, login, token);
   }
 
-  private Outcome authorizeLogin(ConnectRequest request, Login login, long expiryNanos) {
+  private Outcome authorizeLogin(
+      ConnectRequest request, Login login, JwtResult.@Nullable Accepted token) {
     Permissions permissions = authorizer.getPermissions(login.principal(), request.clientId());
     if (!permissions.canConnect()) {
       return new Refused(CloseCause.CLIENT_ID_NOT_AUTHORIZED);
@@ -154,6 +160,6 @@ public final class ClientAuthenticator {
     if (will != null && !permissions.canPublish(will.message().topic())) {
       return new Refused(CloseCause.WILL_NOT_AUTHORIZED);
     }
-    return new Accepted(login, permissions, expiryNanos);
+    return new Accepted(login, permissions, token);
   }
 }

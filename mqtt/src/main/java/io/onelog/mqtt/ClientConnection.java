@@ -13,9 +13,11 @@ import io.onelog.mqtt.codec.ProtocolViolationException;
 import io.onelog.mqtt.codec.ReasonCode;
 import io.onelog.security.Permissions;
 import io.onelog.security.Principal;
+import io.onelog.security.device.JwtResult;
 import io.onelog.session.Login;
 import io.onelog.stream.record.Slice;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +35,12 @@ final class ClientConnection implements ConnectionHandler {
 
   /** A client is disconnected after one and a half keep-alive intervals. */
   private static final long KEEP_ALIVE_NANOS_PER_SECOND = 1_500_000_000L;
+
+  /**
+   * A wrong password is refused at a multiple of this time after its CONNECT. Users and devices are
+   * checked in different ways, whose durations would reveal which user names exist.
+   */
+  private static final long REFUSAL_INTERVAL_NANOS = 250_000_000L;
 
   private enum State {
     AWAITING_CONNECT,
@@ -54,7 +62,11 @@ final class ClientConnection implements ConnectionHandler {
   /** Null until the client is authenticated, and on a listener that does not authenticate. */
   private @Nullable Permissions permissions;
 
-  private long loginExpiryNanos = Long.MAX_VALUE;
+  private JwtResult.@Nullable Accepted token;
+
+  /** Null until the CONNECT goes to its session shard. */
+  private @Nullable String clientId;
+
   private int tableIndex;
   private int keepAliveSeconds;
   private int incompletePacketBytes;
@@ -157,6 +169,14 @@ final class ClientConnection implements ConnectionHandler {
     if (permissions != null && !permissions.canConnect()) {
       close(CloseCause.ACCESS_CHANGED);
     }
+    checkToken(context.loop.getMonotonicNanos());
+  }
+
+  /** Closes the connection if a session shard may have accepted it for {@code revokedClientId}. */
+  void revokeLogin(String revokedClientId) {
+    if (revokedClientId.equals(clientId)) {
+      close(isEstablished() ? CloseCause.REVOKED : CloseCause.CREDENTIAL_CHANGED);
+    }
   }
 
   /** Called after CONNACK has been sent. */
@@ -228,9 +248,7 @@ final class ClientConnection implements ConnectionHandler {
       long timeoutNanos = timeouts.connectTimeout().toNanos();
       return checkTimeout(lastPacketNanos, timeoutNanos, nowNanos, CloseCause.CONNECT_TIMEOUT);
     }
-    if (loginExpiryNanos <= nowNanos) {
-      close(CloseCause.TOKEN_EXPIRED);
-    }
+    long loginExpiryNanos = checkToken(nowNanos);
     long holdStartNanos =
         Math.min(
             isSuspended ? suspendedSinceNanos : nowNanos,
@@ -271,7 +289,7 @@ final class ClientConnection implements ConnectionHandler {
       case ClientAuthenticator.Refused refused -> close(refused.cause());
       case ClientAuthenticator.Accepted accepted -> {
         permissions = accepted.permissions();
-        loginExpiryNanos = accepted.expiryNanos();
+        token = accepted.token();
         if (permissions.getPrincipal() instanceof Principal.Device) {
           rateLimiter.setShared(context.deviceRateLimiting);
         }
@@ -280,7 +298,20 @@ final class ClientConnection implements ConnectionHandler {
     }
   }
 
+  /** Closes the connection if its token is no longer valid, and returns when it expires. */
+  private long checkToken(long nowNanos) {
+    if (token == null) {
+      return Long.MAX_VALUE;
+    }
+    long remainingNanos = requireNonNull(context.authenticator).computeRemainingNanos(token);
+    if (remainingNanos == 0) {
+      close(CloseCause.TOKEN_EXPIRED);
+    }
+    return nowNanos + remainingNanos;
+  }
+
   private void startSession(Login login) {
+    clientId = requireNonNull(queuedRequest).clientId();
     session = new ClientSession(context, this, output, requireNonNull(queuedRequest), login);
     queuedRequest = null;
   }
@@ -392,14 +423,26 @@ final class ClientConnection implements ConnectionHandler {
       return;
     }
     state = State.CLOSED;
-    if (reason != null) {
-      output.sendCloseReason(previousState == State.ESTABLISHED, reason, description);
-    }
-    // A closed connection is outside the buffer budget, so it must not keep a long queue.
-    if (cause == CloseCause.BUFFER_OVERLOAD || output.isCongested()) {
-      socket.abort();
+    Runnable socketCloser =
+        () -> {
+          if (reason != null) {
+            output.sendCloseReason(previousState == State.ESTABLISHED, reason, description);
+          }
+          // A closed connection is outside the buffer budget, so it must not keep a long queue.
+          if (cause == CloseCause.BUFFER_OVERLOAD || output.isCongested()) {
+            socket.abort();
+          } else {
+            socket.close();
+          }
+        };
+    if (cause == CloseCause.BAD_USER_PASSWORD || cause == CloseCause.BAD_DEVICE_PASSWORD) {
+      long waitedNanos = context.loop.getMonotonicNanos() - suspendedSinceNanos;
+      socket.setReadEnabled(false);
+      context.loop.schedule(
+          Duration.ofNanos(REFUSAL_INTERVAL_NANOS - waitedNanos % REFUSAL_INTERVAL_NANOS),
+          socketCloser);
     } else {
-      socket.close();
+      socketCloser.run();
     }
     if (session != null) {
       session.detach(cause);

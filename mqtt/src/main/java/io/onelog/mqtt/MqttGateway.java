@@ -80,6 +80,11 @@ public final class MqttGateway {
     listeners.add(network.listen(address, socketLayer, acceptor));
   }
 
+  /** Closes every connection of {@code clientId}, whose device has been revoked or deleted. */
+  public void revokeConnections(String clientId) {
+    context.connections.getConnections().forEach(connection -> connection.revokeLogin(clientId));
+  }
+
   public int getConnectionCount() {
     return context.connections.getSize();
   }

@@ -48,10 +48,11 @@ class AuthenticationTest {
       new OctetSequenceKey.Builder(new byte[32]).algorithm(JWSAlgorithm.HS256).build();
 
   private GatewayFixture fixture;
+  private Path keysFile;
 
   @BeforeEach
   void startGateway(@TempDir Path directory) throws IOException {
-    Path keysFile = Files.writeString(directory.resolve("keys"), new JWKSet(KEY).toString(false));
+    keysFile = Files.writeString(directory.resolve("keys"), new JWKSet(KEY).toString(false));
     fixture = new GatewayFixture(GatewayFixture.CONFIG, true, new JwtConfig(keysFile, "i", "a"));
   }
 
@@ -87,6 +88,7 @@ class AuthenticationTest {
     TestClient client = sendLogin(version, "d42", "d43", PASSWORD);
     client.publish(OWN_TOPIC, 1, 1);
     fixture.getSession().listener.onClosed(reason);
+    fixture.advanceSeconds(1);
 
     assertThat(fixture.getSession().options.login().passwordDigest())
         .isEqualTo(PasswordDigester.WITHOUT_PEPPER.digestPassword("d42", PASSWORD.getBytes(UTF_8)));
@@ -104,16 +106,7 @@ class AuthenticationTest {
 
   @Test
   void shouldAcceptTokenOfClientIdUntilItExpires() throws JOSEException {
-    SignedJWT token =
-        new SignedJWT(
-            new JWSHeader(JWSAlgorithm.HS256),
-            new JWTClaimsSet.Builder()
-                .issuer("i")
-                .audience("a")
-                .subject("d42")
-                .claim("exp", fixture.process.getWallClockMillis() / 1000 + 30)
-                .build());
-    token.sign(new MACSigner(KEY));
+    SignedJWT token = signToken();
     assertThat(sendLogin(MQTT_5, "d43", "d42", token.serialize()).takeEvents())
         .containsExactly("CONNACK 0x86", "closed");
     assertThat(fixture.getCount("tokens.refused", "reason", "wrong_subject")).isOne();
@@ -129,6 +122,33 @@ class AuthenticationTest {
   }
 
   @Test
+  void shouldCloseConnectionWhoseKeyIsRemovedButNotWhileFileIsInvalid() throws Exception {
+    TestClient client =
+        fixture.connect(MQTT_5, createLogin(MQTT_5, "d42", "jwt", signToken().serialize()).build());
+    Files.writeString(keysFile, "{");
+    fixture.advanceSeconds(10);
+    assertThat(client.takeEvents()).isEmpty();
+
+    Files.writeString(keysFile, "{\"keys\": []}");
+    fixture.advanceSeconds(3);
+    assertThat(client.takeEvents()).containsExactly("DISCONNECT 0xA0", "closed");
+  }
+
+  private SignedJWT signToken() throws JOSEException {
+    SignedJWT token =
+        new SignedJWT(
+            new JWSHeader(JWSAlgorithm.HS256),
+            new JWTClaimsSet.Builder()
+                .issuer("i")
+                .audience("a")
+                .subject("d42")
+                .claim("exp", fixture.process.getClock().getTimeMillis() / 1000 + 30)
+                .build());
+    token.sign(new MACSigner(KEY));
+    return token;
+  }
+
+  @Test
   void shouldLimitUserToItsClientIdsAndDisconnectItWhenDeleted() {
     User.Login login = new User.Login(Scram.hashPassword(PASSWORD, new Random(1)), false);
     fixture.changeAccess(
@@ -140,8 +160,14 @@ class AuthenticationTest {
                 new AccessRule(
                     Subject.parse("user:billing"), WRITE, Resource.CLIENT, "billing-*"))));
 
-    assertThat(sendLogin(MQTT_5, "billing-1", "billing", "wrong").takeEvents())
-        .containsExactly("CONNACK 0x86", "closed");
+    TestClient wrongUser = sendLogin(MQTT_5, "billing-1", "billing", "wrong");
+    TestClient wrongDevice = sendLogin(MQTT_5, "d42", "nobody", "wrong");
+    fixture.getSession().listener.onClosed(CloseReason.BAD_PASSWORD);
+    assertThat(wrongUser.takeEvents()).as("the time of a refusal reveals no user name").isEmpty();
+    assertThat(wrongDevice.takeEvents()).isEmpty();
+    fixture.advanceSeconds(1);
+    assertThat(wrongUser.takeEvents()).containsExactly("CONNACK 0x86", "closed");
+    assertThat(wrongDevice.takeEvents()).containsExactly("CONNACK 0x86", "closed");
     assertThat(sendLogin(MQTT_5, "d42", "billing", PASSWORD).takeEvents())
         .containsExactly("CONNACK 0x87", "closed");
     TestClient client =

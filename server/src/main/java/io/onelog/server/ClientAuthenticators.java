@@ -1,6 +1,7 @@
 package io.onelog.server;
 
 import io.onelog.core.Environment;
+import io.onelog.core.TextFiles;
 import io.onelog.metadata.MetadataView;
 import io.onelog.mqtt.ClientAuthenticator;
 import io.onelog.security.Authorizer;
@@ -37,6 +38,9 @@ final class ClientAuthenticators {
         jwt == null
             ? null
             : new JwtAuthenticator(
-                environment, jwt, () -> Files.readString(jwt.keysFile()), TOKEN_THREADS));
+                environment,
+                jwt,
+                () -> TextFiles.decodeText(Files.readAllBytes(jwt.keysFile())),
+                TOKEN_THREADS));
   }
 }

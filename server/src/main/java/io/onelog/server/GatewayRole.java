@@ -81,6 +81,10 @@ public final class GatewayRole implements DeviceRelease.Gateway {
     node.addGateway(environment.loop(), this);
   }
 
+  void revokeConnections(String clientId) {
+    gateway.revokeConnections(clientId);
+  }
+
   public int getConnectionCount() {
     return gateway.getConnectionCount();
   }

@@ -1,10 +1,10 @@
 package io.onelog.cli.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.onelog.core.PasswordFiles;
+import io.onelog.core.TextFiles;
 import java.io.Console;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,13 @@ public final class Secrets {
     if (file != null) {
       byte[] bytes =
           file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
-      String secret = PasswordFiles.parsePassword(new String(bytes, UTF_8));
+      String secret;
+      try {
+        secret = PasswordFiles.parsePassword(TextFiles.decodeText(bytes));
+      } catch (CharacterCodingException _) {
+        throw new CommandException(
+            ExitCodes.USAGE, "password file '" + file + "' is not UTF-8 text");
+      }
       if (secret.isEmpty()) {
         throw new CommandException(
             ExitCodes.USAGE, "the first line of password file '" + file + "' is empty");

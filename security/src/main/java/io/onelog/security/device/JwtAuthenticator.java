@@ -5,6 +5,7 @@ import io.onelog.core.Environment;
 import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.loop.EventLoop;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -13,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies tokens for one loop, on worker threads, and follows changes of the key file. While that
- * file is unreadable or invalid, the previous keys stay in use.
+ * Verifies tokens for one loop, on worker threads, and follows changes of the key file. A file that
+ * stays unreadable or invalid may be meant to remove a key, so no new token is accepted meanwhile.
  */
 public final class JwtAuthenticator {
   static final Duration RELOAD_INTERVAL = Duration.ofSeconds(2);
@@ -22,8 +23,11 @@ public final class JwtAuthenticator {
 
   private static final Logger LOG = LoggerFactory.getLogger(JwtAuthenticator.class);
 
-  /** The contents of the key file, with the verifier that was built from them. */
-  private record LoadedKeys(String json, JwtVerifier verifier) {}
+  /** More reads than it takes to rewrite the file. */
+  static final int MAX_FAILED_RELOADS = 2;
+
+  /** The contents of the key file, and their parsed form. */
+  private record LoadedKeys(String json, JwtKeySet keySet) {}
 
   private final EventLoop loop;
   private final JwtConfig config;
@@ -32,7 +36,9 @@ public final class JwtAuthenticator {
   private final Counter failedReloads;
   private LoadedKeys keys;
   private @Nullable String lastReloadError;
+  private int consecutiveFailureCount;
   private int pendingCount;
+  private Runnable changeListener = () -> {};
 
   /**
    * Reads the key file, which blocks.
@@ -51,6 +57,7 @@ public final class JwtAuthenticator {
     this.workers = workers;
     failedReloads = environment.metrics().counter("onelog.security.jwt.reloads.failed");
     keys = loadKeys(config, keysReader, null);
+    logSkippedKeys();
     scheduleReload();
   }
 
@@ -61,22 +68,37 @@ public final class JwtAuthenticator {
 
   /** Verifies {@code token}. The {@code callback} runs on the loop, never inside this call. */
   public void authenticateToken(byte[] token, String clientId, Consumer<JwtResult> callback) {
+    if (consecutiveFailureCount > MAX_FAILED_RELOADS || !loop.getClock().hasBounds()) {
+      loop.execute(() -> callback.accept(JwtResult.Refused.UNAVAILABLE));
+      return;
+    }
     if (pendingCount >= MAX_PENDING_TOKENS) {
       loop.execute(() -> callback.accept(JwtResult.Refused.OVERLOADED));
       return;
     }
     pendingCount++;
-    JwtVerifier verifier = keys.verifier();
-    long nowMs = loop.getClock().getTimeMillis();
+    JwtVerifier verifier = new JwtVerifier(config, keys.keySet(), loop.getClock());
     workers.execute(
         () -> {
-          JwtResult result = verifier.verifyToken(token, clientId, nowMs);
+          JwtResult result = verifier.verifyToken(token, clientId);
           loop.execute(
               () -> {
                 pendingCount--;
                 callback.accept(result);
               });
         });
+  }
+
+  /** Returns how much longer {@code token} is valid: 0 if it has expired or its key is removed. */
+  public long computeRemainingMillis(JwtResult.Accepted token) {
+    return keys.keySet().containsKey(token.keyThumbprint())
+        ? Math.max(0, token.validUntilMs() - loop.getClock().getEarliestMillis())
+        : 0;
+  }
+
+  /** Runs {@code listener} after each change of the keys. */
+  public void setChangeListener(Runnable listener) {
+    changeListener = listener;
   }
 
   private void scheduleReload() {
@@ -95,26 +117,42 @@ public final class JwtAuthenticator {
   }
 
   private void finishReload(LoadedKeys loaded, @Nullable String error) {
+    consecutiveFailureCount = error == null ? 0 : consecutiveFailureCount + 1;
     if (error != null) {
       failedReloads.increment();
       if (!error.equals(lastReloadError)) {
-        LOG.warn("Keeping the previous JWT keys: {}", error);
+        LOG.warn("New logins with a JWT will wait until the key file is valid: {}", error);
       }
     } else if (!loaded.equals(keys)) {
-      LOG.info("Reloaded the JWT keys from {}", config.keysFile());
+      keys = loaded;
+      LOG.info("Reloaded {} JWT keys from {}", keys.keySet().keys().size(), config.keysFile());
+      logSkippedKeys();
+      changeListener.run();
     }
-    keys = loaded;
     lastReloadError = error;
     scheduleReload();
+  }
+
+  private void logSkippedKeys() {
+    keys.keySet()
+        .warnings()
+        .forEach(warning -> LOG.warn("Skipping a key of {}: {}", config.keysFile(), warning));
   }
 
   private static LoadedKeys loadKeys(
       JwtConfig config, IoExecutor.Task<String> keysReader, @Nullable LoadedKeys current) {
     try {
       String json = keysReader.run();
-      return current != null && current.json().equals(json)
-          ? current
-          : new LoadedKeys(json, new JwtVerifier(config, json));
+      if (current != null && current.json().equals(json)) {
+        return current;
+      }
+      JwtKeySet keySet = JwtKeySet.parse(json);
+      if (current == null && keySet.keys().isEmpty() && !keySet.warnings().isEmpty()) {
+        throw new IllegalArgumentException(keySet.warnings().getFirst());
+      }
+      return new LoadedKeys(json, keySet);
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(config.keysFile() + " is not UTF-8 text", e);
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "cannot read " + config.keysFile() + ": " + e.getClass().getSimpleName(), e);

@@ -2,8 +2,11 @@ package io.onelog.security.device;
 
 /** The outcome of verifying a device's token. */
 public sealed interface JwtResult {
-  /** The token identifies the device until the wall-clock time {@code validUntilMs}. */
-  record Accepted(long validUntilMs) implements JwtResult {}
+  /**
+   * The token identifies the device until the cluster time {@code validUntilMs}, or until the key
+   * with {@code keyThumbprint} is removed.
+   */
+  record Accepted(long validUntilMs, String keyThumbprint) implements JwtResult {}
 
   /** Why a token was refused. It becomes a metric tag; the client is not told. */
   enum Refused implements JwtResult {
@@ -17,6 +20,8 @@ public sealed interface JwtResult {
     WRONG_AUDIENCE,
     /** The subject is not the client id. */
     WRONG_SUBJECT,
+    /** The key file is invalid, or the node has no cluster time yet. The client should retry. */
+    UNAVAILABLE,
     /** Too many tokens are waiting. The client should retry. */
     OVERLOADED
   }

@@ -3,70 +3,30 @@ package io.onelog.security.device;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.JWSHeader;
-import com.nimbusds.jose.JWSVerifier;
-import com.nimbusds.jose.crypto.ECDSAVerifier;
-import com.nimbusds.jose.crypto.MACSigner;
-import com.nimbusds.jose.crypto.MACVerifier;
-import com.nimbusds.jose.crypto.RSASSAVerifier;
-import com.nimbusds.jose.jwk.ECKey;
-import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.KeyUse;
-import com.nimbusds.jose.jwk.OctetSequenceKey;
-import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.security.device.JwtResult.Refused;
 import java.text.ParseException;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies tokens against one set of keys. Each key has exactly one algorithm, and a token's header
  * only selects among the keys: it can neither supply a key nor change how one is used.
  */
 public final class JwtVerifier {
-  /** The allowed difference between the issuer's clock and this node's. */
+  /** The allowed difference between the issuer's clock and cluster time. */
   static final long CLOCK_SKEW_MS = 60_000;
 
   private static final int MAX_TOKEN_BYTES = 8192;
-  private static final int MIN_RSA_BITS = 2048;
-
-  private record Key(@Nullable String id, JWSAlgorithm algorithm, JWSVerifier verifier) {
-    boolean matchesHeader(JWSHeader header) {
-      return algorithm.equals(header.getAlgorithm())
-          && (id == null || header.getKeyID() == null || id.equals(header.getKeyID()));
-    }
-  }
 
   private final JwtConfig config;
-  private final List<Key> keys = new ArrayList<>();
+  private final JwtKeySet keySet;
+  private final ClusterClock clock;
 
-  /**
-   * Parses {@code keySetJson}. Keys for encryption are ignored.
-   *
-   * @throws IllegalArgumentException with a message that holds no key material
-   */
-  public JwtVerifier(JwtConfig config, String keySetJson) {
+  JwtVerifier(JwtConfig config, JwtKeySet keySet, ClusterClock clock) {
     this.config = config;
-    List<JWK> webKeys;
-    try {
-      webKeys = JWKSet.parse(keySetJson).getKeys();
-    } catch (ParseException | RuntimeException _) {
-      // The library's message can quote the file.
-      throw new IllegalArgumentException("expected a JSON Web Key Set: {\"keys\": [...]}");
-    }
-    for (int index = 0; index < webKeys.size(); index++) {
-      if (!KeyUse.ENCRYPTION.equals(webKeys.get(index).getKeyUse())) {
-        keys.add(createKey(webKeys.get(index), "key " + (index + 1)));
-      }
-    }
-    if (keys.isEmpty()) {
-      throw new IllegalArgumentException("the key set has no signature key");
-    }
+    this.keySet = keySet;
+    this.clock = clock;
   }
 
   /** Returns whether {@code password} starts like a JSON header in Base64, and has three parts. */
@@ -80,17 +40,17 @@ public final class JwtVerifier {
   }
 
   /** Verifies the signature first, so that the claims of a forged token are never parsed. */
-  public JwtResult verifyToken(byte[] token, String clientId, long nowMs) {
+  public JwtResult verifyToken(byte[] token, String clientId) {
     if (token.length > MAX_TOKEN_BYTES) {
       return Refused.MALFORMED;
     }
     try {
       SignedJWT jwt = SignedJWT.parse(new String(token, ISO_8859_1));
       Refused refusal = Refused.UNKNOWN_KEY;
-      for (Key key : keys) {
+      for (JwtKeySet.Key key : keySet.keys()) {
         if (key.matchesHeader(jwt.getHeader())) {
           if (jwt.verify(key.verifier())) {
-            return checkClaims(jwt.getJWTClaimsSet(), clientId, nowMs);
+            return checkClaims(jwt.getJWTClaimsSet(), clientId, key);
           }
           refusal = Refused.BAD_SIGNATURE;
         }
@@ -103,11 +63,11 @@ public final class JwtVerifier {
   }
 
   @SuppressWarnings("JavaUtilDate") // The library's type for times.
-  private JwtResult checkClaims(JWTClaimsSet claims, String clientId, long nowMs) {
+  private JwtResult checkClaims(JWTClaimsSet claims, String clientId, JwtKeySet.Key key) {
     if (claims.getExpirationTime() == null
-        || claims.getExpirationTime().getTime() <= nowMs - CLOCK_SKEW_MS
+        || claims.getExpirationTime().getTime() <= clock.getEarliestMillis() - CLOCK_SKEW_MS
         || (claims.getNotBeforeTime() != null
-            && claims.getNotBeforeTime().getTime() > nowMs + CLOCK_SKEW_MS)) {
+            && claims.getNotBeforeTime().getTime() > clock.getLatestMillis() + CLOCK_SKEW_MS)) {
       return Refused.EXPIRED;
     }
     if (!config.issuer().equals(claims.getIssuer())) {
@@ -120,34 +80,6 @@ public final class JwtVerifier {
       return Refused.WRONG_SUBJECT;
     }
     long expiryMs = Math.min(claims.getExpirationTime().getTime(), Long.MAX_VALUE - CLOCK_SKEW_MS);
-    return new JwtResult.Accepted(expiryMs + CLOCK_SKEW_MS);
-  }
-
-  private static Key createKey(JWK webKey, String name) {
-    if (webKey.getAlgorithm() == null) {
-      throw new IllegalArgumentException(name + " has no \"alg\", such as RS256, ES256 or HS256");
-    }
-    JWSAlgorithm algorithm = JWSAlgorithm.parse(webKey.getAlgorithm().getName());
-    JWSVerifier verifier;
-    try {
-      verifier =
-          switch (webKey) {
-            case RSAKey rsa when rsa.size() >= MIN_RSA_BITS -> new RSASSAVerifier(rsa);
-            case ECKey ec -> new ECDSAVerifier(ec);
-            case OctetSequenceKey secret
-                when secret.size() >= MACSigner.getMinRequiredSecretLength(algorithm) ->
-                new MACVerifier(secret);
-            default -> null;
-          };
-    } catch (JOSEException _) {
-      verifier = null;
-    }
-    if (verifier == null || !verifier.supportedJWSAlgorithms().contains(algorithm)) {
-      throw new IllegalArgumentException(
-          ("%s does not fit alg=%s: expected an RSA key of at least %d bits, an EC key on the"
-                  + " algorithm's curve, or a secret as long as the algorithm's hash")
-              .formatted(name, algorithm, MIN_RSA_BITS));
-    }
-    return new Key(webKey.getKeyID(), algorithm, verifier);
+    return new JwtResult.Accepted(expiryMs + CLOCK_SKEW_MS, key.thumbprint());
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.nimbusds.jose.util.Base64URL;
+import io.onelog.core.time.ClusterClock;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -16,8 +17,10 @@ class JwtFuzzTest {
   private static final JwtVerifier VERIFIER =
       new JwtVerifier(
           new JwtConfig(Path.of("keys.json"), "i", "a"),
-          "{\"keys\": [{\"kty\": \"oct\", \"alg\": \"HS256\", \"k\": \"%s\"}]}"
-              .formatted("A".repeat(44)));
+          JwtKeySet.parse(
+              "{\"keys\": [{\"kty\": \"oct\", \"alg\": \"HS256\", \"k\": \"%s\"}]}"
+                  .formatted("A".repeat(44))),
+          new ClusterClock(() -> 0, () -> 0));
 
   static Stream<byte[]> listHeaders() {
     return Stream.of(
@@ -34,8 +37,8 @@ class JwtFuzzTest {
     if (input != null) {
       byte[] withHeader = (Base64URL.encode(input) + "." + CLAIMS + ".AAAA").getBytes(UTF_8);
 
-      assertThat(VERIFIER.verifyToken(input, "d1", 0)).isInstanceOf(JwtResult.Refused.class);
-      assertThat(VERIFIER.verifyToken(withHeader, "d1", 0)).isInstanceOf(JwtResult.Refused.class);
+      assertThat(VERIFIER.verifyToken(input, "d1")).isInstanceOf(JwtResult.Refused.class);
+      assertThat(VERIFIER.verifyToken(withHeader, "d1")).isInstanceOf(JwtResult.Refused.class);
     }
   }
 }

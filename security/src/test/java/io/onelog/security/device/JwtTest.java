@@ -25,14 +25,20 @@ import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
+import io.onelog.core.disk.IoExecutor;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.security.device.JwtResult.Refused;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JwtTest {
   private static final JwtConfig CONFIG = new JwtConfig(Path.of("keys.json"), "fleet", "onelog");
@@ -49,7 +55,10 @@ class JwtTest {
     ecKey = generateEcKey();
     secretKey = new OctetSequenceKeyGenerator(256).algorithm(JWSAlgorithm.HS256).generate();
     verifier =
-        new JwtVerifier(CONFIG, formatKeys(rsaKey.toPublicJWK(), ecKey.toPublicJWK(), secretKey));
+        new JwtVerifier(
+            CONFIG,
+            JwtKeySet.parse(formatKeys(rsaKey.toPublicJWK(), ecKey.toPublicJWK(), secretKey)),
+            new ClusterClock(() -> 0, () -> NOW_SECONDS * 1000));
   }
 
   @Test
@@ -60,7 +69,9 @@ class JwtTest {
       assertThat(JwtVerifier.hasTokenSyntax(token.getBytes(UTF_8))).isTrue();
       assertThat(verifyToken(token))
           .isEqualTo(
-              new JwtResult.Accepted((NOW_SECONDS + 600) * 1000 + JwtVerifier.CLOCK_SKEW_MS));
+              new JwtResult.Accepted(
+                  (NOW_SECONDS + 600) * 1000 + JwtVerifier.CLOCK_SKEW_MS,
+                  key.computeThumbprint().toString()));
     }
   }
 
@@ -112,21 +123,22 @@ class JwtTest {
     for (String json :
         List.of(
             "",
-            "{\"keys\": []}",
             "{\"keys\": [{\"kty\": \"oct\", \"k\": " + secret,
             "{\"keys\": [{\"kty\": \"oct\", \"k\": \"" + secret + "\", \"alg\": \"HS256\"}]}",
             formatKeys(new ECKey.Builder(ecKey).algorithm(null).build()),
             formatKeys(new ECKey.Builder(ecKey).algorithm(JWSAlgorithm.ES512).build()),
             formatKeys(new RSAKey.Builder(rsaKey).algorithm(JWSAlgorithm.HS256).build()))) {
       assertThatIllegalArgumentException()
-          .isThrownBy(() -> new JwtVerifier(CONFIG, json))
+          .isThrownBy(() -> JwtAuthenticator.checkKeysFile(CONFIG, () -> json))
+          .withMessageNotContaining(secret)
+          .havingCause()
           .withMessageNotContaining(secret)
           .withNoCause();
     }
   }
 
   @Test
-  void shouldFollowKeyFileAndKeepKeysWhileItIsInvalid() throws JOSEException {
+  void shouldFollowKeyFileAndKeepKeysWhileItIsRewritten() throws JOSEException {
     Simulator simulator = new Simulator(1);
     SimulatedProcess process = simulator.getHost("gateway").startProcess();
     String[] keyFile = {formatKeys(rsaKey)};
@@ -151,6 +163,63 @@ class JwtTest {
                 .counter("onelog.security.jwt.reloads.failed")
                 .count())
         .isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'kty':'OKP','crv':'Ed25519','alg':'EdDSA','x':'AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA'}",
+        "{'kty':'future'}",
+        "{'kty':'RSA','alg':'RS256'}",
+        "{'kty':'oct','k':'AAAA'}",
+        "{'kty':'oct','alg':'HS256','k':'AAAA'}",
+        "{}",
+        "null",
+        "7"
+      })
+  void shouldRemoveKeyWhileFileHoldsUnusableKey(String entry) throws JOSEException {
+    String json = "{\"keys\":[" + entry.replace('\'', '"') + "," + ecKey.toJSONString() + "]}";
+
+    assertThat(authenticateAfterReload(() -> json, rsaKey)).isEqualTo(Refused.UNKNOWN_KEY);
+    assertThat(authenticateAfterReload(() -> json, ecKey)).isInstanceOf(JwtResult.Accepted.class);
+  }
+
+  @Test
+  void shouldAcceptNoTokenWhileKeyFileStaysEmptyInvalidOrMissing() throws JOSEException {
+    assertThat(authenticateAfterReload(() -> "{\"keys\":[]}", rsaKey))
+        .isEqualTo(Refused.UNKNOWN_KEY);
+    assertThat(authenticateAfterReload(() -> "{", rsaKey)).isEqualTo(Refused.UNAVAILABLE);
+    assertThat(
+            authenticateAfterReload(
+                () -> {
+                  throw new NoSuchFileException("keys");
+                },
+                rsaKey))
+        .isEqualTo(Refused.UNAVAILABLE);
+  }
+
+  /**
+   * Starts with {@link #rsaKey}, follows {@code newFile}, and verifies a token of {@code signer}.
+   */
+  private static JwtResult authenticateAfterReload(IoExecutor.Task<String> newFile, JWK signer)
+      throws JOSEException {
+    Simulator simulator = new Simulator(1);
+    AtomicBoolean isReplaced = new AtomicBoolean();
+    JwtAuthenticator authenticator =
+        new JwtAuthenticator(
+            simulator.getHost("gateway").startProcess().getEnvironment(),
+            CONFIG,
+            () -> isReplaced.get() ? newFile.run() : formatKeys(rsaKey),
+            Runnable::run);
+    isReplaced.set(true);
+    simulator.runFor(JwtAuthenticator.RELOAD_INTERVAL.multipliedBy(4));
+    List<JwtResult> results = new ArrayList<>();
+    authenticator.authenticateToken(
+        signToken(signer, createClaims().claim("exp", 1L << 40)).getBytes(UTF_8),
+        "d1",
+        results::add);
+    simulator.runFor(JwtAuthenticator.RELOAD_INTERVAL);
+    return results.getFirst();
   }
 
   @Test
@@ -179,7 +248,7 @@ class JwtTest {
   }
 
   private static JwtResult verifyToken(String token) {
-    return verifier.verifyToken(token.getBytes(UTF_8), "d1", NOW_SECONDS * 1000);
+    return verifier.verifyToken(token.getBytes(UTF_8), "d1");
   }
 
   private static JWTClaimsSet.Builder createClaims() {

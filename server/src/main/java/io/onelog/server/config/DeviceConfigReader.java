@@ -3,6 +3,7 @@ package io.onelog.server.config;
 import static io.onelog.security.device.CredentialPolicy.DEFAULT_MIN_PASSWORD_LENGTH;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.onelog.core.TextFiles;
 import io.onelog.security.device.DeviceConfig;
 import io.onelog.security.device.JwtAuthenticator;
 import io.onelog.security.device.JwtConfig;
@@ -59,7 +60,8 @@ final class DeviceConfigReader {
     }
     JwtConfig config = new JwtConfig(keysFile.get(), issuer, audience);
     try {
-      JwtAuthenticator.checkKeysFile(config, () -> Files.readString(config.keysFile()));
+      JwtAuthenticator.checkKeysFile(
+          config, () -> TextFiles.decodeText(Files.readAllBytes(config.keysFile())));
     } catch (IllegalArgumentException e) {
       throw new ConfigException("invalid mqtt.jwt.keys: " + e.getMessage(), e);
     }

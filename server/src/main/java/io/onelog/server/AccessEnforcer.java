@@ -1,0 +1,147 @@
+package io.onelog.server;
+
+import io.onelog.core.codec.TypeId;
+import io.onelog.core.loop.Cancellable;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.NodeRole;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Message;
+import io.onelog.transport.Messenger;
+import io.onelog.transport.PeerListener;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has the nodes confirm that they enforce a committed withdrawal of access. Every gateway is asked,
+ * because one that is cut off may hold a connection that its session shard has forgotten. Confined
+ * to the main loop.
+ */
+public final class AccessEnforcer implements PeerListener {
+  private static final Duration RESEND_INTERVAL = Duration.ofMillis(100);
+
+  /**
+   * Asks a node that has the users and rules of {@code accessVersion} to close {@code clientId}.
+   */
+  @TypeId(182)
+  public record Request(long requestId, long accessVersion, @Nullable String clientId)
+      implements Message {}
+
+  /** Every loop of the sender has done what the request asked. */
+  @TypeId(183)
+  public record Confirmation(long requestId) implements Message {}
+
+  private record Gateway(EventLoop loop, Consumer<String> connectionCloser) {}
+
+  private record Call(
+      Set<Integer> pendingIds, Cancellable resendTimer, Consumer<List<Integer>> callback) {}
+
+  private final EventLoop loop;
+  private final Messenger messenger;
+  private final MetadataClient metadata;
+  private final List<Gateway> gateways = new ArrayList<>();
+  private final Map<Long, Call> calls = new TreeMap<>();
+
+  AccessEnforcer(EventLoop loop, Messenger messenger, MetadataClient metadata) {
+    this.loop = loop;
+    this.messenger = messenger;
+    this.metadata = metadata;
+    messenger.register(Request.class, this::handleRequest);
+    messenger.register(
+        Confirmation.class, (peer, confirmation) -> confirmNode(confirmation.requestId(), peer));
+    messenger.addListener(this);
+  }
+
+  void addGateway(EventLoop gatewayLoop, Consumer<String> connectionCloser) {
+    gateways.add(new Gateway(gatewayLoop, connectionCloser));
+  }
+
+  /**
+   * Has every gateway close the connections of {@code clientId} or, if that is null, has every node
+   * confirm this node's users and rules. {@code callback} gets the ids of the nodes that have not
+   * confirmed within {@code timeout}.
+   */
+  public void enforceAccess(
+      @Nullable String clientId, Duration timeout, Consumer<List<Integer>> callback) {
+    ClusterMetadata image = metadata.getMetadata();
+    Set<Integer> pendingIds = new TreeSet<>();
+    image.getNodes().stream()
+        .filter(node -> clientId == null || node.hasRole(NodeRole.GATEWAY))
+        .forEach(node -> pendingIds.add(node.id()));
+    pendingIds.add(metadata.getNodeId());
+    Request request =
+        new Request(
+            loop.getRandom().nextLong(),
+            clientId == null ? image.getAccessControl().version() : 0,
+            clientId);
+    Runnable sender = () -> pendingIds.forEach(id -> messenger.send(Endpoint.ofNode(id), request));
+    calls.put(
+        request.requestId(),
+        new Call(pendingIds, loop.schedulePeriodic(RESEND_INTERVAL, sender), callback));
+    loop.schedule(timeout, () -> completeCall(request.requestId()));
+    sender.run();
+  }
+
+  /**
+   * An ended process has no connections. A firewall can refuse too, so the controller must also
+   * have lost the node.
+   */
+  @Override
+  public void onConnectionRefused(Endpoint peer) {
+    if (!metadata.getMetadata().isAlive(peer.nodeId())) {
+      List.copyOf(calls.keySet()).forEach(requestId -> confirmNode(requestId, peer));
+    }
+  }
+
+  /** Without the controller this node may not know all nodes, so it leaves itself pending. */
+  private void confirmNode(long requestId, Endpoint peer) {
+    Call call = calls.get(requestId);
+    if (call != null
+        && (peer.nodeId() != metadata.getNodeId() || metadata.isControllerReachable())) {
+      call.pendingIds().remove(peer.nodeId());
+      if (call.pendingIds().isEmpty()) {
+        completeCall(requestId);
+      }
+    }
+  }
+
+  private void completeCall(long requestId) {
+    Call call = calls.remove(requestId);
+    if (call != null) {
+      call.resendTimer().cancel();
+      call.callback().accept(List.copyOf(call.pendingIds()));
+    }
+  }
+
+  private void handleRequest(Endpoint peer, Request request) {
+    if (metadata.getMetadata().getAccessControl().version() >= request.accessVersion()) {
+      visitGateways(0, peer, request);
+    }
+  }
+
+  /** A gateway's loop runs this task after every metadata image that was forwarded before it. */
+  private void visitGateways(int firstIndex, Endpoint peer, Request request) {
+    if (firstIndex == gateways.size()) {
+      messenger.send(peer, new Confirmation(request.requestId()));
+      return;
+    }
+    Gateway gateway = gateways.get(firstIndex);
+    gateway
+        .loop()
+        .execute(
+            () -> {
+              if (request.clientId() != null) {
+                gateway.connectionCloser().accept(request.clientId());
+              }
+              loop.execute(() -> visitGateways(firstIndex + 1, peer, request));
+            });
+  }
+}
