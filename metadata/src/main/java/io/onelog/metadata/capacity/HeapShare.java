@@ -16,6 +16,8 @@ public enum HeapShare {
   INBOXES(3, 0),
   /** Inbound QoS 2 packet ids beyond the first of each session and shard. */
   PACKET_IDS(1, 0),
+  /** The fences that order the recent connections of each client id. */
+  CLIENT_FENCES(2, 0),
   /** The latest batches of idempotent Kafka producers. */
   PRODUCERS(2, 0),
   RETAINED_MESSAGES(7, 0),
@@ -26,11 +28,11 @@ public enum HeapShare {
   /** The fixed cost of each MQTT connection. */
   MQTT_CONNECTIONS(4, 24),
   /** Unsent output and unhandled input of MQTT connections. */
-  MQTT_BUFFERS(6, 24),
+  MQTT_BUFFERS(5, 24),
   /** Publishes that wait for their commit. */
   PUBLISH_BUFFERS(3, 16),
   /** Requests and responses of Kafka connections. */
-  KAFKA_BUFFERS(6, 0),
+  KAFKA_BUFFERS(5, 0),
   /** Messages on their way from the log to the gateways. */
   DELIVERIES(4, 0),
   /** Segment indexes and the keys of a compaction pass. */

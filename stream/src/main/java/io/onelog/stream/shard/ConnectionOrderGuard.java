@@ -1,10 +1,12 @@
 package io.onelog.stream.shard;
 
 import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.Operation;
 import io.onelog.stream.shard.ClientFences.Verdict;
 import java.time.Duration;
+import java.util.function.IntSupplier;
 
 /**
  * A leader's use of {@link ClientFences}: it checks publishes, and decides when to collect. That
@@ -14,6 +16,10 @@ final class ConnectionOrderGuard {
   /** Above the largest reconnect storm, even if all of its clients publish to one shard. */
   static final int MAX_GENERATION_FENCE_COUNT = 400_000;
 
+  static final int FENCE_BYTES = 32;
+
+  private static final int MIN_GENERATION_FENCE_COUNT = 256;
+
   /** Longer than a gateway holds a publish, and than a connection outlives a lost gateway. */
   private static final long GENERATION_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -21,11 +27,23 @@ final class ConnectionOrderGuard {
   private static final long MAX_COUNTED_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final ShardState state;
+  private final IntSupplier maxGenerationCount;
   private long lastSectionNanos;
   private long generationAgeNanos;
 
-  ConnectionOrderGuard(ShardState state) {
+  ConnectionOrderGuard(ShardState state, IntSupplier maxGenerationCount) {
     this.state = state;
+    this.maxGenerationCount = maxGenerationCount;
+  }
+
+  /** While the budget is exhausted, the two generations of a shard share its part of it. */
+  static int computeMaxGenerationCount(StateBudget.Account account) {
+    return account.getFreeBytes() > 0
+        ? MAX_GENERATION_FENCE_COUNT
+        : Math.clamp(
+            account.getEqualPartBytes() / 2 / FENCE_BYTES,
+            MIN_GENERATION_FENCE_COUNT,
+            MAX_GENERATION_FENCE_COUNT);
   }
 
   /** Called once per section. Logs a collection if the newer generation has reached its age. */
@@ -69,7 +87,7 @@ final class ConnectionOrderGuard {
   }
 
   private void raiseFence(long clientKey, long minEpoch, long floorEpoch, WireWriter log) {
-    if (state.getClientFences().getNewerFenceCount() >= MAX_GENERATION_FENCE_COUNT) {
+    if (state.getClientFences().getNewerFenceCount() >= maxGenerationCount.getAsInt()) {
       collectGeneration(log);
     }
     state.raiseClientFence(clientKey, minEpoch, floorEpoch, log);

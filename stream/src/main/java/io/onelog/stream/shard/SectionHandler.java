@@ -52,14 +52,16 @@ final class SectionHandler {
       ShardState state,
       EntryAppender appender,
       RetainedQuota retainedQuota,
-      StateBudget.Account packetIds) {
-    this.packetIds = packetIds;
+      ShardBudgets.Accounts accounts) {
+    this.packetIds = accounts.packetIds();
     this.retainedQuota = retainedQuota;
     this.context = context;
     this.replica = replica;
     this.state = state;
     this.appender = appender;
-    this.orderGuard = new ConnectionOrderGuard(state);
+    this.orderGuard =
+        new ConnectionOrderGuard(
+            state, () -> ConnectionOrderGuard.computeMaxGenerationCount(accounts.clientFences()));
   }
 
   void handleSection(Endpoint sender, Section section) {

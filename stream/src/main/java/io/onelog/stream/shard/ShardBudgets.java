@@ -12,13 +12,16 @@ final class ShardBudgets {
   private final StateBudget retainedMessages;
   private final StateBudget producers;
   private final StateBudget packetIds;
+  private final StateBudget clientFences;
 
   /** The accounts of one replica. */
-  record Accounts(Account retainedMessages, Account producers, Account packetIds) {
+  record Accounts(
+      Account retainedMessages, Account producers, Account packetIds, Account clientFences) {
     void close() {
       retainedMessages.close();
       producers.close();
       packetIds.close();
+      clientFences.close();
     }
   }
 
@@ -26,13 +29,15 @@ final class ShardBudgets {
     retainedMessages = createBudget(HeapShare.RETAINED_MESSAGES, view, metrics);
     producers = createBudget(HeapShare.PRODUCERS, view, metrics);
     packetIds = createBudget(HeapShare.PACKET_IDS, view, metrics);
+    clientFences = createBudget(HeapShare.CLIENT_FENCES, view, metrics);
   }
 
   Accounts openAccounts(ShardId shardId) {
     return new Accounts(
         retainedMessages.openAccount(shardId),
         producers.openAccount(shardId),
-        packetIds.openAccount(shardId));
+        packetIds.openAccount(shardId),
+        clientFences.openAccount(shardId));
   }
 
   private static StateBudget createBudget(

@@ -106,7 +106,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
     leadership =
         new Leadership(
             appender,
-            new SectionHandler(context, replica, state, appender, quota, accounts.packetIds()),
+            new SectionHandler(context, replica, state, appender, quota, accounts),
             new ProduceHandler(
                 context,
                 replica,
@@ -184,6 +184,10 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
                 ? state.getRetainedTable().getSizeBytes()
                 : leadership.retainedQuota().getUsedBytes());
     accounts.packetIds().setUsedBytes(state.getPacketIdBytes());
+    accounts
+        .clientFences()
+        .setUsedBytes(
+            (long) state.getClientFences().getFenceCount() * ConnectionOrderGuard.FENCE_BYTES);
     accounts.producers().setUsedBytes(state.getProducers().getSizeBytes());
   }
 

@@ -22,7 +22,9 @@ class ConnectionOrderGuardTest {
   private static final long EPOCH_STEP = ConnectionEpochs.getNextEpoch(0, 0);
 
   private final ShardState state = new ShardState();
-  private final ConnectionOrderGuard guard = new ConnectionOrderGuard(state);
+  private int maxGenerationCount = ConnectionOrderGuard.MAX_GENERATION_FENCE_COUNT;
+  private final ConnectionOrderGuard guard =
+      new ConnectionOrderGuard(state, () -> maxGenerationCount);
   private final WireWriter log = new WireWriter();
   private int sessionShardIndex = 3;
   private long nowNanos;
@@ -115,6 +117,21 @@ class ConnectionOrderGuardTest {
 
     assertThat(state.getClientFences().getFenceCount()).isLessThanOrEqualTo(maxFenceCount);
     assertThat(admitPublish(7, 1, 1)).isEqualTo(OWNERSHIP_EXPIRED);
+  }
+
+  @Test
+  void shouldCollectEarlyWhenTheBudgetIsExhausted() {
+    for (int counter = 2; counter < 100; counter++) {
+      admitPublish(counter, counter, counter);
+    }
+
+    maxGenerationCount = 4;
+    for (int counter = 100; counter < 110; counter++) {
+      admitPublish(counter, counter, counter);
+    }
+
+    assertThat(state.getClientFences().getFenceCount()).isLessThanOrEqualTo(8);
+    assertThat(admitPublish(2, 1, 1)).isEqualTo(OWNERSHIP_EXPIRED);
   }
 
   @Test
