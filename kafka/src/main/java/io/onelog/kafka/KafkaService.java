@@ -26,7 +26,8 @@ import io.onelog.kafka.protocol.ConnectionAcceptor;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
-import io.onelog.replication.ReplicaManager;
+import io.onelog.metadata.MetadataView;
+import io.onelog.replication.ReadableReplicas;
 import io.onelog.security.Authorizer;
 import io.onelog.security.UserAuthenticator;
 import io.onelog.stream.BatchProducer;
@@ -35,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the Kafka protocol on one storage node. */
 public final class KafkaService {
-  private final MetadataClient metadata;
+  private final int nodeId;
+  private final MetadataView view;
   private final ConnectionAcceptor acceptor;
   private final Cancellable timeoutCheck;
   private @Nullable Listener listener;
@@ -50,12 +52,13 @@ public final class KafkaService {
       Environment environment,
       KafkaConfig config,
       MetadataClient metadata,
-      ReplicaManager replicas,
+      ReadableReplicas replicas,
       BatchProducer producer,
       @Nullable UserAuthenticator authenticator) {
-    this.metadata = metadata;
+    this.nodeId = metadata.getNodeId();
+    this.view = replicas.getReadableView();
     EventLoop loop = environment.loop();
-    ClusterView cluster = new ClusterView(loop, metadata, config.isolationTimeout());
+    ClusterView cluster = new ClusterView(loop, metadata, view, config.isolationTimeout());
     ShardResolver shards = new ShardResolver(cluster, replicas);
     ErrorCounter errors = new ErrorCounter(environment.metrics());
     GroupCoordinator coordinator = new GroupCoordinator(environment, config.groups(), cluster);
@@ -83,7 +86,7 @@ public final class KafkaService {
             config.connections(),
             registry,
             metadata,
-            new Authorizer(metadata),
+            new Authorizer(view),
             authenticator);
     timeoutCheck =
         loop.schedulePeriodic(
@@ -95,18 +98,23 @@ public final class KafkaService {
   }
 
   /**
-   * Listens on {@code address} as soon as this node has registered with the controller. Until then
-   * it has nothing to tell clients, and a refused connection sends them to another node at once.
+   * Listens on {@code address} while this node has metadata to serve reads by. Otherwise it has
+   * nothing to tell clients, and a refused connection sends them to another node at once.
    */
   public void listen(Network network, HostPort address) {
-    Consumer<ClusterMetadata> bindIfRegistered =
+    Consumer<ClusterMetadata> updateListener =
         image -> {
-          if (listener == null && !closed && image.getNode(metadata.getNodeId()) != null) {
+          boolean isServing = !closed && image.getNode(nodeId) != null;
+          if (listener == null && isServing) {
             listener = network.listen(address, acceptor::acceptConnection);
+          } else if (listener != null && !isServing) {
+            listener.close();
+            listener = null;
+            acceptor.closeConnections();
           }
         };
-    metadata.addListener(bindIfRegistered);
-    bindIfRegistered.accept(metadata.getMetadata());
+    view.addListener(updateListener);
+    updateListener.accept(view.getMetadata());
   }
 
   /** Stops listening and closes every connection. */

@@ -101,6 +101,9 @@ public final class Node {
             environment.loop(),
             metadata.getClient(),
             config.hasRole(NodeRole.GATEWAY) ? config.gatewayThreadCount() : 0);
+    if (storage != null) {
+      storage.followSavedImages(metadata.getSavedView());
+    }
     metadata.start();
   }
 

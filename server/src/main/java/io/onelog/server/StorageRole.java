@@ -8,6 +8,7 @@ import io.onelog.kafka.KafkaCompressor;
 import io.onelog.kafka.KafkaDecompressor;
 import io.onelog.kafka.KafkaService;
 import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.MetadataView;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.replication.node.ReplicationService;
@@ -68,7 +69,7 @@ final class StorageRole {
             replication,
             streams,
             config.security().authenticatesKafka()
-                ? UserAuthenticators.create(environment.loop(), metadata)
+                ? UserAuthenticators.create(environment.loop(), replication.getReadableView())
                 : null);
     access =
         new StorageAccess(
@@ -83,6 +84,10 @@ final class StorageRole {
                 : streams.createStateMachine(replica, stream),
         sessions.getRetentionGuard());
     kafka.listen(network, config.kafka().bind());
+  }
+
+  void followSavedImages(MetadataView savedView) {
+    replication.followSavedImages(savedView);
   }
 
   ReplicaManager getReplicaManager() {

@@ -4,6 +4,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.StreamInfo;
 import java.time.Duration;
@@ -17,15 +18,19 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterView {
   private final EventLoop loop;
   private final MetadataClient client;
+  private final MetadataView readableView;
   private final long isolationTimeoutNanos;
   private long lastContactNanos;
 
   /**
    * Creates a view whose owner calls {@link #checkControllerContact} periodically.
    *
+   * @param readableView the images of {@code client}, or a saved one until this boot has registered
    * @param isolationTimeout longer than an election of the controller's leader takes
    */
-  public ClusterView(EventLoop loop, MetadataClient client, Duration isolationTimeout) {
+  public ClusterView(
+      EventLoop loop, MetadataClient client, MetadataView readableView, Duration isolationTimeout) {
+    this.readableView = readableView;
     this.loop = loop;
     this.client = client;
     this.isolationTimeoutNanos = isolationTimeout.toNanos();
@@ -42,11 +47,16 @@ public final class ClusterView {
   }
 
   public ClusterMetadata getMetadata() {
-    return client.getMetadata();
+    return readableView.getMetadata();
   }
 
   public int getNodeId() {
     return client.getNodeId();
+  }
+
+  /** Returns whether this boot has registered. Until then it knows no group and no end of a log. */
+  public boolean isRegistered() {
+    return client.getIncarnation() > 0;
   }
 
   public void checkControllerContact() {
@@ -61,7 +71,8 @@ public final class ClusterView {
    */
   public boolean isIsolated() {
     return !client.isControllerReachable()
-        && loop.getMonotonicNanos() - lastContactNanos >= isolationTimeoutNanos;
+        && (!isRegistered()
+            || loop.getMonotonicNanos() - lastContactNanos >= isolationTimeoutNanos);
   }
 
   /** Returns the live storage nodes, or all of them while this node cannot tell which are live. */

@@ -6,8 +6,8 @@ import io.onelog.kafka.cluster.ShardAccess.Granted;
 import io.onelog.kafka.cluster.ShardAccess.LeaderHint;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.ReadableReplicas;
 import io.onelog.replication.Replica;
-import io.onelog.replication.ReplicaManager;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +23,9 @@ public final class ShardResolver {
   public static final int NO_EPOCH = -1;
 
   private final ClusterView cluster;
-  private final ReplicaManager replicas;
+  private final ReadableReplicas replicas;
 
-  public ShardResolver(ClusterView cluster, ReplicaManager replicas) {
+  public ShardResolver(ClusterView cluster, ReadableReplicas replicas) {
     this.cluster = cluster;
     this.replicas = replicas;
   }
@@ -42,7 +42,7 @@ public final class ShardResolver {
     if (clientEpoch > shard.leaderEpoch()) {
       return new Denied(Errors.UNKNOWN_LEADER_EPOCH, null, !cluster.isIsolated());
     }
-    Replica replica = replicas.getReplica(new ShardId(stream.id(), index));
+    Replica replica = replicas.getReadableReplica(new ShardId(stream.id(), index));
     boolean isFallbackLeader = replica != null && isFallbackLeader(shard, replica);
     if (clientEpoch >= 0 && clientEpoch < shard.leaderEpoch()) {
       return denyAccess(Errors.FENCED_LEADER_EPOCH, shard, !shard.hasLeader() && !isFallbackLeader);
@@ -77,7 +77,7 @@ public final class ShardResolver {
 
   /** Returns the node to advertise as the leader, or {@link ShardInfo#NO_NODE}. */
   int getAdvertisedLeaderId(ShardId shardId, ShardInfo shard) {
-    Replica replica = replicas.getReplica(shardId);
+    Replica replica = replicas.getReadableReplica(shardId);
     if (replica != null && isFallbackLeader(shard, replica)) {
       return cluster.getNodeId();
     }
@@ -105,6 +105,11 @@ public final class ShardResolver {
 
   private boolean isFallbackLeader(ShardInfo shard, Replica replica) {
     int nodeId = cluster.getNodeId();
+    if (!cluster.isRegistered()) {
+      // Until the replay ends, the replica does not know which records compaction has kept.
+      return replica.canServeReads()
+          && (replica.isStateCurrent() || replica.getLogStartOffset() == 0);
+    }
     if (cluster.isIsolated()) {
       boolean isLeaderServing =
           shard.leaderId() == nodeId ? replica.isWritable() : replica.isLeaderReachable();

@@ -52,6 +52,9 @@ final class PartitionRead implements StreamedRecords {
   private int sizeBytes;
   private long nextOffset;
 
+  /** A consumer would take a saved commit offset for the end of the log. */
+  private boolean isCommitOffsetSaved;
+
   /**
    * Creates the read of {@code query} in {@code stream}.
    *
@@ -129,6 +132,7 @@ final class PartitionRead implements StreamedRecords {
       }
       case ShardAccess.Granted granted -> {
         access = granted;
+        isCommitOffsetSaved = !context.cluster().isRegistered();
         inspectReplica(granted.replica(), remainingBytes, isResponseEmpty);
       }
     }
@@ -187,10 +191,10 @@ final class PartitionRead implements StreamedRecords {
             .setHighWatermark(-1)
             .setRecords(this);
     if (error == Errors.NONE) {
-      Replica replica = getReplica();
+      long endOffset = isCommitOffsetSaved ? -1 : getReplica().getCommitOffset();
       result
-          .setHighWatermark(replica.getCommitOffset())
-          .setLastStableOffset(replica.getCommitOffset())
+          .setHighWatermark(endOffset)
+          .setLastStableOffset(endOffset)
           .setLogStartOffset(getRecords().getLogStartOffset());
     }
     return result;
@@ -223,6 +227,9 @@ final class PartitionRead implements StreamedRecords {
       fail(Errors.OFFSET_OUT_OF_RANGE);
     } else if (asyncError != null) {
       fail(asyncError);
+    } else if (offset >= replica.getCommitOffset() && isCommitOffsetSaved) {
+      error = Errors.NOT_LEADER_OR_FOLLOWER;
+      status = Status.WAITING;
     } else if (offset >= replica.getCommitOffset()) {
       boolean isBeyondEnd = offset > replica.getEndOffset() && !isFallbackLeader();
       status = isBeyondEnd ? Status.BEYOND_END : Status.WAITING;

@@ -99,6 +99,10 @@ final class GroupAdminHandler {
 
   private void handleListGroups(Request request, ListGroupsRequestData body) {
     ListGroupsResponseData response = new ListGroupsResponseData();
+    if (!cluster.isRegistered()) {
+      request.respond(response.setErrorCode(errors.recordError(Errors.COORDINATOR_NOT_AVAILABLE)));
+      return;
+    }
     Predicate<String> stateFilter = createFilter(body.statesFilter());
     Predicate<String> typeFilter = createFilter(body.typesFilter());
     for (String groupId : coordinator.listGroupIds()) {

@@ -126,6 +126,10 @@ public final class GroupCoordinator {
 
   /** Checks that this node may answer a request that changes nothing. */
   Errors checkReadable(String groupId) {
+    if (!cluster.isRegistered()) {
+      recordRefusal(groupId);
+      return Errors.COORDINATOR_NOT_AVAILABLE;
+    }
     return isCoordinator(groupId) ? Errors.NONE : Errors.NOT_COORDINATOR;
   }
 

@@ -91,6 +91,10 @@ public final class ConnectionAcceptor {
   /** Closes every connection. */
   public void close() {
     idleTimer.cancel();
+    closeConnections();
+  }
+
+  public void closeConnections() {
     connections.forEach(ClientConnection::close);
   }
 
