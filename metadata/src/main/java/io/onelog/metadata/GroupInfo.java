@@ -1,7 +1,6 @@
 package io.onelog.metadata;
 
 import io.onelog.core.ShardId;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,13 +25,17 @@ public record GroupInfo(
     GroupProtection protection) {
 
   public GroupInfo {
-    offsets = Collections.unmodifiableSortedMap(new TreeMap<>(offsets));
+    offsets = OffsetTable.copyOf(offsets);
   }
 
   /** Returns a group that has never been saved and has no offsets. */
   public static GroupInfo createEmpty(String groupId) {
     return new GroupInfo(
         groupId, 0, GroupMembership.EMPTY, Map.of(), 0, GroupProtection.createProvisional(0));
+  }
+
+  public OffsetTable getOffsetTable() {
+    return (OffsetTable) offsets;
   }
 
   public boolean hasMembers() {
@@ -65,7 +68,7 @@ public record GroupInfo(
   public List<StreamInfo> listStreams(ClusterMetadata metadata) {
     SortedMap<Integer, StreamInfo> streams = new TreeMap<>();
     Stream.concat(
-            offsets.keySet().stream().map(ShardId::streamId).distinct().map(metadata::getStream),
+            getOffsetTable().listStreamIds().stream().map(metadata::getStream),
             protection.subscribedStreamNames().stream().map(metadata::getStreamByName))
         .filter(Objects::nonNull)
         .forEach(stream -> streams.put(stream.id(), stream));
@@ -73,9 +76,7 @@ public record GroupInfo(
   }
 
   public boolean hasOffsetIn(int streamId) {
-    return !((SortedMap<ShardId, CommittedOffset>) offsets)
-        .subMap(new ShardId(streamId, 0), new ShardId(streamId + 1, 0))
-        .isEmpty();
+    return getOffsetTable().hasStream(streamId);
   }
 
   /** Returns the committed offset in {@code shardId}, or 0 if there is none. */

@@ -5,6 +5,7 @@ import java.util.Locale;
 /** The values of {@code --interference}. */
 public enum InterferenceKind {
   NEW_SESSIONS,
+  NEW_GROUPS,
   RETAINED_TOPICS,
   LARGE_RECORD,
   BROADCAST,
@@ -15,6 +16,7 @@ public enum InterferenceKind {
   Interference createInterference() {
     return switch (this) {
       case NEW_SESSIONS -> new NewSessionsInterference();
+      case NEW_GROUPS -> new NewGroupsInterference();
       case RETAINED_TOPICS -> new RetainedTopicsInterference();
       case LARGE_RECORD -> new LargeRecordInterference();
       case BROADCAST -> new BroadcastInterference();

@@ -89,10 +89,11 @@ class ReadsAfterRestartTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void shouldResumeWritesWhenAnotherNodeReturns(int nodeId) {
+  void shouldResumeWritesWhenOtherNodesReturn(int nodeId) {
     assertThat(getValues(fetch(restartAlone(nodeId), 0))).hasSize(2);
 
     cluster.restartNode((nodeId + 1) % KafkaCluster.NODE_COUNT);
+    cluster.restartNode((nodeId + 2) % KafkaCluster.NODE_COUNT);
     cluster.runFor(Duration.ofSeconds(10));
     cluster.waitUntilWritable();
 

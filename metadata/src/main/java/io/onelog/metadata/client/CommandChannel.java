@@ -32,6 +32,15 @@ final class CommandChannel {
   private static final int MAX_BATCH_BYTES = 2 << 20;
   private static final long MAX_QUEUED_BYTES = 16L * MAX_BATCH_BYTES;
 
+  /** The voters apply a batch in one task, so it takes no more commands beyond this cost. */
+  private static final int MAX_BATCH_COST_BYTES = 128 << 10;
+
+  /** The least cost of a command that copies a group's offsets. */
+  private static final int GROUP_COMMAND_COST_BYTES = 256;
+
+  /** The least cost of a command that visits all streams, groups, users or rules. */
+  private static final int SCANNING_COMMAND_COST_BYTES = 8 << 10;
+
   private final EventLoop loop;
   private final MetadataConfig config;
   private final int nodeId;
@@ -186,8 +195,12 @@ final class CommandChannel {
       registration = null;
     } else if (isOpen) {
       int batchBytes = 0;
-      while (!queue.isEmpty() && batchBytes + queue.getFirst().sizeBytes <= MAX_BATCH_BYTES) {
+      int costBytes = 0;
+      while (!queue.isEmpty()
+          && costBytes < MAX_BATCH_COST_BYTES
+          && batchBytes + queue.getFirst().sizeBytes <= MAX_BATCH_BYTES) {
         batchBytes += queue.getFirst().sizeBytes;
+        costBytes += estimateCostBytes(queue.getFirst());
         batch.add(removeFirst());
       }
     }
@@ -196,6 +209,20 @@ final class CommandChannel {
       sequence++;
       sendBatch();
     }
+  }
+
+  private static int estimateCostBytes(Submission submission) {
+    return submission.sizeBytes
+        + switch (submission.command) {
+          case Command.GroupCommand _ -> GROUP_COMMAND_COST_BYTES;
+          case Command.CreateStream _,
+              Command.DeleteStream _,
+              Command.AddShards _,
+              Command.UpdateStreamConfig _,
+              Command.ChangeAccess _ ->
+              SCANNING_COMMAND_COST_BYTES;
+          default -> 0;
+        };
   }
 
   private Submission removeFirst() {

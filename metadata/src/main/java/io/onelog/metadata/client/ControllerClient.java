@@ -3,6 +3,7 @@ package io.onelog.metadata.client;
 import static io.onelog.metadata.ShardInfo.NO_NODE;
 import static java.util.Objects.requireNonNull;
 
+import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
@@ -27,6 +28,7 @@ import io.onelog.metadata.protocol.Heartbeat;
 import io.onelog.metadata.protocol.LossAcceptance;
 import io.onelog.metadata.protocol.MetadataDelta;
 import io.onelog.metadata.protocol.MetadataUpdate;
+import io.onelog.metadata.protocol.UpdatePart;
 import io.onelog.metadata.state.CommandLane;
 import io.onelog.metadata.state.NodeAdmission;
 import io.onelog.transport.Endpoint;
@@ -54,6 +56,7 @@ public final class ControllerClient implements MetadataClient {
   private final CommandChannel clusterChannel;
   private final CommandChannel groupChannel;
   private final VoteReporter voteReporter;
+  private final Counter receivedParts;
   private final MutableMetadataView view = new MutableMetadataView();
   private final List<Consumer<GroupDirectory>> groupListeners = new ArrayList<>();
 
@@ -61,6 +64,7 @@ public final class ControllerClient implements MetadataClient {
   private ClusterMetadata received = ClusterMetadata.EMPTY;
 
   private GroupDirectory groups = GroupDirectory.EMPTY;
+  private @Nullable UpdateAssembler assembler;
   private long clusterId;
   private long version;
   private long controllerTerm;
@@ -92,6 +96,7 @@ public final class ControllerClient implements MetadataClient {
     this.groupChannel =
         new CommandChannel(
             environment, config, node.id(), bootId, CommandLane.GROUP, this::sendToController);
+    this.receivedParts = environment.metrics().counter("onelog.metadata.update.parts");
     this.voteReporter = new VoteReporter(loop, this::sendToController);
     loop.schedulePeriodic(config.heartbeatInterval(), this::onTick);
     if (identityManager != null) {
@@ -103,6 +108,7 @@ public final class ControllerClient implements MetadataClient {
   public void start() {
     clusterId = identityManager == null ? 0 : identityManager.getClusterId();
     messenger.register(MetadataUpdate.class, this::onUpdate);
+    messenger.register(UpdatePart.class, this::onUpdatePart);
     messenger.register(CommandResponse.class, this::onResponse);
     messenger.addListener(
         new PeerListener() {
@@ -223,7 +229,8 @@ public final class ControllerClient implements MetadataClient {
             bootId,
             node.hasRole(NodeRole.STORAGE),
             needsSnapshot,
-            identity == null || !node.hasRole(NodeRole.CONTROLLER) ? 0 : identity.voterId()));
+            identity == null || !node.hasRole(NodeRole.CONTROLLER) ? 0 : identity.voterId(),
+            voterTracker.getVoters().version()));
   }
 
   /** Drops {@code message} while the leader is silent, so that retries do not queue up for it. */
@@ -234,6 +241,21 @@ public final class ControllerClient implements MetadataClient {
     }
   }
 
+  private void onUpdatePart(Endpoint sender, UpdatePart part) {
+    if (part.term() < controllerTerm) {
+      return;
+    }
+    if (part.index() == 0 && (part.baseVersion() == 0 || part.baseVersion() == version)) {
+      assembler = new UpdateAssembler(part.term(), part.baseVersion(), part.version(), groups);
+      // A request that crossed the last message would start the whole transfer again.
+      needsSnapshot = false;
+    }
+    if (assembler != null && assembler.addPart(part)) {
+      receivedParts.increment();
+      messenger.send(sender, new UpdatePart.Ack(part.version(), part.index()));
+    }
+  }
+
   private void onUpdate(Endpoint sender, MetadataUpdate update) {
     if ((clusterId != 0 && update.clusterId() != clusterId)
         || update.term() < controllerTerm
@@ -241,7 +263,14 @@ public final class ControllerClient implements MetadataClient {
       return;
     }
     boolean isSnapshot = update.baseVersion() == 0;
-    if (!isSnapshot && update.baseVersion() != version) {
+    UpdateAssembler parts =
+        update.partCount() == 0
+            ? new UpdateAssembler(update.term(), update.baseVersion(), update.version(), groups)
+            : assembler;
+    assembler = null;
+    if ((!isSnapshot && update.baseVersion() != version)
+        || parts == null
+        || !parts.hasAllPartsOf(update)) {
       if (!needsSnapshot) {
         needsSnapshot = true;
         sendHeartbeat(sender.nodeId());
@@ -256,7 +285,7 @@ public final class ControllerClient implements MetadataClient {
     version = update.version();
     lastUpdateNanos = loop.getMonotonicNanos();
     needsSnapshot = false;
-    applyUpdate(update, isSnapshot);
+    applyUpdate(update, parts, isSnapshot);
     if (!isRegistered() && !isRegistering) {
       register(received.getIncarnation(node.id()));
     }
@@ -268,13 +297,14 @@ public final class ControllerClient implements MetadataClient {
   }
 
   /** Replaces both images before any listener runs, so that listeners see one version. */
-  private void applyUpdate(MetadataUpdate update, boolean isSnapshot) {
+  private void applyUpdate(MetadataUpdate update, UpdateAssembler parts, boolean isSnapshot) {
     GroupDelta groupDelta = update.groups();
     if (groupDelta != null) {
-      groups = groupDelta.applyTo(isSnapshot ? GroupDirectory.EMPTY : groups);
+      groups = parts.completeGroups(groupDelta);
     }
-    MetadataDelta metadataDelta = update.metadata();
-    if (metadataDelta != null) {
+    MetadataDelta lastDelta = update.metadata();
+    if (lastDelta != null) {
+      MetadataDelta metadataDelta = parts.completeDelta(lastDelta);
       received = metadataDelta.applyTo(isSnapshot ? ClusterMetadata.EMPTY : received, controllerId);
       for (NodeInfo changed : metadataDelta.nodes()) {
         voterTracker.setAddress(changed.id(), changed.descriptor().clusterAddress());

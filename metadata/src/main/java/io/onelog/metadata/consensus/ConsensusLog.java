@@ -36,6 +36,14 @@ public interface ConsensusLog {
     /** Delivers the state up to {@code index}, in place of its entries. */
     void onSnapshot(long index, byte[] snapshot);
 
+    /**
+     * Does the costly part of {@link #onSnapshot} on any thread, and returns the rest for the main
+     * loop.
+     */
+    default Runnable decodeSnapshot(long index, byte[] snapshot) {
+      return () -> onSnapshot(index, snapshot);
+    }
+
     /** Returns an encoder of the current state that any thread may run later. */
     Supplier<byte[]> captureSnapshot();
 

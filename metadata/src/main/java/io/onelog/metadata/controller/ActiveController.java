@@ -7,6 +7,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.GroupDirectory;
+import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.LogEnd;
 import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.NodeInfo;
@@ -14,9 +15,9 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.consensus.ConsensusLog;
 import io.onelog.metadata.placement.MovePlanner;
 import io.onelog.metadata.protocol.CommandResponse;
-import io.onelog.metadata.protocol.GroupDelta;
 import io.onelog.metadata.protocol.Heartbeat;
 import io.onelog.metadata.protocol.MetadataDelta;
+import io.onelog.metadata.protocol.UpdatePart;
 import io.onelog.metadata.state.ControllerEntry;
 import io.onelog.metadata.state.ControllerRecord;
 import io.onelog.metadata.state.ControllerRecord.CommandBatch;
@@ -123,6 +124,10 @@ final class ActiveController {
     }
   }
 
+  void onUpdateAck(int nodeId, UpdatePart.Ack ack) {
+    publisher.onAck(nodeId, ack);
+  }
+
   void onLogEnds(int nodeId, List<LogEnd> logEnds) {
     elections.addVotes(stateMachine.getMetadata(), nodeId, logEnds);
     elections.decideElections(stateMachine.getMetadata());
@@ -198,7 +203,10 @@ final class ActiveController {
 
   private void reportExpiredGroups(GroupDirectory previousGroups) {
     List<String> groupIds =
-        GroupDelta.between(previousGroups, stateMachine.getGroups()).deletedGroupIds();
+        previousGroups.getGroups().stream()
+            .map(GroupInfo::groupId)
+            .filter(id -> stateMachine.getGroups().getGroup(id) == null)
+            .toList();
     expiredGroups.increment(groupIds.size());
     if (!groupIds.isEmpty()) {
       LOG.warn(

@@ -10,6 +10,7 @@ import io.onelog.metadata.identity.VoterTracker;
 import io.onelog.metadata.protocol.CommandRequest;
 import io.onelog.metadata.protocol.Heartbeat;
 import io.onelog.metadata.protocol.LogEndReport;
+import io.onelog.metadata.protocol.UpdatePart;
 import io.onelog.metadata.state.ControllerEntry;
 import io.onelog.metadata.state.ControllerStateMachine;
 import io.onelog.transport.Endpoint;
@@ -85,6 +86,9 @@ public final class Controller implements ConsensusLog.Listener {
         CommandRequest.class,
         (_, request) -> runIfLeader(leader -> leader.onCommandBatch(request.batch())));
     messenger.register(
+        UpdatePart.Ack.class,
+        (sender, ack) -> runIfLeader(leader -> leader.onUpdateAck(sender.nodeId(), ack)));
+    messenger.register(
         LogEndReport.class,
         (sender, report) ->
             runIfLeader(leader -> leader.onLogEnds(sender.nodeId(), report.logEnds())));
@@ -109,7 +113,10 @@ public final class Controller implements ConsensusLog.Listener {
    * @param version a version at which this node was no voter
    */
   public void retireVoter(long version) {
-    if (isLogOpen && hasJoined && version >= stateMachine.getVersion()) {
+    if (isLogOpen
+        && hasJoined
+        && version >= stateMachine.getVersion()
+        && !voterTracker.getVoters().contains(messenger.getLocalEndpoint().nodeId())) {
       LOG.info("This node has left the voters, and stands by");
       log.retireVoter();
       replaceVoterId();
@@ -146,8 +153,16 @@ public final class Controller implements ConsensusLog.Listener {
 
   @Override
   public void onSnapshot(long index, byte[] snapshot) {
-    stateMachine.restoreSnapshot(snapshot);
-    onApplied(index);
+    decodeSnapshot(index, snapshot).run();
+  }
+
+  @Override
+  public Runnable decodeSnapshot(long index, byte[] snapshot) {
+    Runnable restore = stateMachine.decodeSnapshot(snapshot);
+    return () -> {
+      restore.run();
+      onApplied(index);
+    };
   }
 
   @Override
@@ -169,7 +184,7 @@ public final class Controller implements ConsensusLog.Listener {
             stateMachine,
             detector,
             log,
-            new UpdatePublisher(messenger, stateMachine, clusterId, term),
+            new UpdatePublisher(environment.loop(), messenger, stateMachine, clusterId, term),
             new VoterReconciler(stateMachine, log, voterTracker),
             identityManager::isNodeStarting);
     active.start();

@@ -43,6 +43,10 @@ final class VoterReconciler {
     if (!voters.targetIds().contains(nodeId) || heartbeat.voterId() == 0) {
       return true;
     }
+    // Until a joining node knows of the change, it may retire this id for an earlier removal.
+    if (nodeId == voters.getChangingId() && heartbeat.votersVersion() < voters.version()) {
+      return true;
+    }
     boolean hasVote = log.ensureVoter(nodeId, heartbeat.voterId());
     if (nodeId != voters.getChangingId()) {
       return hasVote;

@@ -1,23 +1,25 @@
 package io.onelog.metadata.protocol;
 
-import io.onelog.core.ShardId;
-import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.ControllerSizes;
 import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.GroupMembership;
 import io.onelog.metadata.GroupProtection;
+import io.onelog.metadata.OffsetTable;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The difference between two {@link GroupDirectory} images. */
+/** The difference between two {@link GroupDirectory} images, or a part of it. */
 public record GroupDelta(List<GroupChange> changes, List<String> deletedGroupIds) {
+  /** With the longest metadata on each offset, a change encodes to a few MiB. */
+  private static final int MAX_CHANGE_OFFSET_COUNT = 512;
 
   /**
-   * The difference in one group.
+   * The difference in one group, or a part of it.
    *
    * @param protection null if it did not change
    * @param membership null if it did not change, so that a commit does not resend assignments
@@ -29,65 +31,68 @@ public record GroupDelta(List<GroupChange> changes, List<String> deletedGroupIds
       long lastActiveMs,
       @Nullable GroupProtection protection,
       @Nullable GroupMembership membership,
-      Map<ShardId, CommittedOffset> offsets,
-      List<ShardId> deletedOffsets) {
+      OffsetTable.Columns offsets,
+      long[] deletedShardKeys) {
 
-    static GroupChange between(GroupInfo base, GroupInfo target) {
-      Map<ShardId, CommittedOffset> offsets = new LinkedHashMap<>(target.offsets());
-      offsets
-          .entrySet()
-          .removeIf(entry -> entry.getValue().equals(base.offsets().get(entry.getKey())));
-      return new GroupChange(
-          target.groupId(),
-          target.version(),
-          target.lastActiveMs(),
-          target.protection().equals(base.protection()) ? null : target.protection(),
-          target.membership().equals(base.membership()) ? null : target.membership(),
-          offsets,
-          base.offsets().keySet().stream()
-              .filter(shardId -> !target.offsets().containsKey(shardId))
-              .toList());
+    /** Returns the changes that turn {@code base}, or no group, into {@code target}. */
+    public static List<GroupChange> listChanges(@Nullable GroupInfo base, GroupInfo target) {
+      GroupInfo previous = base == null ? GroupInfo.createEmpty(target.groupId()) : base;
+      OffsetTable offsets = target.getOffsetTable().findChangesSince(previous.getOffsetTable());
+      List<GroupChange> changes = new ArrayList<>();
+      for (int row = 0; row == 0 || row < offsets.size(); row += MAX_CHANGE_OFFSET_COUNT) {
+        changes.add(
+            new GroupChange(
+                target.groupId(),
+                target.version(),
+                target.lastActiveMs(),
+                row > 0 || target.protection().equals(previous.protection())
+                    ? null
+                    : target.protection(),
+                row > 0 || target.membership().equals(previous.membership())
+                    ? null
+                    : target.membership(),
+                offsets
+                    .sliceRows(row, Math.min(offsets.size(), row + MAX_CHANGE_OFFSET_COUNT))
+                    .getColumns(),
+                row > 0
+                    ? new long[0]
+                    : target.getOffsetTable().findDeletionsSince(previous.getOffsetTable())));
+      }
+      return changes;
     }
 
-    GroupInfo applyTo(GroupInfo base) {
-      Map<ShardId, CommittedOffset> newOffsets = new TreeMap<>(base.offsets());
-      newOffsets.putAll(offsets);
-      deletedOffsets.forEach(newOffsets::remove);
+    /** Returns an upper estimate of the heap that this change takes. */
+    public long computeSizeBytes() {
+      OffsetTable table = new OffsetTable(offsets);
+      return ControllerSizes.measureGroupHeader(groupId, membership, protection)
+          + (long) OffsetTable.MAX_OFFSET_BYTES * table.size()
+          + table.computeMetadataBytes()
+          + (long) Long.BYTES * deletedShardKeys.length;
+    }
+
+    GroupInfo applyTo(@Nullable GroupInfo base) {
+      GroupInfo previous = base == null ? GroupInfo.createEmpty(groupId) : base;
       return new GroupInfo(
           groupId,
           version,
-          membership == null ? base.membership() : membership,
-          newOffsets,
+          membership == null ? previous.membership() : membership,
+          previous
+              .getOffsetTable()
+              .withoutShards(deletedShardKeys)
+              .withOffsets(new OffsetTable(offsets)),
           lastActiveMs,
-          protection == null ? base.protection() : protection);
+          protection == null ? previous.protection() : protection);
     }
   }
 
-  /** Returns the delta that turns {@code base} into {@code target}. */
-  public static GroupDelta between(GroupDirectory base, GroupDirectory target) {
-    return new GroupDelta(
-        target.getGroups().stream()
-            .filter(group -> !Objects.equals(group, base.getGroup(group.groupId())))
-            .map(group -> GroupChange.between(getOrCreateGroup(base, group.groupId()), group))
-            .toList(),
-        base.getGroups().stream()
-            .map(GroupInfo::groupId)
-            .filter(id -> target.getGroup(id) == null)
-            .toList());
-  }
-
-  /** Returns the target image. */
+  /** Returns {@code base} with this delta applied. */
   public GroupDirectory applyTo(GroupDirectory base) {
-    Map<String, GroupInfo> groups = new TreeMap<>();
-    base.getGroups().forEach(group -> groups.put(group.groupId(), group));
-    changes.forEach(
-        change ->
-            groups.put(change.groupId(), change.applyTo(getOrCreateGroup(base, change.groupId()))));
-    deletedGroupIds.forEach(groups::remove);
-    return new GroupDirectory(groups.values());
-  }
-
-  private static GroupInfo getOrCreateGroup(GroupDirectory directory, String groupId) {
-    return Objects.requireNonNullElse(directory.getGroup(groupId), GroupInfo.createEmpty(groupId));
+    Map<String, GroupInfo> changedGroups = new LinkedHashMap<>();
+    for (GroupChange change : changes) {
+      changedGroups.compute(
+          change.groupId(),
+          (id, changed) -> change.applyTo(changed == null ? base.getGroup(id) : changed));
+    }
+    return base.withChanges(changedGroups.values(), new HashSet<>(deletedGroupIds));
   }
 }

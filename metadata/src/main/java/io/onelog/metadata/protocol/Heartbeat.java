@@ -12,8 +12,14 @@ import io.onelog.transport.Message;
  * @param needsGroups whether updates must include consumer groups
  * @param needsSnapshot whether the node lacks the base of the deltas that it is being sent
  * @param voterId the node's identity in the consensus group; 0 if it lacks the controller role
+ * @param votersVersion the version of the newest voter set that the node knows
  */
 @TypeId(100)
 public record Heartbeat(
-    long clusterId, long bootId, boolean needsGroups, boolean needsSnapshot, long voterId)
+    long clusterId,
+    long bootId,
+    boolean needsGroups,
+    boolean needsSnapshot,
+    long voterId,
+    long votersVersion)
     implements Message {}

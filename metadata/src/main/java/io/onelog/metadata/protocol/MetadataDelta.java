@@ -44,6 +44,9 @@ public record MetadataDelta(
     Map<ShardId, ShardInfo> shards = new LinkedHashMap<>();
     for (StreamInfo stream : target.getStreams()) {
       StreamInfo previous = base.getStream(stream.id());
+      if (Objects.equals(stream, previous)) {
+        continue;
+      }
       if (previous == null
           || !previous.config().equals(stream.config())
           || previous.getShardCount() != stream.getShardCount()) {
@@ -69,6 +72,20 @@ public record MetadataDelta(
         streams,
         shards,
         base.getStreams().stream().map(StreamInfo::id).filter(target::isStreamDeleted).toList());
+  }
+
+  public MetadataDelta withStreams(List<StreamInfo> newStreams) {
+    return new MetadataDelta(
+        version,
+        clusterId,
+        commitQuorum,
+        nextStreamId,
+        accessControl,
+        membership,
+        nodes,
+        newStreams,
+        shards,
+        deletedStreamIds);
   }
 
   /** Returns the target image, with {@code controllerId} as its controller. */

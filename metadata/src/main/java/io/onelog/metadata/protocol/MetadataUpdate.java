@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseVersion 0 for a snapshot, whose deltas apply to empty images
  * @param metadata null if no node or stream changed
  * @param groups null if no group changed
+ * @param partCount the number of {@link UpdatePart}s that hold the rest of the two deltas
  */
 @TypeId(101)
 public record MetadataUpdate(
@@ -20,5 +21,6 @@ public record MetadataUpdate(
     long baseVersion,
     long version,
     @Nullable MetadataDelta metadata,
-    @Nullable GroupDelta groups)
+    @Nullable GroupDelta groups,
+    int partCount)
     implements Message {}

@@ -13,6 +13,8 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -37,11 +39,15 @@ import org.jspecify.annotations.Nullable;
 final class ListenerStateMachine extends BaseStateMachine {
   private static final Duration CAPTURE_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final int MAX_QUEUED_BYTES = 256 << 10;
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
+
   private final EventLoop loop;
   private final ConsensusLog.Listener listener;
   private final Events events;
   private final VoterStorage voterStorage;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final AtomicLong queuedBytes = new AtomicLong();
   private volatile long configurationTerm;
   private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
 
@@ -111,6 +117,7 @@ final class ListenerStateMachine extends BaseStateMachine {
     LogEntryProto entry = transaction.getLogEntry();
     byte[] data = entry.getStateMachineLogEntry().getLogData().toByteArray();
     loop.execute(() -> listener.onCommitted(entry.getIndex(), data));
+    limitQueuedBytes(data.length);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
@@ -163,6 +170,17 @@ final class ListenerStateMachine extends BaseStateMachine {
     loop.execute(() -> events.onLogFailed(cause));
   }
 
+  /** A replay would otherwise queue the whole log ahead of the loop's sockets and timers. */
+  private void limitQueuedBytes(int entryBytes) {
+    if (queuedBytes.addAndGet(entryBytes) >= MAX_QUEUED_BYTES) {
+      queuedBytes.set(0);
+      CompletableFuture<Boolean> drained = new CompletableFuture<>();
+      loop.execute(() -> loop.executeInNextCycle(() -> drained.complete(true)));
+      // The loop may itself be waiting for this server to close.
+      drained.completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+    }
+  }
+
   private void loadSnapshot() throws IOException {
     SingleFileSnapshotInfo info = storage.loadLatestSnapshot();
     latestSnapshot = info;
@@ -176,6 +194,6 @@ final class ListenerStateMachine extends BaseStateMachine {
     }
     voterStorage.syncSnapshots();
     setLastAppliedTermIndex(info.getTermIndex());
-    loop.execute(() -> listener.onSnapshot(info.getIndex(), snapshot));
+    loop.execute(listener.decodeSnapshot(info.getIndex(), snapshot));
   }
 }

@@ -7,6 +7,7 @@ import io.onelog.core.codec.AddedIn;
 import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ClusterSettings;
+import io.onelog.metadata.ControllerSizes;
 import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.NodeInfo;
@@ -58,6 +59,9 @@ final class ControllerState {
   private long brokersVersion;
   private @Nullable ClusterMetadata metadataImage;
   private @Nullable GroupDirectory groupImage;
+
+  /** The sum of {@link #measureGroup}, or -1 after a change of the streams that it depends on. */
+  private long groupBytes = -1;
 
   record Snapshot(
       long version,
@@ -188,13 +192,17 @@ final class ControllerState {
   }
 
   void putStream(StreamInfo stream) {
-    streams.put(stream.id(), stream);
+    StreamInfo previous = streams.put(stream.id(), stream);
+    if (previous == null || previous.getShardCount() != stream.getShardCount()) {
+      groupBytes = -1;
+    }
     nextStreamId = Math.max(nextStreamId, stream.id() + 1);
     invalidateMetadata();
   }
 
   void removeStream(int streamId) {
     streams.remove(streamId);
+    groupBytes = -1;
     invalidateMetadata();
   }
 
@@ -237,13 +245,29 @@ final class ControllerState {
   }
 
   void putGroup(GroupInfo group) {
-    groups.put(group.groupId(), group);
-    groupImage = null;
+    onGroupReplaced(groups.put(group.groupId(), group), group);
   }
 
   void removeGroup(String groupId) {
-    groups.remove(groupId);
+    onGroupReplaced(groups.remove(groupId), null);
+  }
+
+  long measureGroup(@Nullable GroupInfo group) {
+    return group == null ? 0 : ControllerSizes.measureGroup(group, getMetadata());
+  }
+
+  long getGroupBytes() {
+    if (groupBytes < 0) {
+      groupBytes = groups.values().stream().mapToLong(this::measureGroup).sum();
+    }
+    return groupBytes;
+  }
+
+  private void onGroupReplaced(@Nullable GroupInfo previous, @Nullable GroupInfo current) {
     groupImage = null;
+    if (groupBytes >= 0) {
+      groupBytes += measureGroup(current) - measureGroup(previous);
+    }
   }
 
   private void invalidateMetadata() {

@@ -6,6 +6,8 @@ import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.VoterSet;
+import io.onelog.metadata.access.AccessChange;
+import io.onelog.metadata.access.AccessControl;
 import io.onelog.metadata.access.AccessEditor;
 import io.onelog.metadata.state.ControllerRecord.CommandBatch;
 import io.onelog.metadata.state.NodeSession.AppliedBatch;
@@ -60,10 +62,17 @@ public final class ControllerStateMachine {
 
   /** Replaces the state, unless it is already more recent than {@code snapshot}. */
   public void restoreSnapshot(byte[] snapshot) {
+    decodeSnapshot(snapshot).run();
+  }
+
+  /** Decodes {@code snapshot} on any thread, and returns the rest of {@link #restoreSnapshot}. */
+  public Runnable decodeSnapshot(byte[] snapshot) {
     ControllerState restored = ControllerState.decodeSnapshot(snapshot);
-    if (restored.version > state.version) {
-      state = restored;
-    }
+    return () -> {
+      if (restored.version > state.version) {
+        state = restored;
+      }
+    };
   }
 
   /**
@@ -146,9 +155,7 @@ public final class ControllerStateMachine {
       case Command.AddShards add -> StreamRules.addShards(state, add);
       case Command.UpdateStreamConfig update -> StreamRules.updateConfig(state, update);
       case Command.AllocateProducerIds allocate -> allocateProducerIds(allocate.count());
-      case Command.ChangeAccess access ->
-          AccessEditor.applyChange(
-              state.getMetadata().getAccessControl(), access.change(), state::setAccessControl);
+      case Command.ChangeAccess access -> changeAccess(access.change());
       case Command.SaveGroup save -> GroupRules.saveGroup(state, save);
       case Command.CommitOffsets commit ->
           GroupRules.commitOffsets(state, commit, batch.metadataVersion());
@@ -157,6 +164,21 @@ public final class ControllerStateMachine {
       case Command.ProtectGroup protect -> GroupProtectionRules.protectGroup(state, protect);
       case Command.ReleaseGroup release -> GroupProtectionRules.releaseGroup(state, release);
     };
+  }
+
+  private CommandResult changeAccess(AccessChange change) {
+    List<AccessControl> accepted = new ArrayList<>();
+    CommandResult result =
+        AccessEditor.applyChange(state.getMetadata().getAccessControl(), change, accepted::add);
+    if (!result.isOk()) {
+      return result;
+    }
+    CommandResult admission = StateAdmission.admitAccessControl(state, accepted.getFirst());
+    if (!admission.isOk()) {
+      return admission;
+    }
+    state.setAccessControl(accepted.getFirst());
+    return result;
   }
 
   private CommandResult allocateProducerIds(int count) {

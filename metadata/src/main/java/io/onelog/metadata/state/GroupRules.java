@@ -7,12 +7,11 @@ import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.GroupProtection;
+import io.onelog.metadata.OffsetTable;
 import io.onelog.metadata.StreamInfo;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Membership and offsets of consumer groups. */
@@ -62,9 +61,9 @@ final class GroupRules {
       return CommandResult.createFailure(
           Status.CONFLICT, "generation=" + command.generation() + " is older than " + generation);
     }
-    Map<ShardId, CommittedOffset> offsets = new TreeMap<>(group.offsets());
+    Map<ShardId, CommittedOffset> offsets = new LinkedHashMap<>();
     for (Map.Entry<ShardId, CommittedOffset> entry : command.offsets().entrySet()) {
-      CommittedOffset stored = offsets.get(entry.getKey());
+      CommittedOffset stored = group.offsets().get(entry.getKey());
       if (CommitOrder.isLate(entry.getValue(), stored)) {
         return CommandResult.createFailure(
             Status.SUPERSEDED,
@@ -75,7 +74,11 @@ final class GroupRules {
             entry.getKey(), CommitOrder.stampOffset(entry.getValue(), stored, state.version));
       }
     }
-    return storeGroup(state, group.withOffsets(offsets, state.runningTimeMs), 0);
+    return storeGroup(
+        state,
+        group.withOffsets(
+            group.getOffsetTable().withOffsets(OffsetTable.copyOf(offsets)), state.runningTimeMs),
+        0);
   }
 
   static CommandResult deleteGroup(ControllerState state, Command.DeleteGroup command) {
@@ -96,7 +99,12 @@ final class GroupRules {
     if (group == null) {
       return createNotFound(command);
     }
-    GroupInfo changed = removeOffsets(group, new HashSet<>(command.shardIds())::contains);
+    GroupInfo changed =
+        group.withOffsets(
+            group
+                .getOffsetTable()
+                .withoutShards(command.shardIds().stream().mapToLong(ShardId::toLong).toArray()),
+            group.lastActiveMs());
     Set<Integer> streamIds =
         command.shardIds().stream().map(ShardId::streamId).collect(Collectors.toSet());
     for (StreamInfo stream : group.listStreams(state.getMetadata())) {
@@ -112,19 +120,15 @@ final class GroupRules {
   static void removeStream(ControllerState state, StreamInfo stream) {
     for (GroupInfo group : state.getGroups().getGroups()) {
       if (group.readsStream(stream)) {
-        GroupInfo changed = removeOffsets(group, shardId -> shardId.streamId() == stream.id());
+        GroupInfo changed =
+            group.withOffsets(
+                group.getOffsetTable().withoutStream(stream.id()), group.lastActiveMs());
         state.putGroup(
             group.hasMembers()
                 ? changed
                 : GroupProtectionRules.removeSubscription(changed, stream));
       }
     }
-  }
-
-  private static GroupInfo removeOffsets(GroupInfo group, Predicate<ShardId> filter) {
-    Map<ShardId, CommittedOffset> offsets = new TreeMap<>(group.offsets());
-    offsets.keySet().removeIf(filter);
-    return group.withOffsets(offsets, group.lastActiveMs());
   }
 
   private static GroupInfo getOrCreateGroup(ControllerState state, String groupId) {
@@ -141,7 +145,12 @@ final class GroupRules {
       return CommandResult.createFailure(
           Status.LIMIT_EXCEEDED, "the cluster already has " + MAX_GROUPS + " groups");
     }
-    state.putGroup(GroupProtectionRules.establishIfDue(state, group));
+    GroupInfo stored = GroupProtectionRules.establishIfDue(state, group);
+    CommandResult admission = StateAdmission.admitGroup(state, stored);
+    if (!admission.isOk()) {
+      return admission;
+    }
+    state.putGroup(stored);
     return CommandResult.createSuccess(resultValue);
   }
 

@@ -50,6 +50,9 @@ final class StreamRules {
     if (validation.isOk()) {
       validation = validateReplicas(state, command.shardCount(), command.replicas());
     }
+    if (validation.isOk()) {
+      validation = StateAdmission.admitStream(state, command);
+    }
     return !validation.isOk() || command.validateOnly()
         ? validation
         : CommandResult.createSuccess(
@@ -123,6 +126,9 @@ final class StreamRules {
     int addedCount = command.shardCount() - stream.getShardCount();
     if (validation.isOk()) {
       validation = validateReplicas(state, addedCount, command.replicas());
+    }
+    if (validation.isOk()) {
+      validation = StateAdmission.admitAddedShards(state, stream, addedCount);
     }
     if (validation.isOk() && !command.validateOnly()) {
       List<ShardInfo> shards = new ArrayList<>(stream.shards());

@@ -1,5 +1,6 @@
 package io.onelog.replication.leader;
 
+import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.RetentionGuard;
@@ -81,7 +82,8 @@ public final class RetentionEnforcer {
                 findExpiredOffset(config.maxUnreadMs(), config.maxUnreadBytes(), storedEndOffset));
     if (awaitsGuard) {
       // The last query got no answer, so a session may need any record.
-      applyLimits(List.of(new Position(RetentionHold.SESSIONS, 0)), forcedOffset, expiredOffset);
+      applyLimitsWithinBudget(
+          List.of(new Position(RetentionHold.SESSIONS, 0)), forcedOffset, expiredOffset);
     }
     awaitsGuard = true;
     guard.limitLogStart(
@@ -89,10 +91,20 @@ public final class RetentionEnforcer {
         expiredOffset,
         offset -> {
           awaitsGuard = false;
-          if (leadership.isReady() && !advancing) {
-            applyLimits(listSessionPositions(offset), forcedOffset, expiredOffset);
-          }
+          applyLimitsWithinBudget(listSessionPositions(offset), forcedOffset, expiredOffset);
         });
+  }
+
+  /** One task may check all shards of a node, and each check visits the stream's groups. */
+  private void applyLimitsWithinBudget(
+      List<Position> sessions, long forcedOffset, long expiredOffset) {
+    if (context.getLoop().getWorkBudget().isExhausted()) {
+      context
+          .getLoop()
+          .executeInNextCycle(() -> applyLimitsWithinBudget(sessions, forcedOffset, expiredOffset));
+    } else if (leadership.isReady() && !advancing) {
+      applyLimits(sessions, forcedOffset, expiredOffset);
+    }
   }
 
   /** Reads the groups only now, because one may have moved back while the guard was asked. */
@@ -129,7 +141,10 @@ public final class RetentionEnforcer {
 
   private Stream<Position> streamGroupPositions() {
     StreamInfo stream = context.getMetadata().getStream(log.getShardId().streamId());
-    return context.getMetadataClient().getGroups().getGroups().stream()
+    List<GroupInfo> readers =
+        stream == null ? List.of() : context.getMetadataClient().getGroups().listReaders(stream);
+    context.getLoop().getWorkBudget().charge(readers.size());
+    return readers.stream()
         .filter(group -> stream != null && group.holdsStream(stream))
         .map(
             group ->

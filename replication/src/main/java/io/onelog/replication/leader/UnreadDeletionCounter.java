@@ -7,6 +7,7 @@ import io.onelog.replication.RetentionHold;
 import io.onelog.replication.UnreadRecords;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,12 +32,12 @@ final class UnreadDeletionCounter {
     countedEndOffset = Math.max(countedEndOffset, endOffset);
     StreamInfo stream = context.getMetadata().getStream(shardId.streamId());
     long maxRecordCount = 0;
-    for (GroupInfo group : context.getMetadataClient().getGroups().getGroups()) {
-      if (stream != null && group.readsStream(stream)) {
-        long recordCount = endOffset - Math.max(firstOffset, group.getFirstUnreadOffset(shardId));
-        countForHolder(RetentionHold.formatGroupHolder(group.groupId()), recordCount);
-        maxRecordCount = Math.max(maxRecordCount, recordCount);
-      }
+    List<GroupInfo> readers =
+        stream == null ? List.of() : context.getMetadataClient().getGroups().listReaders(stream);
+    for (GroupInfo group : readers) {
+      long recordCount = endOffset - Math.max(firstOffset, group.getFirstUnreadOffset(shardId));
+      countForHolder(RetentionHold.formatGroupHolder(group.groupId()), recordCount);
+      maxRecordCount = Math.max(maxRecordCount, recordCount);
     }
     context.countEvents(ReplicationEvent.UNREAD_RECORDS_DELETED, maxRecordCount);
   }

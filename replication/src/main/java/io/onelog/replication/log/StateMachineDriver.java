@@ -129,12 +129,12 @@ public final class StateMachineDriver {
 
   /** Replaces the state with {@code snapshot}, which the log must reach back to. */
   public void loadLeaderSnapshot(ShardSnapshot snapshot) {
-// Otherwise each append that arrives during the decoding would request the snapshot again.
-stateLost = false;
-loadSnapshot(snapshot);
-}
+    // Otherwise each append that arrives during the decoding would request the snapshot again.
+    stateLost = false;
+    loadSnapshot(snapshot);
+  }
 
-private void loadSnapshot(ShardSnapshot snapshot) {
+  private void loadSnapshot(ShardSnapshot snapshot) {
     int startedAttempt = ++attempt;
     phase = Phase.REPLAYING;
     SlicedTask restore = stateMachine.beginRestore(snapshot.getState());

@@ -51,7 +51,7 @@ public sealed interface Answer {
 
   /** Consumer groups by ascending id. */
   @TypeId(5)
-  record Groups(List<GroupReport> groups) implements Answer {}
+  record Groups(List<GroupReport> groups, boolean hasMore) implements Answer {}
 
   /** A consumer group with its committed offset, or -1, in every shard of its streams. */
   record GroupReport(

@@ -2,7 +2,9 @@ package io.onelog.server.admin;
 
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
+import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamConfig;
@@ -15,6 +17,7 @@ import io.onelog.replication.UnreadRecords;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +39,8 @@ final class GroupLagMonitor {
    */
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
+  private static final int SHARDS_PER_WORK_UNIT = 8;
+
   private record Key(String groupId, int streamId) {
     UnreadRecords toUnreadRecords(long recordCount) {
       return new UnreadRecords(RetentionHold.formatGroupHolder(groupId), streamId, recordCount);
@@ -53,13 +58,14 @@ final class GroupLagMonitor {
   private final UnreadRecordTotals removedGroups;
   private Map<Key, Progress> progressByKey = Map.of();
   private List<UnreadRecords> idleGroups = List.of();
+  private boolean isSampling;
 
   GroupLagMonitor(Environment environment, MetadataClient metadata, ReplicaManager replicas) {
     this.loop = environment.loop();
     this.metadata = metadata;
     this.replicas = replicas;
-    lagGauge = new SeriesGauge(environment.metrics(), "onelog.group.lag.records", "group");
-    idleGauge = new SeriesGauge(environment.metrics(), "onelog.group.idle.lag.records", "group");
+    lagGauge = new SeriesGauge(environment, "onelog.group.lag.records", "group");
+    idleGauge = new SeriesGauge(environment, "onelog.group.idle.lag.records", "group");
     removedRecords = environment.metrics().counter("onelog.group.removed.unread.records");
     removedGroups = new UnreadRecordTotals(loop);
   }
@@ -72,26 +78,57 @@ final class GroupLagMonitor {
     return removedGroups.listTotals();
   }
 
+  /** Starts a sample, which may take several loop cycles, unless one is running. */
   void takeSample() {
-    reportRemovedGroups();
-    Map<Integer, List<Replica>> leadersByStream =
+    if (!isSampling) {
+      isSampling = true;
+      new BudgetedJob(loop, new Sample()::runStep).runSteps();
+    }
+  }
+
+  /** One pass over the groups of the previous sample, and then over the current ones. */
+  private final class Sample {
+    private final Map<Integer, List<Replica>> leadersByStream =
         replicas.getReplicas().stream()
             .filter(Replica::isLeader)
             .collect(Collectors.groupingBy(replica -> replica.getShardId().streamId()));
-    long nowNanos = loop.getMonotonicNanos();
-    Map<Key, Progress> sample = new LinkedHashMap<>();
-    Map<SeriesGauge.Series, Long> lags = new HashMap<>();
-    Map<SeriesGauge.Series, Long> idleLags = new HashMap<>();
-    List<UnreadRecords> idle = new ArrayList<>();
-    for (GroupInfo group : metadata.getGroups().getGroups()) {
+    private final long nowNanos = loop.getMonotonicNanos();
+    private final GroupDirectory directory = metadata.getGroups();
+    private final Iterator<Map.Entry<Key, Progress>> previous = progressByKey.entrySet().iterator();
+    private final Iterator<GroupInfo> groups = directory.getGroups().iterator();
+    private final Map<Key, Progress> measured = new LinkedHashMap<>();
+    private final Map<SeriesGauge.Series, Long> lags = new HashMap<>();
+    private final Map<SeriesGauge.Series, Long> idleLags = new HashMap<>();
+    private final List<UnreadRecords> idle = new ArrayList<>();
+
+    boolean runStep() {
+      if (previous.hasNext()) {
+        Map.Entry<Key, Progress> entry = previous.next();
+        if (entry.getValue().lag() > 0 && directory.getGroup(entry.getKey().groupId()) == null) {
+          reportRemovedGroup(entry.getKey().toUnreadRecords(entry.getValue().lag()));
+        }
+      } else if (groups.hasNext()) {
+        addGroup(groups.next());
+      } else {
+        progressByKey = measured;
+        idleGroups = idle;
+        lagGauge.setValues(lags);
+        idleGauge.setValues(idleLags);
+        isSampling = false;
+      }
+      return isSampling;
+    }
+
+    private void addGroup(GroupInfo group) {
       for (StreamInfo stream : group.listStreams(metadata.getMetadata())) {
         List<Replica> leaders = leadersByStream.get(stream.id());
         if (leaders == null) {
           continue;
         }
+        loop.getWorkBudget().charge(Math.ceilDiv(leaders.size(), SHARDS_PER_WORK_UNIT));
         Key key = new Key(group.groupId(), stream.id());
         Progress progress = measureProgress(group, leaders, progressByKey.get(key), nowNanos);
-        sample.put(key, progress);
+        measured.put(key, progress);
         var series = new SeriesGauge.Series(group.groupId(), stream.name());
         lags.put(series, progress.lag());
         if (!group.protection().isProvisional()
@@ -102,10 +139,6 @@ final class GroupLagMonitor {
         }
       }
     }
-    progressByKey = sample;
-    idleGroups = idle;
-    lagGauge.setValues(lags);
-    idleGauge.setValues(idleLags);
   }
 
   private static Progress measureProgress(
@@ -132,15 +165,9 @@ final class GroupLagMonitor {
         : Math.min(IDLE_TIMEOUT.toNanos(), TimeUnit.MILLISECONDS.toNanos(config.retentionMs() / 4));
   }
 
-  private void reportRemovedGroups() {
-    progressByKey.forEach(
-        (key, progress) -> {
-          if (progress.lag() > 0 && metadata.getGroups().getGroup(key.groupId()) == null) {
-            UnreadRecords unread = key.toUnreadRecords(progress.lag());
-            removedGroups.addRecords(unread);
-            removedRecords.increment((double) progress.lag());
-            LOG.warn("A group with unread records has expired or was deleted: {}", unread);
-          }
-        });
+  private void reportRemovedGroup(UnreadRecords unread) {
+    removedGroups.addRecords(unread);
+    removedRecords.increment((double) unread.recordCount());
+    LOG.warn("A group with unread records has expired or was deleted: {}", unread);
   }
 }

@@ -16,9 +16,12 @@ public sealed interface Query {
   @TypeId(1)
   record ReportNode() implements Query {}
 
-  /** Answered with {@link Answer.Groups} by a storage node. A null id asks for every group. */
+  /**
+   * Answered with {@link Answer.Groups} by a storage node. A null {@code groupId} asks for a page
+   * of the groups whose ids exceed {@code afterGroupId}.
+   */
   @TypeId(2)
-  record ListGroups(@Nullable String groupId) implements Query {}
+  record ListGroups(@Nullable String groupId, @Nullable String afterGroupId) implements Query {}
 
   /** Answered with {@link Answer.SessionResult} by the leader of the client's session shard. */
   @TypeId(3)

@@ -4,6 +4,8 @@ import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ControllerSizes;
+import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamInfo;
@@ -18,14 +20,17 @@ import io.onelog.transport.Messenger;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the queries that reach this node. Confined to the main loop. */
 public final class QueryServer {
+  private static final int GROUP_PAGE_BYTES = 128 << 10;
   private static final int MAX_ANSWER_BYTES = Messenger.MAX_MESSAGE_BYTES / 2;
   private static final RecordCodec<Answer> CODEC = RecordCodec.of(Answer.class);
   private static final Answer NOT_LEADER = new Answer.Unavailable("the shard's leader is changing");
@@ -88,7 +93,7 @@ public final class QueryServer {
 
   private void answerStorageQuery(StorageAccess storage, Query query, Consumer<Answer> callback) {
     switch (query) {
-      case Query.ListGroups list -> callback.accept(listGroups(list.groupId()));
+      case Query.ListGroups list -> callback.accept(listGroups(list));
       case Query.ApplySessionAction action -> applySessionAction(storage, action, callback);
       case Query.AppendBatch append -> appendBatch(storage, append, callback);
       case Query.ReadRecords read -> {
@@ -147,16 +152,29 @@ public final class QueryServer {
         segments.stream().mapToLong(SegmentSummary::sizeBytes).sum());
   }
 
-  private Answer listGroups(@Nullable String groupId) {
+  private Answer listGroups(Query.ListGroups query) {
     MetadataClient client = metadata.getClient();
     if (client.getIncarnation() == 0) {
       return new Answer.Unavailable("the node has not received the groups from the controller");
     }
-    return new Answer.Groups(
-        client.getGroups().getGroups().stream()
-            .filter(group -> groupId == null || group.groupId().equals(groupId))
-            .map(this::describeGroup)
-            .toList());
+    Iterator<GroupInfo> groups = selectGroups(client.getGroups(), query).iterator();
+    List<Answer.GroupReport> page = new ArrayList<>();
+    long sizeBytes = 0;
+    while (groups.hasNext() && sizeBytes < GROUP_PAGE_BYTES) {
+      GroupInfo group = groups.next();
+      page.add(describeGroup(group));
+      sizeBytes += ControllerSizes.measureGroup(group, client.getMetadata());
+    }
+    return new Answer.Groups(page, groups.hasNext());
+  }
+
+  private static List<GroupInfo> selectGroups(GroupDirectory directory, Query.ListGroups query) {
+    String groupId = query.groupId();
+    String afterGroupId = query.afterGroupId();
+    if (groupId != null) {
+      return Stream.ofNullable(directory.getGroup(groupId)).toList();
+    }
+    return afterGroupId == null ? directory.getGroups() : directory.listGroupsAfter(afterGroupId);
   }
 
   private Answer.GroupReport describeGroup(GroupInfo group) {

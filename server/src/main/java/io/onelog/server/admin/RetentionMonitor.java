@@ -50,9 +50,8 @@ public final class RetentionMonitor {
     this.replication = replication;
     this.minFreeBytes = minFreeBytes;
     groups = new GroupLagMonitor(environment, metadata, replication);
-    heldRecords =
-        new SeriesGauge(environment.metrics(), "onelog.retention.holder.records", "holder");
-    heldBytes = new SeriesGauge(environment.metrics(), "onelog.retention.holder.bytes", "holder");
+    heldRecords = new SeriesGauge(environment, "onelog.retention.holder.records", "holder");
+    heldBytes = new SeriesGauge(environment, "onelog.retention.holder.bytes", "holder");
     Gauge.builder("onelog.retention.written.bytes.per.second", () -> writtenBytesPerSecond)
         .register(environment.metrics());
     environment.loop().schedulePeriodic(SAMPLE_INTERVAL, this::takeSample);

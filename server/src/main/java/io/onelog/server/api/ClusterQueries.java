@@ -11,6 +11,7 @@ import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.MainLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -78,12 +79,20 @@ public final class ClusterQueries {
   }
 
   /** Returns the consumer groups from a node of {@code snapshot}, or null if none has them. */
-  @Nullable List<Answer.GroupReport> fetchGroups(
-      ClusterSnapshot snapshot, @Nullable String groupId) {
+  @Nullable List<GroupView> fetchGroups(ClusterSnapshot snapshot, @Nullable String groupId) {
+    List<GroupView> groups = new ArrayList<>();
     for (int nodeId : snapshot.listStorageNodesByPreference()) {
-      if (askNode(nodeId, new Query.ListGroups(groupId), REPORT_TIMEOUT)
-          instanceof Answer.Groups answer) {
-        return answer.groups();
+      while (askNode(
+              nodeId,
+              new Query.ListGroups(groupId, groups.isEmpty() ? null : groups.getLast().id()),
+              REPORT_TIMEOUT)
+          instanceof Answer.Groups page) {
+        page.groups()
+            .forEach(
+                group -> groups.add(GroupView.describeGroup(snapshot, group, groupId != null)));
+        if (!page.hasMore()) {
+          return groups;
+        }
       }
     }
     return null;

@@ -3,7 +3,6 @@ package io.onelog.server.api;
 import static io.onelog.server.http.Permission.DESCRIBE_CLUSTER;
 
 import io.onelog.core.LatencySampler;
-import io.onelog.server.admin.Answer;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.Request;
@@ -90,7 +89,7 @@ final class ClusterRoutes {
     ClusterSnapshot snapshot = queries.takeSnapshot();
     List<ShardView> shards = ShardView.describeShards(snapshot);
     List<CatchUp> catchUp = estimator.estimateProgress(shards, System.nanoTime());
-    List<Answer.GroupReport> groups = queries.fetchGroups(snapshot, null);
+    List<GroupView> groups = queries.fetchGroups(snapshot, null);
     return new Overview(
         Health.evaluateSnapshot(snapshot),
         NodeView.describeNodes(snapshot),

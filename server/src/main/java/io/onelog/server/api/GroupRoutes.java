@@ -1,7 +1,6 @@
 package io.onelog.server.api;
 
 import io.onelog.metadata.Command;
-import io.onelog.server.admin.Answer;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.Permission;
@@ -46,11 +45,11 @@ final class GroupRoutes {
   private GroupView describeGroup(Request request) {
     String groupId = request.getPathParameter("id");
     ClusterSnapshot snapshot = context.queries().takeSnapshot();
-    List<Answer.GroupReport> groups = fetchGroups(snapshot, groupId);
+    List<GroupView> groups = fetchGroups(snapshot, groupId);
     if (groups.isEmpty()) {
       throw new ApiException(Code.NOT_FOUND, "group '" + groupId + "' does not exist");
     }
-    return GroupView.describeGroup(snapshot, groups.getFirst(), true);
+    return groups.getFirst();
   }
 
   private Object deleteGroup(Request request) {
@@ -71,8 +70,8 @@ final class GroupRoutes {
     return Map.of("id", groupId);
   }
 
-  private List<Answer.GroupReport> fetchGroups(ClusterSnapshot snapshot, @Nullable String groupId) {
-    List<Answer.GroupReport> groups = context.queries().fetchGroups(snapshot, groupId);
+  private List<GroupView> fetchGroups(ClusterSnapshot snapshot, @Nullable String groupId) {
+    List<GroupView> groups = context.queries().fetchGroups(snapshot, groupId);
     if (groups == null) {
       throw new ApiException(Code.UNAVAILABLE, "no storage node answered");
     }

@@ -39,7 +39,7 @@ public record GroupView(
   /** The body of {@code GET /v1/groups}. */
   public record Listing(List<GroupView> groups, List<StreamHold> retentionHolds) {}
 
-  static Listing describeGroups(ClusterSnapshot snapshot, List<Answer.GroupReport> groups) {
+  static Listing describeGroups(ClusterSnapshot snapshot, List<GroupView> groups) {
     Map<List<String>, StreamHold> holds = new LinkedHashMap<>();
     for (RetentionHold hold : snapshot.listRetentionHolds()) {
       String stream = snapshot.getStreamName(hold.shardId().streamId());
@@ -54,9 +54,7 @@ public record GroupView(
                   sum.heldRecords() + added.heldRecords(),
                   sum.heldBytes() + added.heldBytes()));
     }
-    return new Listing(
-        groups.stream().map(group -> describeGroup(snapshot, group, false)).toList(),
-        List.copyOf(holds.values()));
+    return new Listing(groups, List.copyOf(holds.values()));
   }
 
   static GroupView describeGroup(

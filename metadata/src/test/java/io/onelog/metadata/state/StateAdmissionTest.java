@@ -1,0 +1,162 @@
+package io.onelog.metadata.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.CommandResult.Status;
+import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.GroupMember;
+import io.onelog.metadata.GroupMembership;
+import io.onelog.metadata.NodeDescriptor;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.access.AccessChange;
+import io.onelog.metadata.access.AccessRule;
+import io.onelog.metadata.access.Operation;
+import io.onelog.metadata.access.Resource;
+import io.onelog.metadata.access.Subject;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StateAdmissionTest extends StateMachineTestBase {
+  private static final int MAX_ATTEMPT_COUNT = 4_000;
+
+  @BeforeEach
+  void registerSmallHeap() {
+    registerHeap(64 << 20);
+  }
+
+  @Test
+  void shouldRefuseNewGroupsAndKeepServingExistingOnes() {
+    int groupCount = fillWithGroups();
+
+    assertThat(stateMachine.getGroups().getGroups()).hasSize(groupCount).isNotEmpty();
+    assertThat(commitOffset("group0", new ShardId(2, 0), "another stream")).isEqualTo(Status.OK);
+    executeCommand(0, new Command.DeleteGroup("group0"));
+    assertThat(commitOffset("new", SHARD, "")).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void shouldAcceptCommitsInKnownStreamsWhileStateExceedsLimit() {
+    fillWithGroups();
+
+    registerHeap(50 << 20);
+
+    assertThat(commitOffset("group0", SHARD, "")).isEqualTo(Status.OK);
+    assertThat(commitOffset("group0", new ShardId(1, 2), "")).isEqualTo(Status.OK);
+    assertThat(commitOffset("group0", new ShardId(2, 0), "")).isEqualTo(Status.LIMIT_EXCEEDED);
+    assertThat(commitOffset("group0", SHARD, "metadata")).isEqualTo(Status.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void shouldCountMembers() {
+    GroupMember member =
+        new GroupMember("member", null, "client", "host", 1, 1, new byte[1 << 20], new byte[0]);
+    GroupMembership membership = new GroupMembership(1, "consumer", null, null, List.of(member));
+
+    assertThat(executeCommand(0, new Command.SaveGroup("group", 0, membership)).status())
+        .isEqualTo(Status.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void shouldRefuseStreamWhoseSubscribersWouldExceedLimit() {
+    repeatUntilRefused(
+        index ->
+            new Command.SaveGroup("group" + index, 0, GroupMembership.EMPTY, Set.of("subscribed")));
+
+    assertThat(executeCommand(0, createStream("subscribed", 100)).message())
+        .startsWith("consumer groups would take");
+    assertThat(executeCommand(0, createStream("other", 100)).isOk()).isTrue();
+  }
+
+  @Test
+  void shouldLimitStreamsAndRulesSeparately() {
+    fillWithGroups();
+
+    assertThat(repeatUntilRefused(index -> createStream("stream" + index, 1))).isPositive();
+    assertThat(executeCommand(0, createStream("stream-over-limit", 1)).message())
+        .startsWith("streams would take");
+    assertThat(
+            repeatUntilRefused(
+                index -> new Command.ChangeAccess(new AccessChange.AddRules(createRules(index)))))
+        .isPositive();
+    registerHeap(50 << 20);
+    assertThat(
+            executeCommand(
+                    0, new Command.ChangeAccess(new AccessChange.RemoveRules(createRules(0))))
+                .isOk())
+        .isTrue();
+  }
+
+  @Test
+  void shouldDecideEquallyAfterRestoringSnapshot() {
+    int groupCount = fillWithGroups();
+    executeCommand(0, new Command.DeleteStream(SHARD.streamId()));
+    ControllerStateMachine restored = new ControllerStateMachine();
+    restored.restoreSnapshot(stateMachine.captureSnapshot().get());
+
+    for (int index = 0; index < groupCount; index++) {
+      ControllerRecord batch = createBatch(0, createCommit("new" + index, new ShardId(2, 0), ""));
+      applyRecord(batch);
+      restored.apply(
+          stateMachine.getVersion(),
+          new ControllerEntry(runningTimeMs, List.of(batch)),
+          (_, _) -> {});
+    }
+
+    assertThat(restored.getGroups().getGroups()).hasSizeBetween(groupCount + 1, 2 * groupCount - 1);
+    assertThat(restored.captureSnapshot().get()).isEqualTo(stateMachine.captureSnapshot().get());
+  }
+
+  private int fillWithGroups() {
+    return repeatUntilRefused(index -> createCommit("group" + index, SHARD, ""));
+  }
+
+  /** Returns the number of accepted commands. */
+  private int repeatUntilRefused(IntFunction<Command> commandFactory) {
+    for (int index = 0; index < MAX_ATTEMPT_COUNT; index++) {
+      CommandResult result = executeCommand(0, commandFactory.apply(index));
+      if (!result.isOk()) {
+        assertThat(result.status()).isEqualTo(Status.LIMIT_EXCEEDED);
+        return index;
+      }
+    }
+    throw new AssertionError("no command was refused");
+  }
+
+  private void registerHeap(long heapBytes) {
+    NodeDescriptor node =
+        ClusterMetadataBuilder.createDescriptor(2, NodeRole.STORAGE).withHeapBytes(heapBytes);
+    assertThat(
+            executeCommand(
+                    2,
+                    new Command.RegisterNode(node, 1, stateMachine.getMetadata().getIncarnation(2)))
+                .isOk())
+        .isTrue();
+  }
+
+  private Status commitOffset(String groupId, ShardId shardId, String metadata) {
+    return executeCommand(0, createCommit(groupId, shardId, metadata)).status();
+  }
+
+  private static Command createCommit(String groupId, ShardId shardId, String metadata) {
+    return new Command.CommitOffsets(
+        groupId, -1, Map.of(shardId, new CommittedOffset(1, -1, metadata)));
+  }
+
+  private static Command createStream(String name, int shardCount) {
+    return new Command.CreateStream(name, shardCount, StreamConfig.createDefault(name), false);
+  }
+
+  private static List<AccessRule> createRules(int index) {
+    return List.of(
+        new AccessRule(Subject.forRole("role"), Operation.READ, Resource.STREAM, "stream" + index));
+  }
+}
