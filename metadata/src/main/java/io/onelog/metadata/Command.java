@@ -156,6 +156,13 @@ public sealed interface Command {
   @TypeId(45)
   record SetBalancing(boolean isEnabled) implements MembershipCommand {}
 
+  /**
+   * Gives up the commits that only the dead nodes {@code nodeIds} hold: each shard that waits for
+   * them elects the greatest of its remaining logs.
+   */
+  @TypeId(49)
+  record AcceptDataLoss(List<Integer> nodeIds) implements MembershipCommand {}
+
   /** A command on a consumer group. These never delay the other commands. */
   sealed interface GroupCommand extends Command {
     String groupId();

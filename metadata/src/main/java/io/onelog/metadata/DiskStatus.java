@@ -8,12 +8,14 @@ import java.util.Map;
  *
  * @param awaitedNodeIds by the id of each unverified node, the absent nodes for which it waits
  * @param divergedNodeIds the nodes that hold a history which the cluster has abandoned
- * @param silentVoterIds the other voters from which this node has no recent message
+ * @param responsiveNodeIds the other nodes of this history whose directories it has just heard of
+ * @param silentVoterIds the other voters from which it has no recent message
  */
 public record DiskStatus(
     Map<Integer, List<Integer>> awaitedNodeIds,
     List<Integer> divergedNodeIds,
+    List<Integer> responsiveNodeIds,
     List<Integer> silentVoterIds) {
   /** The status of a node without a data directory. */
-  public static final DiskStatus EMPTY = new DiskStatus(Map.of(), List.of(), List.of());
+  public static final DiskStatus EMPTY = new DiskStatus(Map.of(), List.of(), List.of(), List.of());
 }

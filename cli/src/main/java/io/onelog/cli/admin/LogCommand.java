@@ -32,7 +32,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "log",
     description = "Reads the data directory of a stopped node, and changes nothing in it.",
-    subcommands = {LogCommand.InspectLog.class, LogCommand.VerifyLog.class})
+    subcommands = {
+      LogCommand.InspectLog.class,
+      LogCommand.VerifyLog.class,
+      ExportLogCommand.class,
+      ExportControllerCommand.class
+    })
 public final class LogCommand {
   /** Opens the directory for a subcommand. */
   abstract static class OfflineCommand implements Callable<Integer> {
@@ -188,10 +193,6 @@ public final class LogCommand {
           records);
     }
 
-    private static @Nullable Bytes encodeField(Slice field) {
-      return field.isNull() ? null : Bytes.encodeBytes(field.toByteArray());
-    }
-
     private static void printEntry(EntryView entry, Output output) {
       output.printResult(
           entry,
@@ -258,5 +259,9 @@ public final class LogCommand {
       recordCount += entry.getRecordCount();
       sizeBytes += entry.getLength();
     }
+  }
+
+  static @Nullable Bytes encodeField(Slice field) {
+    return field.isNull() ? null : Bytes.encodeBytes(field.toByteArray());
   }
 }

@@ -17,10 +17,15 @@ public final class Output {
 
   /** Prints {@code document} with {@code --json}, and otherwise runs {@code textPrinter}. */
   public void printResult(Object document, Runnable textPrinter) {
-    if (!isJson) {
+    if (isJson) {
+      printJson(document);
+    } else {
       textPrinter.run();
-      return;
     }
+  }
+
+  /** Prints {@code document} as one line of JSON. */
+  public void printJson(Object document) {
     try {
       // JSON is UTF-8 whatever the locale is.
       PrintStream output = System.out;

@@ -25,6 +25,7 @@ import picocli.CommandLine.Parameters;
       NodeCommand.Drain.class,
       NodeCommand.Undrain.class,
       NodeCommand.Remove.class,
+      AcceptLossCommand.class,
       NodeCommand.CanStop.class,
       NodeCommand.Balance.class,
       NodeCommand.Move.class

@@ -97,6 +97,10 @@ final class DiskWitness {
     return List.copyOf(interruptedNodeIds);
   }
 
+  List<Integer> listResponsiveNodeIds() {
+    return contacts.keySet().stream().filter(id -> isResponsive(id) && !isExcluded(id)).toList();
+  }
+
   boolean isResponsive(int nodeId) {
     Contact contact = contacts.get(nodeId);
     return contact != null && loop.getMonotonicNanos() - contact.receivedNanos() < timeoutNanos;

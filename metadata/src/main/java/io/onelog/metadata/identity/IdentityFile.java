@@ -6,12 +6,13 @@ import io.onelog.metadata.consensus.ChecksumFrame;
 import io.onelog.metadata.state.VersionedCodec;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a {@link DiskIdentity} in two files that are overwritten alternately, so that a torn write
  * leaves the previous identity and a full disk does not stop the writes. All methods block.
  */
-final class IdentityFile {
+public final class IdentityFile {
   private static final List<String> PATHS = List.of("identity-0", "identity-1");
   private static final int FILE_BYTES = 4096;
   private static final VersionedCodec<DiskIdentity> CODEC =
@@ -27,22 +28,23 @@ final class IdentityFile {
     this.fileSystem = fileSystem;
   }
 
+  /** Returns the identity of a stopped node, and writes nothing. */
+  public static DiskIdentity readIdentity(FileSystem fileSystem) throws IOException {
+    DiskIdentity identity = new IdentityFile(fileSystem).readLatestIdentity();
+    if (identity == null) {
+      throw new IOException(PATHS + " are missing or damaged; is this the data_dir of a node?");
+    }
+    return identity;
+  }
+
   /**
    * Returns the intact identity with the greatest generation, or else stores and returns {@code
    * fallback}. The result is durable, even if the last process ended before its sync.
    */
   DiskIdentity loadOrCreate(DiskIdentity fallback) throws IOException {
-    DiskIdentity latest = null;
-    for (int index = 0; index < PATHS.size(); index++) {
-      byte[] frame = fileSystem.readFile(PATHS.get(index));
-      byte[] payload = frame == null ? null : ChecksumFrame.unwrap(frame);
-      DiskIdentity identity = payload == null ? null : decodeIdentity(payload);
-      hasUnreadableCopy |= identity == null;
-      if (identity != null && (latest == null || identity.generation() > latest.generation())) {
-        latest = identity;
-        nextPathIndex = 1 - index;
-      }
-      try (DiskFile file = fileSystem.open(PATHS.get(index), false)) {
+    DiskIdentity latest = readLatestIdentity();
+    for (String path : PATHS) {
+      try (DiskFile file = fileSystem.open(path, false)) {
         file.allocate(FILE_BYTES);
         file.sync();
       }
@@ -64,6 +66,21 @@ final class IdentityFile {
     }
     nextPathIndex = 1 - nextPathIndex;
     return identity;
+  }
+
+  private @Nullable DiskIdentity readLatestIdentity() throws IOException {
+    DiskIdentity latest = null;
+    for (int index = 0; index < PATHS.size(); index++) {
+      byte[] frame = fileSystem.readFile(PATHS.get(index));
+      byte[] payload = frame == null ? null : ChecksumFrame.unwrap(frame);
+      DiskIdentity identity = payload == null ? null : decodeIdentity(payload);
+      hasUnreadableCopy |= identity == null;
+      if (identity != null && (latest == null || identity.generation() > latest.generation())) {
+        latest = identity;
+        nextPathIndex = 1 - index;
+      }
+    }
+    return latest;
   }
 
   private static DiskIdentity decodeIdentity(byte[] payload) {

@@ -134,12 +134,13 @@ public final class IdentityManager {
 
   public DiskStatus getStatus() {
     Map<Integer, List<Integer>> awaitedNodeIds = witness.collectAwaitedNodeIds();
-    if (verifier != null && !verifier.listAwaitedNodeIds().isEmpty()) {
+    if (verifier != null && getClusterId() != 0 && !verifier.listAwaitedNodeIds().isEmpty()) {
       awaitedNodeIds.put(node.id(), verifier.listAwaitedNodeIds());
     }
     return new DiskStatus(
         awaitedNodeIds,
         isDiverged() ? List.of(node.id()) : witness.listExcludedNodeIds(),
+        witness.listResponsiveNodeIds(),
         voterTracker.getVoters().getNodeIds().stream()
             .filter(id -> id != node.id() && !witness.isResponsive(id))
             .toList());
@@ -236,8 +237,10 @@ public final class IdentityManager {
     if (verifier.isOverdue()) {
       voterTracker.queryVoters();
     }
+    IdentityRequest request =
+        new IdentityRequest(requestId, getClusterId() == 0 ? List.of() : awaitedNodeIds);
     for (int nodeId : verifier.collectWitnessIds()) {
-      messenger.send(Endpoint.ofNode(nodeId), new IdentityRequest(requestId, awaitedNodeIds));
+      messenger.send(Endpoint.ofNode(nodeId), request);
     }
     loop.schedule(config.heartbeatInterval().dividedBy(4), this::pollWitnesses);
   }

@@ -67,7 +67,17 @@ public final class Followership {
     EntryCursor cursor = new EntryCursor(entries);
     if (!skipKnownEntries(cursor)) {
       completeAppend(append, append.isProbe() || entries.hasRemaining());
-    } else if (isCatchUp && entries.remaining() >= context.getLimits().bulkWriteBytes()) {
+      return;
+    }
+    long firstIndex = cursor.getEntry().getIndex();
+    if (firstIndex <= log.getCommitIndex()) {
+      reportDivergence(firstIndex);
+      return;
+    }
+    if (firstIndex <= log.getLastIndex()) {
+      log.truncateAfter(firstIndex - 1, cursor.getEntry().getBaseOffset());
+    }
+    if (isCatchUp && entries.remaining() >= context.getLimits().bulkWriteBytes()) {
       beginBulkWrite(append, cursor.sliceRemaining());
     } else {
       do {
@@ -93,6 +103,13 @@ public final class Followership {
   public void onSnapshotChunk(SnapshotChunk chunk, boolean isRequired) {
     long previousIndex = chunk.origin().firstIndex() - 1;
     int previousEpoch = EpochHistories.findEpochAt(chunk.origin().epochHistory(), previousIndex);
+    long committedIndex = Math.min(previousIndex, log.getCommitIndex());
+    if (!log.hasEntry(
+        committedIndex,
+        EpochHistories.findEpochAt(chunk.origin().epochHistory(), committedIndex))) {
+      reportDivergence(committedIndex);
+      return;
+    }
     if (!isRequired && log.hasEntry(previousIndex, previousEpoch)) {
       acknowledgeSnapshot(chunk.round(), Math.max(matchedIndex, previousIndex));
       return;
@@ -128,14 +145,21 @@ public final class Followership {
     closed = true;
   }
 
-  /** Stops at the first entry that the log lacks, after removing any entries in its way. */
+  /** The leader was elected without this replica's commits, as after an accepted data loss. */
+  private void reportDivergence(long index) {
+    close();
+    context
+        .getMetadataClient()
+        .reportDivergence(
+            "the leader of shardId=%s lacks the committed entry at index=%d"
+                .formatted(log.getShardId(), index));
+  }
+
+  /** Stops at the first entry that the log lacks, and returns whether there is one. */
   private boolean skipKnownEntries(EntryCursor cursor) {
     while (cursor.advance()) {
       Entry entry = cursor.getEntry();
       if (!log.hasEntry(entry.getIndex(), entry.getEpoch())) {
-        if (entry.getIndex() <= log.getLastIndex()) {
-          log.truncateAfter(entry.getIndex() - 1, entry.getBaseOffset());
-        }
         return true;
       }
       matchedIndex = Math.max(matchedIndex, entry.getIndex());

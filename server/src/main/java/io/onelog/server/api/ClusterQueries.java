@@ -73,6 +73,7 @@ public final class ClusterQueries {
                       new ClusterSnapshot(
                           metadata.getNodeId(),
                           isControllerReachable,
+                          metadata.getDiskStatus(),
                           image,
                           selectReports(answers))));
         });

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
@@ -25,6 +26,7 @@ final class ClusterSnapshot {
 
   private final int localNodeId;
   private final boolean isControllerReachable;
+  private final DiskStatus diskStatus;
   private final ClusterMetadata metadata;
   private final Map<Integer, Answer.NodeReport> reports;
   private final Map<ReplicaKey, Answer.ReplicaReport> replicas = new HashMap<>();
@@ -32,10 +34,12 @@ final class ClusterSnapshot {
   ClusterSnapshot(
       int localNodeId,
       boolean isControllerReachable,
+      DiskStatus diskStatus,
       ClusterMetadata metadata,
       Map<Integer, Answer.NodeReport> reports) {
     this.localNodeId = localNodeId;
     this.isControllerReachable = isControllerReachable;
+    this.diskStatus = diskStatus;
     this.metadata = metadata;
     this.reports = reports;
     reports.forEach(
@@ -49,6 +53,10 @@ final class ClusterSnapshot {
 
   boolean isControllerReachable() {
     return isControllerReachable;
+  }
+
+  DiskStatus getDiskStatus() {
+    return diskStatus;
   }
 
   ClusterMetadata getMetadata() {
