@@ -32,6 +32,11 @@ final class History {
         .allMatch(committedCount -> committedCount <= recordCount);
   }
 
+  /** Stops requiring that new leaders have the commits so far, once their loss is accepted. */
+  void acceptLoss() {
+    committedCountsByEpoch.clear();
+  }
+
   /** Returns the acknowledged values by offset. */
   NavigableMap<Long, Long> getAcknowledgedValues() {
     return acknowledgedValues;

@@ -1,0 +1,89 @@
+package io.onelog.replication;
+
+import static io.onelog.replication.TestCluster.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
+import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
+import io.onelog.testkit.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Elections in which a follower has lost commits that only the previous leader still holds. */
+class LostCommitTest {
+  private static final Duration SETTLE_DURATION = Duration.ofSeconds(3);
+
+  private final TestCluster cluster = new TestCluster(Options.DEFAULT.withSeparateController());
+  private final int holderId = cluster.getLeaderId();
+  private final int damagedId = cluster.getFollowerIds().getFirst();
+  private final int laggingId = cluster.getFollowerIds().getLast();
+  private final SimulatedDisk damagedDisk = cluster.getHost(damagedId).getDisk();
+
+  @Test
+  void shouldRefuseToGiveUpRunningNode() {
+    assertThat(acceptLossOfHolder().status()).isEqualTo(CommandResult.Status.UNSAFE);
+  }
+
+  @Test
+  void shouldElectLongestRemainingLogAndKeepEntriesOfReturningHolder() {
+    cluster.writeBatches(1);
+    cluster.runFor(SETTLE_DURATION);
+    cluster.crashNode(laggingId);
+    cluster.writeBatches(2);
+    cluster.runFor(SETTLE_DURATION);
+    List.of(holderId, damagedId).forEach(cluster::crashNode);
+    damagedDisk.erase();
+    List.of(damagedId, laggingId).forEach(cluster.getCluster()::startNode);
+    cluster.runFor(SETTLE_DURATION);
+    assertThat(cluster.getShard().hasLeader()).isFalse();
+
+    cluster.getHistory(SHARD).acceptLoss();
+    assertThat(acceptLossOfHolder()).isEqualTo(CommandResult.OK);
+
+    assertThat(cluster.waitForWritableLeader().getEndOffset()).isEqualTo(10);
+    for (int bootCount = 0; bootCount < 2; bootCount++) {
+      cluster.getCluster().startNode(holderId);
+      cluster.runFor(SETTLE_DURATION);
+      assertThat(cluster.getNode(holderId).store().openLog(SHARD).getCommitOffset()).isEqualTo(30);
+      assertThat(
+              cluster
+                  .getCluster()
+                  .getMetadataCluster()
+                  .getNode(laggingId)
+                  .getClient()
+                  .getDiskStatus()
+                  .divergedNodeIds())
+          .containsExactly(holderId);
+      cluster.crashNode(holderId);
+    }
+  }
+
+  /** No identity file has recorded the last commit, so only the holder's vote protects it. */
+  @Test
+  void shouldWaitForVoteOfMemberThatIsStarting() {
+    cluster.runFor(SETTLE_DURATION);
+    cluster.crashNode(laggingId);
+    cluster.runFor(SETTLE_DURATION);
+    SimulatedDisk.Image copy = damagedDisk.copyImage();
+    cluster.writeBatches(1);
+    List.of(holderId, damagedId).forEach(cluster::crashNode);
+    damagedDisk.restoreImage(copy);
+    cluster.getHost(holderId).getDisk().setLatency(Duration.ofMillis(600), Duration.ofMillis(600));
+
+    List.of(holderId, damagedId, laggingId).forEach(cluster.getCluster()::startNode);
+    cluster.runFor(Duration.ofMillis(100));
+    cluster.getHost(holderId).getDisk().setLatency(Duration.ZERO, Duration.ofMillis(1));
+
+    assertThat(cluster.waitForWritableLeader().getEndOffset()).isEqualTo(10);
+    cluster.verifyConvergence();
+  }
+
+  private CommandResult acceptLossOfHolder() {
+    return cluster
+        .getCluster()
+        .getMetadataCluster()
+        .executeCommand(laggingId, new Command.AcceptDataLoss(List.of(holderId)));
+  }
+}
