@@ -25,6 +25,7 @@ import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerFilter;
 import io.onelog.transport.PeerListener;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,12 +60,12 @@ public final class IdentityManager {
   private final IdentityWriter writer;
   private final DiskWitness witness;
   private final IsrPeers isrPeers = new IsrPeers();
+  private final List<Runnable> divergenceListeners = new ArrayList<>();
   private final long requestId;
   private final Counter replacedDisks;
   private @Nullable MetadataClient client;
   private @Nullable IdentityVerifier verifier;
   private Consumer<DiskIdentity> verificationCallback = _ -> {};
-  private Runnable divergenceListener = () -> {};
   private LongSupplier walPosition;
 
   /** The outcome of the verification, which {@link #createAnnouncement} refines. */
@@ -156,9 +157,9 @@ public final class IdentityManager {
     walPosition = supplier;
   }
 
-  /** Sets what runs when the directory is found to have diverged, or at once after such a boot. */
-  public void setDivergenceListener(Runnable listener) {
-    divergenceListener = listener;
+  /** Adds what runs when the directory is found to have diverged, or at once after such a boot. */
+  public void addDivergenceListener(Runnable listener) {
+    divergenceListeners.add(listener);
   }
 
   /** Records that the controller has committed {@code newIncarnation} for this process. */
@@ -189,7 +190,7 @@ public final class IdentityManager {
         node.id(),
         reason);
     finishVerification(DiskState.DIVERGED, writer.getCurrentIdentity(), _ -> {});
-    loop.execute(divergenceListener);
+    divergenceListeners.forEach(loop::execute);
   }
 
   private boolean isDiverged() {

@@ -56,6 +56,7 @@ public record Health(
           new Problem(
               Status.UNAVAILABLE, "not_formed", "the cluster waits for its initial storage nodes"));
     }
+    problems.addAll(DiskProblems.listProblems(snapshot));
     checkShards(snapshot, problems);
     checkNodes(snapshot, problems);
     checkClocks(snapshot, problems);

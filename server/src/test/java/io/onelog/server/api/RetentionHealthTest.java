@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.clock.ClockReport;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.replication.RetentionHold;
@@ -32,6 +33,7 @@ class RetentionHealthTest {
         new ClusterSnapshot(
             0,
             true,
+            DiskStatus.EMPTY,
             new ClusterMetadataBuilder().addNodes(3).addInitialStreams(1).build(),
             Map.of(
                 0,

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
 final class DataFiles {
   private static final int CORRUPTED_RANGES_PER_FILE = 3;
   private static final int MAX_CORRUPTED_BYTES = 64;
+  private static final int BLOCK_BYTES = 4096;
 
   private DataFiles() {}
 
@@ -36,6 +38,31 @@ final class DataFiles {
       throws IOException, InterruptedException {
     node.eraseData();
     Program.run("cp -R %s/. %s".formatted(copy, node.getDataDirectory()));
+    LocalCluster.deleteRecursively(copy);
+  }
+
+  /** Like {@link #restoreDirectory}, but replaces only the entries named {@code names}. */
+  static void restoreEntries(ClusterNode node, Path copy, List<String> names)
+      throws IOException, InterruptedException {
+    for (String name : names) {
+      LocalCluster.deleteRecursively(node.getDataDirectory().resolve(name));
+      Program.run("cp -R %s %s".formatted(copy.resolve(name), node.getDataDirectory()));
+    }
+    LocalCluster.deleteRecursively(copy);
+  }
+
+  /** Zeroes what was written to the write-ahead log since {@code copy}, and deletes the copy. */
+  static void zeroWalTail(ClusterNode node, Path copy) throws IOException {
+    Path wal = node.getDataDirectory().resolve("log/wal");
+    byte[] bytes = Files.readAllBytes(wal);
+    byte[] olderBytes = Files.readAllBytes(copy.resolve("log/wal"));
+    for (int start = 0; start < bytes.length; start += BLOCK_BYTES) {
+      int end = start + BLOCK_BYTES;
+      if (!Arrays.equals(bytes, start, end, olderBytes, start, end)) {
+        Arrays.fill(bytes, start, end, (byte) 0);
+      }
+    }
+    Files.write(wal, bytes);
     LocalCluster.deleteRecursively(copy);
   }
 

@@ -90,6 +90,8 @@ public final class FaultInjector {
           case KILL_CONTROLLER_LEADER, FREEZE_CONTROLLER_LEADER ->
               List.of(cluster.getNode(anyNode.fetchControllerId()));
           case KILL_IN_SUCCESSION, KILL_TWO, KILL_ALL, FILL_ALL_DISKS -> cluster.getNodes();
+          case RESTORE_DISK_WITHOUT_HOLDER, RESTORE_FILES_WITHOUT_HOLDER, ZERO_WAL_WITHOUT_HOLDER ->
+              cluster.getNodes();
           case CUT_LINK, KILL_DURING_MOVES -> storage.subList(0, 2);
           case CLOCK_STEP -> List.of(anyNode, storage.get(storage.getFirst() == anyNode ? 1 : 0));
           case CORRUPT_CONTROLLER ->
@@ -118,6 +120,8 @@ public final class FaultInjector {
       case CLOCK_STEP -> stepClock(node, affected.getLast());
       case ERASE_DISK -> restartNode(node, node::eraseData);
       case RESTORE_OLDER_DISK -> restoreOlderDisk(node);
+      case RESTORE_DISK_WITHOUT_HOLDER, RESTORE_FILES_WITHOUT_HOLDER, ZERO_WAL_WITHOUT_HOLDER ->
+          new RollbackFault(load, history, random).injectFault(kind, storage);
       case CORRUPT_WAL -> corruptFiles(node, "log/wal");
       case CORRUPT_SEGMENTS -> corruptSegments(node);
       case CORRUPT_LOG_METADATA ->

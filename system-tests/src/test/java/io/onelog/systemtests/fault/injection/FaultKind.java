@@ -28,6 +28,15 @@ public enum FaultKind {
   ERASE_DISK,
   /** A node returns with a copy of its disk that was taken some seconds before it was killed. */
   RESTORE_OLDER_DISK,
+  /**
+   * One node leaves and two commit. One of those returns with an earlier copy of its disk, together
+   * with the first node, while the other holder is frozen or killed.
+   */
+  RESTORE_DISK_WITHOUT_HOLDER,
+  /** The same with only {@code log/}, {@code controller/} or the identity files of the copy. */
+  RESTORE_FILES_WITHOUT_HOLDER,
+  /** The same with a write-ahead log whose end is zeroed. */
+  ZERO_WAL_WITHOUT_HOLDER,
   CORRUPT_WAL,
   CORRUPT_SEGMENTS,
   /** Damage to the manifest, or to snapshots and indexes. */
@@ -46,7 +55,11 @@ public enum FaultKind {
   /** Returns whether the fault is possible with {@code storageNodeCount} and three replicas. */
   public boolean isPossibleWith(int storageNodeCount) {
     return switch (this) {
-      case KILL_TWO -> storageNodeCount == LocalCluster.STORAGE_NODE_COUNT;
+      case KILL_TWO,
+          RESTORE_DISK_WITHOUT_HOLDER,
+          RESTORE_FILES_WITHOUT_HOLDER,
+          ZERO_WAL_WITHOUT_HOLDER ->
+          storageNodeCount == LocalCluster.STORAGE_NODE_COUNT;
       case KILL_DURING_MOVES -> storageNodeCount > LocalCluster.STORAGE_NODE_COUNT;
       default -> true;
     };
