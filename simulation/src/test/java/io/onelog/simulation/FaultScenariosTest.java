@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.NodeRole;
+import io.onelog.simulation.client.kafka.GroupLifecycleClient;
 import io.onelog.simulation.client.kafka.LatestOffsetProbe;
 import io.onelog.simulation.client.kafka.StandaloneConsumer;
 import io.onelog.simulation.cluster.ClusterShape;
@@ -162,6 +163,21 @@ class FaultScenariosTest {
     scenario.finishExactlyOnce();
     scenario.simulator.runFor(Duration.ofSeconds(3));
     assertThat(scenario.getLeader(shardId).getReplica(shardId).getLogStartOffset()).isPositive();
+  }
+
+  @Test
+  void shouldHoldForStoppedGroupAndApplyRewindsAcrossRecreatedTopics() {
+    FixedScenario scenario = new FixedScenario();
+    GroupLifecycleClient client =
+        scenario.simulation.getWorkload().addClient("ledger", GroupLifecycleClient::new);
+
+    for (int round = 0; round < 4; round++) {
+      client.generateLoad();
+      scenario.simulator.runFor(Duration.ofSeconds(15));
+    }
+
+    assertThat(scenario.getCount("kafka.stopped_group_holds")).isEqualTo(8);
+    assertThat(scenario.getCount("kafka.rewinds")).isEqualTo(8);
   }
 
   @Test

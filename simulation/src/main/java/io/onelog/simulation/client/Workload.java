@@ -2,6 +2,7 @@ package io.onelog.simulation.client;
 
 import io.onelog.simulation.client.kafka.CompactedTableClient;
 import io.onelog.simulation.client.kafka.ConsumerProtocolMember;
+import io.onelog.simulation.client.kafka.GroupLifecycleClient;
 import io.onelog.simulation.client.kafka.GroupMember;
 import io.onelog.simulation.client.kafka.LatestOffsetProbe;
 import io.onelog.simulation.client.kafka.Producer;
@@ -87,6 +88,9 @@ public final class Workload {
           context -> new GroupMember(context, groupId, protocol, drawRequestTimeout()));
     }
     addClient("probe", LatestOffsetProbe::new);
+    if (Draws.drawChance(random, 30)) {
+      addClient("ledger", GroupLifecycleClient::new);
+    }
     if (Draws.drawChance(random, 40)) {
       addClient("expiry", ExpiryProbe::new);
     }

@@ -24,6 +24,8 @@ final class Tuning {
   private static final List<Choice> CHOICES =
       List.of(
           new Choice("metadata.cluster_settings.commit_quorum", "2", "2", "3"),
+          new Choice("metadata.group_retention", "2s", "604800s"),
+          new Choice("metadata.group_protection_age", "0ms"),
           new Choice("storage.wal_bytes", "128KiB", "64KiB", "256KiB"),
           new Choice("storage.segment_bytes", "8KiB", "2KiB", "32KiB"),
           new Choice("storage.index_interval_bytes", "1KiB", "512"),

@@ -115,14 +115,16 @@ final class Brokers {
           new MetadataRequestData().setTopics(null),
           METADATA_VERSION,
           MetadataResponseData.class,
-          this::onMetadata,
+          response -> {
+            isRefreshing = false;
+            applyMetadata(response);
+          },
           () -> isRefreshing = false);
     }
   }
 
   /** As in the Java client, an answer with an older leader epoch is ignored. */
-  private void onMetadata(MetadataResponseData response) {
-    isRefreshing = false;
+  void applyMetadata(MetadataResponseData response) {
     for (var topic : response.topics()) {
       if (ClusterShape.TOPICS.contains(topic.name())) {
         topicIds.put(topic.name(), topic.topicId());
