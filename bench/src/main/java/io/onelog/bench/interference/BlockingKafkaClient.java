@@ -24,6 +24,8 @@ final class BlockingKafkaClient implements Closeable {
   /** The highest version that Onelog offers. */
   private static final short PRODUCE_VERSION = 11;
 
+  private static final short METADATA_VERSION = 12;
+
   private final Socket socket;
   private int correlationId;
 
@@ -34,7 +36,8 @@ final class BlockingKafkaClient implements Closeable {
   static BlockingKafkaClient connectToLeader(InterferenceContext context, TopicPartition partition)
       throws IOException {
     try (var bootstrap = new BlockingKafkaClient(context.getPlan().kafkaAddresses().getFirst())) {
-      var request = new MetadataRequest.Builder(List.of(partition.topic()), false).build();
+      var request =
+          new MetadataRequest.Builder(List.of(partition.topic()), false).build(METADATA_VERSION);
       Node leader =
           ((MetadataResponse) bootstrap.exchangeRequest(request))
               .buildCluster()
