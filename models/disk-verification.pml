@@ -18,7 +18,8 @@
 #define RELAYED_VERSIONS 6 /* Nodes pass on the generations that they have witnessed. */
 #define WAL_POSITION 7     /* The identity file records how far the log was durable. */
 #define FORK_ISOLATION 8   /* Nodes with conflicting histories exchange nothing. */
-#define CRASH_EXEMPTION 9  /* No rule of the code: the assertions exempt IS_CRASH_EQUIVALENT. */
+#define PLANNED_STOP 9     /* After a graceful stop, only a running node can vouch. */
+#define CRASH_EXEMPTION 10 /* No rule of the code: the assertions exempt IS_CRASH_EQUIVALENT. */
 
 /* Bounds, from models/checks.txt: MAX_TICKS, MAX_COMMITS, MAX_STOPS, and WINDOW in generations. */
 #define ALL_NODES 7
@@ -37,6 +38,7 @@
 #define IS_REFUTED(node, witness) (HAS_RULE(OLDER_GENERATION) && IS_OLDER(node, witness))
 #define IS_VOUCHED(node, witness) \
   (IS_RECENT(node, witness) && !IS_REFUTED(node, witness) && \
+   !(HAS_RULE(PLANNED_STOP) && CONTAINS(planned, node) && !CONTAINS(running, witness)) && \
    !(HAS_RULE(PAUSED_WITNESS) && IS_INTERRUPTED(node, witness)))
 /* IdentityVerifier.decideRestart, while the third node is absent. */
 #define MAY_START(node, witness) \
@@ -48,14 +50,16 @@
 
 /*
  * The witness lost contact with the suspect within the window before the copy, has learned nothing
- * of it since, and either has run without a pause or stopped at that time too.
+ * of it since, and either has run without a pause or crashed at that time.
  */
 #define IS_CRASH_EQUIVALENT(witness) \
   (!CONTAINS(informed, witness) && IS_RECENT(SUSPECT, witness) && \
-   (CONTAINS(running, witness) -> !IS_INTERRUPTED(SUSPECT, witness) : IS_RECENT(witness, SUSPECT)))
+   (CONTAINS(running, witness) -> !IS_INTERRUPTED(SUSPECT, witness) \
+    : IS_RECENT(witness, SUSPECT) && !(planned & (BIT(witness) | BIT(SUSPECT)))))
 
 byte running = ALL_NODES;
 byte paused;
+byte planned; /* the stopped nodes whose identity records a graceful stop */
 byte diverged;
 byte voting = ALL_NODES;
 byte connected = ALL_NODES; /* the nodes that exchanged announcements in the last interval */
@@ -66,6 +70,7 @@ byte recorded_log; /* the suspect's log when it last wrote its identity */
 
 bool has_copy;
 byte copy_witnessed[3];
+byte copy_planned;
 byte copy_log;
 byte copy_recorded_log;
 
@@ -165,6 +170,7 @@ inline finish_boot(node, is_older, is_equivalent) {
     fi
   fi;
   suspect_disk = (node == SUSPECT && suspect_disk != INTACT -> RESTARTED : suspect_disk);
+  planned = planned & ~BIT(node);
   running = running | BIT(node)
 }
 
@@ -180,6 +186,7 @@ inline boot_with_one(node, witness) {
       printf("node %d waits in spite of the answer of node %d\n", node, witness);
       /* Availability: two nodes after a common power loss, and a node that joins a survivor. */
       assert(suspect_disk != INTACT || interrupted[witness] ||
+             (!CONTAINS(running, witness) && planned & (BIT(node) | BIT(witness))) ||
              !IS_SUBSET(BIT(node) | BIT(witness), in_contact))
     fi
   }
@@ -195,10 +202,11 @@ inline boot_with_all(node, a, b) {
   }
 }
 
-inline stop_node(node) {
+inline stop_node(node, is_planned) {
   d_step {
     stop_count < MAX_STOPS && CONTAINS(running | paused, node) ->
-    printf("node %d stops\n", node);
+    printf("node %d stops, with is_planned=%d\n", node, is_planned);
+    planned = planned | is_planned << node;
     stop_count++;
     running = running & ~BIT(node);
     paused = paused & ~BIT(node);
@@ -232,7 +240,8 @@ inline resume_node(node) {
 #define NODE_STEPS(node, a, b) \
   :: run_interval((BIT(a) | BIT(b))) :: commit_entry(a, b) :: follow_quorum(node, a, b) \
   :: boot_with_one(node, a) :: boot_with_one(node, b) :: boot_with_all(node, a, b) \
-  :: stop_node(node) :: pause_node(node) :: resume_node(node) :: isolate_node(node)
+  :: stop_node(node, 0) :: stop_node(node, 1) \
+  :: pause_node(node) :: resume_node(node) :: isolate_node(node)
 
 active proctype cluster() {
 end:
@@ -247,6 +256,7 @@ end:
       printf("the suspect's directory is copied\n");
       has_copy = true;
       FOR_EACH(i, 3, copy_witnessed[i] = WITNESSED(SUSPECT, i));
+      copy_planned = planned & BIT(SUSPECT);
       copy_log = logs[SUSPECT];
       copy_recorded_log = recorded_log
     }
@@ -257,6 +267,7 @@ end:
       FOR_EACH(i, 3, WITNESSED(SUSPECT, i) = copy_witnessed[i]);
       logs[SUSPECT] = copy_log;
       recorded_log = copy_recorded_log;
+      planned = planned & ~BIT(SUSPECT) | copy_planned;
       informed = informed & ~BIT(SUSPECT)
     }
   :: d_step {

@@ -9,6 +9,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.core.net.Network;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.clock.ClockReport;
 import io.onelog.metadata.clock.ClockSynchronizer;
@@ -94,6 +95,7 @@ public final class Node {
                 network,
                 requireNonNull(fileSystem),
                 messenger,
+                metadata.getIdentityManager(),
                 metadata.getClient())
             : null;
     deviceRelease =
@@ -103,6 +105,11 @@ public final class Node {
             config.hasRole(NodeRole.GATEWAY) ? config.gatewayThreadCount() : 0);
     if (storage != null) {
       storage.followSavedImages(metadata.getSavedView());
+    }
+    if (hasDataDirectory()) {
+      metadata
+          .getIdentityManager()
+          .addDivergenceListener(() -> deviceRelease.releaseForStop(() -> {}));
     }
     metadata.start();
   }
@@ -168,7 +175,9 @@ public final class Node {
    * released.
    */
   public void prepareStop(Runnable onDone) {
-    deviceRelease.releaseForStop(storage == null ? onDone : () -> storage.drain(onDone));
+    Runnable finish =
+        hasDataDirectory() ? () -> metadata.getIdentityManager().recordPlannedStop(onDone) : onDone;
+    deviceRelease.releaseForStop(storage == null ? finish : () -> storage.drain(finish));
   }
 
   /** Thread-safe. */
@@ -205,7 +214,18 @@ public final class Node {
         config.cluster().advertised(), environment.loop(), messenger::acceptConnection);
   }
 
+  /**
+   * Returns the source of users and rules, which is the saved image while the node cannot register.
+   */
+  MetadataView getAccessView() {
+    return storage == null ? metadata.getClient() : storage.getReadableView();
+  }
+
   NodeConfig getConfig() {
     return config;
+  }
+
+  private boolean hasDataDirectory() {
+    return config.hasRole(NodeRole.STORAGE) || config.hasRole(NodeRole.CONTROLLER);
   }
 }

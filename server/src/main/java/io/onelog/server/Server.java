@@ -129,7 +129,7 @@ public final class Server implements AutoCloseable {
   }
 
   private HttpAuthenticator createHttpAuthenticator(NodeConfig config, MainLoop calls) {
-    MetadataView metadata = node.getMetadataService().getClient();
+    MetadataView metadata = node.getAccessView();
     return config.security().authenticatesHttp()
         ? mainLoop.call(
             () ->

@@ -9,6 +9,7 @@ import io.onelog.kafka.KafkaDecompressor;
 import io.onelog.kafka.KafkaService;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.identity.IdentityManager;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.replication.node.ReplicationService;
@@ -36,10 +37,17 @@ final class StorageRole {
       Network network,
       FileSystem fileSystem,
       Messenger messenger,
+      IdentityManager identity,
       MetadataClient metadata)
       throws IOException {
     ModuleConfigs modules = config.modules();
-    LogStore logStore = DiskLogStore.open(environment, fileSystem, modules.storage());
+    LogStore logStore =
+        DiskLogStore.open(
+            environment,
+            fileSystem,
+            modules.storage(),
+            identity.getDurableIdentity().evidence().walPosition());
+    identity.setWalPositionSupplier(logStore::getDurablePosition);
     replication =
         new ReplicationService(environment, modules.replication(), logStore, messenger, metadata);
     Decompressor decompressor = new KafkaDecompressor();
@@ -83,11 +91,16 @@ final class StorageRole {
                 ? sessions.createStateMachine(replica)
                 : streams.createStateMachine(replica, stream),
         sessions.getRetentionGuard());
+    identity.addDivergenceListener(kafka::close);
     kafka.listen(network, config.kafka().bind());
   }
 
   void followSavedImages(MetadataView savedView) {
     replication.followSavedImages(savedView);
+  }
+
+  MetadataView getReadableView() {
+    return replication.getReadableView();
   }
 
   ReplicaManager getReplicaManager() {

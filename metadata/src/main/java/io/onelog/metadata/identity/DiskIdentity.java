@@ -44,6 +44,7 @@ public record DiskIdentity(
    * @param witnessedVersions the latest known version of each other node's directory
    * @param voters the newest voter set that the node knew
    * @param isrPeers the nodes with which this one shared an ISR, with their addresses
+   * @param isStopPlanned whether the process was stopping gracefully
    * @param isDiverged whether the cluster has abandoned the history in this directory
    */
   public record Evidence(
@@ -52,6 +53,7 @@ public record DiskIdentity(
       Map<Integer, DiskVersion> witnessedVersions,
       VoterSet voters,
       Map<Integer, HostPort> isrPeers,
+      boolean isStopPlanned,
       boolean isDiverged) {}
 
   static DiskIdentity createEmpty(int nodeId, RandomGenerator random) {
@@ -62,7 +64,7 @@ public record DiskIdentity(
         createId(random),
         new DiskVersion(createId(random), 0, List.of()),
         0,
-        new Evidence(0, 0, Map.of(), VoterSet.EMPTY, Map.of(), false));
+        new Evidence(0, 0, Map.of(), VoterSet.EMPTY, Map.of(), false, false));
   }
 
   /** Returns a positive random id. */

@@ -75,6 +75,7 @@ public final class IdentityManager {
   private List<Integer> acceptedLossNodeIds = List.of();
   private long acceptedLossEndNanos;
   private boolean isOlderCopy;
+  private boolean isStopPlanned;
   private long appliedIndex;
   private long incarnation;
 
@@ -172,6 +173,16 @@ public final class IdentityManager {
     appliedIndex = index;
   }
 
+  /** Records that this process ends by no crash, and then calls {@code onDurable}. */
+  public void recordPlannedStop(Runnable onDurable) {
+    isStopPlanned = true;
+    if (outcome == DiskState.UNVERIFIED) {
+      onDurable.run();
+    } else {
+      writer.runAfterNextWrite(onDurable);
+    }
+  }
+
   /** Takes a new voter id, and calls {@code onDurable} once the old one cannot return. */
   public void replaceVoter(Consumer<DiskIdentity> onDurable) {
     appliedIndex = 0;
@@ -240,9 +251,7 @@ public final class IdentityManager {
     }
     IdentityRequest request =
         new IdentityRequest(requestId, getClusterId() == 0 ? List.of() : awaitedNodeIds);
-    for (int nodeId : verifier.collectWitnessIds()) {
-      messenger.send(Endpoint.ofNode(nodeId), request);
-    }
+    sendToWitnesses(verifier.collectWitnessIds(), request);
     loop.schedule(config.heartbeatInterval().dividedBy(4), this::pollWitnesses);
   }
 
@@ -351,15 +360,23 @@ public final class IdentityManager {
             requireNonNullElse(
                 isrPeers.findPeers(requireNonNull(client), node.id()),
                 identity.evidence().isrPeers()),
+            isStopPlanned,
             isDiverged()));
   }
 
   private void announceVersions() {
     Set<Integer> nodeIds = new TreeSet<>(voterTracker.getVoters().getNodeIds());
     nodeIds.addAll(getDurableIdentity().evidence().isrPeers().keySet());
+    sendToWitnesses(nodeIds, createAnnouncement());
+  }
+
+  /** A voter adds every node that it hears to {@code nodeIds}, so that each knows its state. */
+  private void sendToWitnesses(Set<Integer> nodeIds, Message message) {
+    if (getClusterId() != 0 && voterTracker.getVoters().contains(node.id())) {
+      nodeIds.addAll(witness.listResponsiveNodeIds());
+    }
     nodeIds.remove(node.id());
-    DiskAnnouncement announcement = createAnnouncement();
-    nodeIds.forEach(nodeId -> messenger.send(Endpoint.ofNode(nodeId), announcement));
+    nodeIds.forEach(nodeId -> messenger.send(Endpoint.ofNode(nodeId), message));
   }
 
   private DiskAnnouncement createAnnouncement() {

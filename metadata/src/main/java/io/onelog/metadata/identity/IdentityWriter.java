@@ -35,7 +35,7 @@ final class IdentityWriter {
   private final IdentityFile file;
   private final Counter writeFailures;
   private final ArrayDeque<Write> recentWrites = new ArrayDeque<>();
-  private final List<Consumer<DiskIdentity>> writeCallbacks = new ArrayList<>();
+  private final List<Runnable> writeCallbacks = new ArrayList<>();
   private UnaryOperator<DiskIdentity> successorFunction = UnaryOperator.identity();
   private Runnable writeListener = () -> {};
   private DiskIdentity durable;
@@ -46,6 +46,7 @@ final class IdentityWriter {
   private long minVouchingGeneration;
   private boolean isStarted;
   private boolean isWriting;
+  private boolean isWriteOutdated;
   private boolean hasLoggedWriteFailure;
 
   /** Loads the identity, which blocks. */
@@ -108,7 +109,13 @@ final class IdentityWriter {
   /** Writes {@code identity}, and calls {@code onDurable} once the previous one cannot return. */
   void changeIdentity(DiskIdentity identity, Consumer<DiskIdentity> onDurable) {
     current = identity;
-    writeCallbacks.add(onDurable);
+    runAfterNextWrite(() -> onDurable.accept(durable));
+  }
+
+  /** Runs {@code callback} once a generation that is computed after this call is durable. */
+  void runAfterNextWrite(Runnable callback) {
+    writeCallbacks.add(callback);
+    isWriteOutdated = true;
     writeNextGeneration();
   }
 
@@ -117,6 +124,7 @@ final class IdentityWriter {
       return;
     }
     isWriting = true;
+    isWriteOutdated = false;
     DiskIdentity next = successorFunction.apply(current);
     current = next;
     executor.submit(() -> file.write(next), this::onWritten, this::onWriteFailed);
@@ -128,10 +136,10 @@ final class IdentityWriter {
     durable = written;
     recentWrites.add(new Write(written.generation(), loop.getMonotonicNanos()));
     writeListener.run();
-    if (written.equals(current)) {
-      List<Consumer<DiskIdentity>> callbacks = List.copyOf(writeCallbacks);
+    if (!isWriteOutdated) {
+      List<Runnable> callbacks = List.copyOf(writeCallbacks);
       writeCallbacks.clear();
-      callbacks.forEach(callback -> callback.accept(written));
+      callbacks.forEach(Runnable::run);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.onelog.metadata.identity;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.protocol.DiskState;
 import io.onelog.metadata.protocol.DiskVersion;
@@ -50,25 +52,23 @@ record VouchingRule(
     Set<Integer> holderIds = new TreeSet<>(isrPeerIds);
     if (isMajority(voters, id -> id == stored.nodeId() || isAbsent.test(id))) {
       holderIds.addAll(voters.getNodeIds());
+    } else if (stored.evidence().isStopPlanned()) {
+      // The recorded run has ended, and a later one would have registered with an answering voter.
+      return Set.of();
     }
     holderIds.removeIf(id -> !isAbsent.test(id));
     return holderIds;
   }
 
   /**
-   * Returns whether no absent node can hold a commit that the directory lacks, or a witness heard
-   * this node until the directory's last generation and was not paused during a later run.
+   * Returns whether no absent node can hold a commit that the directory lacks, or a witness vouches
+   * for it.
    */
   boolean isVouched() {
     Set<Integer> holderIds = findPossibleHolders();
     return !isOlderCopy()
         && (holderIds.isEmpty()
-            || witnesses.values().stream()
-                .anyMatch(
-                    witness ->
-                        getWitnessedVersion(witness).generation()
-                                >= stored.evidence().minVouchingGeneration()
-                            && Collections.disjoint(witness.interruptedNodeIds(), holderIds)));
+            || witnesses.keySet().stream().anyMatch(id -> isVoucher(id, holderIds)));
   }
 
   /** Returns whether the witness {@code nodeId} has been verified, and keeps its vote. */
@@ -78,6 +78,17 @@ record VouchingRule(
 
   boolean isVerifiedOrVouched(int nodeId) {
     return isVerified(nodeId) || isInState(nodeId, DiskState.VOUCHED);
+  }
+
+  /**
+   * A voucher heard this node until the directory's last generation, and was not paused during a
+   * possible later run. A planned stop is no common power loss, so only a survivor can follow it.
+   */
+  private boolean isVoucher(int nodeId, Set<Integer> holderIds) {
+    IdentityResponse witness = requireNonNull(witnesses.get(nodeId));
+    return getWitnessedVersion(witness).generation() >= stored.evidence().minVouchingGeneration()
+        && Collections.disjoint(witness.interruptedNodeIds(), holderIds)
+        && (!stored.evidence().isStopPlanned() || isVerified(nodeId));
   }
 
   private boolean isInState(int nodeId, DiskState state) {

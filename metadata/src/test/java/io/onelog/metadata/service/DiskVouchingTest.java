@@ -8,6 +8,7 @@ import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import io.onelog.metadata.testing.SimulatedMetadataCluster.Node;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -120,6 +121,27 @@ class DiskVouchingTest extends ClusterTestBase {
     assertThat(getShards()).allMatch(shard -> shard.damaged().equals(List.of(1)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void shouldNotTakePlannedStopForCommonPowerLoss(int stoppedId) {
+    stopGracefully(stoppedId);
+    ALL_NODE_IDS.forEach(this::losePower);
+
+    startAndRun(1, 2);
+
+    assertThat(getStatus(2).awaitedNodeIds()).isEqualTo(Map.of(1, List.of(0), 2, List.of(0)));
+  }
+
+  @Test
+  void shouldJoinSurvivorAfterPlannedStop() {
+    crashInOrder(2);
+    stopGracefully(1);
+
+    startAndRegister(1);
+
+    assertControllerCommits(1);
+  }
+
   /** Node 2 has witnessed exactly the copy's generation, but missed the run that followed it. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -149,11 +171,7 @@ class DiskVouchingTest extends ClusterTestBase {
 
   @Test
   void shouldMakeStorageNodeWaitForIsrPeerWithWhichItWasCutOff() {
-    List.of(3, 4).forEach(nodeId -> startWithRole(nodeId, NodeRole.STORAGE));
-    cluster.waitUntilReady();
-    cluster.executeCommand(
-        0, new Command.CreateStream("wide", 20, StreamConfig.createDefault("wide"), false));
-    simulator.runFor(GAP);
+    addStorageNodes();
     simulator.getNetwork().partition(List.of("node0", "node1", "node2"), List.of("node3", "node4"));
     simulator.runFor(TIMEOUT);
     SimulatedDisk.Image copy = copyDiskAndRun(3);
@@ -169,6 +187,20 @@ class DiskVouchingTest extends ClusterTestBase {
     cluster.waitUntilReady();
     assertThat(getShards())
         .allMatch(shard -> shard.damaged().contains(3) == shard.isr().contains(3));
+  }
+
+  @Test
+  void shouldNotWaitForStorageNodeAfterPlannedStopOfAllNodes() {
+    addStorageNodes();
+    for (int nodeId : List.of(0, 1, 2, 4, 3)) {
+      stopGracefully(nodeId);
+      simulator.runFor(GAP);
+    }
+
+    startWithRole(3, NodeRole.STORAGE);
+    cluster.startVoters();
+
+    assertControllerCommits(3);
   }
 
   @Test
@@ -240,8 +272,22 @@ class DiskVouchingTest extends ClusterTestBase {
     assertThat(getStatus(1).divergedNodeIds()).isEmpty();
   }
 
+  private void addStorageNodes() {
+    List.of(3, 4).forEach(nodeId -> startWithRole(nodeId, NodeRole.STORAGE));
+    cluster.waitUntilReady();
+    cluster.executeCommand(
+        0, new Command.CreateStream("wide", 20, StreamConfig.createDefault("wide"), false));
+    simulator.runFor(GAP);
+  }
+
   private void losePower(int nodeId) {
     cluster.getNode(nodeId).process().getHost().losePower();
+  }
+
+  private void stopGracefully(int nodeId) {
+    Node node = cluster.getNode(nodeId);
+    node.service().getIdentityManager().recordPlannedStop(node.process()::crash);
+    simulator.runUntil(() -> !node.process().isAlive(), TIMEOUT);
   }
 
   private void crashInOrder(int... nodeIds) {

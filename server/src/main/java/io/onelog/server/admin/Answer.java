@@ -2,6 +2,7 @@ package io.onelog.server.admin;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.TypeId;
+import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.GroupProtection;
 import io.onelog.metadata.clock.ClockReport;
 import io.onelog.session.shard.SessionAdministration;
@@ -30,6 +31,7 @@ public sealed interface Answer {
   record NodeReport(
       boolean isControllerReachable,
       boolean isVoterLagging,
+      DiskStatus disks,
       ClockReport clock,
       List<ReplicaReport> replicas,
       RetentionReport retention,

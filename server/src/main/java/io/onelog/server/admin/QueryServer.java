@@ -125,6 +125,7 @@ public final class QueryServer {
         new Answer.NodeReport(
             metadata.getClient().isControllerReachable(),
             metadata.isVoterLagging(),
+            metadata.getClient().getDiskStatus(),
             clock.getReport(),
             storage == null
                 ? List.of()

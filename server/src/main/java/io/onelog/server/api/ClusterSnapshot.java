@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node's metadata image, with the reports that the nodes gave at about the same time. */
@@ -55,8 +56,13 @@ final class ClusterSnapshot {
     return isControllerReachable;
   }
 
+  /** Returns the local status or, if that says nothing, as on a gateway, another node's. */
   DiskStatus getDiskStatus() {
-    return diskStatus;
+    return Stream.concat(
+            Stream.of(diskStatus), reports.values().stream().map(Answer.NodeReport::disks))
+        .filter(status -> !status.equals(DiskStatus.EMPTY))
+        .findFirst()
+        .orElse(DiskStatus.EMPTY);
   }
 
   ClusterMetadata getMetadata() {

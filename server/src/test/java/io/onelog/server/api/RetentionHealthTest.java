@@ -76,6 +76,7 @@ class RetentionHealthTest {
     return new Answer.NodeReport(
         true,
         false,
+        DiskStatus.EMPTY,
         RecordCodec.of(ClockReport.class).decode(new byte[64]),
         List.of(),
         new RetentionReport(holds, List.of(), List.of(), List.of(), 1, MIN_FREE_BYTES),
