@@ -132,7 +132,7 @@ final class PartitionRead implements StreamedRecords {
       }
       case ShardAccess.Granted granted -> {
         access = granted;
-        isCommitOffsetSaved = !context.cluster().isRegistered();
+        isCommitOffsetSaved = granted.replica().hasOnlySavedCommitIndex();
         inspectReplica(granted.replica(), remainingBytes, isResponseEmpty);
       }
     }

@@ -42,6 +42,7 @@ final class ReplicaRole {
   private int votedEpoch;
   private long votedIncarnation;
   private boolean resigning;
+  private boolean hasLedOrFollowed;
   private @Nullable Leadership leadership;
   private @Nullable RetentionEnforcer retentionEnforcer;
   private @Nullable Followership followership;
@@ -58,6 +59,10 @@ final class ReplicaRole {
 
   int getEpoch() {
     return epoch;
+  }
+
+  boolean hasLedOrFollowed() {
+    return hasLedOrFollowed;
   }
 
   int getLeaderId() {
@@ -220,6 +225,7 @@ final class ReplicaRole {
       return;
     }
     leaderId = context.getNodeId();
+    hasLedOrFollowed = true;
     leadership = new Leadership(context, services.groupCommit(), log, shard);
     retentionEnforcer = new RetentionEnforcer(context, leadership, services.retentionGuard());
   }
@@ -248,6 +254,7 @@ final class ReplicaRole {
     }
     if (followership == null) {
       leaderId = senderId;
+      hasLedOrFollowed = true;
       followership =
           new Followership(context, log, services.ackSender(), installer, senderId, epoch);
     }

@@ -142,6 +142,11 @@ final class ShardReplica implements Replica {
   }
 
   @Override
+  public boolean hasOnlySavedCommitIndex() {
+    return !role.hasLedOrFollowed();
+  }
+
+  @Override
   public long getEndOffset() {
     return log.getStoredLog().getEndOffset();
   }

@@ -34,6 +34,9 @@ final class Journal implements WriteAheadLog.Listener {
    */
   private static final int SUCCESSOR_COUNT = 2;
 
+  /** Under load, commit points ride every this many group commits, at no further sync. */
+  private static final int SYNCS_PER_COMMIT_POINT = 16;
+
   private record LogEnd(LogState log, long lastIndex, int truncationCount) {}
 
   private record FrameEffects(long endPosition, List<LogEnd> logEnds, List<Runnable> actions) {}
@@ -51,6 +54,7 @@ final class Journal implements WriteAheadLog.Listener {
   private final List<LogState> unwrittenCommitPoints = new ArrayList<>();
   private final List<LogState> durableLogs = new ArrayList<>();
   private boolean lazySyncScheduled;
+  private int syncsSinceCommitPoints;
 
   private int missingSuccessorCount;
 
@@ -141,7 +145,7 @@ final class Journal implements WriteAheadLog.Listener {
     applyChange(WHOLE_STORE, new SetStoreDamage(damaged));
   }
 
-  /** Applies a commit point now, and writes the log's latest one at the next lazy sync. */
+  /** Applies a commit point now, and writes the log's latest one by the next lazy sync. */
   void setCommitPoint(LogState log, long index, long offset) {
     log.setCommitPoint(index, offset);
     if (log.getDurability().setCommitPointUnwritten(true)) {
@@ -157,6 +161,10 @@ final class Journal implements WriteAheadLog.Listener {
 
   void sync() {
     if (disk.isInService()) {
+      if (++syncsSinceCommitPoints >= SYNCS_PER_COMMIT_POINT) {
+        writeCommitPoints();
+      }
+
       wal.sync();
       checkpointer.startIfDue();
     }
@@ -233,8 +241,8 @@ final class Journal implements WriteAheadLog.Listener {
     }
   }
 
-  private void syncLazily() {
-    lazySyncScheduled = false;
+  private void writeCommitPoints() {
+    syncsSinceCommitPoints = 0;
     for (LogState log : unwrittenCommitPoints) {
       log.getDurability().setCommitPointUnwritten(false);
       if (!log.isDeleted()) {
@@ -243,6 +251,11 @@ final class Journal implements WriteAheadLog.Listener {
       }
     }
     unwrittenCommitPoints.clear();
+  }
+
+  private void syncLazily() {
+    lazySyncScheduled = false;
+    writeCommitPoints();
     if (missingSuccessorCount > 0) {
       wal.appendEmptyFrame();
     }

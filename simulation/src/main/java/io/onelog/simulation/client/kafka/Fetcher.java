@@ -48,6 +48,7 @@ final class Fetcher {
   private final Map<TopicPartition, Cursor> cursors = new LinkedHashMap<>();
   private final Set<Integer> fetchingNodeIds = new HashSet<>();
   private boolean isRetryScheduled;
+  private boolean hasSeenEndOfLog;
 
   /**
    * {@code onOutOfRange} is called when a partition is given up because its position is not in the
@@ -75,6 +76,10 @@ final class Fetcher {
     cursors.forEach((partition, cursor) -> positions.put(partition, cursor.position));
     positions.values().removeIf(position -> position == LOG_START);
     return positions;
+  }
+
+  boolean hasSeenEndOfLog() {
+    return hasSeenEndOfLog;
   }
 
   private void sendRequests() {
@@ -177,6 +182,7 @@ final class Fetcher {
   }
 
   private void consumeResult(int nodeId, Cursor cursor, FetchResponseData.PartitionData result) {
+    hasSeenEndOfLog |= result.highWatermark() >= 0;
     Errors error = Errors.forCode(result.errorCode());
     if (error == Errors.OFFSET_OUT_OF_RANGE) {
       cursor.isBusy = true;

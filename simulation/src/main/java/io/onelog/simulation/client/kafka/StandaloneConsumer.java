@@ -20,6 +20,11 @@ public final class StandaloneConsumer {
     fetcher.assignPartitions(positions);
   }
 
+  /** Returns whether any Fetch response has had a high watermark. */
+  public boolean hasSeenEndOfLog() {
+    return fetcher.hasSeenEndOfLog();
+  }
+
   /** Returns the next offset of each partition whose start has been found. */
   public Map<TopicPartition, Long> getPositions() {
     return fetcher.getPositions();
