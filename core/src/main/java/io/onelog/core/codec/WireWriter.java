@@ -13,7 +13,16 @@ public final class WireWriter {
   private static final int DEFAULT_CAPACITY = 256;
   private static final int MAX_VARINT_BYTES = 10;
 
+  /**
+   * A larger buffer is freed once it has held no more than this {@link #MAX_SMALL_USES} times in a
+   * row.
+   */
+  private static final int MAX_IDLE_CAPACITY = 4 << 20;
+
+  private static final int MAX_SMALL_USES = 256;
+
   private ByteBuffer buffer;
+  private int smallUseCount;
 
   public WireWriter() {
     this(DEFAULT_CAPACITY);
@@ -46,8 +55,15 @@ public final class WireWriter {
     buffer.position(size);
   }
 
-  /** Discards the contents and keeps the capacity. */
+  /** Discards the contents. It keeps the capacity, unless a rare large message has caused it. */
   public WireWriter clear() {
+    if (buffer.capacity() > MAX_IDLE_CAPACITY) {
+      smallUseCount = buffer.position() > MAX_IDLE_CAPACITY ? 0 : smallUseCount + 1;
+      if (smallUseCount == MAX_SMALL_USES) {
+        smallUseCount = 0;
+        buffer = ByteBuffer.allocate(DEFAULT_CAPACITY);
+      }
+    }
     buffer.clear();
     return this;
   }

@@ -53,13 +53,18 @@ final class StreamRules {
     if (validation.isOk()) {
       validation = StateAdmission.admitStream(state, command);
     }
+    if (!validation.isOk()) {
+      return validation;
+    }
+    List<ShardInfo> shards = placeShards(state, command.shardCount(), command.replicas());
+    validation = ReplicaCapacity.checkNewShards(state.getMetadata(), shards);
     return !validation.isOk() || command.validateOnly()
         ? validation
         : CommandResult.createSuccess(
             addStream(
                 state,
                 command.name(),
-                placeShards(state, command.shardCount(), command.replicas()),
+                shards,
                 pinIfAssigned(command.config(), command.replicas())));
   }
 
@@ -130,9 +135,14 @@ final class StreamRules {
     if (validation.isOk()) {
       validation = StateAdmission.admitAddedShards(state, stream, addedCount);
     }
+    if (!validation.isOk()) {
+      return validation;
+    }
+    List<ShardInfo> addedShards = placeShards(state, addedCount, command.replicas());
+    validation = ReplicaCapacity.checkNewShards(metadata, addedShards);
     if (validation.isOk() && !command.validateOnly()) {
       List<ShardInfo> shards = new ArrayList<>(stream.shards());
-      shards.addAll(placeShards(state, addedCount, command.replicas()));
+      shards.addAll(addedShards);
       state.putStream(
           stream.withShards(shards).withConfig(pinIfAssigned(stream.config(), command.replicas())));
     }

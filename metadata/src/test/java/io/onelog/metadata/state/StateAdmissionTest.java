@@ -56,6 +56,16 @@ class StateAdmissionTest extends StateMachineTestBase {
   }
 
   @Test
+  void shouldRefuseShardsWhoseReplicasANodeCannotHold() {
+    registerHeap(160 << 20);
+
+    assertThat(executeCommand(0, createStream("first", 600)).isOk()).isTrue();
+    assertThat(executeCommand(0, createStream("second", 600)).message())
+        .startsWith("nodeId=2 has no memory for 600 more replicas");
+    assertThat(stateMachine.getMetadata().getStreamByName("second")).isNull();
+  }
+
+  @Test
   void shouldCountMembers() {
     GroupMember member =
         new GroupMember("member", null, "client", "host", 1, 1, new byte[1 << 20], new byte[0]);
