@@ -71,10 +71,11 @@ final class RandomScenario {
     simulation.recover();
     workload.setLoadEnabled(true);
     for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
-      switch (random.nextInt(13)) {
+      switch (random.nextInt(15)) {
         case 0, 1 -> runNodeLoss();
         case 2, 3 -> runQuorumLoss();
         case 4 -> runRollingRestart();
+        case 13, 14 -> new RollbackPhase(simulation, random).run();
         default -> runOverlappingFaults();
       }
       simulation.recover();
