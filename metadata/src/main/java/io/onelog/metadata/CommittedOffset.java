@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param offset the next offset to read
  * @param leaderEpoch as sent by the client; -1 if unknown
- * @param origin null unless a member of the group committed the offset
+ * @param origin null before format version 4
  */
 public record CommittedOffset(
     long offset,

@@ -48,9 +48,7 @@ final class OffsetCommitHandler {
   private void handleCommit(Request request, OffsetCommitRequestData body) {
     OffsetCommitResponseData response = new OffsetCommitResponseData();
     Map<ShardId, CommittedOffset> offsets = new TreeMap<>();
-    int memberEpoch = body.generationIdOrMemberEpoch();
-    CommitOrigin origin =
-        memberEpoch < 0 ? null : request.getClientState().createCommitOrigin(memberEpoch);
+    CommitOrigin origin = createOrigin(request, body.generationIdOrMemberEpoch());
     List<OffsetCommitResponsePartition> validPartitions = new ArrayList<>();
     for (OffsetCommitRequestTopic topic : body.topics()) {
       OffsetCommitResponseTopic topicResult = new OffsetCommitResponseTopic().setName(topic.name());
@@ -83,6 +81,14 @@ final class OffsetCommitHandler {
           validPartitions.forEach(result -> result.setErrorCode(errorCode));
           request.respond(response);
         });
+  }
+
+  /** An administrator may rewind on a connection of any age, for as long as it is open. */
+  private static CommitOrigin createOrigin(Request request, int memberEpoch) {
+    CommitOrigin origin = request.getClientState().createCommitOrigin(memberEpoch);
+    return memberEpoch < 0 && !request.isAbandoned()
+        ? new CommitOrigin(origin.connectionId(), memberEpoch, Long.MAX_VALUE)
+        : origin;
   }
 
   private void commitOffsets(

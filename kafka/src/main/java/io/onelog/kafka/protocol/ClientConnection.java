@@ -2,6 +2,7 @@ package io.onelog.kafka.protocol;
 
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.InputState;
 import io.onelog.core.net.RateLimiter;
 import io.onelog.security.Permissions;
 import java.nio.ByteBuffer;
@@ -180,6 +181,10 @@ final class ClientConnection implements ConnectionHandler {
     }
     resumeIfPossible();
     updateMemory();
+  }
+
+  boolean isAbandoned() {
+    return socket.pollInputState() == InputState.CLOSED;
   }
 
   void closeIfIdle(long nowNanos) {

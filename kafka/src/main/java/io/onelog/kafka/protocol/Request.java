@@ -112,6 +112,11 @@ public final class Request {
     connection.close(reason, detail);
   }
 
+  /** Returns whether the client's close of the connection has reached this host. */
+  public boolean isAbandoned() {
+    return connection.isAbandoned();
+  }
+
   public int getFrameBytes() {
     return frameBytes;
   }

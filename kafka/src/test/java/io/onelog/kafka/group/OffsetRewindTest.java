@@ -70,6 +70,24 @@ class OffsetRewindTest {
     commitEachPartition(client.getConnection(), 10);
   }
 
+  @Test
+  void shouldDiscardRewindThatArrivesWithTheCloseOfItsConnection() {
+    WireClient abandoned = cluster.connect(coordinatorId);
+    commitEachPartition(abandoned, 10);
+    commitEachPartition(client.getConnection(), 100);
+
+    cluster.getProcess(coordinatorId).pause();
+    abandoned.send(client.createCommit(20), 8);
+    cluster.runFor(Duration.ofMillis(10));
+    abandoned.close();
+    cluster.runFor(Duration.ofMillis(10));
+    cluster.getProcess(coordinatorId).resume();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(100);
+    assertThat(cluster.getCount(coordinatorId, "onelog.metadata.commands.refused")).isEqualTo(1);
+  }
+
   private void commitEachPartition(WireClient connection, long offset) {
     for (int partition = 0; partition < KafkaCluster.PARTITION_COUNT; partition++) {
       OffsetCommitRequestData request = client.createCommit(offset);

@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A client sends nothing before its ApiVersions is answered, so the abandoned connection was
  * accepted before the member committed through its successor. Hence a connection may not lower an
- * offset that another connection has written since then, in the same member epoch. A commit from
- * outside the group has no origin and is never late.
+ * offset that another connection has written since then, in the same member epoch.
  */
 final class CommitOrder {
   private CommitOrder() {}
@@ -34,7 +33,7 @@ final class CommitOrder {
     boolean keepsOrigin =
         previous != null
             && previous.memberEpoch() == origin.memberEpoch()
-            && previous.version() > origin.version();
+            && (previous.connectionId() == origin.connectionId() || isSuperseded(origin, previous));
     return requested.withOrigin(
         keepsOrigin
             ? previous
