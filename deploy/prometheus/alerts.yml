@@ -55,12 +55,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} is over 90% full, or will be full in 6 hours"
-      - alert: OnelogRetentionHeldBack
-        expr: onelog_replication_retention_held_records > 0
+      - alert: OnelogGroupIdle
+        expr: >-
+          group by (group, stream) (onelog_group_idle_lag_records > 0)
+          * scalar(min(disk_free_bytes{job="onelog"} / on (instance) group_left onelog_retention_written_bytes_per_second))
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "A group or session keeps {{ $value }} expired records on {{ $labels.instance }}"
+          summary: "Group {{ $labels.group }} does not read {{ $labels.stream }}; without deletions a disk fills in {{ $value | humanizeDuration }}"
+      - alert: OnelogRetentionHeldBack
+        # A node leads a third of its replicas, so this is a quarter of its free space.
+        expr: >-
+          sum by (instance, holder) (onelog_retention_holder_bytes) * 12
+          > on (instance) group_left min by (instance) (disk_free_bytes{job="onelog"})
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The expired records that {{ $labels.holder }} holds endanger the disk of {{ $labels.instance }}"
       - alert: OnelogUnreadRecordsDeleted
         expr: increase(onelog_replication_unread_records_deleted_total[10m]) > 0
         labels: {severity: critical}
