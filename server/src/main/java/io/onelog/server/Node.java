@@ -42,6 +42,7 @@ public final class Node {
   private final MetadataService metadata;
   private final ClockSynchronizer clock;
   private final CredentialClient credentials;
+  private final AccessEnforcer accessEnforcer;
   private final @Nullable StorageRole storage;
   private final DeviceRelease deviceRelease;
 
@@ -84,6 +85,7 @@ public final class Node {
             metadata.getClient(),
             fileSystem);
     clock.start();
+    accessEnforcer = new AccessEnforcer(environment.loop(), messenger, metadata.getClient());
     credentials =
         new CredentialClient(
             environment.loop(), config.modules().session(), messenger, metadata.getClient());
@@ -120,6 +122,10 @@ public final class Node {
 
   public ClockReport getClockReport() {
     return clock.getReport();
+  }
+
+  public AccessEnforcer getAccessEnforcer() {
+    return accessEnforcer;
   }
 
   public CredentialClient getCredentialClient() {
@@ -181,7 +187,8 @@ public final class Node {
   }
 
   /** Thread-safe. */
-  void addGateway(EventLoop loop, DeviceRelease.Gateway gateway) {
+  void addGateway(EventLoop loop, GatewayRole gateway) {
+    environment.loop().execute(() -> accessEnforcer.addGateway(loop, gateway::revokeConnections));
     environment.loop().execute(() -> deviceRelease.addGateway(loop, gateway));
   }
 

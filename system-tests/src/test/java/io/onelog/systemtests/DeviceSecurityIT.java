@@ -19,6 +19,7 @@ import com.nimbusds.jwt.SignedJWT;
 import io.onelog.core.HostPort;
 import io.onelog.systemtests.client.LoginClient;
 import io.onelog.systemtests.client.Program;
+import io.onelog.systemtests.cluster.ClusterNode;
 import io.onelog.systemtests.cluster.LocalCluster;
 import io.onelog.transport.tls.JdkTls;
 import java.io.IOException;
@@ -251,6 +252,44 @@ class DeviceSecurityIT {
     runCommand("device restore d9");
     connectDevice("d9", null).publish(createPublish("devices/d9/readings/status", 1, "online"));
     assertThat(observer.awaitMessage()).isEqualTo("devices/d9/readings/status online");
+  }
+
+  @Test
+  void shouldReportPendingUntilEveryNodeEnforcesChange() throws Exception {
+    ClusterNode node = CLUSTER.getNode(0);
+    clients.add(new LoginClient(node.getMqttAddress(), CLUSTER.getCredentials().caFile(), "d11"));
+    LoginClient device = clients.getLast();
+    assertThat(device.connect("d11", PASSWORD_PREFIX + "d11", null)).isZero();
+    runCommand("user create former --certificate");
+
+    node.freeze();
+    try {
+      for (String command : List.of("device revoke d11", "user delete former")) {
+        assertThatThrownBy(() -> runCommand(command))
+            .hasMessageContaining("pending on the nodes [0]");
+      }
+    } finally {
+      node.resume();
+    }
+
+    CLUSTER.awaitRecovery();
+    runCommand("device revoke d11");
+    assertThat(device.awaitDisconnect()).isEqualTo(NOT_AUTHORIZED);
+  }
+
+  @Test
+  void shouldKeepNewAndInheritedDataFilesOwnerOnly() throws Exception {
+    ClusterNode node = CLUSTER.getNode(0);
+    String listing = "find " + node.getDataDirectory() + " -perm /077";
+    node.kill();
+    assertThat(Program.run(listing)).isEmpty();
+
+    Program.run("chmod -R go+rX " + node.getDataDirectory());
+    node.restart();
+    CLUSTER.awaitRecovery();
+    node.kill();
+
+    assertThat(Program.run(listing)).isEmpty();
   }
 
   @Test

@@ -25,14 +25,17 @@ import io.onelog.server.http.Request;
 import io.onelog.server.http.Routes;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Users and access rules. */
 final class AccessRoutes {
   private static final User.Login NO_LOGIN = new User.Login(List.of(), false);
 
+  private final ApiContext context;
   private final MainLoop mainLoop;
 
   AccessRoutes(ApiContext context) {
+    this.context = context;
     mainLoop = context.mainLoop();
   }
 
@@ -71,13 +74,18 @@ final class AccessRoutes {
         request,
         new AccessChange.UpdateUser(current, user),
         "changed " + subject + " of " + document);
+    Enforcement.awaitEnforcement(context, null);
     return document;
   }
 
   private RuleDocument.Version deleteUser(Request request) {
     mainLoop.submitCommand(new Command.Barrier());
-    String name = findUser(mainLoop.getMetadata(), request.getPathParameter("name")).name();
-    return submitChange(request, new AccessChange.DeleteUser(name), "deleted user '" + name + "'");
+    return withdrawAccess(
+        () -> {
+          String name = findUser(mainLoop.getMetadata(), request.getPathParameter("name")).name();
+          return submitChange(
+              request, new AccessChange.DeleteUser(name), "deleted user '" + name + "'");
+        });
   }
 
   /** Hashes a new password on the request's own thread. */
@@ -119,7 +127,24 @@ final class AccessRoutes {
 
   private RuleDocument.Version removeRules(Request request) {
     List<AccessRule> rules = readRules(request);
-    return submitChange(request, new AccessChange.RemoveRules(rules), "removed the rules " + rules);
+    return withdrawAccess(
+        () ->
+            submitChange(
+                request, new AccessChange.RemoveRules(rules), "removed the rules " + rules));
+  }
+
+  /** A repetition of a pending removal finds nothing to remove, and must report pending too. */
+  private RuleDocument.Version withdrawAccess(Supplier<RuleDocument.Version> removal) {
+    try {
+      RuleDocument.Version version = removal.get();
+      Enforcement.awaitEnforcement(context, null);
+      return version;
+    } catch (ApiException e) {
+      if (e.getCode() == Code.NOT_FOUND) {
+        Enforcement.awaitEnforcement(context, null);
+      }
+      throw e;
+    }
   }
 
   private static List<AccessRule> readRules(Request request) {

@@ -124,7 +124,11 @@ public final class CredentialRoutes {
     } catch (IllegalArgumentException e) {
       throw new ApiException(Code.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
-    return applyChanges(List.of(CredentialChange.of(kind, clientId)));
+    CredentialOutcome outcome = applyChanges(List.of(CredentialChange.of(kind, clientId)));
+    if (kind != Kind.RESTORE) {
+      Enforcement.awaitEnforcement(context, clientId);
+    }
+    return outcome;
   }
 
   private static String getManagedClientId(Request request) {

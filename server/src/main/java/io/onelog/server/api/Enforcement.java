@@ -1,0 +1,33 @@
+package io.onelog.server.api;
+
+import io.onelog.server.http.ApiException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a route from reporting success while a node may still grant what it has withdrawn. */
+final class Enforcement {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private Enforcement() {}
+
+  /**
+   * Blocks until no gateway has a connection of {@code clientId} or, if that is null, until every
+   * node has this node's users and rules. Throws {@link ApiException.Code#PENDING} after a timeout.
+   */
+  static void awaitEnforcement(ApiContext context, @Nullable String clientId) {
+    List<Integer> pendingIds =
+        context
+            .mainLoop()
+            .awaitResult(
+                callback ->
+                    context.node().getAccessEnforcer().enforceAccess(clientId, TIMEOUT, callback));
+    if (!pendingIds.isEmpty()) {
+      throw new ApiException(
+          ApiException.Code.PENDING,
+          ("the change is stored, but pending on the nodes %s, which may still grant the old"
+                  + " access; repeat the request until it succeeds, or stop and remove those nodes")
+              .formatted(pendingIds));
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.onelog.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.HostPort;
+import io.onelog.core.net.ConnectionHandler;
+import io.onelog.simulation.cluster.ClusterShape;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Nodes 3 and 4 are the gateways, and node 0 takes the operator's request. */
+class AccessEnforcementTest {
+  private static final Duration TIMEOUT = Duration.ofMillis(300);
+  private static final List<String> GATEWAY_HOSTS = List.of("node3", "node4");
+
+  /** An MQTT 3.1.1 CONNECT of the client id "r", without keep-alive. */
+  private static final String CONNECT_HEX = "100d00044d51545404020000000172";
+
+  private final FixedScenario scenario = new FixedScenario();
+  private boolean isClosed;
+
+  @BeforeEach
+  void connectDevice() {
+    ConnectionHandler handler =
+        new ConnectionHandler() {
+          @Override
+          public void onData(ByteBuffer data) {
+            data.position(data.limit());
+          }
+
+          @Override
+          public void onClosed() {
+            isClosed = true;
+          }
+        };
+    scenario
+        .simulator
+        .getHost("device")
+        .startProcess()
+        .getNetwork()
+        .connect(
+            new HostPort("node3", ClusterShape.MQTT_PORT),
+            socket -> {
+              socket.write(ByteBuffer.wrap(HexFormat.of().parseHex(CONNECT_HEX)));
+              return handler;
+            },
+            failure -> {
+              throw new UncheckedIOException(failure);
+            });
+    scenario.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(isClosed).isFalse();
+  }
+
+  @Test
+  void shouldReportGatewaysThatAreCutOffUntilTheyHaveClosedTheConnection() {
+    scenario.simulator.getNetwork().partition(GATEWAY_HOSTS, List.of("node0", "node1", "node2"));
+    assertThat(enforceRevocation()).containsExactly(3, 4);
+    assertThat(isClosed).isFalse();
+
+    scenario.simulation.recover();
+
+    assertThat(enforceRevocation()).isEmpty();
+    assertThat(isClosed).isTrue();
+  }
+
+  @Test
+  void shouldCloseConnectionOnGatewayThatReachesOnlyTheAskingNode() {
+    scenario.simulator.getNetwork().partition(GATEWAY_HOSTS, List.of("node1", "node2"));
+
+    assertThat(enforceRevocation()).isEmpty();
+    assertThat(isClosed).isTrue();
+  }
+
+  private List<Integer> enforceRevocation() {
+    List<List<Integer>> results = new ArrayList<>();
+    requireNonNull(scenario.cluster.getNodes().getFirst().getNode())
+        .getAccessEnforcer()
+        .enforceAccess("r", TIMEOUT, results::add);
+    scenario.simulator.runFor(TIMEOUT.multipliedBy(2));
+    return results.getFirst();
+  }
+}
