@@ -66,25 +66,30 @@ final class BlockingKafkaClient implements Closeable {
 
   /** Produces {@code records} with {@code acks=all}, and returns the partition's error code. */
   short produceRecords(TopicPartition partition, MemoryRecords records) throws IOException {
+    return produceBatches(partition, List.of(records)).getFirst();
+  }
+
+  /** Produces {@code batches} in one request, and returns the error code of each. */
+  List<Short> produceBatches(TopicPartition partition, List<MemoryRecords> batches)
+      throws IOException {
     var partitionData =
-        new ProduceRequestData.PartitionProduceData()
-            .setIndex(partition.partition())
-            .setRecords(records);
+        batches.stream()
+            .map(
+                records ->
+                    new ProduceRequestData.PartitionProduceData()
+                        .setIndex(partition.partition())
+                        .setRecords(records))
+            .toList();
     var data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(Sockets.TIMEOUT_MS);
     data.topicData()
         .add(
             new ProduceRequestData.TopicProduceData()
                 .setName(partition.topic())
-                .setPartitionData(List.of(partitionData)));
+                .setPartitionData(partitionData));
     var response = (ProduceResponse) exchangeRequest(new ProduceRequest(data, PRODUCE_VERSION));
-    return response
-        .data()
-        .responses()
-        .iterator()
-        .next()
-        .partitionResponses()
-        .getFirst()
-        .errorCode();
+    return response.data().responses().iterator().next().partitionResponses().stream()
+        .map(result -> result.errorCode())
+        .toList();
   }
 
   @Override

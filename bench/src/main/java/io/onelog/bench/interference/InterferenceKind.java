@@ -10,6 +10,11 @@ public enum InterferenceKind {
   LARGE_RECORD,
   BROADCAST,
   STREAM_CHANGES,
+  COMPRESSED_BATCHES,
+  REQUEST_ELEMENTS,
+  PACKET_FLOOD,
+  BYTE_FLOOD,
+  RETAINED_DEVICE,
   USER_PROPERTIES,
   RECORD_HEADERS;
 
@@ -21,6 +26,11 @@ public enum InterferenceKind {
       case LARGE_RECORD -> new LargeRecordInterference();
       case BROADCAST -> new BroadcastInterference();
       case STREAM_CHANGES -> new StreamChangesInterference();
+      case COMPRESSED_BATCHES -> new CompressedBatchesInterference();
+      case REQUEST_ELEMENTS -> new RequestElementsInterference();
+      case PACKET_FLOOD -> new PublishFloodInterference(1);
+      case BYTE_FLOOD -> new PublishFloodInterference(1 << 20);
+      case RETAINED_DEVICE -> new RetainedDeviceInterference();
       case USER_PROPERTIES -> new UserPropertiesInterference();
       case RECORD_HEADERS -> new RecordHeadersInterference();
     };
