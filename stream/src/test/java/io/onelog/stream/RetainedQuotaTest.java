@@ -14,6 +14,7 @@ import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.record.Compression;
 import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.retained.RetainedRemover;
 import io.onelog.stream.retained.RetainedSource;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The quota of {@link StreamCluster} fits two messages of {@link #PAYLOAD_BYTES}. */
@@ -33,6 +35,49 @@ class RetainedQuotaTest {
 
   private StreamCluster cluster = new StreamCluster(1);
   private MessageProperties properties = MessageProperties.NONE;
+  private String subtopic = "";
+  private long clientKey = Publication.NO_CLIENT;
+
+  @Test
+  void shouldLimitKeyWhoeverPublishesUnderIt() {
+    assertThat(publish("a", 1, NO_PACKET_ID)).isEqualTo(COMMITTED);
+    subtopic = "/voltage";
+
+    assertThat(publish("a", 1, NO_PACKET_ID)).isEqualTo(RETAINED_QUOTA_EXCEEDED);
+    assertThat(publish("ab", 1, NO_PACKET_ID)).isEqualTo(COMMITTED);
+
+    removeMessages(9, "devices/a/readings");
+    assertThat(getRetainedCount()).isOne();
+    assertThat(publish("a", 1, NO_PACKET_ID)).isEqualTo(COMMITTED);
+    removeMessages(9, "devices/a/readings");
+    assertThat(getRetainedCount()).isOne();
+  }
+
+  @Test
+  void shouldLimitClientAcrossKeysAndFailoverUntilItsMessagesAreRemoved() {
+    clientKey = 8;
+    assertThat(publish("a", 1, NO_PACKET_ID)).isEqualTo(COMMITTED);
+    clientKey = 9;
+    assertThat(publish("b", PAYLOAD_BYTES, NO_PACKET_ID)).isEqualTo(COMMITTED);
+    cluster.getProcess(cluster.waitForLeader()).crash();
+
+    assertThat(publish("c", 1, NO_PACKET_ID)).isEqualTo(RETAINED_QUOTA_EXCEEDED);
+
+    removeMessages(9, null);
+    assertThat(getRetainedCount()).isOne();
+    assertThat(publish("c", 1, NO_PACKET_ID)).isEqualTo(COMMITTED);
+  }
+
+  @Test
+  void shouldNotCountExpiredMessagesAgainstKeyOrClient() {
+    clientKey = 9;
+    properties = MessageProperties.NONE.withExpirySeconds(1);
+    publish("a", PAYLOAD_BYTES, NO_PACKET_ID);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    subtopic = "/voltage";
+
+    assertThat(publish("a", PAYLOAD_BYTES, NO_PACKET_ID)).isEqualTo(COMMITTED);
+  }
 
   @Test
   void shouldKeepEachOutcomeWhenLeaderCrashesAtEveryStep() {
@@ -126,6 +171,14 @@ class RetainedQuotaTest {
         .getCount();
   }
 
+  private void removeMessages(long removedClientKey, @Nullable String keyTopic) {
+    var remover = (RetainedRemover) cluster.getReplica(cluster.waitForLeader()).getStateMachine();
+    assertThat(
+            cluster.<Boolean>waitForResult(
+                done -> remover.removeRetainedMessages(removedClientKey, keyTopic, done)))
+        .isTrue();
+  }
+
   private PublishOutcome publish(String key, int payloadBytes, int packetId) {
     return cluster.waitForResult(done -> submit(getGateway(), key, payloadBytes, packetId, done));
   }
@@ -136,9 +189,10 @@ class RetainedQuotaTest {
       int payloadBytes,
       int packetId,
       Consumer<PublishOutcome> callback) {
-    String topic = "devices/" + key + "/readings";
+    String topic = "devices/" + key + "/readings" + subtopic;
     Publication publication =
         new Publication()
+            .setSender(clientKey, 1)
             .setMessage(new MqttMessage(topic, 1, true, new byte[payloadBytes], properties));
     assertThat(client.resolve(publication)).isEqualTo(cluster.shard);
     boolean isAccepted =

@@ -9,13 +9,14 @@ import java.io.InputStream;
 
 /** The state machine of an in-memory stream shard: it keeps only the retained messages. */
 final class InMemoryRetainedShard implements ShardStateMachine, RetainedSource {
-  private final RetainedTable table = new RetainedTable();
+  private final RetainedTable table;
   private final RecordReader reader = new RecordReader((_, _) -> InputStream.nullInputStream());
   private final InMemoryShard shard;
   private int appliedIndex;
 
   InMemoryRetainedShard(InMemoryShard shard) {
     this.shard = shard;
+    this.table = new RetainedTable(shard.template);
   }
 
   @Override
@@ -28,9 +29,7 @@ final class InMemoryRetainedShard implements ShardStateMachine, RetainedSource {
   @Override
   public void apply(Entry entry) {
     table.addRecords(
-        shard.template,
-        reader.wrap(entry.sliceRecords()),
-        new RetainedTable.Policy(0, Long.MAX_VALUE));
+        reader.wrap(entry.sliceRecords()), new RetainedTable.Policy(0, Long.MAX_VALUE));
     appliedIndex++;
   }
 

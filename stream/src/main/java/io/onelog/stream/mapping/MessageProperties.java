@@ -44,6 +44,17 @@ public record MessageProperties(
         publisherId);
   }
 
+  public MessageProperties withFirstUserProperties(int maxCount) {
+    return new MessageProperties(
+        utf8Payload,
+        expirySeconds,
+        contentType,
+        responseTopic,
+        correlationData,
+        userProperties.stream().limit(maxCount).toList(),
+        publisherId);
+  }
+
   public MessageProperties withPublisherId(long id) {
     return new MessageProperties(
         utf8Payload,

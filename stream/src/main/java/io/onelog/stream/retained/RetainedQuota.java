@@ -2,11 +2,13 @@ package io.onelog.stream.retained;
 
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.capacity.StateBudget;
+import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.mapping.RecordDecoder;
 import io.onelog.stream.record.RecordReader;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 
@@ -26,13 +28,24 @@ import java.util.Queue;
  *
  * <p>The shards of a node also share a memory budget, of which new topics may take 80% and larger
  * replacements 90%. The rest is for wills.
+ *
+ * <p>One key may have 1/16 of {@code maxBytes}, and one MQTT client half, with the same headroom
+ * for replacements. Each may always have one message. These two limits hold for wills too.
  */
 public final class RetainedQuota {
+  private static final int KEY_LIMIT_DIVISOR = 16;
+  private static final int CLIENT_LIMIT_DIVISOR = 2;
   private static final int NEW_TOPIC_PERCENT = 80;
   private static final int REPLACEMENT_PERCENT = 90;
 
   /** An uncommitted change of {@code topic}, which is committed with {@code endOffset}. */
-  private record Reservation(String topic, long sizeBytes, long growthBytes, long endOffset) {}
+  private record Reservation(
+      String topic,
+      long clientKey,
+      long sizeBytes,
+      long oldClientKey,
+      long oldBytes,
+      long endOffset) {}
 
   private final RetainedTable table;
   private final TopicTemplate template;
@@ -40,11 +53,12 @@ public final class RetainedQuota {
   private final StateBudget.Account account;
   private final Queue<Reservation> reservations = new ArrayDeque<>();
   private final Map<String, Reservation> latestByTopic = new HashMap<>();
-  private long reservedBytes;
+  private final RetainedUsage reservedUsage;
 
   public RetainedQuota(
       RetainedTable table, TopicTemplate template, long maxBytes, StateBudget.Account account) {
     this.account = account;
+    this.reservedUsage = new RetainedUsage(template);
     this.table = table;
     this.template = template;
     this.maxBytes = maxBytes;
@@ -58,10 +72,12 @@ public final class RetainedQuota {
   /**
    * Reserves space for all retained records that {@code records} has yet to read, or for none.
    *
+   * @param clientKey the publisher, or {@link Publication#NO_CLIENT}
    * @param endOffset the log's end offset once the records are appended
    */
-  public boolean tryReserve(RecordReader records, long endOffset, long nowMs) {
+  public boolean tryReserve(RecordReader records, long clientKey, long endOffset, long nowMs) {
     Map<String, Long> sizesByTopic = new LinkedHashMap<>();
+    RetainedUsage batchUsage = new RetainedUsage(template);
     long usedBytes = getUsedBytes();
     while (records.next()) {
       String topic = findRetainedTopic(records);
@@ -70,37 +86,48 @@ public final class RetainedQuota {
       }
       long newBytes = RetainedTable.measureRecord(topic, records);
       long oldBytes = sizesByTopic.getOrDefault(topic, getLatestSizeBytes(topic));
+      if (!fitsKeyAndClient(topic, clientKey, oldBytes, newBytes, batchUsage, nowMs)) {
+        return false;
+      }
+      batchUsage.addBytes(topic, clientKey, newBytes - oldBytes);
       usedBytes += newBytes - oldBytes;
-      long excessBytes = usedBytes - getLimitBytes(oldBytes, newBytes);
-      if (newBytes > 0 && excessBytes > 0 && excessBytes > table.getExpiredBytes(nowMs)) {
+      long excessBytes = usedBytes - getLimitBytes(maxBytes, oldBytes, newBytes);
+      if (newBytes > 0
+          && excessBytes > 0
+          && excessBytes > table.getExpiredUsage(nowMs).getTotalBytes()) {
         return false;
       }
       if (newBytes > oldBytes
           && !account.hasRoom(
-              usedBytes - getUsedBytes() - table.getExpiredBytes(nowMs),
+              usedBytes - getUsedBytes() - table.getExpiredUsage(nowMs).getTotalBytes(),
               oldBytes == 0 ? NEW_TOPIC_PERCENT : REPLACEMENT_PERCENT)) {
         account.countRefusal();
         return false;
       }
       sizesByTopic.put(topic, newBytes);
     }
-    sizesByTopic.forEach((topic, sizeBytes) -> addReservation(topic, sizeBytes, endOffset));
+    sizesByTopic.forEach(
+        (topic, sizeBytes) -> addReservation(topic, clientKey, sizeBytes, endOffset));
     return true;
   }
 
   /**
-   * Reserves space for a will, whatever the size of the table. Returns false if the memory budget
-   * has none, in which case the will must only remove the message of its topic.
+   * Reserves space for a will, whatever the size of the table. Returns false if its key, its client
+   * or the memory budget has none, in which case the will must only remove the message of its
+   * topic.
    */
-  public boolean reserveWill(RecordReader records, long endOffset) {
+  public boolean reserveWill(RecordReader records, long clientKey, long endOffset, long nowMs) {
     boolean fits = true;
     while (records.next()) {
       String topic = findRetainedTopic(records);
       if (!topic.isEmpty()) {
         long sizeBytes = RetainedTable.measureRecord(topic, records);
-        long growthBytes = sizeBytes - getLatestSizeBytes(topic);
-        fits = growthBytes <= Math.max(0, account.getFreeBytes());
-        addReservation(topic, fits ? sizeBytes : 0, endOffset);
+        long oldBytes = getLatestSizeBytes(topic);
+        fits =
+            sizeBytes - oldBytes <= Math.max(0, account.getFreeBytes())
+                && fitsKeyAndClient(
+                    topic, clientKey, oldBytes, sizeBytes, new RetainedUsage(template), nowMs);
+        addReservation(topic, clientKey, fits ? sizeBytes : 0, endOffset);
       }
     }
     return fits;
@@ -108,14 +135,14 @@ public final class RetainedQuota {
 
   /** Returns the size of the table once the accepted records are committed. */
   public long getUsedBytes() {
-    return Math.max(0, table.getSizeBytes() + reservedBytes);
+    return Math.max(0, table.getSizeBytes() + reservedUsage.getTotalBytes());
   }
 
   /** Must follow each {@link RetainedTable#commitChanges}, with the same offset. */
   public void releaseCommitted(long commitOffset) {
     while (!reservations.isEmpty() && reservations.element().endOffset() <= commitOffset) {
       Reservation reservation = reservations.remove();
-      reservedBytes -= reservation.growthBytes();
+      updateReservedUsage(reservation, -1);
       latestByTopic.remove(reservation.topic(), reservation);
     }
   }
@@ -127,7 +154,43 @@ public final class RetainedQuota {
     return topic == null ? "" : topic;
   }
 
-  private long getLimitBytes(long oldBytes, long newBytes) {
+  private boolean fitsKeyAndClient(
+      String topic,
+      long clientKey,
+      long oldBytes,
+      long newBytes,
+      RetainedUsage batchUsage,
+      long nowMs) {
+    RetainedUsage expiredUsage = table.getExpiredUsage(nowMs);
+    long keyBytes = -expiredUsage.getKeyBytes(topic);
+    long clientBytes = -expiredUsage.getClientBytes(clientKey);
+    for (RetainedUsage usage : List.of(table.getUsage(), reservedUsage, batchUsage)) {
+      keyBytes += usage.getKeyBytes(topic);
+      clientBytes += usage.getClientBytes(clientKey);
+    }
+    long oldClientBytes = getLatestClientKey(topic) == clientKey ? oldBytes : 0;
+    return fitsLimit(maxBytes / KEY_LIMIT_DIVISOR, keyBytes, oldBytes, newBytes)
+        && fitsLimit(maxBytes / CLIENT_LIMIT_DIVISOR, clientBytes, oldClientBytes, newBytes);
+  }
+
+  private static boolean fitsLimit(long maxBytes, long usedBytes, long oldBytes, long newBytes) {
+    long otherBytes = usedBytes - oldBytes;
+    return newBytes <= oldBytes
+        || otherBytes <= 0
+        || otherBytes + newBytes <= getLimitBytes(maxBytes, oldBytes, newBytes);
+  }
+
+  private long getLatestClientKey(String topic) {
+    Reservation latest = latestByTopic.get(topic);
+    return latest == null ? table.getClientKey(topic) : latest.clientKey();
+  }
+
+  private void updateReservedUsage(Reservation change, int sign) {
+    reservedUsage.addBytes(change.topic(), change.clientKey(), sign * change.sizeBytes());
+    reservedUsage.addBytes(change.topic(), change.oldClientKey(), -sign * change.oldBytes());
+  }
+
+  private static long getLimitBytes(long maxBytes, long oldBytes, long newBytes) {
     if (oldBytes == 0) {
       return maxBytes;
     }
@@ -139,12 +202,18 @@ public final class RetainedQuota {
     return latest == null ? table.getSizeBytes(topic) : latest.sizeBytes();
   }
 
-  private void addReservation(String topic, long sizeBytes, long endOffset) {
+  private void addReservation(String topic, long clientKey, long sizeBytes, long endOffset) {
     Reservation reservation =
-        new Reservation(topic, sizeBytes, sizeBytes - getLatestSizeBytes(topic), endOffset);
+        new Reservation(
+            topic,
+            clientKey,
+            sizeBytes,
+            getLatestClientKey(topic),
+            getLatestSizeBytes(topic),
+            endOffset);
     reservations.add(reservation);
     latestByTopic.put(topic, reservation);
-    reservedBytes += reservation.growthBytes();
+    updateReservedUsage(reservation, 1);
     account.setUsedBytes(getUsedBytes());
   }
 }

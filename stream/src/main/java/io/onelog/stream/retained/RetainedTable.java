@@ -2,23 +2,30 @@ package io.onelog.stream.retained;
 
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.TypeId;
 import io.onelog.core.codec.WireReader;
-import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.mapping.RecordDecoder;
 import io.onelog.stream.mapping.TopicFilter;
+import io.onelog.stream.record.BatchValidator;
 import io.onelog.stream.record.RecordReader;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +58,33 @@ public final class RetainedTable {
   /** An empty {@code encoded} removes the topic's message. */
   record Stored(String topic, long offset, long expiresAtMs, long sizeBytes, byte[] encoded) {}
 
-  private record Change(Stored stored, Policy policy) {}
+  /** A change that takes effect when the record at {@link #getOffset} is committed. */
+  public sealed interface Change {
+    RecordCodec<Change> CODEC = RecordCodec.of(Change.class);
+
+    long getOffset();
+  }
+
+  @TypeId(1)
+  record Update(Stored stored, Policy policy, long clientKey) implements Change {
+    @Override
+    public long getOffset() {
+      return stored.offset();
+    }
+  }
+
+  /**
+   * Removes the messages below {@code endOffset} that {@code clientKey} published, and those on
+   * {@code keyTopic} or under it.
+   */
+  @TypeId(2)
+  public record Removal(long endOffset, long clientKey, @Nullable String keyTopic)
+      implements Change {
+    @Override
+    public long getOffset() {
+      return endOffset - 1;
+    }
+  }
 
   private final NavigableMap<String, Stored> messagesByTopic = new TreeMap<>();
   private final Long2ObjectHashMap<Stored> messagesByOffset = new Long2ObjectHashMap<>();
@@ -59,19 +92,37 @@ public final class RetainedTable {
       new TreeSet<>(
           Comparator.comparingLong(Stored::expiresAtMs).thenComparingLong(Stored::offset));
   private final Queue<Change> uncommittedChanges = new ArrayDeque<>();
-  private long sizeBytes;
+  private final Long2LongHashMap clientKeysByOffset = new Long2LongHashMap(Publication.NO_CLIENT);
+  private final TopicTemplate template;
+  private final RetainedUsage usage;
 
-  /** The time for which {@link #expiredBytes} was computed, or {@link #NEVER} if it is stale. */
-  private long expiredBytesTimeMs = NEVER;
+  /** The sizes of {@link #expiringMessages} up to {@link #lastExpired}, which is null for none. */
+  private RetainedUsage expiredUsage;
 
-  private long expiredBytes;
+  private @Nullable Stored lastExpired;
+
+  public RetainedTable(TopicTemplate template) {
+    this.template = template;
+    usage = new RetainedUsage(template);
+    expiredUsage = new RetainedUsage(template);
+  }
 
   public int getCount() {
     return messagesByTopic.size();
   }
 
   public long getSizeBytes() {
-    return sizeBytes;
+    return usage.getTotalBytes();
+  }
+
+  RetainedUsage getUsage() {
+    return usage;
+  }
+
+  /** Returns the publisher of the committed message of {@code topic}, if it is known. */
+  long getClientKey(String topic) {
+    Stored stored = messagesByTopic.get(topic);
+    return stored == null ? Publication.NO_CLIENT : clientKeysByOffset.get(stored.offset());
   }
 
   /** Returns the size of the committed message of {@code topic}, or 0. */
@@ -81,16 +132,27 @@ public final class RetainedTable {
   }
 
   /** Returns the size of the messages that a change at {@code nowMs} removes as expired. */
-  long getExpiredBytes(long nowMs) {
-    if (nowMs != expiredBytesTimeMs) {
-      expiredBytesTimeMs = nowMs;
-      expiredBytes =
-          expiringMessages.stream()
-              .takeWhile(stored -> stored.expiresAtMs() < nowMs)
-              .mapToLong(Stored::sizeBytes)
-              .sum();
+  RetainedUsage getExpiredUsage(long nowMs) {
+    if (lastExpired != null && lastExpired.expiresAtMs() >= nowMs) {
+      resetExpiredUsage();
     }
-    return expiredBytes;
+    for (Stored stored :
+        lastExpired == null ? expiringMessages : expiringMessages.tailSet(lastExpired, false)) {
+      if (stored.expiresAtMs() >= nowMs) {
+        break;
+      }
+      expiredUsage.addBytes(
+          stored.topic(), clientKeysByOffset.get(stored.offset()), stored.sizeBytes());
+      lastExpired = stored;
+    }
+    return expiredUsage;
+  }
+
+  private void resetExpiredUsage() {
+    if (lastExpired != null) {
+      lastExpired = null;
+      expiredUsage = new RetainedUsage(template);
+    }
   }
 
   /** Returns the size that the current record takes in a table, which is 0 for a deletion. */
@@ -101,13 +163,19 @@ public final class RetainedTable {
   }
 
   /** Queues the change of each retained record that {@code records} has yet to read. */
-  public void addRecords(TopicTemplate template, RecordReader records, Policy policy) {
-    addRecords(template, records, policy, _ -> false);
+  public void addRecords(RecordReader records, Policy policy) {
+    addRecords(records, policy, _ -> false, _ -> Publication.NO_CLIENT);
   }
 
-  /** The same, except that a record whose offset {@code isUnretained} does not fit. */
+  /**
+   * The same, except that a record whose offset {@code isUnretained} does not fit, and that {@code
+   * getClientKey} gives the publisher of each offset.
+   */
   public void addRecords(
-      TopicTemplate template, RecordReader records, Policy policy, LongPredicate isUnretained) {
+      RecordReader records,
+      Policy policy,
+      LongPredicate isUnretained,
+      LongUnaryOperator getClientKey) {
     while (records.next()) {
       MqttMessage message =
           RecordDecoder.isRetained(records) ? RecordDecoder.decodeMessage(template, records) : null;
@@ -116,18 +184,23 @@ public final class RetainedTable {
             new RetainedMessage(records.getOffset(), records.getTimestamp(), message);
         Stored stored = encodeMessage(retained, measureRecord(message.topic(), records));
         uncommittedChanges.add(
-            new Change(
+            new Update(
                 stored,
-                isUnretained.test(stored.offset()) ? new Policy(policy.nowMs(), 0) : policy));
+                isUnretained.test(stored.offset()) ? new Policy(policy.nowMs(), 0) : policy,
+                getClientKey.applyAsLong(stored.offset())));
       }
     }
+  }
+
+  public void addRemoval(Removal removal) {
+    uncommittedChanges.add(removal);
   }
 
   /** Applies the changes below {@code commitOffset}, and returns how many of them did not fit. */
   public int commitChanges(long commitOffset) {
     int refusedCount = 0;
     while (!uncommittedChanges.isEmpty()
-        && uncommittedChanges.element().stored().offset() < commitOffset) {
+        && uncommittedChanges.element().getOffset() < commitOffset) {
       refusedCount += applyChange(uncommittedChanges.remove()) ? 0 : 1;
     }
     return refusedCount;
@@ -184,36 +257,56 @@ public final class RetainedTable {
     return messagesByTopic.isEmpty() && uncommittedChanges.isEmpty();
   }
 
+  /** Returns changes that rebuild the table through {@link #applyChange}. They never change. */
+  public List<Change> listChanges() {
+    List<Change> changes = new ArrayList<>(getCount() + uncommittedChanges.size());
+    Policy unlimited = new Policy(Long.MIN_VALUE, Long.MAX_VALUE);
+    for (Stored stored : messagesByTopic.values()) {
+      changes.add(new Update(stored, unlimited, clientKeysByOffset.get(stored.offset())));
+    }
+    changes.addAll(uncommittedChanges);
+    return changes;
+  }
+
   /**
-   * Appends the table to a snapshot, with records in {@link RecordCodec} encoding.
+   * Fills an empty table from a snapshot of version 0.1.0, all of which is committed by the time it
+   * is used. Its records are in {@link RecordCodec} encoding.
    *
    * <pre>
    * unsigned varint count, Stored in topic order
    * unsigned varint count, Stored and Policy of each uncommitted change
    * </pre>
    */
-  public void writeSnapshot(WireWriter output) {
-    output.writeUnsignedVarint(messagesByTopic.size());
-    messagesByTopic.values().forEach(stored -> STORED_CODEC.write(output, stored));
-    output.writeUnsignedVarint(uncommittedChanges.size());
-    for (Change change : uncommittedChanges) {
-      STORED_CODEC.write(output, change.stored());
-      POLICY_CODEC.write(output, change.policy());
-    }
-  }
-
-  /** Fills an empty table from a snapshot, all of which is committed by the time it is used. */
   public void readSnapshot(WireReader input) {
     for (int count = input.readLength(); count > 0; count--) {
       Stored stored = STORED_CODEC.read(input);
       if (messagesByTopic.containsKey(stored.topic())) {
         throw new DecodeException("the snapshot repeats topic=" + stored.topic());
       }
-      putMessage(stored);
+      putMessage(limitUserProperties(stored), Publication.NO_CLIENT);
     }
     for (int count = input.readLength(); count > 0; count--) {
-      applyChange(new Change(STORED_CODEC.read(input), POLICY_CODEC.read(input)));
+      applyChange(
+          new Update(
+              limitUserProperties(STORED_CODEC.read(input)),
+              POLICY_CODEC.read(input),
+              Publication.NO_CLIENT));
     }
+  }
+
+  /** Leaves out the user properties that {@link RecordDecoder} would not decode today. */
+  private static Stored limitUserProperties(Stored stored) {
+    int maxCount = BatchValidator.MAX_HEADERS_PER_RECORD;
+    if (stored.encoded().length <= maxCount) {
+      return stored;
+    }
+    RetainedMessage retained = MESSAGE_CODEC.decode(stored.encoded());
+    MqttMessage message = retained.message();
+    MqttMessage limited =
+        message.withProperties(message.properties().withFirstUserProperties(maxCount));
+    return encodeMessage(
+        new RetainedMessage(retained.offset(), retained.timestampMs(), limited),
+        stored.sizeBytes());
   }
 
   private static Stored encodeMessage(RetainedMessage retained, long sizeBytes) {
@@ -229,9 +322,38 @@ public final class RetainedTable {
         message.payload().length == 0 ? new byte[0] : MESSAGE_CODEC.encode(retained));
   }
 
+  /** Applies a committed {@code change}, and returns false if its message did not fit. */
+  public boolean applyChange(Change change) {
+    resetExpiredUsage();
+    return switch (change) {
+      case Update update -> applyUpdate(update);
+      case Removal removal -> {
+        listTopics(removal).forEach(this::removeMessage);
+        yield true;
+      }
+    };
+  }
+
+  private List<String> listTopics(Removal removal) {
+    List<String> topics = new ArrayList<>();
+    String keyTopic = removal.keyTopic();
+    if (keyTopic != null) {
+      topics.add(keyTopic);
+      topics.addAll(messagesByTopic.subMap(keyTopic + '/', keyTopic + (char) ('/' + 1)).keySet());
+    }
+    if (usage.getClientBytes(removal.clientKey()) > 0) {
+      clientKeysByOffset.forEachLong(
+          (offset, clientKey) -> {
+            if (clientKey == removal.clientKey()) {
+              topics.add(Objects.requireNonNull(messagesByOffset.get(offset)).topic());
+            }
+          });
+    }
+    return topics;
+  }
+
   /** A message that does not fit still removes its predecessor, which would otherwise be stale. */
-  private boolean applyChange(Change change) {
-    expiredBytesTimeMs = NEVER;
+  private boolean applyUpdate(Update change) {
     while (!expiringMessages.isEmpty()
         && expiringMessages.first().expiresAtMs() < change.policy().nowMs()) {
       removeMessage(expiringMessages.first().topic());
@@ -241,20 +363,23 @@ public final class RetainedTable {
     if (stored.encoded().length == 0) {
       return true;
     }
-    if (sizeBytes + stored.sizeBytes() > change.policy().maxBytes()) {
+    if (getSizeBytes() + stored.sizeBytes() > change.policy().maxBytes()) {
       return false;
     }
-    putMessage(stored);
+    putMessage(stored, change.clientKey());
     return true;
   }
 
-  private void putMessage(Stored stored) {
+  private void putMessage(Stored stored, long clientKey) {
     messagesByTopic.put(stored.topic(), stored);
     messagesByOffset.put(stored.offset(), stored);
     if (stored.expiresAtMs() != NEVER) {
       expiringMessages.add(stored);
     }
-    sizeBytes += stored.sizeBytes();
+    if (clientKey != Publication.NO_CLIENT) {
+      clientKeysByOffset.put(stored.offset(), clientKey);
+    }
+    usage.addBytes(stored.topic(), clientKey, stored.sizeBytes());
   }
 
   private void removeMessage(String topic) {
@@ -262,7 +387,7 @@ public final class RetainedTable {
     if (stored != null) {
       messagesByOffset.remove(stored.offset());
       expiringMessages.remove(stored);
-      sizeBytes -= stored.sizeBytes();
+      usage.addBytes(topic, clientKeysByOffset.remove(stored.offset()), -stored.sizeBytes());
     }
   }
 }

@@ -116,8 +116,11 @@ final class ClientFences {
     return olderFenceCount + newerFenceCount;
   }
 
-  /** Visits a canonical list of changes. A floor appears as a collected fence that is empty. */
-  void visitChanges(ChangeVisitor visitor) {
+  /**
+   * Adds the changes that rebuild the present state to {@code snapshot}. A floor appears as a
+   * collected fence that is empty.
+   */
+  void addToSnapshot(SnapshotEncoder snapshot, ChangeVisitor visitor) {
     SessionShardFences[] sorted =
         fencesBySessionShard.keySet().stream()
             .sorted()
@@ -127,21 +130,29 @@ final class ClientFences {
       return;
     }
     for (SessionShardFences fences : sorted) {
-      if (fences.floorEpoch > 0) {
-        visitor.visitFence(0, NO_FENCE, fences.floorEpoch);
+      long floorEpoch = fences.floorEpoch;
+      if (floorEpoch > 0) {
+        snapshot.addItem(() -> visitor.visitFence(0, NO_FENCE, floorEpoch));
       }
     }
-    visitor.visitCollection();
-    Arrays.stream(sorted).forEach(fences -> visitGeneration(fences.older, visitor));
-    visitor.visitCollection();
-    Arrays.stream(sorted).forEach(fences -> visitGeneration(fences.newer, visitor));
+    snapshot.addItem(visitor::visitCollection);
+    Arrays.stream(sorted).forEach(fences -> addGeneration(snapshot, fences.older, visitor));
+    snapshot.addItem(visitor::visitCollection);
+    Arrays.stream(sorted).forEach(fences -> addGeneration(snapshot, fences.newer, visitor));
   }
 
-  private static void visitGeneration(Generation generation, ChangeVisitor visitor) {
-    Long2LongHashMap minEpochs = generation.minEpochsByClientKey;
-    minEpochs.keySet().stream()
-        .mapToLong(Long::longValue)
-        .sorted()
-        .forEach(key -> visitor.visitFence(key, minEpochs.get(key), generation.floorEpoch));
+  private static void addGeneration(
+      SnapshotEncoder snapshot, Generation generation, ChangeVisitor visitor) {
+    long floorEpoch = generation.floorEpoch;
+    long[] clientKeys = new long[generation.minEpochsByClientKey.size()];
+    long[] minEpochs = new long[clientKeys.length];
+    Long2LongHashMap.EntryIterator entries = generation.minEpochsByClientKey.entrySet().iterator();
+    for (int index = 0; index < clientKeys.length; index++) {
+      entries.next();
+      clientKeys[index] = entries.getLongKey();
+      minEpochs[index] = entries.getLongValue();
+    }
+    snapshot.addTableEntries(
+        clientKeys, index -> visitor.visitFence(clientKeys[index], minEpochs[index], floorEpoch));
   }
 }

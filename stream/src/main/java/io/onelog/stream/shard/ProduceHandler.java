@@ -5,6 +5,7 @@ import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.stream.mapping.ProducedRecordCheck;
+import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
@@ -199,12 +200,13 @@ final class ProduceHandler {
     if (recordCheck.hasRetainedRecord()) {
       if (!retainedQuota.tryReserve(
           context.recordReader().wrap(source),
+          Publication.NO_CLIENT,
           baseOffset + batch.getRecordCount(),
           context.loop().getClock().getAgreedMillis())) {
         context.refuseBatch(
             callback,
             ProduceError.POLICY_VIOLATION,
-            "retained messages exceed the memory budget or maxRetainedBytes="
+            "retained messages exceed the limit of a key, the memory budget or maxRetainedBytes="
                 + context.config().maxRetainedBytes());
         return;
       }

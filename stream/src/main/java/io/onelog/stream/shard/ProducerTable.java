@@ -4,11 +4,12 @@ import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The latest batches of each idempotent Kafka producer in one shard. */
@@ -154,8 +155,8 @@ final class ProducerTable {
     adoptedProducerIds.add(producerId);
   }
 
-  void forEachAdoptedProducer(Consumer<Long> visitor) {
-    adoptedProducerIds.forEach(visitor);
+  List<Long> listAdoptedProducers() {
+    return List.copyOf(adoptedProducerIds);
   }
 
   void expireProducer(long producerId) {
@@ -172,8 +173,10 @@ final class ProducerTable {
     return loggedTimeMs;
   }
 
-  /** Visits the batches in an order in which adding them rebuilds this table. */
-  void forEachBatch(Consumer<Batch> visitor) {
-    batchesByProducer.values().forEach(batches -> batches.forEach(visitor));
+  /** Returns the batches in an order in which adding them rebuilds this table. */
+  List<Batch> listBatches() {
+    List<Batch> batches = new ArrayList<>(getCount());
+    batchesByProducer.values().forEach(batches::addAll);
+    return batches;
   }
 }

@@ -174,13 +174,17 @@ final class SectionHandler {
     batch.appendRecord(operation.getTimestamp(), operation.getBody());
     RecordReader record = context.recordReader().wrap(batch.finish());
     long endOffset = entry.batches().getEndOffset() + 1;
+    long clientKey = operation.getClientKey();
+    long nowMs = context.loop().getClock().getAgreedMillis();
     if (channel.isFromSessionShard()) {
-      if (!retainedQuota.reserveWill(record, endOffset)) {
+      if (!retainedQuota.reserveWill(record, clientKey, endOffset, nowMs)) {
         state.markUnretainedWill(endOffset - 1, entry.changes());
       }
-      return true;
+    } else if (!retainedQuota.tryReserve(record, clientKey, endOffset, nowMs)) {
+      return false;
     }
-    return retainedQuota.tryReserve(record, endOffset, context.loop().getClock().getAgreedMillis());
+    state.markRetainedPublisher(endOffset - 1, clientKey, entry.changes());
+    return true;
   }
 
   /** Returns whether the operation's connection may write, and raises the fence to its epoch. */

@@ -79,6 +79,13 @@ final class SessionFence {
     }
   }
 
+  SessionFence createCopy() {
+    SessionFence copy = new SessionFence();
+    copy.connectionEpoch = connectionEpoch;
+    Arrays.stream(getSortedPacketIds()).forEach(copy::holdPacketId);
+    return copy;
+  }
+
   int[] getSortedPacketIds() {
     int[] packetIds = new int[1 + (otherPacketIds == null ? 0 : otherPacketIds.size())];
     int count = 0;

@@ -1,15 +1,20 @@
 package io.onelog.stream.shard;
 
 import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
+import io.onelog.replication.SlicedTask;
 import io.onelog.stream.compaction.ChunkIndex;
+import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.retained.RetainedTable;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Objects;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The deduplication state of one shard, and the encoding of its changes. Each mutator changes the
  * state and appends the change to {@code log}; {@link #apply} repeats logged changes. A snapshot is
- * the canonical list of changes that builds the state from nothing.
+ * a list of changes that builds the state from nothing.
  *
  * <pre>
  * changes: int8 format version, then (int8 type, unsigned varint fields), repeated
@@ -31,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *                     appendTimeMillis + 1, loggedTimeMs
  * 7 PRODUCER_EXPIRED  producerId
  * 8 RETAINED_RECORDS  firstOffset, nowMs, maxBytes (the entry has retained records from there on)
- * 9 RETAINED_TABLE    0, the table's own encoding (only in snapshots)
+ * 9 RETAINED_TABLE    0, the table's own encoding (only in snapshots of version 0.1.0)
  * 10 WRITER_REFUSALS  as WRITER, then SequenceList refused (used only if that is not empty)
  * 12 UNRETAINED_WILL   offset (a retained record of the entry for which there is no memory)
  * 15 CLIENT_FENCE      floorEpoch, minEpoch, int64 clientKey
@@ -39,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  * 20 CHUNK            length, then record batches that compaction has kept (changes nothing)
  * 21 CHUNK_INDEX      0, then a ChunkIndex
  * 30 PRODUCER_ADOPTED producerId (its first batch here has a sequence above 0)
+ * 40 RETAINED_PUBLISHER offset, int64 clientKey (of a retained record of the entry)
+ * 41 RETAINED_REMOVAL   0, then a RetainedTable.Removal
+ * 42 RETAINED_CHANGE    0, then a RetainedTable.Change (only in snapshots)
  * </pre>
  */
 final class ShardState {
@@ -60,6 +68,12 @@ final class ShardState {
   private static final byte CHUNK = 20;
   private static final byte CHUNK_INDEX = 21;
   private static final byte PRODUCER_ADOPTED = 30;
+  private static final byte RETAINED_PUBLISHER = 40;
+  private static final byte RETAINED_REMOVAL = 41;
+  private static final byte RETAINED_CHANGE = 42;
+
+  private static final RecordCodec<RetainedTable.Removal> REMOVAL_CODEC =
+      RecordCodec.of(RetainedTable.Removal.class);
 
   /** Few sessions publish fast enough that a new set of packet ids for each burst would matter. */
   private static final int MAX_SESSIONS_WITH_IDLE_SETS = 1024;
@@ -68,14 +82,22 @@ final class ShardState {
   private final Long2ObjectHashMap<SessionFence> sessions = new Long2ObjectHashMap<>();
   private final ClientFences clientFences = new ClientFences();
   private final ProducerTable producers = new ProducerTable();
-  private final RetainedTable retained = new RetainedTable();
+  private final RetainedTable retained;
 
   /** Set from the current entry's RETAINED_RECORDS change until its records have been read. */
   private RetainedTable.@Nullable Policy retainedPolicy;
 
   private long firstRetainedOffset;
   private final LongHashSet unretainedOffsets = new LongHashSet();
+  private final Long2LongHashMap publishersByOffset = new Long2LongHashMap(Publication.NO_CLIENT);
   private long packetIdBytes;
+
+  /** While a snapshot is encoded, the sessions that have changed since, as they were before. */
+  private @Nullable Long2ObjectHashMap<SessionFence> sessionsAtSnapshot;
+
+  ShardState(TopicTemplate template) {
+    retained = new RetainedTable(template);
+  }
 
   RetainedTable getRetainedTable() {
     return retained;
@@ -98,6 +120,23 @@ final class ShardState {
     startChange(UNRETAINED_WILL, offset, log);
   }
 
+  /** Records who published the retained record at {@code offset} of the current entry. */
+  void markRetainedPublisher(long offset, long clientKey, WireWriter log) {
+    putPublisher(offset, clientKey);
+    startChange(RETAINED_PUBLISHER, offset, log).writeLong(clientKey);
+  }
+
+  private void putPublisher(long offset, long clientKey) {
+    if (clientKey != Publication.NO_CLIENT) {
+      publishersByOffset.put(offset, clientKey);
+    }
+  }
+
+  void removeRetainedMessages(RetainedTable.Removal removal, WireWriter log) {
+    retained.addRemoval(removal);
+    REMOVAL_CODEC.write(startChange(RETAINED_REMOVAL, 0, log), removal);
+  }
+
   /** Returns the sum of {@link SessionFence#getPacketIdBytes}. */
   long getPacketIdBytes() {
     return packetIdBytes;
@@ -108,12 +147,13 @@ final class ShardState {
     return retainedPolicy != null;
   }
 
-  void applyRetainedRecords(TopicTemplate template, RecordReader reader, ByteBuffer records) {
+  void applyRetainedRecords(RecordReader reader, ByteBuffer records) {
     retained.addRecords(
-        template,
         reader.wrap(records, firstRetainedOffset),
         Objects.requireNonNull(retainedPolicy),
-        unretainedOffsets::contains);
+        unretainedOffsets::contains,
+        publishersByOffset::get);
+    publishersByOffset.clear();
     unretainedOffsets.clear();
     retainedPolicy = null;
   }
@@ -210,14 +250,31 @@ final class ShardState {
 
   /** Applies the changes of one entry or snapshot, which may be empty. */
   void apply(ByteBuffer changes) {
+    applyChanges(openChanges(changes), Integer.MAX_VALUE);
+  }
+
+  /** Returns a task that fills this empty state from {@code snapshot}. */
+  SlicedTask beginRestore(byte[] snapshot) {
+    WireReader input = openChanges(ByteBuffer.wrap(snapshot));
+    return sliceBytes -> applyChanges(input, sliceBytes);
+  }
+
+  private static WireReader openChanges(ByteBuffer changes) {
     WireReader input = new WireReader(changes);
     byte version = input.hasRemaining() ? input.readByte() : FORMAT_VERSION;
     if (version != FORMAT_VERSION) {
       throw new DecodeException("shard state version=" + version + " is not " + FORMAT_VERSION);
     }
-    while (input.hasRemaining()) {
+    return input;
+  }
+
+  /** Applies about {@code maxBytes} of changes, and returns whether none remains. */
+  private boolean applyChanges(WireReader input, int maxBytes) {
+    int endRemaining = Math.max(0, input.getBuffer().remaining() - maxBytes);
+    while (input.getBuffer().remaining() > endRemaining) {
       applyChange(input.readByte(), input.readUnsignedVarint(), input);
     }
+    return !input.hasRemaining();
   }
 
   private void applyChange(byte type, long id, WireReader input) {
@@ -254,6 +311,9 @@ final class ShardState {
         retainedPolicy =
             new RetainedTable.Policy(input.readUnsignedVarint(), input.readUnsignedVarint());
       }
+      case RETAINED_PUBLISHER -> putPublisher(id, input.readLong());
+      case RETAINED_REMOVAL -> retained.addRemoval(REMOVAL_CODEC.read(input));
+      case RETAINED_CHANGE -> retained.applyChange(RetainedTable.Change.CODEC.read(input));
       case RETAINED_TABLE -> retained.readSnapshot(input);
       case CHUNK -> input.skip((int) id);
       case CHUNK_INDEX -> chunkIndex = ChunkIndex.CODEC.read(input);
@@ -261,35 +321,71 @@ final class ShardState {
     }
   }
 
-  /**
-   * Ids are sorted, so equal states give equal bytes. Hash order would also make the restoring
-   * table cluster as it grows.
-   */
+  /** Encodes the state at once, and so that equal states give equal bytes. */
   byte[] takeSnapshot() {
-    WireWriter log = new WireWriter().writeByte(FORMAT_VERSION);
-    for (long writerId : getSortedKeys(writers)) {
+    WireWriter log = new WireWriter();
+    Long2ObjectHashMap<SessionFence> sessionsAtSlicedSnapshot = sessionsAtSnapshot;
+    beginSnapshot(log, true).runSlice(Integer.MAX_VALUE);
+    sessionsAtSnapshot = sessionsAtSlicedSnapshot;
+    return log.toByteArray();
+  }
+
+  /**
+   * Returns a task that appends the state as of this call, which copies only ids and references.
+   */
+  SlicedTask beginSnapshot(WireWriter log) {
+    return beginSnapshot(log, false);
+  }
+
+  private SlicedTask beginSnapshot(WireWriter log, boolean sortsKeys) {
+    log.writeByte(FORMAT_VERSION);
+    for (long writerId : Arrays.stream(copyKeys(writers)).sorted().toArray()) {
       logWriter(writerId, Objects.requireNonNull(writers.get(writerId)), log);
     }
-    for (long sessionId : getSortedKeys(sessions)) {
-      SessionFence session = getSession(sessionId);
-      startChange(SESSION_EPOCH, sessionId, log).writeUnsignedVarint(session.getConnectionEpoch());
-      for (int packetId : session.getSortedPacketIds()) {
-        startChange(ID_HELD, sessionId, log).writeUnsignedVarint(packetId);
-      }
-    }
-    logClientFences(log);
     if (producers.getMaxExpiredProducerId() >= 0) {
       startChange(PRODUCER_EXPIRED, producers.getMaxExpiredProducerId(), log);
-    }
-    producers.forEachBatch(batch -> logProducerBatch(batch, log));
-    producers.forEachAdoptedProducer(producerId -> startChange(PRODUCER_ADOPTED, producerId, log));
-    if (!retained.isUnused()) {
-      retained.writeSnapshot(startChange(RETAINED_TABLE, 0, log));
     }
     if (chunkIndex.endOffset() > 0) {
       setChunkIndex(chunkIndex, log);
     }
-    return log.toByteArray();
+    SnapshotEncoder snapshot = new SnapshotEncoder(log, sortsKeys);
+    addSessions(snapshot, log);
+    addClientFences(snapshot, log);
+    snapshot.addItems(producers.listBatches(), batch -> logProducerBatch(batch, log));
+    snapshot.addItems(
+        producers.listAdoptedProducers(), id -> startChange(PRODUCER_ADOPTED, id, log));
+    snapshot.addItems(
+        retained.listChanges(),
+        change -> RetainedTable.Change.CODEC.write(startChange(RETAINED_CHANGE, 0, log), change));
+    return snapshot;
+  }
+
+  private void addSessions(SnapshotEncoder snapshot, WireWriter log) {
+    Long2ObjectHashMap<SessionFence> changedSessions = new Long2ObjectHashMap<>();
+    sessionsAtSnapshot = changedSessions;
+    long[] sessionIds = copyKeys(sessions);
+    snapshot.addTableEntries(
+        sessionIds,
+        index -> {
+          long sessionId = sessionIds[index];
+          SessionFence saved = changedSessions.get(sessionId);
+          SessionFence session = saved == null ? getSession(sessionId) : saved;
+          startChange(SESSION_EPOCH, sessionId, log)
+              .writeUnsignedVarint(session.getConnectionEpoch());
+          for (int packetId : session.getSortedPacketIds()) {
+            startChange(ID_HELD, sessionId, log).writeUnsignedVarint(packetId);
+          }
+        });
+    snapshot.addItem(() -> sessionsAtSnapshot = null);
+  }
+
+  /** Must precede every change of the session. */
+  private void saveForSnapshot(long sessionId) {
+    if (sessionsAtSnapshot != null
+        && sessions.containsKey(sessionId)
+        && !sessionsAtSnapshot.containsKey(sessionId)) {
+      sessionsAtSnapshot.put(sessionId, getSession(sessionId).createCopy());
+    }
   }
 
   private void applyClientFence(long floorEpoch, WireReader input) {
@@ -300,8 +396,9 @@ final class ShardState {
     clientFences.raiseFence(input.readLong(), minEpoch, floorEpoch);
   }
 
-  private void logClientFences(WireWriter log) {
-    clientFences.visitChanges(
+  private void addClientFences(SnapshotEncoder snapshot, WireWriter log) {
+    clientFences.addToSnapshot(
+        snapshot,
         new ClientFences.ChangeVisitor() {
           @Override
           public void visitFence(long clientKey, long minEpoch, long floorEpoch) {
@@ -329,12 +426,14 @@ final class ShardState {
   }
 
   private boolean removeSession(long sessionId) {
+    saveForSnapshot(sessionId);
     SessionFence removed = sessions.remove(sessionId);
     packetIdBytes -= removed == null ? 0 : removed.getPacketIdBytes();
     return removed != null;
   }
 
   private boolean addPacketId(long sessionId, int packetId) {
+    saveForSnapshot(sessionId);
     SessionFence session = getSession(sessionId);
     packetIdBytes -= session.getPacketIdBytes();
     boolean wasFree = session.holdPacketId(packetId);
@@ -343,6 +442,7 @@ final class ShardState {
   }
 
   private boolean removePacketId(long sessionId, int packetId) {
+    saveForSnapshot(sessionId);
     SessionFence session = getSession(sessionId);
     packetIdBytes -= session.getPacketIdBytes();
     boolean wasHeld = session.releasePacketId(packetId);
@@ -352,6 +452,7 @@ final class ShardState {
   }
 
   private SessionFence getOrCreateSession(long sessionId) {
+    saveForSnapshot(sessionId);
     return sessions.computeIfAbsent(sessionId, (long _) -> new SessionFence());
   }
 
@@ -363,8 +464,11 @@ final class ShardState {
     return session;
   }
 
-  private static long[] getSortedKeys(Long2ObjectHashMap<?> map) {
-    return map.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+  private static long[] copyKeys(Long2ObjectHashMap<?> map) {
+    long[] keys = new long[map.size()];
+    var iterator = map.keySet().iterator();
+    Arrays.setAll(keys, _ -> iterator.nextLong());
+    return keys;
   }
 
   private static void logWriter(long writerId, WriterState writer, WireWriter log) {

@@ -1,26 +1,31 @@
 package io.onelog.stream.shard;
 
+import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.RecordSource;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ShardStateMachine;
+import io.onelog.replication.SlicedTask;
 import io.onelog.storage.Entry;
 import io.onelog.stream.compaction.ChunkIndex;
 import io.onelog.stream.compaction.CompactedRecords;
 import io.onelog.stream.mapping.ProducedRecordCheck;
 import io.onelog.stream.retained.RetainedQuota;
+import io.onelog.stream.retained.RetainedRemover;
 import io.onelog.stream.retained.RetainedSource;
 import io.onelog.stream.retained.RetainedTable;
+import io.onelog.stream.shard.EntryBufferPool.EntryBuffer;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine of one replica of a stream's shard. Followers read only the records of entries
  * that have retained messages.
  */
-final class StreamShard implements ShardStateMachine, RetainedSource {
+final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRemover {
   private final ShardContext context;
   private final Replica replica;
   private final TopicTemplate template;
@@ -31,7 +36,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
   private final ShardBudgets.Accounts accounts;
   private StreamConfig config;
 
-  private ShardState state = new ShardState();
+  private ShardState state;
   private @Nullable Leadership leadership;
 
   /** The parts that exist only while this replica is a ready leader. */
@@ -41,6 +46,18 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
       ProduceHandler batches,
       RetainedQuota retainedQuota) {}
 
+  private record RemovalWaiter(Consumer<Boolean> callback) implements CommitWaiter {
+    @Override
+    public void onCommitted() {
+      callback.accept(true);
+    }
+
+    @Override
+    public void onAborted() {
+      callback.accept(false);
+    }
+  }
+
   /** {@code leadershipListener} runs each time that the replica has become a ready leader. */
   StreamShard(
       ShardContext context, Replica replica, StreamInfo stream, Runnable leadershipListener) {
@@ -49,6 +66,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
     this.replica = replica;
     template = stream.config().template();
     config = stream.config();
+    state = new ShardState(template);
     accounts = context.budgets().openAccounts(replica.getShardId());
     recordCheck = new ProducedRecordCheck(context.resolver(), stream, replica.getShardId().index());
   }
@@ -78,12 +96,40 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
   }
 
   @Override
+  public SlicedTask beginSnapshot(WireWriter output) {
+    return state.beginSnapshot(output);
+  }
+
+  @Override
   public void restoreSnapshot(byte @Nullable [] snapshot) {
-    state = new ShardState();
-    if (snapshot != null) {
-      state.apply(ByteBuffer.wrap(snapshot));
+    beginRestore(snapshot).runSlice(Integer.MAX_VALUE);
+  }
+
+  @Override
+  public SlicedTask beginRestore(byte @Nullable [] snapshot) {
+    state = new ShardState(template);
+    SlicedTask restore = snapshot == null ? SlicedTask.COMPLETE : state.beginRestore(snapshot);
+    return sliceBytes -> {
+      boolean isComplete = restore.runSlice(sliceBytes);
+      updateAccounts();
+      return isComplete;
+    };
+  }
+
+  @Override
+  public void removeRetainedMessages(
+      long clientKey, @Nullable String keyTopic, Consumer<Boolean> callback) {
+    if (leadership != null && state.getRetainedTable().isUnused()) {
+      replica.confirmLeadership(callback::accept);
+    } else if (leadership == null || !replica.isWritable()) {
+      callback.accept(false);
+    } else {
+      EntryBuffer entry = leadership.appender().getOpenEntry();
+      state.removeRetainedMessages(
+          new RetainedTable.Removal(entry.batches().getEndOffset(), clientKey, keyTopic),
+          entry.changes());
+      leadership.appender().awaitCommit(new RemovalWaiter(callback));
     }
-    updateAccounts();
   }
 
   @Override
@@ -202,7 +248,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource {
 
   private void applyRetainedRecords(ByteBuffer records) {
     if (state.hasRetainedRecords()) {
-      state.applyRetainedRecords(template, context.recordReader(), records);
+      state.applyRetainedRecords(context.recordReader(), records);
     }
   }
 

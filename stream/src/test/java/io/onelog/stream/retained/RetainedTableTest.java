@@ -1,7 +1,6 @@
 package io.onelog.stream.retained;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
@@ -34,7 +34,7 @@ class RetainedTableTest {
   private final ClusterMetadata metadata =
       new ClusterMetadataBuilder().addNodes(3).addInitialStreams(1).build();
   private final MutableMetadataView view = new MutableMetadataView();
-  private final RetainedTable table = new RetainedTable();
+  private final RetainedTable table = new RetainedTable(TopicTemplate.CATCH_ALL);
   private long endOffset;
 
   private void append(
@@ -56,9 +56,7 @@ class RetainedTableTest {
     batch.reset(endOffset++, 1);
     batch.appendRecord(0, new Slice().wrap(body.toByteArray()));
     table.addRecords(
-        requireNonNull(metadata.getStreamByName("mqtt")).config().template(),
-        new RecordReader((_, _) -> InputStream.nullInputStream()).wrap(batch.finish()),
-        policy);
+        new RecordReader((_, _) -> InputStream.nullInputStream()).wrap(batch.finish()), policy);
   }
 
   private void append(String topic, String payload) {
@@ -98,10 +96,10 @@ class RetainedTableTest {
     append("a", "new");
     append("b", "");
     table.commitChanges(2);
-    WireWriter snapshot = new WireWriter();
-    table.writeSnapshot(snapshot);
-    RetainedTable restored = new RetainedTable();
-    restored.readSnapshot(new WireReader(snapshot.getView()));
+    RetainedTable restored = new RetainedTable(TopicTemplate.CATCH_ALL);
+    table.listChanges().stream()
+        .map(RetainedTable.Change.CODEC::encode)
+        .forEach(bytes -> restored.applyChange(RetainedTable.Change.CODEC.decode(bytes)));
 
     assertThat(listPayloads(table, "#")).containsExactly("old", "deleted");
     assertThat(listPayloads(restored, "#")).containsExactly("new");
@@ -127,7 +125,10 @@ class RetainedTableTest {
     }
     snapshot.writeUnsignedVarint(0);
 
-    assertThatThrownBy(() -> new RetainedTable().readSnapshot(new WireReader(snapshot.getView())))
+    assertThatThrownBy(
+            () ->
+                new RetainedTable(TopicTemplate.CATCH_ALL)
+                    .readSnapshot(new WireReader(snapshot.getView())))
         .isInstanceOf(DecodeException.class);
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.ConnectionEpochs;
 import io.onelog.stream.protocol.Operation;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class ConnectionOrderGuardTest {
   private static final long EPOCH_STEP = ConnectionEpochs.getNextEpoch(0, 0);
 
-  private final ShardState state = new ShardState();
+  private final ShardState state = new ShardState(TopicTemplate.NONE);
   private int maxGenerationCount = ConnectionOrderGuard.MAX_GENERATION_FENCE_COUNT;
   private final ConnectionOrderGuard guard =
       new ConnectionOrderGuard(state, () -> maxGenerationCount);
@@ -143,7 +144,7 @@ class ConnectionOrderGuardTest {
     long oldEpoch = EPOCH_STEP + sessionShardIndex;
 
     for (byte[] changes : new byte[][] {log.toByteArray(), state.takeSnapshot()}) {
-      ShardState restored = new ShardState();
+      ShardState restored = new ShardState(TopicTemplate.NONE);
       restored.apply(ByteBuffer.wrap(changes));
       ClientFences fences = restored.getClientFences();
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.compaction.ChunkIndex;
 import io.onelog.stream.protocol.SequenceList;
 import java.nio.ByteBuffer;
@@ -15,7 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Logged changes are either reported as malformed, or give a state that its snapshot restores. */
 class ShardStateFuzzTest {
   static Stream<byte[]> createSeeds() {
-    ShardState state = new ShardState();
+    ShardState state = new ShardState(TopicTemplate.NONE);
     WireWriter log = new WireWriter();
     state.putWriter(
         1,
@@ -36,7 +37,7 @@ class ShardStateFuzzTest {
   @MethodSource("createSeeds")
   @FuzzTest(maxDuration = "1m")
   void shouldApplyOrReportMalformedChanges(byte[] input) {
-    ShardState state = new ShardState();
+    ShardState state = new ShardState(TopicTemplate.NONE);
     try {
       state.apply(ByteBuffer.wrap(input == null ? new byte[0] : input));
     } catch (DecodeException _) {
@@ -46,7 +47,7 @@ class ShardStateFuzzTest {
       return;
     }
     byte[] snapshot = state.takeSnapshot();
-    ShardState restored = new ShardState();
+    ShardState restored = new ShardState(TopicTemplate.NONE);
 
     restored.apply(ByteBuffer.wrap(snapshot));
 

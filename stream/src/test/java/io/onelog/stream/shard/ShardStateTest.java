@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.replication.SlicedTask;
 import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
@@ -19,14 +21,14 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class ShardStateTest {
-  private final ShardState state = new ShardState();
+  private final ShardState state = new ShardState(TopicTemplate.NONE);
   private final WireWriter log = new WireWriter();
 
   @Property(seed = "1", tries = 100)
   void shouldReachLeaderStateFromChangesAndSnapshots(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    ShardState leader = new ShardState();
-    ShardState follower = new ShardState();
+    ShardState leader = new ShardState(TopicTemplate.NONE);
+    ShardState follower = new ShardState(TopicTemplate.NONE);
     for (int entry = 0; entry < 50; entry++) {
       log.clear();
       for (int count = random.nextInt(8); count > 0; count--) {
@@ -35,11 +37,63 @@ class ShardStateTest {
       follower.apply(log.getView());
       if (random.nextInt(10) == 0) {
         ByteBuffer snapshot = ByteBuffer.wrap(follower.takeSnapshot());
-        follower = new ShardState();
+        follower = new ShardState(TopicTemplate.NONE);
         follower.apply(snapshot);
       }
       assertThat(follower.takeSnapshot()).isEqualTo(leader.takeSnapshot());
     }
+  }
+
+  @Property(seed = "1", tries = 200)
+  void shouldEncodeStateAsOfBeginningWhileItChangesBetweenSlices(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    ShardState changing = new ShardState(TopicTemplate.NONE);
+    Runnable changeState =
+        () -> {
+          changeRandomly(changing, random);
+          changing.raiseClientFence(
+              random.nextInt(1, 9), random.nextInt(1, 99), random.nextInt(1, 3), log);
+          if (random.nextInt(8) == 0) {
+            changing.collectClientFences(log);
+          }
+        };
+    for (int count = 0; count < 50; count++) {
+      changeState.run();
+    }
+    byte[] expected = changing.takeSnapshot();
+
+    WireWriter output = new WireWriter();
+    SlicedTask snapshot = changing.beginSnapshot(output);
+    do {
+      changeState.run();
+    } while (!snapshot.runSlice(1));
+    ShardState restored = new ShardState(TopicTemplate.NONE);
+    restored.apply(output.getView());
+
+    assertThat(restored.takeSnapshot()).isEqualTo(expected);
+  }
+
+  @Test
+  void shouldEncodeAndRestoreManySessionsInBoundedSlices() {
+    int sliceBytes = 64 << 10;
+    for (long sessionId = 1; sessionId <= 420_000; sessionId++) {
+      state.raiseSessionEpoch(sessionId << 20, sessionId << 20, log.clear());
+    }
+    WireWriter output = new WireWriter();
+
+    SlicedTask snapshot = state.beginSnapshot(output);
+    for (int sliceCount = 1; !snapshot.runSlice(sliceBytes); sliceCount++) {
+      assertThat(output.getSize()).isLessThan(sliceCount * (sliceBytes + 32));
+    }
+    ShardState restored = new ShardState(TopicTemplate.NONE);
+    SlicedTask restore = restored.beginRestore(output.toByteArray());
+    int restoreSliceCount = 1;
+    while (!restore.runSlice(sliceBytes)) {
+      restoreSliceCount++;
+    }
+
+    assertThat(restoreSliceCount).isGreaterThanOrEqualTo(output.getSize() / (sliceBytes + 32));
+    assertThat(restored.takeSnapshot()).isEqualTo(state.takeSnapshot());
   }
 
   @Test
