@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.onelog.bench.workload.RunPlan;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -18,6 +20,7 @@ final class LargeRecordInterference implements Interference {
   private static final int SUBSCRIBER_COUNT = 200;
 
   private final List<BlockingMqttClient> subscribers = new ArrayList<>();
+  private final AtomicInteger deliveryCount = new AtomicInteger();
 
   @Override
   public void prepare(InterferenceContext context) throws IOException {
@@ -49,9 +52,24 @@ final class LargeRecordInterference implements Interference {
     }
   }
 
-  private static void receiveCommand(InterferenceContext context, BlockingMqttClient subscriber)
+  /** Deliveries are paced, so a read may time out as long as other subscribers are served. */
+  private MqttPublishMessage awaitCommand(BlockingMqttClient subscriber) throws IOException {
+    while (true) {
+      int previousCount = deliveryCount.get();
+      try {
+        return (MqttPublishMessage) subscriber.receivePacket();
+      } catch (SocketTimeoutException e) {
+        if (deliveryCount.get() == previousCount) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void receiveCommand(InterferenceContext context, BlockingMqttClient subscriber)
       throws IOException {
-    var command = (MqttPublishMessage) subscriber.receivePacket();
+    MqttPublishMessage command = awaitCommand(subscriber);
+    deliveryCount.incrementAndGet();
     int payloadBytes = command.payload().readableBytes();
     command.release();
     if (payloadBytes == PAYLOAD_BYTES) {

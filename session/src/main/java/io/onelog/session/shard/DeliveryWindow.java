@@ -1,5 +1,6 @@
 package io.onelog.session.shard;
 
+import io.onelog.metadata.BatchConfig;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -14,6 +15,14 @@ public final class DeliveryWindow {
   /** A grant that is this old has lost its connection, or waits for a shard that is down. */
   private static final int GRANT_TIMEOUT_TICKS = 10;
 
+  /**
+   * Only a compressed batch can hold a larger record. Copying one occupies a loop for milliseconds.
+   */
+  private static final int OVERSIZED_BYTES = BatchConfig.MAX_BATCH_BYTES;
+
+  /** Leaves the loops idle for most of the time, so that commands do not queue. */
+  private static final int OVERSIZED_BYTES_PER_TICK = 6 << 20;
+
   private record Waiter(long sizeBytes, Consumer<Attachment> onGranted) {}
 
   private record Grant(long sizeBytes, long expiryTick) {}
@@ -21,12 +30,16 @@ public final class DeliveryWindow {
   private final long limitBytes;
   private final SequencedMap<Attachment, Waiter> waiters = new LinkedHashMap<>();
 
+  /** These join {@link #waiters} at a limited rate. */
+  private final SequencedMap<Attachment, Waiter> oversizedWaiters = new LinkedHashMap<>();
+
   /** Room that is set aside while a former waiter reads its message again. */
   private final Map<Attachment, Grant> grants = new LinkedHashMap<>();
 
   private long inFlightBytes;
   private long grantedBytes;
   private long tickCount;
+  private long oversizedDebtBytes;
 
   public DeliveryWindow(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -40,6 +53,9 @@ public final class DeliveryWindow {
     Grant grant = grants.isEmpty() ? null : grants.remove(attachment);
     if (grant != null) {
       grantedBytes -= grant.sizeBytes();
+    } else if (sizeBytes > OVERSIZED_BYTES) {
+      oversizedWaiters.putIfAbsent(attachment, new Waiter(sizeBytes, onGranted));
+      return false;
     } else if (!attachment.channel.fitsInReserve(sizeBytes) && isCongested()) {
       waiters.putIfAbsent(attachment, new Waiter(sizeBytes, onGranted));
       return false;
@@ -52,7 +68,8 @@ public final class DeliveryWindow {
   }
 
   boolean isWaiting(Attachment attachment) {
-    return !waiters.isEmpty() && waiters.containsKey(attachment);
+    return (!waiters.isEmpty() && waiters.containsKey(attachment))
+        || (!oversizedWaiters.isEmpty() && oversizedWaiters.containsKey(attachment));
   }
 
   void addInFlightBytes(long deltaBytes) {
@@ -76,6 +93,14 @@ public final class DeliveryWindow {
 
   public void onTick() {
     tickCount++;
+    oversizedDebtBytes = Math.max(0, oversizedDebtBytes - OVERSIZED_BYTES_PER_TICK);
+    while (oversizedDebtBytes < OVERSIZED_BYTES_PER_TICK && !oversizedWaiters.isEmpty()) {
+      Map.Entry<Attachment, Waiter> first = oversizedWaiters.pollFirstEntry();
+      if (first.getKey().isActive()) {
+        oversizedDebtBytes += first.getValue().sizeBytes();
+        waiters.put(first.getKey(), first.getValue());
+      }
+    }
     if (grants.values().removeIf(grant -> grant.expiryTick() <= tickCount)) {
       grantedBytes = grants.values().stream().mapToLong(Grant::sizeBytes).sum();
     }
