@@ -30,8 +30,8 @@ record FaultRun(
     int deviceCount,
     long seed) {
   /**
-   * Tuning under which the write-ahead log wraps, segments close and snapshots are taken within
-   * seconds.
+   * Tuning under which the write-ahead log wraps, segments close, snapshots are taken and
+   * unprotected groups expire within seconds.
    */
   static final Map<String, String> SMALL_FILES =
       Map.of(
@@ -41,6 +41,10 @@ record FaultRun(
           "256KiB",
           "ONELOG_TUNING_REPLICATION_LIMITS_SNAPSHOT_INTERVAL_BYTES",
           "128KiB",
+          "ONELOG_TUNING_METADATA_GROUP_RETENTION",
+          "10s",
+          "ONELOG_TUNING_METADATA_GROUP_PROTECTION_AGE",
+          "0ms",
           "ONELOG_TUNING_RAFT_SNAPSHOT_INTERVAL_ENTRIES",
           "256");
 

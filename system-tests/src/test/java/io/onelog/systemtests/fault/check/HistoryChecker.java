@@ -24,6 +24,7 @@ public final class HistoryChecker {
             new ReadChecker(log, violations)::checkEntry,
             new DeliveryChecker(log, violations)::checkEntry,
             new CompletenessChecker(entries, violations)::checkEntry,
+            new StoppedGroupChecker(violations)::checkEntry,
             new CredentialChecker(violations)::checkEntry,
             new AvailabilityChecker(violations)::checkEntry);
     checkers.forEach(entries::forEach);

@@ -185,6 +185,10 @@ class HistoryCheckerTest {
           insertBefore(
               new Read("b", GROUP, COMMANDS, 1, COMMAND_1),
               new Read("b", GROUP, COMMANDS, 0, COMMAND_0));
+      case P1_UNREAD_RECORD_IS_KEPT ->
+          insertBefore(new FaultEnded(), new Event.UnreadShardListed(READINGS, 1));
+      case P4_REWIND_IS_APPLIED ->
+          insertBefore(new FaultEnded(), new Event.OffsetMoved(GROUP, READINGS, 1, 2));
       case P4_GROUP_DOES_NOT_REBALANCE -> insertBefore(new FaultEnded(), new Rebalanced(GROUP));
       case P4_SESSION_SURVIVES ->
           replaceEvent(new Connected(DEVICE, 1, true), new Connected(DEVICE, 1, false));

@@ -46,6 +46,13 @@ public sealed interface Event {
   /** One shard's result of the last query for {@code subject}; -1 for no offset. */
   record OffsetReported(String subject, TopicPartition shard, long offset) implements Event {}
 
+  /** The earliest offset of a shard that a stopped group has yet to read from offset 0. */
+  record UnreadShardListed(TopicPartition shard, long startOffset) implements Event {}
+
+  /** An administrator's successful commit of {@code offset}, and the result of the next query. */
+  record OffsetMoved(String group, TopicPartition shard, long offset, long fetchedOffset)
+      implements Event {}
+
   /** A successful CONNACK. */
   record Connected(String device, int nodeId, boolean isSessionPresent) implements Event {}
 

@@ -55,7 +55,13 @@ public final class ClusterSecurity {
   void createUserAndRules() throws IOException, InterruptedException {
     submitChange("POST", "/v1/users/" + KAFKA_USER, Map.of("password", getPassword(KAFKA_USER)));
     List<Map<String, String>> rules = new ArrayList<>();
-    for (String rule : List.of("read group *", "read stream *", "write stream " + Load.COMMANDS)) {
+    for (String rule :
+        List.of(
+            "read group *",
+            "read stream *",
+            "write stream " + Load.COMMANDS,
+            "write stream " + StoppedGroupProbe.STREAM,
+            "manage stream " + StoppedGroupProbe.STREAM)) {
       String[] words = rule.split(" ", -1);
       rules.add(
           Map.of(

@@ -35,9 +35,9 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * The clients of a fault test: devices, an idempotent producer of their commands, a consumer group
- * with fixed members, a group whose member keeps restarting, and queries for the latest and the
- * committed offsets. A secured cluster also gets a {@link CredentialProbe}. The streams must be
- * empty at the start.
+ * with fixed members, a group whose member keeps restarting, a {@link StoppedGroupProbe}, and
+ * queries for the latest and the committed offsets. A secured cluster also gets a {@link
+ * CredentialProbe}. The streams must be empty at the start.
  */
 public final class Load implements AutoCloseable {
   public static final String READINGS = "readings";
@@ -97,6 +97,8 @@ public final class Load implements AutoCloseable {
     startStableGroup();
     startRestartingGroup();
     startQueries();
+    StoppedGroupProbe stoppedGroup = new StoppedGroupProbe(settings, recorder);
+    startLoop(QUERY_INTERVAL, stoppedGroup::runCycle, stoppedGroup::close);
     Random random = new Random(seed);
     for (int index = 0; index < deviceCount; index++) {
       LoadDevice device = new LoadDevice(index, gateways, security, history, random.nextLong());

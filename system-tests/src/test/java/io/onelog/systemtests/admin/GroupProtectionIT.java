@@ -1,0 +1,87 @@
+package io.onelog.systemtests.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.onelog.systemtests.client.KafkaClients;
+import io.onelog.systemtests.client.Program;
+import io.onelog.systemtests.cluster.LocalCluster;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A stopped librdkafka group, with group expiry and retention scaled from days to seconds. */
+class GroupProtectionIT {
+  @RegisterExtension
+  static final LocalCluster CLUSTER =
+      new LocalCluster(
+          0,
+          Map.of(
+              "ONELOG_TUNING_METADATA_GROUP_RETENTION", "10s",
+              "ONELOG_TUNING_METADATA_GROUP_PROTECTION_AGE", "1ms",
+              "ONELOG_TUNING_KAFKA_GROUPS_INITIAL_REBALANCE_DELAY", "100ms",
+              "ONELOG_TUNING_REPLICATION_TIMEOUTS_RETENTION_INTERVAL", "200ms"));
+
+  private static final String TOPIC = "invoices";
+
+  private final Api api = new Api(CLUSTER.getNode(0).getHttpAddress());
+  private final Cli cli = new Cli(Map.of("ONELOG_CLI_SERVER", api.address().toString()));
+  private final String kcat = "kcat -b " + CLUSTER.getBootstrapServers();
+
+  @Test
+  void shouldKeepAndReportUnreadRecordsUntilGroupIsReleased() throws Exception {
+    cli.readOutput("stream", "create", TOPIC, "--shards=2", "--max-unread-time=30d");
+    Program.run(kcat + " -P -p 0 -t " + TOPIC, "read");
+    Program.run(kcat + " -G billing -X auto.offset.reset=earliest -c 1 " + TOPIC);
+    Program.run(kcat + " -P -p 0 -t " + TOPIC, "a");
+    Program.run(kcat + " -P -p 1 -t " + TOPIC, "b", "c");
+    try (Admin admin = new KafkaClients(CLUSTER).createAdmin()) {
+      for (String groupId : List.of("console", "audit")) {
+        admin
+            .alterConsumerGroupOffsets(
+                groupId,
+                Map.of(
+                    new TopicPartition(groupId.equals("audit") ? "readings" : TOPIC, 0),
+                    new OffsetAndMetadata(0)))
+            .all()
+            .get();
+      }
+    }
+    api.sendRequest("POST /v1/groups/audit/protect", "").parseJson();
+    cli.readOutput("stream", "alter", TOPIC, "--retention-time=1s");
+
+    awaitWarning("group_removed", "group console in invoices (4 records)");
+    awaitWarning("group_idle", "if nothing is deleted): group billing in invoices (3 records)");
+    awaitWarning("retention_held", "group billing in invoices (3 records)");
+    assertThat(cli.readOutput("health")).contains("is healthy", "warning", "group billing");
+    assertThat(cli.readOutput("group", "list"))
+        .containsPattern("billing +0 +3 +invoices +yes")
+        .containsPattern("audit +0 +0 +readings +yes")
+        .doesNotContain("console");
+    assertThat(Program.run(kcat + " -C -e -t " + TOPIC)).containsExactlyInAnyOrder("a", "b", "c");
+
+    cli.runCommand(5, "group", "release", "billing", "--stream=commands", "--yes");
+    cli.readOutput("group", "release", "billing", "--stream=" + TOPIC, "--yes");
+    awaitWarning("unread_deleted", "group billing in invoices (3 records)");
+    assertThat(cli.readOutput("group", "describe", "billing"))
+        .containsPattern("Released streams +invoices");
+    cli.readOutput("group", "protect", "billing");
+    assertThat(api.fetchJson("/v1/groups/billing").get("released_streams")).isEmpty();
+  }
+
+  private void awaitWarning(String code, String text) {
+    await()
+        .atMost(LocalCluster.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(api.fetchJson("/v1/health").get("warnings"))
+                    .anyMatch(
+                        warning ->
+                            warning.get("code").asText().equals(code)
+                                && warning.get("message").asText().contains(text)));
+  }
+}
