@@ -53,25 +53,30 @@ public final class ControllerSizes {
   /**
    * Counts an offset for every shard of the group's streams, so that committing one adds nothing.
    */
-  public static long measureGroup(GroupInfo group, ClusterMetadata metadata) {
-    long sizeBytes =
-        measureGroupHeader(group.groupId(), group.membership(), group.protection())
-            + group.getOffsetTable().computeMetadataBytes();
+  public static GroupSize measureGroup(GroupInfo group, ClusterMetadata metadata) {
+    long offsetBytes = measureEmptyGroup(group.groupId());
     for (StreamInfo stream : group.listStreams(metadata)) {
-      sizeBytes +=
+      offsetBytes +=
           GROUP_STREAM_BYTES + (long) OffsetTable.MAX_OFFSET_BYTES * stream.getShardCount();
     }
-    return sizeBytes;
+    return new GroupSize(
+        offsetBytes,
+        measureMembers(group.membership(), group.protection()),
+        group.getOffsetTable().computeMetadataBytes());
   }
 
-  /** Measures a group without its offsets, and without each argument that is null. */
-  public static long measureGroupHeader(
-      String groupId, @Nullable GroupMembership membership, @Nullable GroupProtection protection) {
-    long sizeBytes = GROUP_BYTES + measureString(groupId);
+  public static long measureEmptyGroup(String groupId) {
+    return GROUP_BYTES + measureString(groupId);
+  }
+
+  /** Measures the members and the subscribed names. A null argument counts as empty. */
+  public static long measureMembers(
+      @Nullable GroupMembership membership, @Nullable GroupProtection protection) {
+    long sizeBytes = membership == null ? 0 : measureMembership(membership);
     for (String name : protection == null ? Set.<String>of() : protection.subscribedStreamNames()) {
       sizeBytes += SET_ENTRY_BYTES + measureString(name);
     }
-    return sizeBytes + (membership == null ? 0 : measureMembership(membership));
+    return sizeBytes;
   }
 
   public static long measureAccessControl(AccessControl access) {

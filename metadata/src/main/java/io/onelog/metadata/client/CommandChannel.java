@@ -20,6 +20,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Submits the commands of one lane. One batch is in flight at a time and is repeated unchanged
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * trip.
  */
 final class CommandChannel {
+  private static final Logger LOG = LoggerFactory.getLogger(CommandChannel.class);
   private static final RecordCodec<Command> COMMAND_CODEC = RecordCodec.of(Command.class);
   private static final int MAX_BATCH_BYTES = 2 << 20;
   private static final long MAX_QUEUED_BYTES = 16L * MAX_BATCH_BYTES;
@@ -151,6 +154,10 @@ final class CommandChannel {
       CommandResult result = response.results().get(index);
       if (!result.isOk()) {
         refusals.increment();
+      }
+      if (lane == CommandLane.GROUP && result.status() == Status.LIMIT_EXCEEDED) {
+        // Kafka's group responses have no field for the reason.
+        LOG.warn("The controller has refused a change of a consumer group: {}", result.message());
       }
       answered.get(index).complete(result);
     }

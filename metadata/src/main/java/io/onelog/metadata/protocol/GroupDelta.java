@@ -64,7 +64,8 @@ public record GroupDelta(List<GroupChange> changes, List<String> deletedGroupIds
     /** Returns an upper estimate of the heap that this change takes. */
     public long computeSizeBytes() {
       OffsetTable table = new OffsetTable(offsets);
-      return ControllerSizes.measureGroupHeader(groupId, membership, protection)
+      return ControllerSizes.measureEmptyGroup(groupId)
+          + ControllerSizes.measureMembers(membership, protection)
           + (long) OffsetTable.MAX_OFFSET_BYTES * table.size()
           + table.computeMetadataBytes()
           + (long) Long.BYTES * deletedShardKeys.length;

@@ -10,6 +10,7 @@ import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.ControllerSizes;
 import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.GroupSize;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
@@ -60,8 +61,8 @@ final class ControllerState {
   private @Nullable ClusterMetadata metadataImage;
   private @Nullable GroupDirectory groupImage;
 
-  /** The sum of {@link #measureGroup}, or -1 after a change of the streams that it depends on. */
-  private long groupBytes = -1;
+  /** The sum of {@link #measureGroup}, or null after a change of the streams that it depends on. */
+  private @Nullable GroupSize totalGroupSize;
 
   record Snapshot(
       long version,
@@ -194,7 +195,7 @@ final class ControllerState {
   void putStream(StreamInfo stream) {
     StreamInfo previous = streams.put(stream.id(), stream);
     if (previous == null || previous.getShardCount() != stream.getShardCount()) {
-      groupBytes = -1;
+      totalGroupSize = null;
     }
     nextStreamId = Math.max(nextStreamId, stream.id() + 1);
     invalidateMetadata();
@@ -202,7 +203,7 @@ final class ControllerState {
 
   void removeStream(int streamId) {
     streams.remove(streamId);
-    groupBytes = -1;
+    totalGroupSize = null;
     invalidateMetadata();
   }
 
@@ -252,21 +253,22 @@ final class ControllerState {
     onGroupReplaced(groups.remove(groupId), null);
   }
 
-  long measureGroup(@Nullable GroupInfo group) {
-    return group == null ? 0 : ControllerSizes.measureGroup(group, getMetadata());
+  GroupSize measureGroup(@Nullable GroupInfo group) {
+    return group == null ? GroupSize.ZERO : ControllerSizes.measureGroup(group, getMetadata());
   }
 
-  long getGroupBytes() {
-    if (groupBytes < 0) {
-      groupBytes = groups.values().stream().mapToLong(this::measureGroup).sum();
+  GroupSize getTotalGroupSize() {
+    if (totalGroupSize == null) {
+      totalGroupSize =
+          groups.values().stream().map(this::measureGroup).reduce(GroupSize.ZERO, GroupSize::plus);
     }
-    return groupBytes;
+    return totalGroupSize;
   }
 
   private void onGroupReplaced(@Nullable GroupInfo previous, @Nullable GroupInfo current) {
     groupImage = null;
-    if (groupBytes >= 0) {
-      groupBytes += measureGroup(current) - measureGroup(previous);
+    if (totalGroupSize != null) {
+      totalGroupSize = totalGroupSize.plus(measureGroup(current)).minus(measureGroup(previous));
     }
   }
 

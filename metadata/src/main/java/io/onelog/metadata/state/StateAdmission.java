@@ -5,6 +5,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.ControllerSizes;
 import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.GroupSize;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
@@ -12,6 +13,7 @@ import io.onelog.metadata.OffsetTable;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.access.AccessControl;
 import io.onelog.metadata.capacity.HeapShare;
+import java.util.stream.Stream;
 
 /**
  * Refuses the growth of the controller's state beyond what the smallest node can hold. A change
@@ -28,9 +30,11 @@ final class StateAdmission {
 
   /** A part of the state with its own limit, so that no part can starve another. */
   private enum Account {
-    GROUPS("consumer groups", 65, 128 << 20),
-    STREAMS("streams", 25, 32 << 20),
-    ACCESS("users and rules", 10, 8 << 20);
+    GROUPS("consumer groups", 42, 96 << 20),
+    MEMBERS("members of consumer groups", 20, 64 << 20),
+    OFFSET_METADATA("the metadata of committed offsets", 10, 32 << 20),
+    STREAMS("streams", 20, 32 << 20),
+    ACCESS("users and rules", 8, 8 << 20);
 
     private final String description;
     private final int percent;
@@ -50,9 +54,10 @@ final class StateAdmission {
       for (NodeInfo node : metadata.getNodes()) {
         boolean hasGroups = node.hasRole(NodeRole.STORAGE) || node.hasRole(NodeRole.CONTROLLER);
         if (node.descriptor().heapBytes() != NodeDescriptor.UNKNOWN_HEAP_BYTES
-            && (hasGroups || this != GROUPS)) {
+            && (hasGroups || this == STREAMS || this == ACCESS)) {
           long copyBytes = HeapShare.CONTROLLER.computeBytes(node.descriptor()) / COPY_COUNT;
-          long shareBytes = copyBytes * percent / (hasGroups ? 100 : 100 - GROUPS.percent);
+          long shareBytes =
+              copyBytes * percent / (hasGroups ? 100 : STREAMS.percent + ACCESS.percent);
           limitBytes = Math.min(limitBytes, Math.min(shareBytes, maxBytes));
         }
       }
@@ -78,13 +83,18 @@ final class StateAdmission {
 
   static CommandResult admitGroup(ControllerState state, GroupInfo group) {
     GroupInfo previous = state.getGroup(group.groupId());
-    long addedBytes = state.measureGroup(group) - state.measureGroup(previous);
+    GroupSize added = state.measureGroup(group).minus(state.measureGroup(previous));
+    GroupSize used = state.getTotalGroupSize();
     int existingPercent = group.protection().isProvisional() ? PROVISIONAL_GROUP_PERCENT : 100;
-    return Account.GROUPS.admitGrowth(
-        state,
-        state.getGroupBytes(),
-        addedBytes,
-        previous == null ? NEW_GROUP_PERCENT : existingPercent);
+    int percent = previous == null ? NEW_GROUP_PERCENT : existingPercent;
+    return Stream.of(
+            Account.GROUPS.admitGrowth(state, used.offsetBytes(), added.offsetBytes(), percent),
+            Account.MEMBERS.admitGrowth(state, used.memberBytes(), added.memberBytes(), percent),
+            Account.OFFSET_METADATA.admitGrowth(
+                state, used.metadataBytes(), added.metadataBytes(), percent))
+        .filter(result -> !result.isOk())
+        .findFirst()
+        .orElse(CommandResult.OK);
   }
 
   static CommandResult admitStream(ControllerState state, Command.CreateStream command) {
@@ -115,7 +125,10 @@ final class StateAdmission {
     CommandResult result = Account.STREAMS.admitGrowth(state, usedBytes, addedBytes, 100);
     return result.isOk() && offsetCount > 0
         ? Account.GROUPS.admitGrowth(
-            state, state.getGroupBytes(), offsetCount * OffsetTable.MAX_OFFSET_BYTES, 100)
+            state,
+            state.getTotalGroupSize().offsetBytes(),
+            offsetCount * OffsetTable.MAX_OFFSET_BYTES,
+            100)
         : result;
   }
 }

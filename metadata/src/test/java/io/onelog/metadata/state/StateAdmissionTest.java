@@ -44,7 +44,7 @@ class StateAdmissionTest extends StateMachineTestBase {
   }
 
   @Test
-  void shouldAcceptCommitsInKnownStreamsWhileStateExceedsLimit() {
+  void shouldServeExistingGroupsWhileStateExceedsLimit() {
     fillWithGroups();
 
     registerHeap(50 << 20);
@@ -52,7 +52,9 @@ class StateAdmissionTest extends StateMachineTestBase {
     assertThat(commitOffset("group0", SHARD, "")).isEqualTo(Status.OK);
     assertThat(commitOffset("group0", new ShardId(1, 2), "")).isEqualTo(Status.OK);
     assertThat(commitOffset("group0", new ShardId(2, 0), "")).isEqualTo(Status.LIMIT_EXCEEDED);
-    assertThat(commitOffset("group0", SHARD, "metadata")).isEqualTo(Status.LIMIT_EXCEEDED);
+    assertThat(commitOffset("group0", SHARD, "metadata")).isEqualTo(Status.OK);
+    assertThat(commitOffset("group0", SHARD, "m".repeat(4_000))).isEqualTo(Status.LIMIT_EXCEEDED);
+    assertThat(joinGroup("group0", 100)).isEqualTo(Status.OK);
   }
 
   @Test
@@ -67,12 +69,7 @@ class StateAdmissionTest extends StateMachineTestBase {
 
   @Test
   void shouldCountMembers() {
-    GroupMember member =
-        new GroupMember("member", null, "client", "host", 1, 1, new byte[1 << 20], new byte[0]);
-    GroupMembership membership = new GroupMembership(1, "consumer", null, null, List.of(member));
-
-    assertThat(executeCommand(0, new Command.SaveGroup("group", 0, membership)).status())
-        .isEqualTo(Status.LIMIT_EXCEEDED);
+    assertThat(joinGroup("group", 1 << 20)).isEqualTo(Status.LIMIT_EXCEEDED);
   }
 
   @Test
@@ -123,6 +120,15 @@ class StateAdmissionTest extends StateMachineTestBase {
 
     assertThat(restored.getGroups().getGroups()).hasSizeBetween(groupCount + 1, 2 * groupCount - 1);
     assertThat(restored.captureSnapshot().get()).isEqualTo(stateMachine.captureSnapshot().get());
+  }
+
+  private Status joinGroup(String groupId, int subscriptionBytes) {
+    GroupMember member =
+        new GroupMember(
+            "member", null, "client", "host", 1, 1, new byte[subscriptionBytes], new byte[0]);
+    GroupMembership membership = new GroupMembership(1, "consumer", null, null, List.of(member));
+    return executeCommand(0, new Command.SaveGroup(groupId, 0, membership, Set.of("readings")))
+        .status();
   }
 
   private int fillWithGroups() {

@@ -164,7 +164,7 @@ public final class QueryServer {
     while (groups.hasNext() && sizeBytes < GROUP_PAGE_BYTES) {
       GroupInfo group = groups.next();
       page.add(describeGroup(group));
-      sizeBytes += ControllerSizes.measureGroup(group, client.getMetadata());
+      sizeBytes += ControllerSizes.measureGroup(group, client.getMetadata()).getTotalBytes();
     }
     return new Answer.Groups(page, groups.hasNext());
   }
