@@ -70,6 +70,7 @@ class LostCommitTest {
     cluster.writeBatches(1);
     List.of(holderId, damagedId).forEach(cluster::crashNode);
     damagedDisk.restoreImage(copy);
+    cluster.runFor(SETTLE_DURATION);
     cluster.getHost(holderId).getDisk().setLatency(Duration.ofMillis(600), Duration.ofMillis(600));
 
     List.of(holderId, damagedId, laggingId).forEach(cluster.getCluster()::startNode);

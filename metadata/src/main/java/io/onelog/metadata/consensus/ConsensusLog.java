@@ -55,6 +55,11 @@ public interface ConsensusLog {
 
     /** The stored log is unusable. Nothing more is delivered until {@link #open} with a new id. */
     void onStorageDamaged();
+
+    /**
+     * The leader lacks an entry that this voter knows to be committed, and keeps. May be repeated.
+     */
+    void onLogDiverged(String reason);
   }
 
   /** Starts this voter. It delivers the latest snapshot, if any, and then the later entries. */

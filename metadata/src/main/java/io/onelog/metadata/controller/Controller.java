@@ -206,6 +206,11 @@ public final class Controller implements ConsensusLog.Listener {
     replaceVoterId();
   }
 
+  @Override
+  public void onLogDiverged(String reason) {
+    identityManager.markDiverged(reason);
+  }
+
   private void replaceVoterId() {
     onLeadershipLost();
     isLogOpen = false;

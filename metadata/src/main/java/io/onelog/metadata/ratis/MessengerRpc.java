@@ -14,6 +14,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
@@ -25,11 +26,13 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 final class MessengerRpc implements RaftServerRpc {
   private final RpcChannel channel;
   private final VoterStorage storage;
+  private final CommittedEntryGuard guard;
   private volatile boolean isEnabled;
   private volatile CompletableFuture<AppendEntriesReplyProto> appendReply =
       new CompletableFuture<>();
 
-  MessengerRpc(RpcChannel channel, VoterStorage storage) {
+  MessengerRpc(RpcChannel channel, VoterStorage storage, CommittedEntryGuard guard) {
+    this.guard = guard;
     this.storage = storage;
     this.channel = channel;
   }
@@ -126,6 +129,10 @@ final class MessengerRpc implements RaftServerRpc {
    */
   private AppendEntriesReplyProto appendEntries(
       RaftServer server, AppendEntriesRequestProto request) throws IOException {
+    guard.checkRequest(
+        server.getDivision(
+            RaftGroupId.valueOf(request.getServerRequest().getRaftGroupId().getId())),
+        request);
     CompletableFuture<AppendEntriesReplyProto> reply = server.appendEntriesAsync(request);
     appendReply = reply;
     requireEnabled();

@@ -76,12 +76,7 @@ public final class RatisConsensusLog implements ConsensusLog {
     this.messenger = messenger;
     this.config = config;
     this.directories = new VoterDirectories(directory);
-    this.channel =
-        new RpcChannel(
-            loop,
-            messenger,
-            config.requestTimeout(),
-            request -> getRunningVoter().handleRequest(request));
+    this.channel = new RpcChannel(loop, messenger, config.requestTimeout(), this::handleRequest);
     this.crashElection = new CrashElection(loop, messenger);
     this.failedAppends = environment.metrics().counter("onelog.metadata.consensus.append.failures");
     this.restarts = environment.metrics().counter("onelog.metadata.consensus.restarts");
@@ -274,6 +269,21 @@ public final class RatisConsensusLog implements ConsensusLog {
               loop.execute(() -> callback.accept(false));
             }
           });
+    }
+  }
+
+  /** Runs on a thread of the channel. */
+  private byte[] handleRequest(RpcChannel.Request request) throws IOException {
+    try {
+      return getRunningVoter().handleRequest(request);
+    } catch (CommittedEntryGuard.DivergedLogException divergence) {
+      loop.execute(
+          () -> {
+            if (run != null) {
+              run.listener.onLogDiverged(String.valueOf(divergence.getMessage()));
+            }
+          });
+      throw divergence;
     }
   }
 

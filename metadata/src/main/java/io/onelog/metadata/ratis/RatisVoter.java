@@ -65,7 +65,8 @@ final class RatisVoter {
             .map(entry -> PeerIds.createPeer(entry.getKey(), entry.getValue()))
             .toList();
     RaftGroupId groupId = storage.getGroupId();
-    MessengerRpc rpc = new MessengerRpc(channel, storage);
+    MessengerRpc rpc =
+        new MessengerRpc(channel, storage, new CommittedEntryGuard(membership.minimumIndex()));
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(self.getId())

@@ -1,5 +1,6 @@
 package io.onelog.metadata.ratis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -83,6 +84,36 @@ class RatisConsensusLogTest {
     commitEntries(1);
     waitForConvergence();
     assertThat(voters.values()).allMatch(voter -> voter.hasLoadedSnapshot && !voter.isDamaged);
+  }
+
+  @Test
+  void shouldKeepCommittedEntriesThatNewLeaderLacks() throws IOException {
+    commitEntries(1);
+    waitForConvergence();
+    stopVoter(2);
+    Path segment = listFiles(1, "log_inprogress_").getFirst();
+    byte[] olderSegment = Files.readAllBytes(segment);
+    commitEntries(2);
+    waitForConvergence();
+    TestVoter.State heldState = stopVoter(0).state;
+    stopVoter(1);
+    Files.write(segment, olderSegment);
+    startVoter(1, 11, 0);
+    startVoter(2, 12, 0);
+    commitEntries(1);
+
+    TestVoter holder = startVoter(0, 10, heldState.index());
+
+    waitUntil(() -> holder.isDiverged || holder.state.entries().contains("entry-3"));
+    stopVoter(0);
+    List<String> storedEntries = new ArrayList<>();
+    OfflineConsensusLog.replayLog(
+        directory.resolve("0"),
+        10,
+        _ -> {},
+        (entry, _) -> storedEntries.add(new String(entry, UTF_8)));
+    assertThat(storedEntries.stream().distinct()).isEqualTo(heldState.entries());
+    assertThat(holder.isDiverged).isTrue();
   }
 
   @Test

@@ -35,6 +35,7 @@ final class TestVoter implements ConsensusLog.Listener {
   volatile boolean isOpen;
   volatile boolean isLeader;
   volatile boolean isDamaged;
+  volatile boolean isDiverged;
   volatile boolean hasLoadedSnapshot;
   volatile boolean isDelayingAdmissions;
   final List<Runnable> delayedAdmissions = new CopyOnWriteArrayList<>();
@@ -185,5 +186,10 @@ final class TestVoter implements ConsensusLog.Listener {
   @Override
   public void onStorageDamaged() {
     isDamaged = true;
+  }
+
+  @Override
+  public void onLogDiverged(String reason) {
+    isDiverged = true;
   }
 }
