@@ -77,6 +77,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} deleted records that a consumer had not read"
+      - alert: OnelogNodeUnverified
+        expr: onelog_metadata_disk_unverified > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} waits for an absent node to verify its data directory"
+      - alert: OnelogNodeDiverged
+        expr: onelog_metadata_disk_diverged > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} may hold commits that the cluster has lost"
       - alert: OnelogDiskDamage
         expr: >-
           increase(onelog_storage_read_damaged_total[1h]) > 0
