@@ -1,0 +1,46 @@
+package io.onelog.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.simulation.client.mqtt.ExpiryProbe;
+import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Steps each node's clock in turn. The checkers judge every timestamp, expiry and deletion. */
+class ClockStepTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"P40D", "-P40D"})
+  void shouldExpireAndDeleteOnlyByTrueTime(Duration step) {
+    ClusterShape shape = ClusterShape.createFixedShape();
+    shape.tuning().put("metadata.cluster_settings.retention_ms", "15000");
+    FixedScenario scenario = new FixedScenario(shape, true);
+    scenario.addGroupMember();
+    ExpiryProbe probe = scenario.simulation.getWorkload().addClient("expiry", ExpiryProbe::new);
+
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      runLoad(scenario, probe);
+      node.getHost().adjustClock(step);
+      scenario.simulator.runFor(Duration.ofSeconds(1));
+      runLoad(scenario, probe);
+      node.getHost().correctClock();
+    }
+    assertThat(scenario.getCount("time.expiries_checked")).isZero();
+    scenario.simulator.runFor(Duration.ofSeconds(30));
+    runLoad(scenario, probe);
+
+    assertThat(scenario.getCount("time.expiries_checked")).isPositive();
+    assertThat(scenario.getCount("time.deletions_checked")).isPositive();
+    assertThat(scenario.getCount("time.undecidable")).isZero();
+    scenario.finishExactlyOnce();
+  }
+
+  private static void runLoad(FixedScenario scenario, ExpiryProbe probe) {
+    for (int count = 0; count < 10; count++) {
+      probe.generateLoad();
+      scenario.runLoad(Duration.ofMillis(200));
+    }
+  }
+}
