@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.InputState;
 import io.onelog.core.net.RateLimiter;
 import io.onelog.mqtt.codec.ConnectPacket;
 import io.onelog.mqtt.codec.FixedHeader;
@@ -14,6 +15,7 @@ import io.onelog.mqtt.codec.ReasonCode;
 import io.onelog.security.Permissions;
 import io.onelog.security.Principal;
 import io.onelog.security.device.JwtResult;
+import io.onelog.session.ClientState;
 import io.onelog.session.Login;
 import io.onelog.stream.record.Slice;
 import java.nio.ByteBuffer;
@@ -55,7 +57,10 @@ final class ClientConnection implements ConnectionHandler {
   private final PacketOutput output;
   private final RateLimiter rateLimiter;
   private State state = State.AWAITING_CONNECT;
+
+  /** Set from CONNECT until CONNACK or the close. */
   private @Nullable ConnectRequest queuedRequest;
+
   private @Nullable ClientSession session;
   private @Nullable DeferredPackets deferred;
 
@@ -74,6 +79,7 @@ final class ClientConnection implements ConnectionHandler {
   /** The memory of the CONNECT while it waits for CONNACK, which needs no credential. */
   private int pendingConnectBytes;
 
+  private long arrivalNanos;
   private long lastPacketNanos;
   private long suspendedSinceNanos;
   private boolean isSuspended;
@@ -105,6 +111,28 @@ final class ClientConnection implements ConnectionHandler {
     return incompletePacketBytes
         + pendingConnectBytes
         + (deferred == null ? 0L : deferred.getSizeBytes());
+  }
+
+  long getArrivalNanos() {
+    return arrivalNanos;
+  }
+
+  void setArrivalNanos(long arrivalNanos) {
+    this.arrivalNanos = arrivalNanos;
+  }
+
+  /** Returns whether the sender of the CONNECT is still there. */
+  ClientState pollClientState() {
+    return switch (isSocketClosed ? InputState.CLOSED : socket.pollInputState()) {
+      case IDLE -> ClientState.WAITING;
+      case READABLE -> isReading ? ClientState.UNDETERMINED : ClientState.WAITING;
+      case CLOSED -> deferred == null ? ClientState.UNDETERMINED : ClientState.CLOSED;
+    };
+  }
+
+  /** Returns whether packets that have reached this host may still be handled. */
+  boolean hasUnhandledInput() {
+    return !isClosed() && (deferred != null || socket.pollInputState() != InputState.IDLE);
   }
 
   boolean isEstablished() {
@@ -141,10 +169,17 @@ final class ClientConnection implements ConnectionHandler {
   @Override
   public void onClosed() {
     isSocketClosed = true;
-    if (deferred == null || session == null) {
+    if (deferred == null) {
       close(CloseCause.SOCKET_CLOSED);
     } else {
       updateFlowControl();
+    }
+  }
+
+  /** Called by {@link ConnectSequencer} once the client id's earlier connects are answered. */
+  void requestAdmission() {
+    if (!isClosed() && !context.admission.enqueue(this)) {
+      close(CloseCause.CONNECT_OVERLOAD);
     }
   }
 
@@ -186,6 +221,7 @@ final class ClientConnection implements ConnectionHandler {
     socket.markAuthenticated();
     lastPacketNanos = context.loop.getMonotonicNanos();
     context.metrics.establishedConnections.increment();
+    finishConnect();
     context.admission.releaseSlot();
     context.connections.requestCheck(this);
     resume();
@@ -313,7 +349,13 @@ final class ClientConnection implements ConnectionHandler {
   private void startSession(Login login) {
     clientId = requireNonNull(queuedRequest).clientId();
     session = new ClientSession(context, this, output, requireNonNull(queuedRequest), login);
-    queuedRequest = null;
+  }
+
+  private void finishConnect() {
+    if (queuedRequest != null) {
+      context.sequencer.removeConnection(queuedRequest.clientId(), this);
+      queuedRequest = null;
+    }
   }
 
   private long checkTimeout(long startNanos, long timeoutNanos, long nowNanos, CloseCause cause) {
@@ -382,9 +424,8 @@ final class ClientConnection implements ConnectionHandler {
     state = State.AWAITING_ADMISSION;
     suspend();
     context.connections.requestCheck(this);
-    if (!context.admission.enqueue(this)) {
-      close(CloseCause.CONNECT_OVERLOAD);
-    }
+    arrivalNanos = context.pauseDetector.getEarliestArrivalNanos();
+    context.sequencer.addConnection(queuedRequest.clientId(), this);
   }
 
   private void defer(ByteBuffer data, int packetBytes) {
@@ -457,6 +498,7 @@ final class ClientConnection implements ConnectionHandler {
       deferred.clear();
       deferred = null;
     }
+    finishConnect();
     context.connections.remove(this);
     context.metrics.countClosedConnection(cause);
   }

@@ -9,6 +9,7 @@ import io.onelog.mqtt.codec.ProtocolVersion;
 import io.onelog.mqtt.codec.ReasonCode;
 import io.onelog.mqtt.codec.SubscribePacket;
 import io.onelog.mqtt.codec.UnsubscribePacket;
+import io.onelog.session.ClientState;
 import io.onelog.session.CloseReason;
 import io.onelog.session.Delivery;
 import io.onelog.session.Login;
@@ -19,6 +20,7 @@ import io.onelog.session.SharedFilter;
 import io.onelog.session.SubscribeResult;
 import io.onelog.session.Subscription;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates between one connection's packets and its session, from admission to the close. */
 final class ClientSession implements SessionListener {
+
+  private static final Duration INPUT_POLL_INTERVAL = Duration.ofMillis(5);
 
   private final GatewayContext context;
   private final ClientConnection connection;
@@ -42,6 +46,11 @@ final class ClientSession implements SessionListener {
 
   private boolean isWritable = true;
   private boolean isFinishing;
+  private boolean isAwaitingReply;
+  private boolean hasReceivedDisconnect;
+
+  /** Set while a displaced connection handles the input that it had received. */
+  private boolean isTakenOver;
 
   /** Asks the session shard for the session. */
   ClientSession(
@@ -144,8 +153,9 @@ final class ClientSession implements SessionListener {
         context.encoder.encodeConnAck(
             output.getVersion(),
             Objects.requireNonNull(request).createConnAck(session, context.config.client())));
+    publisher =
+        new InboundPublisher(context, connection, output, handle, session, request.clientId());
     request = null;
-    publisher = new InboundPublisher(context, connection, output, handle, session);
     connection.onEstablished();
   }
 
@@ -171,7 +181,63 @@ final class ClientSession implements SessionListener {
 
   @Override
   public void onClosed(CloseReason reason) {
-    connection.close(CloseCause.fromSessionReason(reason));
+    if (reason != CloseReason.TAKEN_OVER || publisher == null) {
+      connection.close(CloseCause.fromSessionReason(reason));
+      return;
+    }
+    isTakenOver = true;
+    if (publisher.cancelSessionCalls() || isAwaitingReply) {
+      connection.resume();
+    }
+    closeAfterInput(context.loop.getMonotonicNanos() + SessionHandle.MAX_DRAIN_TIME.toNanos());
+  }
+
+  @Override
+  public void onPublishesResumed() {
+    if (publisher != null) {
+      publisher.resumePublishes();
+    }
+  }
+
+  @Override
+  public long getArrivalNanos() {
+    return connection.getArrivalNanos();
+  }
+
+  @Override
+  public ClientState pollClientState() {
+    return connection.pollClientState();
+  }
+
+  @Override
+  public boolean hasPendingPublishes() {
+    return publisher != null
+        && (publisher.hasPendingWrites()
+            || (!hasReceivedDisconnect && connection.hasUnhandledInput()));
+  }
+
+  /** A client may publish, close and connect again before this gateway has read its publishes. */
+  private void closeAfterInput(long deadlineNanos) {
+    if (connection.hasUnhandledInput() && context.loop.getMonotonicNanos() < deadlineNanos) {
+      context.loop.schedule(INPUT_POLL_INTERVAL, () -> closeAfterInput(deadlineNanos));
+    } else {
+      connection.close(CloseCause.TAKEN_OVER);
+    }
+  }
+
+  /** Suspends the connection for a call to its session, and returns false if it has lost that. */
+  private boolean tryStartCall() {
+    if (isTakenOver) {
+      return false;
+    }
+    isAwaitingReply = true;
+    connection.suspend();
+    return true;
+  }
+
+  private void finishCall() {
+    isAwaitingReply = false;
+    connection.resume();
   }
 
   private int decodePacketId(ByteBuffer packet, int packetBytes) {
@@ -180,8 +246,9 @@ final class ClientSession implements SessionListener {
 
   /** Later publishes wait for SUBACK, so a client that does not wait still gets its responses. */
   private void subscribe(SubscribePacket packet) {
-
-    connection.suspend();
+    if (!tryStartCall()) {
+      return;
+    }
     handle.subscribe(
         packet.subscriptions().stream()
             .filter(subscription -> findRefusal(subscription) == null)
@@ -221,11 +288,13 @@ final class ClientSession implements SessionListener {
           });
     }
     output.sendReply(context.encoder.encodeSubAck(output.getVersion(), packet.packetId(), reasons));
-    connection.resume();
+    finishCall();
   }
 
   private void unsubscribe(UnsubscribePacket packet) {
-    connection.suspend();
+    if (!tryStartCall()) {
+      return;
+    }
     handle.unsubscribe(packet.filters(), results -> sendUnsubAck(packet.packetId(), results));
   }
 
@@ -235,13 +304,14 @@ final class ClientSession implements SessionListener {
             .map(existed -> existed ? ReasonCode.SUCCESS : ReasonCode.NO_SUBSCRIPTION_EXISTED)
             .toList();
     output.sendReply(context.encoder.encodeUnsubAck(output.getVersion(), packetId, reasons));
-    connection.resume();
+    finishCall();
   }
 
   private void disconnect(DisconnectPacket packet) {
     if (endsWithConnection && packet.sessionExpirySeconds() > 0) {
       throw createProtocolError("DISCONNECT sets a session expiry interval, but CONNECT had none");
     }
+    hasReceivedDisconnect = true;
     handle.disconnect(packet.publishWill(), packet.sessionExpirySeconds());
     connection.close(CloseCause.CLIENT_DISCONNECT);
   }

@@ -10,8 +10,6 @@ import io.onelog.mqtt.codec.PublishDecoder;
 import io.onelog.mqtt.codec.TopicSyntax;
 import io.onelog.session.SessionClient;
 import io.onelog.stream.client.PublishClient;
-import io.onelog.stream.client.PublishListener;
-import io.onelog.stream.client.PublishOutcome;
 import org.jspecify.annotations.Nullable;
 
 /** What the connections of one gateway share, so that each of them stays small. */
@@ -27,6 +25,7 @@ final class GatewayContext {
   final PacketEncoder encoder = new PacketEncoder();
   final ConnectionTable connections = new ConnectionTable();
   final BufferBudget bufferBudget;
+  final ConnectSequencer sequencer;
   final ConnectAdmission admission;
   final DeferredPackets.Budget deferralBudget;
   final CapacityWaiters capacityWaiters;
@@ -36,9 +35,6 @@ final class GatewayContext {
 
   /** Null if the listener does not authenticate. */
   final @Nullable ClientAuthenticator authenticator;
-
-  /** Receives the outcomes of QoS 0 publishes, for which no connection waits. */
-  final PublishListener unacknowledgedListener;
 
   /** Creates the context; {@code onPause} runs when the gateway notices that it was paused. */
   GatewayContext(
@@ -68,11 +64,6 @@ final class GatewayContext {
     deviceRateLimiting =
         new RateLimiter.Shared(loop, config.client().deviceRate(), metrics.throttledConnections);
     admission = new ConnectAdmission(loop, config.capacity(), pauseDetector);
-    unacknowledgedListener =
-        (token, outcome) -> {
-          if (outcome != PublishOutcome.COMMITTED) {
-            metrics.refusedPublishes.increment();
-          }
-        };
+    sequencer = new ConnectSequencer(loop);
   }
 }

@@ -12,6 +12,7 @@ import io.onelog.mqtt.codec.PublishDecoder;
 import io.onelog.mqtt.codec.ReasonCode;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionInfo;
+import io.onelog.session.protocol.ClientKeys;
 import io.onelog.stream.client.PublishListener;
 import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.Publication;
@@ -41,12 +42,18 @@ final class InboundPublisher implements PublishListener {
    */
   private static final ShardId ANY_USED_SHARD = new ShardId(Integer.MAX_VALUE, Integer.MAX_VALUE);
 
+  /**
+   * How long an ended connection's will and successor wait for a write that the client can resend.
+   */
+  private static final long RESENDABLE_WRITE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final GatewayContext context;
   private final ClientConnection connection;
   private final PacketOutput output;
   private final SessionHandle session;
   private final long sessionId;
   private final long connectionEpoch;
+  private final long clientKey;
   private final boolean isDurable;
   private final AcknowledgmentQueue acknowledgments = new AcknowledgmentQueue();
 
@@ -60,7 +67,19 @@ final class InboundPublisher implements PublishListener {
   private @Nullable ResendProbe resendProbe;
 
   private @Nullable TopicAliases topicAliases;
+
+  /** Null until the first QoS 0 publish. */
+  private @Nullable PublishListener qos0Listener;
+
+  private int pendingQos0Count;
+
+  /** The writes without an outcome, other than QoS 0 publishes. */
+  private int pendingWriteCount;
+
   private int pendingPubAckCount;
+  private boolean isWaitingForPredecessors;
+  private boolean isWaitingForShard;
+  private boolean hasLostSession;
   private boolean isWaitingForWindow;
   private boolean isFinishing;
 
@@ -72,7 +91,9 @@ final class InboundPublisher implements PublishListener {
       ClientConnection connection,
       PacketOutput output,
       SessionHandle session,
-      SessionInfo info) {
+      SessionInfo info,
+      String clientId) {
+    this.clientKey = ClientKeys.computeClientKey(clientId);
     this.context = context;
     this.connection = connection;
     this.output = output;
@@ -98,7 +119,30 @@ final class InboundPublisher implements PublishListener {
     return acknowledgments.getSize() == 0 && (heldPacketIds == null || heldPacketIds.isEmpty());
   }
 
+  /** Returns whether a fence could now refuse a message that a healthy cluster would commit. */
+  boolean hasPendingWrites() {
+    return pendingQos0Count > 0
+        || (pendingWriteCount > 0
+            && context.loop.getMonotonicNanos() - waitStartNanos < RESENDABLE_WRITE_WAIT_NANOS);
+  }
+
+  void resumePublishes() {
+    if (isWaitingForPredecessors) {
+      isWaitingForPredecessors = false;
+      connection.resume();
+    }
+  }
+
+  /** Makes no further call to the session, and returns whether a packet was waiting for one. */
+  boolean cancelSessionCalls() {
+    hasLostSession = true;
+    return isWaitingForShard;
+  }
+
   boolean tryPublish(ByteBuffer packet, int packetBytes) {
+    if (!checkOrAwaitPredecessors()) {
+      return false;
+    }
     Publication publication = decodePublication(packet, packetBytes);
     int packetId = context.publishDecoder.getPacketId();
     int qos = publication.getQos();
@@ -126,8 +170,7 @@ final class InboundPublisher implements PublishListener {
       return tryRefuseUnauthorized(qos, packetId);
     }
     if (qos == 2 && isDurable && Arrays.binarySearch(usedShards, shard) < 0) {
-      session.useShard(shard, () -> addUsedShard(shard));
-      return false;
+      return trySkipOrUseShard(shard);
     }
     if (!context.capacityWaiters.checkOrAwaitCapacity(shard, connection)) {
       return false;
@@ -137,6 +180,22 @@ final class InboundPublisher implements PublishListener {
     }
     append(shard, publication, packetId);
     return true;
+  }
+
+  private boolean checkOrAwaitPredecessors() {
+    isWaitingForPredecessors = session.arePublishesHeld();
+    return !isWaitingForPredecessors;
+  }
+
+  /** A displaced connection cannot open {@code shard}, and leaves the message to its successor. */
+  private boolean trySkipOrUseShard(ShardId shard) {
+    if (hasLostSession) {
+      isFinishing = true;
+      return true;
+    }
+    isWaitingForShard = true;
+    session.useShard(shard, () -> addUsedShard(shard));
+    return false;
   }
 
   private boolean tryAppendResent(ShardId shard, Publication publication, int packetId) {
@@ -178,7 +237,7 @@ final class InboundPublisher implements PublishListener {
   }
 
   boolean tryRelease(int packetId) {
-    if (!tryReserveAcknowledgment()) {
+    if (!checkOrAwaitPredecessors() || !tryReserveAcknowledgment()) {
       return false;
     }
     ShardId heldShard = heldPacketIds == null ? null : heldPacketIds.remove(packetId);
@@ -197,13 +256,13 @@ final class InboundPublisher implements PublishListener {
 
   @Override
   public void onComplete(int token, PublishOutcome outcome) {
+    pendingWriteCount--;
+    closeIfFenced(outcome);
     if (connection.isClosed()) {
       return;
     }
     boolean isRelease = acknowledgments.getType(token) == PacketType.PUBCOMP;
-    if (outcome == PublishOutcome.FENCED) {
-      connection.close(CloseCause.PUBLISH_FENCED);
-    } else if (outcome == PublishOutcome.STREAM_DELETED && !isRelease) {
+    if (outcome == PublishOutcome.STREAM_DELETED && !isRelease) {
       // The client resends after it has reconnected, to whichever stream covers the topic then.
       connection.close(CloseCause.STREAM_DELETED);
     } else if (outcome == PublishOutcome.RETAINED_QUOTA_EXCEEDED && !isVersion5()) {
@@ -235,7 +294,7 @@ final class InboundPublisher implements PublishListener {
     if (isVersion5() && session.hasNoLocalSubscription()) {
       publication.setProperties(publication.getProperties().withPublisherId(sessionId));
     }
-    return publication;
+    return publication.setSender(clientKey, session.getOwnershipEpoch());
   }
 
   private void checkReceiveMaximum() {
@@ -267,13 +326,18 @@ final class InboundPublisher implements PublishListener {
                 sessionId,
                 connectionEpoch,
                 qos == 2 && isDurable ? packetId : NO_PACKET_ID,
-                qos == 0 ? getUnacknowledgedListener(publication) : getAcknowledgedListener(),
+                qos == 0 ? getQos0Listener() : getAcknowledgedListener(),
                 acknowledgments.getNextToken());
     if (!isAppended) {
       refuseOversizedRecord(qos, packetId);
       return;
     }
     context.metrics.receivedPublishes.increment();
+    if (qos == 0) {
+      pendingQos0Count++;
+    } else {
+      pendingWriteCount++;
+    }
     if (qos == 1) {
       enqueueAcknowledgment(PacketType.PUBACK, packetId, SUCCESS, 1);
     } else if (qos == 2) {
@@ -294,17 +358,32 @@ final class InboundPublisher implements PublishListener {
     };
   }
 
-  /** Closing the connection is the only way to refuse a retained QoS 0 message. */
-  private PublishListener getUnacknowledgedListener(Publication publication) {
-    if (!publication.isRetain()) {
-      return context.unacknowledgedListener;
+  private PublishListener getQos0Listener() {
+    if (qos0Listener == null) {
+      qos0Listener = (_, outcome) -> completeQos0Publish(outcome);
     }
-    return (token, outcome) -> {
-      context.unacknowledgedListener.onComplete(token, outcome);
-      if (outcome == PublishOutcome.RETAINED_QUOTA_EXCEEDED) {
-        connection.close(CloseCause.RETAINED_QUOTA_EXCEEDED);
-      }
-    };
+    return qos0Listener;
+  }
+
+  private void completeQos0Publish(PublishOutcome outcome) {
+    pendingQos0Count--;
+    if (outcome == PublishOutcome.COMMITTED) {
+      return;
+    }
+    context.metrics.refusedPublishes.increment();
+    closeIfFenced(outcome);
+    // Closing the connection is the only way to refuse a retained QoS 0 message.
+    if (outcome == PublishOutcome.RETAINED_QUOTA_EXCEEDED) {
+      connection.close(CloseCause.RETAINED_QUOTA_EXCEEDED);
+    }
+  }
+
+  private void closeIfFenced(PublishOutcome outcome) {
+    if (outcome == PublishOutcome.FENCED) {
+      connection.close(CloseCause.PUBLISH_FENCED);
+    } else if (outcome == PublishOutcome.OWNERSHIP_EXPIRED) {
+      connection.close(CloseCause.SESSION_LOST);
+    }
   }
 
   /** The fault is permanent, so MQTT 5 gets a negative acknowledgment, which ends the retries. */
@@ -354,11 +433,13 @@ final class InboundPublisher implements PublishListener {
   }
 
   private void release(ShardId shard, int packetId) {
+    pendingWriteCount++;
     context.publishClient.release(
         shard, sessionId, connectionEpoch, packetId, this, acknowledgments.getNextToken());
   }
 
   private void addUsedShard(ShardId shard) {
+    isWaitingForShard = false;
     usedShards = Arrays.copyOf(usedShards, usedShards.length + 1);
     usedShards[usedShards.length - 1] = shard;
     Arrays.sort(usedShards);

@@ -1,6 +1,7 @@
 package io.onelog.mqtt;
 
 import io.onelog.core.loop.EventLoop;
+import java.time.Duration;
 
 /**
  * Notices that the event loop has not run for a long time. After a pause, socket events may be
@@ -8,15 +9,24 @@ import io.onelog.core.loop.EventLoop;
  * as does the periodic sweep.
  */
 final class PauseDetector {
+  /** A sweep that is this late means that sockets may have waited unread. */
+  private static final Duration STALL_THRESHOLD = Duration.ofMillis(50);
+
   private final EventLoop loop;
+  private final long stallGapNanos;
   private final long maxGapNanos;
   private final Runnable onPause;
   private long lastCheckNanos;
   private long lastPauseEndNanos;
+  private long stallStartNanos;
+
+  /** Until this time, a CONNECT that is read may have arrived during the last stall. */
+  private long stallBacklogEndNanos;
 
   PauseDetector(EventLoop loop, MqttConfig.Timeouts timeouts, Runnable onPause) {
     this.loop = loop;
     this.maxGapNanos = timeouts.sweepInterval().plus(timeouts.pauseThreshold()).toNanos();
+    this.stallGapNanos = timeouts.sweepInterval().plus(STALL_THRESHOLD).toNanos();
     this.onPause = onPause;
     this.lastCheckNanos = loop.getMonotonicNanos();
   }
@@ -25,12 +35,21 @@ final class PauseDetector {
   boolean check() {
     long nowNanos = loop.getMonotonicNanos();
     boolean wasPaused = nowNanos - lastCheckNanos > maxGapNanos;
+    if (nowNanos - lastCheckNanos > stallGapNanos) {
+      stallStartNanos = getEarliestArrivalNanos();
+      stallBacklogEndNanos = nowNanos + stallGapNanos;
+    }
     lastCheckNanos = nowNanos;
     if (wasPaused) {
       lastPauseEndNanos = nowNanos;
       onPause.run();
     }
     return wasPaused;
+  }
+
+  /** Returns the earliest time at which input that is read at the last check may have arrived. */
+  long getEarliestArrivalNanos() {
+    return lastCheckNanos < stallBacklogEndNanos ? stallStartNanos : lastCheckNanos;
   }
 
   /** Returns when the last pause ended, or 0. Timeouts restart from there. */

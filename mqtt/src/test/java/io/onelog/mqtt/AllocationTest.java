@@ -18,6 +18,7 @@ import io.onelog.stream.mapping.Publication;
 import io.onelog.testkit.Simulator;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,7 +65,8 @@ class AllocationTest {
   }
 
   private ClientConnection connect(ByteBuffer connectPacket, boolean authenticates) {
-    Environment environment = new Simulator(1).getHost("gateway").startProcess().getEnvironment();
+    Simulator simulator = new Simulator(1);
+    Environment environment = simulator.getHost("gateway").startProcess().getEnvironment();
     MutableMetadataView metadata = new MutableMetadataView();
     metadata.publish(new ClusterMetadataBuilder().addNodes(3).addInitialStreams(1).build());
     List<FakeSession> sessions = new ArrayList<>();
@@ -82,6 +84,7 @@ class AllocationTest {
     ClientConnection connection = new ClientConnection(context, socket);
     context.connections.add(connection);
     connection.onData(connectPacket);
+    simulator.runUntil(() -> !sessions.isEmpty(), Duration.ofSeconds(1));
     sessions.getFirst().accept(SHARD);
     return connection;
   }

@@ -28,6 +28,7 @@ final class FakeSession implements SessionHandle {
   boolean isWritable = true;
   boolean hasNoLocalSubscription;
   boolean hasOpenDelivery;
+  boolean arePublishesHeld;
   private boolean isDisconnected;
 
   FakeSession(ConnectOptions options, SessionListener listener) {
@@ -125,6 +126,16 @@ final class FakeSession implements SessionHandle {
   @Override
   public boolean hasNoLocalSubscription() {
     return hasNoLocalSubscription;
+  }
+
+  @Override
+  public long getOwnershipEpoch() {
+    return CONNECTION_EPOCH;
+  }
+
+  @Override
+  public boolean arePublishesHeld() {
+    return arePublishesHeld;
   }
 
   @Override

@@ -10,7 +10,7 @@ public interface SessionClient {
    * connection. The request waits for as long as the session shard has no leader, so the caller
    * applies its own timeout and then calls {@link SessionHandle#disconnect}.
    *
-   * <p>The {@code listener} is never called from inside this method or a method of the handle.
+   * <p>The {@code listener} gets no event from inside this method or a method of the handle.
    */
   SessionHandle connect(ConnectOptions options, SessionListener listener);
 }

@@ -1,13 +1,14 @@
 package io.onelog.session;
 
 import io.onelog.core.ShardId;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * One connection's access to its session. Only {@link #disconnect} may be called before {@link
- * SessionListener#onConnected}. After {@link #disconnect} or {@link SessionListener#onClosed},
- * every method does nothing and no callback runs.
+ * SessionListener#onConnected}. After {@link #disconnect} or {@link SessionListener#onClosed}, no
+ * method sends a request and no callback runs.
  *
  * <p>Calls that take a callback are executed one at a time, in order; the caller bounds how many it
  * queues. Acknowledgments of packet ids that are not in flight are ignored.
@@ -15,6 +16,9 @@ import java.util.function.Consumer;
 public interface SessionHandle {
   /** The {@code expirySeconds} of {@link #disconnect} that keeps the interval given at connect. */
   long KEEP_EXPIRY = -1;
+
+  /** The longest time for which {@link SessionListener#hasPendingPublishes} makes others wait. */
+  Duration MAX_DRAIN_TIME = Duration.ofSeconds(5);
 
   /**
    * Adds or replaces subscriptions, whose filters the caller has validated. A subscription gets no
@@ -61,6 +65,19 @@ public interface SessionHandle {
    * carry its session id as their {@code publisherId}, or they are delivered back to it.
    */
   boolean hasNoLocalSubscription();
+
+  /**
+   * Returns the latest epoch of the session shard at which the connection is known to have owned
+   * the session.
+   */
+  long getOwnershipEpoch();
+
+  /**
+   * Returns whether writes to stream shards must wait for {@link
+   * SessionListener#onPublishesResumed}, because an earlier connection's publishes or will are not
+   * committed yet.
+   */
+  boolean arePublishesHeld();
 
   /**
    * Ends the connection, or cancels it if it has not been established.

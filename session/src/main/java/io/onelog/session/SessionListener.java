@@ -11,6 +11,23 @@ public interface SessionListener {
   /** Send a PUBREL. */
   void onRelease(int packetId);
 
-  /** The connection has lost, or was refused, the session: close it. No other event follows. */
+  /** The connection has lost, or was refused, the session: close it. No delivery follows. */
   void onClosed(CloseReason reason);
+
+  /**
+   * {@link SessionHandle#arePublishesHeld} has become false. It may follow the connection's end.
+   */
+  void onPublishesResumed();
+
+  /** Returns the earliest monotonic time at which the CONNECT may have reached this host. */
+  long getArrivalNanos();
+
+  /** Checks the client's socket. It is called before each transmission of the CONNECT. */
+  ClientState pollClientState();
+
+  /**
+   * Returns whether publishes of the ended connection have yet to be committed. It is called until
+   * it returns false, and meanwhile the will and the client id's later publishes wait.
+   */
+  boolean hasPendingPublishes();
 }

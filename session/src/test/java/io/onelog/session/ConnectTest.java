@@ -208,10 +208,11 @@ class ConnectTest {
     devices.forEach(waiting -> waiting.startConnect(0));
     tiny.runForSeconds(2);
 
-    assertThat(devices).filteredOn(each -> each.session != null).hasSize(400);
+    // Each of the 4 shards takes 2 connects in flight and 100 waiting ones.
+    assertThat(devices).filteredOn(each -> each.session != null).hasSize(408);
     assertThat(devices)
         .filteredOn(each -> each.closeReason == CloseReason.SERVER_BUSY)
-        .hasSize(200);
+        .hasSize(192);
   }
 
   @Test

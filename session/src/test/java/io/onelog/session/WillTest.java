@@ -100,9 +100,10 @@ class WillTest {
   }
 
   @Test
-  void shouldPublishWillBeforeConnackOfTakeover() {
+  void shouldPublishWillBeforePublishesOfTakeover() {
     connectWithWill(0);
-    new Device(cluster, "d1").connect(1);
+    Device successor = new Device(cluster, "d1").connect(1);
+    cluster.runUntil(() -> !successor.handle.arePublishesHeld());
 
     assertThat(wills).hasSize(1);
   }

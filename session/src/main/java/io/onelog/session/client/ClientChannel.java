@@ -1,5 +1,6 @@
 package io.onelog.session.client;
 
+import io.micrometer.core.instrument.Counter;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.Event;
@@ -28,9 +29,15 @@ final class ClientChannel {
   private final IntSupplier connectWindow;
   private final FrameBatcher<GatewayFrame.Section> batcher;
   private final Runnable flushRequester;
+  private final Counter staleConnects;
+  private final EpochHistory epochHistory = new EpochHistory();
 
   /** The connections that the shard may know of, until it reports them closed. */
   private final Long2ObjectHashMap<ClientConnection> connections = new Long2ObjectHashMap<>();
+
+  /** The ended connections that have pending publishes. */
+  private final Long2ObjectHashMap<ClientConnection> drainingConnections =
+      new Long2ObjectHashMap<>();
 
   private final SequencedSet<ClientConnection> connectsInFlight = new LinkedHashSet<>();
   private final SequencedSet<ClientConnection> waitingConnects = new LinkedHashSet<>();
@@ -43,7 +50,7 @@ final class ClientChannel {
   private long nextSendSequence;
   private long nextReceiveSequence;
   private long receivedBytes;
-  private long nextConnectionEpoch;
+  private long ownershipEpoch;
   private int unansweredHeartbeatCount;
   private boolean heartbeatDue;
   private boolean windowUpdateDue;
@@ -56,7 +63,9 @@ final class ClientChannel {
       SessionConfig.Limits limits,
       IntSupplier connectWindow,
       FrameBatcher<GatewayFrame.Section> batcher,
-      Runnable flushRequester) {
+      Runnable flushRequester,
+      Counter staleConnects) {
+    this.staleConnects = staleConnects;
     this.shardIndex = shardIndex;
     this.loop = loop;
     this.limits = limits;
@@ -73,9 +82,26 @@ final class ClientChannel {
     return leaderEpoch;
   }
 
-  /** Returns the value from the leader's latest section. */
-  long getNextConnectionEpoch() {
-    return nextConnectionEpoch;
+  /** Returns an epoch below which every connect was accepted before {@code timeNanos}. */
+  long findEpochLimit(long timeNanos) {
+    return epochHistory.findEpochLimit(timeNanos);
+  }
+
+  /** Returns an epoch that precedes the end of every connection that is not closed yet. */
+  long getOwnershipEpoch() {
+    return ownershipEpoch;
+  }
+
+  void countStaleConnect() {
+    staleConnects.increment();
+  }
+
+  void setDraining(ClientConnection connection, boolean isDraining) {
+    if (isDraining) {
+      drainingConnections.put(connection.getConnectionId(), connection);
+    } else {
+      drainingConnections.remove(connection.getConnectionId());
+    }
   }
 
   /** Returns whether the leader has confirmed the current channel. */
@@ -106,6 +132,7 @@ final class ClientChannel {
 
   /** Queues a heartbeat and returns how many earlier ones are unanswered. */
   int sendHeartbeat() {
+    requestOwnershipEpoch();
     heartbeatDue = true;
     flushRequester.run();
     return unansweredHeartbeatCount++;
@@ -115,7 +142,7 @@ final class ClientChannel {
   boolean addConnection(ClientConnection connection) {
     if (isOpen() && waitingConnects.isEmpty() && hasRoomForConnect()) {
       admitConnect(connection);
-      connection.sendConnect();
+      connection.replayRequests();
       return true;
     }
     return waitingConnects.size() < limits.maxWaitingConnects() && waitingConnects.add(connection);
@@ -172,7 +199,7 @@ final class ClientChannel {
       return false;
     }
     unansweredHeartbeatCount = 0;
-    nextConnectionEpoch = section.nextConnectionEpoch();
+    epochHistory.recordNextEpoch(section.nextConnectionEpoch(), loop.getMonotonicNanos());
     if (section.sequence() == 0) {
       replayConnections();
     }
@@ -189,20 +216,27 @@ final class ClientChannel {
     while (!waitingConnects.isEmpty() && hasRoomForConnect()) {
       ClientConnection connection = waitingConnects.removeFirst();
       admitConnect(connection);
-      connection.replayRequests(loop.getMonotonicNanos());
+      connection.replayRequests();
     }
     return true;
   }
 
   private void handleEvent(Event event) {
+    if (event instanceof Event.OwnershipConfirmed confirmed) {
+      ownershipEpoch = Math.max(ownershipEpoch, confirmed.epoch());
+      return;
+    }
     ClientConnection connection = connections.get(event.connectionId());
+    if (connection == null) {
+      connection = drainingConnections.get(event.connectionId());
+    }
     if (connection == null) {
       return;
     }
     if (event instanceof Event.Closed) {
       connections.remove(event.connectionId());
     }
-    connection.handleEvent(event, loop.getMonotonicNanos());
+    connection.handleEvent(event);
     if (event instanceof Event.Closed
         || (event instanceof Event.Connected && connection.isEstablished())) {
       connectsInFlight.remove(connection);
@@ -211,13 +245,20 @@ final class ClientChannel {
 
   /** Established connections go first, so that a connect finds the connection that it replaces. */
   private void replayConnections() {
-    long nowNanos = loop.getMonotonicNanos();
+
     for (ClientConnection connection : connections.values()) {
       if (connection.isEstablished()) {
-        connection.replayRequests(nowNanos);
+        connection.replayRequests();
       }
     }
-    connectsInFlight.forEach(connection -> connection.replayRequests(nowNanos));
+    connectsInFlight.forEach(ClientConnection::replayRequests);
+    requestOwnershipEpoch();
+  }
+
+  private void requestOwnershipEpoch() {
+    if (!connections.isEmpty()) {
+      sendRequest(new Request.ConfirmOwnership());
+    }
   }
 
   private boolean hasRoomForConnect() {

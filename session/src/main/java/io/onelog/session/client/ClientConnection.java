@@ -1,6 +1,8 @@
 package io.onelog.session.client;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.session.ClientState;
 import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.SessionHandle;
@@ -11,6 +13,7 @@ import io.onelog.session.client.InFlightDeliveries.Step;
 import io.onelog.session.protocol.Event;
 import io.onelog.session.protocol.PacketIds;
 import io.onelog.session.protocol.Request;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -25,12 +28,13 @@ import org.jspecify.annotations.Nullable;
 final class ClientConnection implements SessionHandle {
   private record Call(Request request, Consumer<Event> replyHandler) {}
 
-  private static final long NO_PENDING_CONNECT = Long.MAX_VALUE;
+  private static final long MIN_POLL_DELAY_NANOS = Duration.ofMillis(1).toNanos();
 
+  private final EventLoop loop;
   private final ClientChannel channel;
   private final long connectionId;
   private final ConnectOptions options;
-  private final long requestedAtNanos;
+
   private final InFlightDeliveries inFlight = new InFlightDeliveries();
 
   /** Null once the connection has ended. */
@@ -42,8 +46,19 @@ final class ClientConnection implements SessionHandle {
   /** Set from {@link #disconnect} on. */
   private @Nullable Request disconnectRequest;
 
-  /** The lowest epoch that a connect request without an answer can have been given. */
-  private long connectEpochLimit = NO_PENDING_CONNECT;
+  /** Null once the connect request is answered. */
+  private @Nullable PendingConnect pendingConnect;
+
+  /** Set while the next transmission of the connect request is scheduled. */
+  private boolean isConnectScheduled;
+
+  /** Takes the place of {@link #listener} while an ended connection has pending publishes. */
+  private @Nullable SessionListener drainingListener;
+
+  /** The ownership epoch at the end of the connection. */
+  private long finalOwnershipEpoch;
+
+  private boolean arePublishesHeld;
 
   private int subscribeCount;
   private boolean established;
@@ -51,16 +66,20 @@ final class ClientConnection implements SessionHandle {
   private boolean hasNoLocalSubscription;
 
   ClientConnection(
+      EventLoop loop,
       ClientChannel channel,
       long connectionId,
       ConnectOptions options,
-      SessionListener listener,
-      long requestedAtNanos) {
+      SessionListener listener) {
+    this.loop = loop;
     this.channel = channel;
     this.connectionId = connectionId;
     this.options = options;
     this.listener = listener;
-    this.requestedAtNanos = requestedAtNanos;
+    long arrivalNanos = listener.getArrivalNanos();
+    pendingConnect =
+        new PendingConnect(
+            channel.findEpochLimit(arrivalNanos), arrivalNanos, loop.getMonotonicNanos());
   }
 
   long getConnectionId() {
@@ -141,12 +160,21 @@ final class ClientConnection implements SessionHandle {
   }
 
   @Override
+  public long getOwnershipEpoch() {
+    return listener == null ? finalOwnershipEpoch : channel.getOwnershipEpoch();
+  }
+
+  @Override
+  public boolean arePublishesHeld() {
+    return arePublishesHeld;
+  }
+
+  @Override
   public void disconnect(boolean publishWill, long expirySeconds) {
     if (listener == null) {
       return;
     }
-    listener = null;
-    calls = null;
+    endConnection();
     if (!channel.cancelUnsentConnect(this)) {
       disconnectRequest =
           new Request.Disconnect(connectionId, options.clientId(), publishWill, expirySeconds);
@@ -157,8 +185,7 @@ final class ClientConnection implements SessionHandle {
   @Override
   public void release() {
     if (listener != null && established && options.will() != null) {
-      listener = null;
-      calls = null;
+      endConnection();
       disconnectRequest = new Request.Release(connectionId);
       channel.sendRequest(disconnectRequest);
     } else {
@@ -171,18 +198,12 @@ final class ClientConnection implements SessionHandle {
     return inFlight.hasOpenExchange();
   }
 
-  /** Sends the first request of a connection that did not have to wait. */
-  void sendConnect() {
-    sendConnect(0);
-  }
-
   /** Sends what a leader that has committed any prefix of the earlier requests needs. */
-  void replayRequests(long nowNanos) {
+  void replayRequests() {
     if (established) {
       replayPosition();
     } else if (disconnectRequest == null) {
-      long delayMs = Math.max(1, (nowNanos - requestedAtNanos) / 1_000_000);
-      sendConnect(delayMs);
+      sendConnect();
     }
     if (disconnectRequest != null) {
       channel.sendRequest(disconnectRequest);
@@ -191,7 +212,15 @@ final class ClientConnection implements SessionHandle {
     }
   }
 
-  void handleEvent(Event event, long nowNanos) {
+  void handleEvent(Event event) {
+    switch (event) {
+      case Event.Closed closed -> handleClosed(closed.reason());
+      case Event.ResumePublishes _ -> resumePublishes();
+      default -> notifyListener(event);
+    }
+  }
+
+  private void notifyListener(Event event) {
     SessionListener receiver = listener;
     if (receiver == null) {
       return;
@@ -201,32 +230,112 @@ final class ClientConnection implements SessionHandle {
       case Event.Release release -> handleRelease(release.sequence(), receiver);
       case Event.Connected connected -> {
         established = true;
+        pendingConnect = null;
+        arePublishesHeld = connected.arePublishesHeld();
         hasNoLocalSubscription = connected.hasNoLocalSubscription();
         receiver.onConnected(connected.session());
       }
-      case Event.RepeatConnect _ -> {
-        connectEpochLimit = NO_PENDING_CONNECT;
-        replayRequests(nowNanos);
-      }
-      case Event.Closed closed -> close(closed.reason());
+      case Event.ConnectConflict conflict -> handleConflict(conflict, receiver);
       case Event.Subscribed _, Event.Unsubscribed _, Event.ShardOpened _ -> completeCall(event);
+      default -> throw new IllegalArgumentException("event=" + event + " needs no listener");
     }
   }
 
   void close(CloseReason reason) {
     SessionListener receiver = listener;
-    listener = null;
-    calls = null;
     if (receiver != null) {
+      endConnection();
       receiver.onClosed(reason);
     }
   }
 
-  private void sendConnect(long delayMs) {
-    boolean isReplay = connectEpochLimit != NO_PENDING_CONNECT;
-    connectEpochLimit = Math.min(connectEpochLimit, channel.getNextConnectionEpoch());
-    channel.sendRequest(
-        new Request.Connect(connectionId, options, delayMs, connectEpochLimit, isReplay));
+  private void handleClosed(CloseReason reason) {
+    close(reason);
+    if (reason == CloseReason.TAKEN_OVER && drainingListener == null) {
+      channel.sendRequest(new Request.Drain(connectionId, options.clientId(), true));
+    }
+  }
+
+  private void endConnection() {
+    SessionListener receiver = Objects.requireNonNull(listener);
+    finalOwnershipEpoch = channel.getOwnershipEpoch();
+    listener = null;
+    calls = null;
+    if (established && receiver.hasPendingPublishes()) {
+      drainingListener = receiver;
+      channel.setDraining(this, true);
+      reportDrain(receiver, loop.getMonotonicNanos());
+    }
+  }
+
+  private void reportDrain(SessionListener receiver, long startNanos) {
+    long elapsedNanos = loop.getMonotonicNanos() - startNanos;
+    boolean isComplete =
+        elapsedNanos >= MAX_DRAIN_TIME.toNanos() || !receiver.hasPendingPublishes();
+    channel.sendRequest(new Request.Drain(connectionId, options.clientId(), isComplete));
+    if (isComplete) {
+      drainingListener = null;
+      channel.setDraining(this, false);
+    } else {
+      schedulePoll(elapsedNanos, () -> reportDrain(receiver, startNanos));
+    }
+  }
+
+  private void resumePublishes() {
+    SessionListener receiver = listener == null ? drainingListener : listener;
+    if (arePublishesHeld && receiver != null) {
+      arePublishesHeld = false;
+      receiver.onPublishesResumed();
+    }
+  }
+
+  /** The client's state is read after the epoch limit was learned, which the order relies on. */
+  private void sendConnect() {
+    if (listener == null || pendingConnect == null || isConnectScheduled || !channel.isOpen()) {
+      return;
+    }
+    ClientState state = listener.pollClientState();
+    if (state == ClientState.UNDETERMINED) {
+      scheduleConnect(pendingConnect);
+    } else {
+      channel.sendRequest(
+          new Request.Connect(
+              connectionId,
+              options,
+              pendingConnect.startTransmission(),
+              state == ClientState.WAITING));
+    }
+  }
+
+  private void scheduleConnect(PendingConnect pending) {
+    isConnectScheduled = true;
+    schedulePoll(
+        pending.getWaitNanos(loop.getMonotonicNanos()),
+        () -> {
+          isConnectScheduled = false;
+          sendConnect();
+        });
+  }
+
+  private void handleConflict(Event.ConnectConflict conflict, SessionListener receiver) {
+    PendingConnect pending = Objects.requireNonNull(pendingConnect);
+    ClientState state = receiver.pollClientState();
+    if (!pending.resolveConflict(conflict, state, loop.getMonotonicNanos())) {
+      channel.countStaleConnect();
+      disconnect(false, KEEP_EXPIRY);
+      receiver.onClosed(CloseReason.SERVER_BUSY);
+    } else if (state == ClientState.WAITING) {
+      sendConnect();
+    } else {
+      scheduleConnect(pending);
+    }
+  }
+
+  /** The delay grows with the {@code elapsedNanos} of the wait. */
+  private void schedulePoll(long elapsedNanos, Runnable task) {
+    long maxDelayNanos = Request.Drain.MAX_INTERVAL.toNanos();
+    loop.schedule(
+        Duration.ofNanos(Math.clamp(elapsedNanos / 4, MIN_POLL_DELAY_NANOS, maxDelayNanos)), task);
   }
 
   private void replayPosition() {
@@ -242,6 +351,9 @@ final class ClientConnection implements SessionHandle {
       if (inFlight.getStep(PacketIds.toPacketId(sequence)) == Step.RELEASE) {
         channel.sendRequest(new Request.MarkReceived(connectionId, sequence));
       }
+    }
+    if (arePublishesHeld) {
+      channel.sendRequest(new Request.AwaitPredecessors(connectionId));
     }
     if (!writable) {
       channel.sendRequest(new Request.SetWritable(connectionId, false));

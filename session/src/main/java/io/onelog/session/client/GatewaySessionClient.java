@@ -24,10 +24,11 @@ import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
- * The {@link SessionClient} of one gateway. It keeps a channel to the leader of each session shard
- * that it has used, and replaces the channel when the leader changes, resets it or falls silent.
+ * The {@link SessionClient} of one gateway. It keeps a channel to the leader of each session shard,
+ * and replaces the channel when the leader changes, resets it or falls silent.
  */
 public final class GatewaySessionClient implements SessionClient {
   private final EventLoop loop;
@@ -38,6 +39,7 @@ public final class GatewaySessionClient implements SessionClient {
   private final SortedMap<Integer, ClientChannel> channels = new TreeMap<>();
   private final Counter refusedConnects;
   private final Counter channelResets;
+  private final Counter staleConnects;
   private int connectWindow;
   private long lastConnectionId;
   private boolean reopenScheduled;
@@ -55,6 +57,7 @@ public final class GatewaySessionClient implements SessionClient {
     batcher = new FrameBatcher<>(messenger, sections -> new GatewayFrame(gatewayId, sections));
     flushTimer = new CoalescingTimer(loop, config.timeouts().batchInterval(), this::sendFrames);
     refusedConnects = environment.metrics().counter("onelog.session.connects.busy");
+    staleConnects = environment.metrics().counter("onelog.session.connects.stale");
     channelResets = environment.metrics().counter("onelog.session.channel.resets");
     messenger.register(ShardFrame.class, (_, frame) -> handleFrame(frame));
     messenger.addListener(
@@ -86,8 +89,7 @@ public final class GatewaySessionClient implements SessionClient {
             : ClientIdPartitioner.getShardIndex(options.clientId(), sessionStream.getShardCount());
     ClientChannel channel = getChannel(shardIndex);
     ClientConnection connection =
-        new ClientConnection(
-            channel, ++lastConnectionId, options, listener, loop.getMonotonicNanos());
+        new ClientConnection(loop, channel, ++lastConnectionId, options, listener);
     if (sessionStream == null || !channel.addConnection(connection)) {
       refusedConnects.increment();
       loop.execute(() -> connection.close(CloseReason.SERVER_BUSY));
@@ -98,6 +100,12 @@ public final class GatewaySessionClient implements SessionClient {
   private void onMetadataChanged(ClusterMetadata metadata) {
     connectWindow =
         config.limits().computeConnectWindow(metadata.getLiveNodes(NodeRole.GATEWAY).size());
+    // A CONNECT needs an epoch limit from before its arrival, so no channel waits for its first
+    // use.
+    StreamInfo sessionStream = metadata.getSessionStream();
+    if (sessionStream != null) {
+      IntStream.range(0, sessionStream.getShardCount()).forEach(this::getChannel);
+    }
     channels.forEach(this::followLeader);
   }
 
@@ -106,7 +114,13 @@ public final class GatewaySessionClient implements SessionClient {
     if (channel == null) {
       channel =
           new ClientChannel(
-              shardIndex, loop, config.limits(), () -> connectWindow, batcher, flushTimer::request);
+              shardIndex,
+              loop,
+              config.limits(),
+              () -> connectWindow,
+              batcher,
+              flushTimer::request,
+              staleConnects);
       channels.put(shardIndex, channel);
       followLeader(shardIndex, channel);
     }

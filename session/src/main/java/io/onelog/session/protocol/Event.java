@@ -12,9 +12,16 @@ public sealed interface Event {
   /** Returns the {@link Request#connectionId} of the connection. */
   long connectionId();
 
-  /** The connection owns its session. */
+  /**
+   * The connection has got its session. If {@code arePublishesHeld}, {@link ResumePublishes}
+   * follows.
+   */
   @TypeId(1)
-  record Connected(long connectionId, SessionInfo session, boolean hasNoLocalSubscription)
+  record Connected(
+      long connectionId,
+      SessionInfo session,
+      boolean hasNoLocalSubscription,
+      boolean arePublishesHeld)
       implements Event {}
 
   /** The connection does not own a session, and never will. */
@@ -45,9 +52,27 @@ public sealed interface Event {
   record ShardOpened(long connectionId) implements Event {}
 
   /**
-   * The {@link Request.Connect} had no effect, because the gateway may have sent it before the
-   * session's latest connect. The gateway repeats it if the client is still waiting.
+   * The {@link Request.Connect} had no effect, because of the client id's connection {@code
+   * connectionEpoch}. Unless the client id {@code hasSession}, that epoch is only an upper bound.
+   * The gateway repeats or cancels the request.
    */
   @TypeId(8)
-  record RepeatConnect(long connectionId) implements Event {}
+  record ConnectConflict(long connectionId, long connectionEpoch, boolean hasSession)
+      implements Event {}
+
+  /** The earlier connections of the client id have no publish or will left to wait for. */
+  @TypeId(40)
+  record ResumePublishes(long connectionId) implements Event {}
+
+  /**
+   * Every connection of the channel that has had no {@link Closed} owned its session at {@code
+   * epoch}.
+   */
+  @TypeId(41)
+  record OwnershipConfirmed(long epoch) implements Event {
+    @Override
+    public long connectionId() {
+      return 0;
+    }
+  }
 }

@@ -4,6 +4,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.codec.TypeId;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.Subscription;
+import java.time.Duration;
 import java.util.List;
 
 /** What a gateway tells a session shard about one connection. Every request may be repeated. */
@@ -13,17 +14,16 @@ public sealed interface Request {
 
   /**
    * Asks for a session. Answered by {@link Event.Connected}, {@link Event.Closed} or {@link
-   * Event.RepeatConnect}.
+   * Event.ConnectConflict}.
    *
-   * @param delayMs how long the CONNECT has waited in the gateway; 0 only if it did not wait
-   * @param epochLimit a {@link ShardFrame.Section#nextConnectionEpoch} that the gateway has seen.
-   *     The client was still waiting after every connect with a lower epoch.
-   * @param isReplay whether an earlier channel carried this request, with an unknown outcome. If it
-   *     was accepted, it got an epoch of at least {@code epochLimit}.
+   * @param epochLimit the request has no effect if the client id has had a connection at or above
+   *     this epoch
+   * @param isClientWaiting whether the client's socket was open after the gateway had learned
+   *     {@code epochLimit}. If not, the request displaces no connection.
    */
   @TypeId(1)
   record Connect(
-      long connectionId, ConnectOptions options, long delayMs, long epochLimit, boolean isReplay)
+      long connectionId, ConnectOptions options, long epochLimit, boolean isClientWaiting)
       implements Request {}
 
   /**
@@ -73,4 +73,33 @@ public sealed interface Request {
   /** Pauses or resumes deliveries. */
   @TypeId(9)
   record SetWritable(long connectionId, boolean writable) implements Request {}
+
+  /**
+   * Reports whether the publishes of an ending connection are committed. Unless they are, it
+   * precedes {@link Disconnect} and {@link Release}, and is repeated. It also answers a takeover.
+   */
+  @TypeId(40)
+  record Drain(long connectionId, String clientId, boolean isComplete) implements Request {
+    /** The longest time between two reports on one connection. */
+    public static final Duration MAX_INTERVAL = Duration.ofMillis(50);
+  }
+
+  /**
+   * Follows the {@link Attach} of a connection whose publishes are held. Answered by {@link
+   * Event.ResumePublishes}.
+   */
+  @TypeId(41)
+  record AwaitPredecessors(long connectionId) implements Request {}
+
+  /**
+   * Concerns all connections of the channel, and follows their replay. Answered by {@link
+   * Event.OwnershipConfirmed}.
+   */
+  @TypeId(42)
+  record ConfirmOwnership() implements Request {
+    @Override
+    public long connectionId() {
+      return 0;
+    }
+  }
 }

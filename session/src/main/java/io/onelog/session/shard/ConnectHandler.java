@@ -22,7 +22,9 @@ final class ConnectHandler {
   private final OperationLog log;
   private final AttachmentTable attachments;
   private final SessionLifecycle lifecycle;
-  private final WillPublisher wills;
+  private final ClientTaskQueue tasks;
+  private final PublishDrains drains;
+
   private final Dispatcher dispatcher;
   private final ShareMembers members;
 
@@ -33,7 +35,7 @@ final class ConnectHandler {
       OperationLog log,
       AttachmentTable attachments,
       SessionLifecycle lifecycle,
-      WillPublisher wills,
+      ClientTaskQueue tasks,
       Dispatcher dispatcher,
       ShareMembers members) {
     this.members = members;
@@ -43,14 +45,16 @@ final class ConnectHandler {
     this.log = log;
     this.attachments = attachments;
     this.lifecycle = lifecycle;
-    this.wills = wills;
+    this.tasks = tasks;
+    this.drains = new PublishDrains(context.loop(), tasks);
+
     this.dispatcher = dispatcher;
   }
 
   void handleConnect(GatewayChannel channel, Request.Connect request) {
     ConnectOptions options = request.options();
     long connectionId = request.connectionId();
-    long requestedAtMs = context.loop().getWallClockMillis() - request.delayMs();
+
     Session session = state.findSession(options.clientId());
     if (session == null || !session.isOwnedBy(channel.getGatewayId(), connectionId)) {
       Credential credential = state.getCredentials().getCredential(options.clientId());
@@ -59,24 +63,48 @@ final class ConnectHandler {
         refuseConnect(channel, connectionId, refusal);
         return;
       }
-      if (session != null && isStale(request, channel, session, requestedAtMs)) {
-        context.metrics().staleConnects.increment();
-        sendClosed(channel, connectionId, CloseReason.SERVER_BUSY);
-        return;
-      }
-      // The network may have held this request while its client gave up and connected elsewhere.
-      if (session != null && session.getConnectionEpoch() >= request.epochLimit()) {
-        channel.sendEvent(new Event.RepeatConnect(connectionId));
+      if (reportConflict(channel, request)) {
         return;
       }
       Session resumed = session == null ? null : takeOver(session, options.cleanStart());
-      session = connectSession(resumed, channel, request, requestedAtMs);
+      session = connectSession(resumed, channel, request);
     }
     Attachment attachment =
         attachments.attachSession(session, channel, connectionId, options.receiveMaximum());
     dispatcher.dispatchAfterCommit(attachment);
-    log.runAfterCommit(
-        () -> wills.runAfterWills(options.clientId(), () -> sendConnected(attachment)));
+    answerConnect(attachment);
+  }
+
+  /**
+   * Answers {@code request} and returns true if a connection of its client id conflicts with it.
+   */
+  boolean reportConflict(GatewayChannel channel, Request.Connect request) {
+    return lifecycle.getConnectOrder().reportConflict(channel, request);
+  }
+
+  void handleDrain(GatewayChannel channel, Request.Drain request) {
+    long connectionId = request.connectionId();
+    if (request.isComplete()) {
+      drains.completeDrain(channel, connectionId);
+      return;
+    }
+    Session session = state.findSession(request.clientId());
+    if (session != null && session.isOwnedBy(channel.getGatewayId(), connectionId)) {
+      drains.startDrain(channel, connectionId, request.clientId());
+    }
+    drains.restartTimeout(channel, connectionId);
+  }
+
+  /** Lets the connection publish once its predecessors' publishes and wills are committed. */
+  void resumeAfterPredecessors(Attachment attachment) {
+    Event resume = new Event.ResumePublishes(attachment.connectionId);
+    tasks.runAfterTasks(
+        attachment.session.getClientId(),
+        () -> log.runAfterCommit(() -> attachment.channel.sendEvent(resume)));
+  }
+
+  void close() {
+    drains.close();
   }
 
   void handleAttach(GatewayChannel channel, Request.Attach request) {
@@ -150,37 +178,26 @@ final class ConnectHandler {
     sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
   }
 
-  /**
-   * A replay is stale if any connect may have followed its first transmission: it may have been
-   * accepted and displaced, and the two leaders' clocks cannot order them. Only a delayed CONNECT
-   * is compared by clock, so a wrong clock cannot lock a device out.
-   */
-  private static boolean isStale(
-      Request.Connect request, GatewayChannel channel, Session session, long requestedAtMs) {
-    return (request.isReplay() && session.getConnectionEpoch() >= request.epochLimit())
-        || (request.delayMs() > 0
-            && session.isNewerThan(channel.getGatewayId(), request.connectionId(), requestedAtMs));
-  }
-
   /** Frees {@code session} for a new connection, and returns it unless that ended it. */
   private @Nullable Session takeOver(Session session, boolean cleanStart) {
     if (session.isConnected()) {
       // A device that returns within the grace period of its lost gateway was never offline.
       Attachment previous = attachments.findActiveAttachment(session);
+      if (previous != null) {
+        drains.startDrain(previous.channel, previous.connectionId, session.getClientId());
+      }
       lifecycle.disconnectSession(session, previous != null, session.getExpirySeconds());
       if (previous != null) {
         context.metrics().takeovers.increment();
         sendClosed(previous.channel, previous.connectionId, CloseReason.TAKEN_OVER);
+        log.runAfterCommit(() -> drains.restartTimeout(previous.channel, previous.connectionId));
       }
     }
     return lifecycle.prepareResume(session, cleanStart) ? session : null;
   }
 
   private Session connectSession(
-      @Nullable Session resumed,
-      GatewayChannel channel,
-      Request.Connect request,
-      long requestedAtMs) {
+      @Nullable Session resumed, GatewayChannel channel, Request.Connect request) {
     ConnectOptions options = request.options();
     long epoch = state.getNextConnectionEpoch();
     long sessionId = resumed == null ? epoch : resumed.getSessionId();
@@ -191,19 +208,20 @@ final class ConnectHandler {
             epoch,
             channel.getGatewayId(),
             request.connectionId(),
-            requestedAtMs,
+            context.loop().getClock().getTimeMillis(),
             limitExpiry(options.expirySeconds()),
             options.will(),
             options.login().principal()));
+
     SessionMetrics metrics = context.metrics();
     (resumed == null ? metrics.createdSessions : metrics.resumedSessions).increment();
     return Objects.requireNonNull(state.findSession(sessionId));
   }
 
-  private void sendConnected(Attachment attachment) {
-    if (!attachment.isActive()) {
-      return;
-    }
+  /**
+   * CONNACK waits for due wills, unless they wait for another gateway. Then only publishes wait.
+   */
+  private void answerConnect(Attachment attachment) {
     Session session = attachment.session;
     SessionInfo info =
         new SessionInfo(
@@ -212,11 +230,30 @@ final class ConnectHandler {
             session.getConnectionEpoch(),
             session.getExpirySeconds(),
             session.getOpenShards());
-    attachment.channel.sendEvent(
-        new Event.Connected(attachment.connectionId, info, session.hasNoLocalSubscription()));
-    attachment.established = true;
-    dispatcher.dispatchInbox(attachment);
-    members.requestReports(session);
+    boolean arePublishesHeld = drains.hasDrain(session.getClientId());
+    Event.Connected connected =
+        new Event.Connected(
+            attachment.connectionId, info, session.hasNoLocalSubscription(), arePublishesHeld);
+    if (arePublishesHeld) {
+      log.runAfterCommit(() -> sendConnected(attachment, connected));
+      resumeAfterPredecessors(attachment);
+    } else {
+      tasks.runAfterTasks(
+          session.getClientId(),
+          () -> log.runAfterCommit(() -> sendConnected(attachment, connected)));
+    }
+  }
+
+  private void sendConnected(Attachment attachment, Event.Connected connected) {
+    // A connection that is already displaced may have publishes that wait for its CONNACK.
+    if (attachment.isActive() || drains.hasDrain(attachment.channel, attachment.connectionId)) {
+      attachment.channel.sendEvent(connected);
+    }
+    if (attachment.isActive()) {
+      attachment.established = true;
+      dispatcher.dispatchInbox(attachment);
+      members.requestReports(attachment.session);
+    }
   }
 
   private void sendClosed(GatewayChannel channel, long connectionId, CloseReason reason) {

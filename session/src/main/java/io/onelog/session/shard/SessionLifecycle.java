@@ -32,6 +32,7 @@ final class SessionLifecycle {
   private final WillPublisher wills;
   private final UsedShardManager usedShards;
   private final ShareMembers members;
+  private final ConnectOrder connectOrder;
   private final long graceTickCount;
   private final SessionDeadlines deadlines;
   private final Queue<GracePeriod> gracePeriods = new ArrayDeque<>();
@@ -49,6 +50,7 @@ final class SessionLifecycle {
       UsedShardManager usedShards,
       ShareMembers members) {
     this.members = members;
+    this.connectOrder = new ConnectOrder(state);
     this.context = context;
     this.state = state;
     this.log = log;
@@ -69,6 +71,10 @@ final class SessionLifecycle {
                 List.copyOf(state.getSessions()).stream()
                     .<Runnable>map(session -> () -> checkInheritedSession(session))
                     .iterator()));
+  }
+
+  ConnectOrder getConnectOrder() {
+    return connectOrder;
   }
 
   /** Ends the connections of the closed {@code channel} that do not attach again in time. */
@@ -227,6 +233,7 @@ final class SessionLifecycle {
   }
 
   private void endSession(Session session) {
+    connectOrder.recordEndedSession(session);
     context.metrics().endedSessionMessages.increment(session.getInbox().getSpan());
     log.appendOperation(new Operation.EndSession(session.getSessionId()));
     usedShards.closeEndedSession(session.getSessionId());

@@ -11,7 +11,7 @@ public final class SessionMetrics {
   final Counter resumedSessions;
   final Counter expiredSessions;
   final Counter takeovers;
-  final Counter staleConnects;
+
   final Counter lostConnections;
   final Counter refusedSubscriptions;
   final Counter deliveries;
@@ -38,7 +38,7 @@ public final class SessionMetrics {
     resumedSessions = registry.counter("onelog.session.resumed");
     expiredSessions = registry.counter("onelog.session.expired");
     takeovers = registry.counter("onelog.session.takeovers");
-    staleConnects = registry.counter("onelog.session.connects.stale");
+
     lostConnections = registry.counter("onelog.session.connections.lost");
     refusedSubscriptions = registry.counter("onelog.session.subscriptions.refused");
     deliveries = registry.counter("onelog.session.deliveries");

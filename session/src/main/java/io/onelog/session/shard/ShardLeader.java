@@ -34,6 +34,7 @@ public final class ShardLeader {
   private final UsedShardManager usedShards;
   private final SessionLifecycle lifecycle;
   private final ConnectHandler connects;
+  private final OwnershipConfirmer ownership;
   private final SubscribeHandler subscribes;
   private final CredentialHandler credentials;
   private final ShareMembers members;
@@ -77,11 +78,13 @@ public final class ShardLeader {
     FenceClient fences =
         context.fenceClients().createFenceClient(state.getShardIndex(), leaderEpoch);
     usedShards = new UsedShardManager(state, log, fences);
-    wills = new WillPublisher(context, state, log, fences, usedShards);
+    ClientTaskQueue clientTasks = new ClientTaskQueue();
+    ownership = new OwnershipConfirmer(state, log);
+    wills = new WillPublisher(context, state, log, fences, usedShards, clientTasks);
     lifecycle = new SessionLifecycle(context, state, log, attachments, wills, usedShards, members);
     connects =
         new ConnectHandler(
-            context, replica, state, log, attachments, lifecycle, wills, dispatcher, members);
+            context, replica, state, log, attachments, lifecycle, clientTasks, dispatcher, members);
     credentials = new CredentialHandler(context, state, memory, log, lifecycle, connects);
     administration =
         new SessionAdministration(replica, state, log, attachments, lifecycle, connects);
@@ -188,6 +191,7 @@ public final class ShardLeader {
       members.onTick();
       groups.onTick();
     }
+    ownership.answerRequests(replica.isWritable());
     log.requestFlush();
   }
 
@@ -220,12 +224,12 @@ public final class ShardLeader {
 
   void onWritable() {
     context.router().restartPolls(inboxRouter);
-    long nowNanos = context.loop().getMonotonicNanos();
+
     for (GatewayChannel channel : channels.values()) {
       dispatcher.resumeChannel(channel);
       DeferredRequests deferred = channel.getDeferredRequests();
       while (!deferred.isEmpty() && replica.isWritable()) {
-        handleRequest(channel, deferred.removeOldestRequest(nowNanos));
+        handleRequest(channel, deferred.removeOldestRequest());
       }
     }
   }
@@ -237,6 +241,7 @@ public final class ShardLeader {
     members.close();
     groups.close();
     cursors.close();
+    connects.close();
     wills.close();
     usedShards.close();
   }
@@ -252,7 +257,11 @@ public final class ShardLeader {
   private void admitRequest(GatewayChannel channel, Request request) {
     DeferredRequests deferred = channel.getDeferredRequests();
     if (DeferredRequests.isDeferrable(request) && (!deferred.isEmpty() || !replica.isWritable())) {
-      deferred.addRequest(request, context.loop().getMonotonicNanos());
+      // A conflict is reported at once, while the gateway may still raise the epoch limit.
+      if (!(request instanceof Request.Connect connect
+          && connects.reportConflict(channel, connect))) {
+        deferred.addRequest(request);
+      }
       return;
     }
     if (request instanceof Request.Disconnect) {
@@ -266,6 +275,8 @@ public final class ShardLeader {
       case Request.Connect connect -> connects.handleConnect(channel, connect);
       case Request.Attach attach -> connects.handleAttach(channel, attach);
       case Request.Disconnect disconnect -> connects.handleDisconnect(channel, disconnect);
+      case Request.Drain drain -> connects.handleDrain(channel, drain);
+      case Request.ConfirmOwnership _ -> ownership.addRequest(channel);
       case Request.Release release -> connects.handleRelease(channel, release);
       default -> {
         // Without an attachment the connection has lost its session, and is about to be told.
@@ -286,6 +297,7 @@ public final class ShardLeader {
       case Request.Subscribe subscribe -> subscribes.handleSubscribe(attachment, subscribe);
       case Request.Unsubscribe unsubscribe ->
           subscribes.handleUnsubscribe(attachment, unsubscribe.filters());
+      case Request.AwaitPredecessors _ -> connects.resumeAfterPredecessors(attachment);
       case Request.UseShard use -> handleUseShard(attachment, use.shard());
       default -> throw new IllegalArgumentException("request=" + request + " needs no attachment");
     }

@@ -1,6 +1,7 @@
 package io.onelog.session.shard;
 
 import io.onelog.core.ShardId;
+import io.onelog.session.protocol.ClientKeys;
 import io.onelog.session.state.DueWill;
 import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
@@ -11,10 +12,7 @@ import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.PublishListener;
 import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.Publication;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -26,18 +24,12 @@ import java.util.Objects;
 final class WillPublisher {
   private static final int WILL_PACKET_ID = 1;
 
-  /** The unpublished wills of one client id, and the CONNACKs that wait for them. */
-  private static final class PendingWills {
-    int count;
-    final List<Runnable> waiters = new ArrayList<>();
-  }
-
   private final ShardContext context;
   private final ShardState state;
   private final OperationLog log;
   private final FenceClient fences;
   private final UsedShardManager usedShards;
-  private final Map<String, PendingWills> pendingByClientId = new HashMap<>();
+  private final ClientTaskQueue tasks;
   private final Publication publication = new Publication();
   private boolean closed;
 
@@ -46,7 +38,9 @@ final class WillPublisher {
       ShardState state,
       OperationLog log,
       FenceClient fences,
-      UsedShardManager usedShards) {
+      UsedShardManager usedShards,
+      ClientTaskQueue tasks) {
+    this.tasks = tasks;
     this.fences = fences;
     this.usedShards = usedShards;
     this.context = context;
@@ -70,21 +64,9 @@ final class WillPublisher {
       log.appendOperation(new Operation.DiscardWill(session.getSessionId()));
       return;
     }
-    log.appendOperation(new Operation.TriggerWill(session.getSessionId()));
+    log.appendOperations(
+        List.of(new Operation.TriggerWill(session.getSessionId()), new Operation.SkipEpoch()));
     startWill(Objects.requireNonNull(state.getDueWills().get(session.getConnectionEpoch())));
-  }
-
-  /**
-   * Runs {@code action} once no will of {@code clientId} is due, and no later leader can publish
-   * one again. This keeps a will ahead of the next connection's messages.
-   */
-  void runAfterWills(String clientId, Runnable action) {
-    PendingWills pending = pendingByClientId.get(clientId);
-    if (pending == null) {
-      action.run();
-    } else {
-      pending.waiters.add(action);
-    }
   }
 
   void close() {
@@ -92,48 +74,47 @@ final class WillPublisher {
   }
 
   private void startWill(DueWill will) {
-    pendingByClientId.computeIfAbsent(will.clientId(), _ -> new PendingWills()).count++;
-    log.runAfterCommit(() -> publishWill(will));
+    // A committed epoch at which the will's connection had ended.
+    long endEpoch = state.getLastConnectionEpoch();
+    tasks.addTask(
+        will.clientId(),
+        onComplete -> log.runAfterCommit(() -> publishWill(will, endEpoch, onComplete)));
   }
 
-  private void publishWill(DueWill will) {
+  private void publishWill(DueWill will, long endEpoch, Runnable onComplete) {
     if (closed) {
       return;
     }
     PublishClient client = fences.getPublishClient();
     ShardId shard = client.resolve(publication.setMessage(will.message()));
     if (shard == null) {
-      completeWill(will, List.of(), false);
+      completeWill(will, List.of(), false, onComplete);
       return;
     }
     if (!client.hasCapacity(shard)) {
-      client.awaitCapacity(shard, () -> publishWill(will));
+      client.awaitCapacity(shard, () -> publishWill(will, endEpoch, onComplete));
       return;
     }
+    publication.setSender(ClientKeys.computeClientKey(will.clientId()), endEpoch);
     long epoch = will.connectionEpoch();
     long willId = SessionIds.getWillId(epoch);
     fences.openSession(shard, willId, epoch, () -> {});
     PublishListener listener =
-        (_, outcome) -> completeWill(will, List.of(shard), outcome == PublishOutcome.COMMITTED);
+        (_, outcome) ->
+            completeWill(will, List.of(shard), outcome == PublishOutcome.COMMITTED, onComplete);
     if (!client.publish(shard, publication, willId, epoch, WILL_PACKET_ID, listener, 0)) {
-      completeWill(will, List.of(shard), false);
+      completeWill(will, List.of(shard), false, onComplete);
     }
   }
 
-  private void completeWill(DueWill will, List<ShardId> openedShards, boolean published) {
+  private void completeWill(
+      DueWill will, List<ShardId> openedShards, boolean published, Runnable onComplete) {
     if (closed) {
       return;
     }
     (published ? context.metrics().publishedWills : context.metrics().droppedWills).increment();
     log.appendOperation(new Operation.CompleteWill(will.connectionEpoch(), openedShards));
     usedShards.closeEndedSession(SessionIds.getWillId(will.connectionEpoch()));
-    log.runAfterCommit(
-        () -> {
-          PendingWills pending = Objects.requireNonNull(pendingByClientId.get(will.clientId()));
-          if (--pending.count == 0) {
-            pendingByClientId.remove(will.clientId());
-            pending.waiters.forEach(Runnable::run);
-          }
-        });
+    log.runAfterCommit(onComplete);
   }
 }

@@ -159,4 +159,8 @@ public sealed interface Operation {
    */
   @TypeId(25)
   record ReleaseQueued(String filter, ShardId source, long nextOffset) implements Operation {}
+
+  /** Consumes a connection epoch, which is later than every connection that has ended so far. */
+  @TypeId(40)
+  record SkipEpoch() implements Operation {}
 }

@@ -80,17 +80,7 @@ public final class Session {
     return isConnected() && gatewayId == ownerGatewayId && connectionId == ownerConnectionId;
   }
 
-  /**
-   * Returns whether the latest connection's CONNECT reached its gateway after another one did. Two
-   * connections of one gateway are compared by id, and others by the leader's clock.
-   */
-  public boolean isNewerThan(long otherGatewayId, long otherConnectionId, long otherRequestedAtMs) {
-    return gatewayId == otherGatewayId
-        ? connectionId > otherConnectionId
-        : requestedAtMs > otherRequestedAtMs;
-  }
-
-  /** Returns when the latest CONNECT reached its gateway. */
+  /** Returns when the latest CONNECT was accepted. It is only shown to operators. */
   long getRequestedAtMs() {
     return requestedAtMs;
   }

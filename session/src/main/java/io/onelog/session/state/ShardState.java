@@ -176,6 +176,7 @@ public final class ShardState {
       case Operation.PutCredential put -> credentials.putEntry(put.entry());
       case Operation.DiscardWill discard -> getSession(discard.sessionId()).clearWill();
       case Operation.Barrier _ -> {}
+      case Operation.SkipEpoch _ -> consumeId(getNextConnectionEpoch());
       case Operation.DropCursors drop -> dropCursors(drop.streamId());
     }
   }
@@ -188,7 +189,7 @@ public final class ShardState {
     }
   }
 
-  long getLastConnectionEpoch() {
+  public long getLastConnectionEpoch() {
     return lastConnectionEpoch;
   }
 

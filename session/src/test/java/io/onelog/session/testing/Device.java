@@ -2,6 +2,7 @@ package io.onelog.session.testing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.onelog.session.ClientState;
 import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.Delivery;
@@ -36,6 +37,12 @@ public final class Device {
 
   public final List<Delivery> deliveries = new ArrayList<>();
   public final List<Integer> releases = new ArrayList<>();
+
+  /** What the gateway knows about the socket while a CONNECT is unanswered. */
+  public ClientState clientState = ClientState.WAITING;
+
+  public boolean hasPendingPublishes;
+
   public SessionHandle handle;
   public SessionInfo session;
   public CloseReason closeReason;
@@ -61,7 +68,7 @@ public final class Device {
   public void startConnect(int gatewayIndex) {
     session = null;
     closeReason = null;
-    connection = new Connection();
+    connection = new Connection(cluster.getGateway(gatewayIndex).process.getMonotonicNanos());
     ConnectOptions options =
         new ConnectOptions(clientId, cleanStart, expirySeconds, will, receiveMaximum, login);
     handle = cluster.getGateway(gatewayIndex).client.connect(options, connection);
@@ -92,6 +99,31 @@ public final class Device {
   }
 
   private final class Connection implements SessionListener {
+    private final long arrivalNanos;
+
+    Connection(long arrivalNanos) {
+      this.arrivalNanos = arrivalNanos;
+    }
+
+    @Override
+    public long getArrivalNanos() {
+      return arrivalNanos;
+    }
+
+    @Override
+    public ClientState pollClientState() {
+      return clientState;
+    }
+
+    @Override
+    public boolean hasPendingPublishes() {
+      return hasPendingPublishes;
+    }
+
+    /** Tests read {@link SessionHandle#arePublishesHeld}. */
+    @Override
+    public void onPublishesResumed() {}
+
     @Override
     public void onConnected(SessionInfo info) {
       if (connection == this) {

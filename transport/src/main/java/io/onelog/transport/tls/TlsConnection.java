@@ -6,6 +6,7 @@ import io.onelog.core.HostPort;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.InputState;
 import io.onelog.core.net.PeerIdentity;
 import io.onelog.core.net.ReceiveBuffer;
 import java.nio.ByteBuffer;
@@ -220,6 +221,11 @@ final class TlsConnection implements Connection, ConnectionHandler {
   @Override
   public HostPort getRemoteAddress() {
     return socket.getRemoteAddress();
+  }
+
+  @Override
+  public InputState pollInputState() {
+    return isInputEnded ? InputState.CLOSED : socket.pollInputState();
   }
 
   @Override

@@ -1,0 +1,77 @@
+package io.onelog.session.client;
+
+import io.onelog.session.ClientState;
+import io.onelog.session.protocol.Event;
+import java.time.Duration;
+
+/**
+ * The <em>epoch limit</em> of an unanswered CONNECT. The session shard accepts the request only if
+ * every connection of its client id has a lower epoch.
+ *
+ * <p>The limit starts at an epoch that the gateway knew when the CONNECT arrived. After a conflict
+ * it may be raised, and the request then reports the client's state anew. A client that is still
+ * waiting cannot have abandoned this CONNECT for a connection below the limit. The timeouts here
+ * only refuse more, for clients whose state proves nothing. See journal/36-connection-order.md.
+ */
+final class PendingConnect {
+  /** Beyond this, the client may have given up, with a close that the network has lost. */
+  private static final long WAITING_RENEWAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Within this, a client that does not wait for CONNACK has no order between gateways. */
+  private static final long CLOSED_RENEWAL_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** How long a closed client's request waits for the end of a connection below its limit. */
+  private static final long MAX_BLOCKED_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private long epochLimit;
+  private long limitSetAtNanos;
+  private long requestedAtNanos;
+  private boolean isAwaitingAnswer;
+  private boolean mayHaveBeenAccepted;
+
+  PendingConnect(long epochLimit, long arrivalNanos, long nowNanos) {
+    this.epochLimit = epochLimit;
+    this.limitSetAtNanos = arrivalNanos;
+    this.requestedAtNanos = nowNanos;
+  }
+
+  long getWaitNanos(long nowNanos) {
+    return nowNanos - requestedAtNanos;
+  }
+
+  /** Records a transmission of the request, and returns its limit. */
+  long startTransmission() {
+    mayHaveBeenAccepted |= isAwaitingAnswer;
+    isAwaitingAnswer = true;
+    return epochLimit;
+  }
+
+  /** Returns whether to repeat the request after {@code conflict}. */
+  boolean resolveConflict(Event.ConnectConflict conflict, ClientState state, long nowNanos) {
+    isAwaitingAnswer = false;
+    if (state == ClientState.UNDETERMINED) {
+      return true;
+    }
+    if (conflict.connectionEpoch() < epochLimit) {
+      return getWaitNanos(nowNanos) <= MAX_BLOCKED_NANOS;
+    }
+    if (!canRaiseLimit(conflict, state, nowNanos)) {
+      return false;
+    }
+    epochLimit = conflict.connectionEpoch() + 1;
+    limitSetAtNanos = nowNanos;
+    requestedAtNanos = nowNanos;
+    return true;
+  }
+
+  private boolean canRaiseLimit(Event.ConnectConflict conflict, ClientState state, long nowNanos) {
+    // A request that was accepted, at its limit or later, must not take the session a second time.
+    boolean mayHaveBeenDisplaced = mayHaveBeenAccepted && conflict.connectionEpoch() > epochLimit;
+    if (state == ClientState.CLOSED) {
+      return !mayHaveBeenDisplaced && nowNanos - limitSetAtNanos <= CLOSED_RENEWAL_NANOS;
+    }
+
+    return !conflict.hasSession()
+        || (!mayHaveBeenDisplaced && getWaitNanos(nowNanos) <= WAITING_RENEWAL_NANOS);
+  }
+}

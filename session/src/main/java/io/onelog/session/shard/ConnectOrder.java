@@ -1,0 +1,56 @@
+package io.onelog.session.shard;
+
+import io.onelog.session.protocol.Event;
+import io.onelog.session.protocol.Request;
+import io.onelog.session.state.Session;
+import io.onelog.session.state.ShardState;
+import java.util.Arrays;
+import org.agrona.collections.Hashing;
+
+/** Checks the epoch limit of each {@link Request.Connect}. */
+final class ConnectOrder {
+  private static final int BUCKET_COUNT = 4096;
+
+  private final ShardState state;
+
+  /**
+   * By hash of the client id, an upper bound on the epoch of its latest connection, once its
+   * session has ended. A collision causes a conflict, and so one more round trip.
+   */
+  private final long[] maxEpochs = new long[BUCKET_COUNT];
+
+  ConnectOrder(ShardState state) {
+    this.state = state;
+    Arrays.fill(maxEpochs, state.getLastConnectionEpoch());
+  }
+
+  void recordEndedSession(Session session) {
+    int index = getBucketIndex(session.getClientId());
+    maxEpochs[index] = Math.max(maxEpochs[index], session.getConnectionEpoch());
+  }
+
+  /**
+   * Answers {@code request} and returns true if a connection of its client id conflicts with it.
+   */
+  boolean reportConflict(GatewayChannel channel, Request.Connect request) {
+    String clientId = request.options().clientId();
+    Session session = state.findSession(clientId);
+    if (session != null && session.isOwnedBy(channel.getGatewayId(), request.connectionId())) {
+      return false;
+    }
+    long latestEpoch =
+        session == null ? maxEpochs[getBucketIndex(clientId)] : session.getConnectionEpoch();
+    boolean isConflict =
+        (latestEpoch > 0 && latestEpoch >= request.epochLimit())
+            || (session != null && session.isConnected() && !request.isClientWaiting());
+    if (isConflict) {
+      channel.sendEvent(
+          new Event.ConnectConflict(request.connectionId(), latestEpoch, session != null));
+    }
+    return isConflict;
+  }
+
+  private static int getBucketIndex(String clientId) {
+    return Hashing.hash(clientId.hashCode(), BUCKET_COUNT - 1);
+  }
+}
