@@ -124,6 +124,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps closing connections for lack of capacity"
+      - alert: OnelogMemoryBudgetLow
+        expr: onelog_budget_used_ratio{share=~"sessions|retained_messages"} > 0.7
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses over 70% of its memory for {{ $labels.share }}"
       - alert: OnelogFileDescriptorsLow
         expr: process_files_open_files{job="onelog"} / process_files_max_files{job="onelog"} > 0.95
         for: 5m

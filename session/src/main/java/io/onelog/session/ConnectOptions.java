@@ -20,4 +20,10 @@ public record ConnectOptions(
     Login login) {
   /** The expiry interval that asks for the longest lifetime that the server allows. */
   public static final long NEVER_EXPIRES = 0xFFFF_FFFFL;
+
+  public ConnectOptions withoutWill() {
+    return will == null
+        ? this
+        : new ConnectOptions(clientId, cleanStart, expirySeconds, null, receiveMaximum, login);
+  }
 }

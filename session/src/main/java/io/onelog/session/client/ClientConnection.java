@@ -33,9 +33,12 @@ final class ClientConnection implements SessionHandle {
   private final EventLoop loop;
   private final ClientChannel channel;
   private final long connectionId;
-  private final ConnectOptions options;
+  private final boolean hasWill;
 
   private final InFlightDeliveries inFlight = new InFlightDeliveries();
+
+  /** Without the will once the connect cannot be sent again, since no budget then counts it. */
+  private ConnectOptions options;
 
   /** Null once the connection has ended. */
   private @Nullable SessionListener listener;
@@ -75,6 +78,7 @@ final class ClientConnection implements SessionHandle {
     this.channel = channel;
     this.connectionId = connectionId;
     this.options = options;
+    hasWill = options.will() != null;
     this.listener = listener;
     long arrivalNanos = listener.getArrivalNanos();
     pendingConnect =
@@ -175,6 +179,7 @@ final class ClientConnection implements SessionHandle {
       return;
     }
     endConnection();
+    options = options.withoutWill();
     if (!channel.cancelUnsentConnect(this)) {
       disconnectRequest =
           new Request.Disconnect(connectionId, options.clientId(), publishWill, expirySeconds);
@@ -184,7 +189,7 @@ final class ClientConnection implements SessionHandle {
 
   @Override
   public void release() {
-    if (listener != null && established && options.will() != null) {
+    if (listener != null && established && hasWill) {
       endConnection();
       disconnectRequest = new Request.Release(connectionId);
       channel.sendRequest(disconnectRequest);
@@ -230,6 +235,7 @@ final class ClientConnection implements SessionHandle {
       case Event.Release release -> handleRelease(release.sequence(), receiver);
       case Event.Connected connected -> {
         established = true;
+        options = options.withoutWill();
         pendingConnect = null;
         arePublishesHeld = connected.arePublishesHeld();
         hasNoLocalSubscription = connected.hasNoLocalSubscription();

@@ -19,6 +19,7 @@ final class ConnectHandler {
   private final ShardContext context;
   private final Replica replica;
   private final ShardState state;
+  private final MemoryAdmission memory;
   private final OperationLog log;
   private final AttachmentTable attachments;
   private final SessionLifecycle lifecycle;
@@ -32,6 +33,7 @@ final class ConnectHandler {
       ShardContext context,
       Replica replica,
       ShardState state,
+      MemoryAdmission memory,
       OperationLog log,
       AttachmentTable attachments,
       SessionLifecycle lifecycle,
@@ -42,6 +44,7 @@ final class ConnectHandler {
     this.context = context;
     this.replica = replica;
     this.state = state;
+    this.memory = memory;
     this.log = log;
     this.attachments = attachments;
     this.lifecycle = lifecycle;
@@ -59,6 +62,9 @@ final class ConnectHandler {
     if (session == null || !session.isOwnedBy(channel.getGatewayId(), connectionId)) {
       Credential credential = state.getCredentials().getCredential(options.clientId());
       CloseReason refusal = context.access().checkConnect(options, credential, session);
+      if (refusal == null && !memory.admitConnect(options, session)) {
+        refusal = CloseReason.MEMORY_LIMIT;
+      }
       if (refusal != null) {
         refuseConnect(channel, connectionId, refusal);
         return;

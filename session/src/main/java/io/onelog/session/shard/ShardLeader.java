@@ -84,7 +84,16 @@ public final class ShardLeader {
     lifecycle = new SessionLifecycle(context, state, log, attachments, wills, usedShards, members);
     connects =
         new ConnectHandler(
-            context, replica, state, log, attachments, lifecycle, clientTasks, dispatcher, members);
+            context,
+            replica,
+            state,
+            memory,
+            log,
+            attachments,
+            lifecycle,
+            clientTasks,
+            dispatcher,
+            members);
     credentials = new CredentialHandler(context, state, memory, log, lifecycle, connects);
     administration =
         new SessionAdministration(replica, state, log, attachments, lifecycle, connects);

@@ -23,7 +23,7 @@ public final class StateSize {
   /** It includes a connection, and the first used shard. */
   private static final int SESSION_BYTES = 450;
 
-  private static final int SUBSCRIPTION_BYTES = 160;
+  private static final int SUBSCRIPTION_BYTES = 176;
 
   /** A membership, and a group of its own. */
   private static final int SHARED_SUBSCRIPTION_BYTES = 1200;

@@ -1,0 +1,118 @@
+# 39. A memory budget for each node
+
+## The problem
+
+Version 0.1.0 said that every queue is bounded, and each one was. But no bound knew the size of the heap, most were per
+shard or per connection, and sessions had none. With the default 48 shards per stream, the limits of one node added up as follows.
+
+| Structure | Limit in 0.1.0 | Per node |
+|---|---|---|
+| Sessions, wills, credentials, held packet ids | none | |
+| Retained messages | 32 MiB per shard, with wills | 4.5 GiB |
+| Producers | 100,000 per shard | 5.4 GiB |
+| Inbox references | 200,000 per session shard | 0.6 GiB, and then 16 per session |
+| Message caches | 4 MiB per session shard, plus one message of any size | 0.2 to 0.9 GiB |
+| Delivery windows | 1 MiB per session shard and gateway, plus one message of any size | 0.8 GiB per gateway |
+| Log reads in flight | 64, each with one message of any size | 1 GiB |
+| Shard replicas | 100,000 | 0.4 GiB when idle |
+| Listeners | 18,500 + 4,096 + 1,024 + 768 descriptors | 24,388 of 20,000 |
+
+Two inputs showed it on real processes. With 160 MiB heaps, 272,588 persistent sessions left 160 MB live after a full
+collection. Command p99 was 1,491 ms, and after a kill the cluster was not back within a minute. With 2 GiB heaps, one 15 MB
+zstd record for 200 subscribers ended two nodes with `OutOfMemoryError`.
+
+The simulator missed both because it has no memory: its nodes share one large heap, it has a few dozen sessions, and its largest
+message has 6 KiB. The system tests with small heaps exceeded the buffers of connections, which had budgets, and created no
+lasting state.
+
+## Who decides, and from what
+
+Every replica applies the same entries, so only the leader can refuse, and it must do so for the smallest replica.
+
+| Option | Verdict (reasoned; only the last was built) |
+|---|---|
+| Refuse while the measured heap is nearly full | The measure is right only after a full collection. It cannot say whom to refuse, and the simulator cannot replay it. |
+| A fixed part of the share for each shard | It needs no coordination, but at 2 GiB a shard would get 1 MiB of retained messages, and creating an unrelated stream of 3,000 shards would cut that to 45 KiB. |
+| Nodes report their free bytes, and leaders spend credits | It adapts best, but needs a protocol, and a dead replica reports nothing although it must later hold everything. |
+| **Pools of the shards that have the same replicas** | Chosen. |
+
+A node's heap size is part of its registration, so it is known while the node is down, and the controller can use it
+deterministically. A leader holds a replica of every shard in each of its pools, so it knows their use with no message. Each node
+gives a pool a part of its share in proportion to the pool's shards, and so the pools of a node never add up to more than its share.
+Three nodes have one pool. The price is that a leader sees the other shards of its pool with its own replication lag. While it is far behind
+in them it admits too much, and larger clusters cannot lend between pools.
+
+The shares are fixed percentages (`HeapShare`), so a flood of one kind never refuses another kind. They add up to 89% of the heap above
+48 MiB. An idle node has 15 MB live. No run has filled all shares at once.
+
+A follower is charged for what a leader would hold. That wastes about a fifth of the session share, and means that a failover needs no
+decision.
+
+## Thresholds
+
+One threshold would let a flood of new client ids take the last byte, after which a real device could not add a subscription. New
+persistent sessions therefore stop at 90% of the share, and requests of existing sessions at 100 or 115% (`MemoryAdmission`).
+
+"An existing session always resumes" conflicts with wills, because a normal disconnect frees the will and the next CONNECT brings it back.
+A session therefore stays charged for its last will. Its first QoS 2 fence is prepaid for the same reason.
+
+A subscription is admitted after its barrier. Before it, thousands of concurrent requests would each see the same free bytes.
+
+Some state cannot simply be refused:
+
+- **Producers.** 0.1.0 forgot the least recent one above its limit. With a limit that follows the heap, a flood could then make an active
+  producer's retry a duplicate. Now only producers that have been idle for five minutes make room, and otherwise a new one is refused. The error is not
+  retriable, because a retried first batch could be overtaken by the second.
+- **Held packet ids.** A negative PUBREC would make a device drop its reading. The shard instead fences the connection, so that no later
+  publish leaves a hole, and the device resends. One id per session and shard always fits.
+- **Retained wills** have no client to refuse. One that does not fit is published but not retained, and the log records that decision.
+- **Inboxes and client fences** degrade: messages are read from the log later, and fences are collected sooner.
+
+## Calibration
+
+Live heap is from a class histogram after a full collection, less the idle node's.
+
+| State | Measured | Charged |
+|---|---|---|
+| 272,588 offline sessions with one subscription, a third of them led | 530 bytes each | 690 |
+| 36,000 connected sessions, with 12,000 of their sockets on the node | 32.8 MB | 23.3 MB, and 24.6 MB for the sockets |
+| 6,077 more sockets and 5,889 more led sessions after a node's death | 1.8 kB each | 2 KiB |
+| 65,400 subscriptions with filters of 50 characters | 240 bytes each | 213, since raised to 229 |
+| 23,744 shared subscriptions, each with its own group | 1,220 bytes each | 1,890 |
+| 395 retained messages of 16 KiB | 7.8 MB with the benchmark's own state | 6.6 MB |
+| 3,000 idle shard replicas | 4.1 kB each | 8 KiB |
+
+The costs of producers, inbox references and client fences are computed from their object layouts, and not measured.
+
+A device of the fleet, with a password, is charged about 750 bytes. Two million fit into three heaps of 4 GiB or nine of 1.5 GiB, which
+leaves 17 to 18 GiB of the target's 32 for gateways. That is arithmetic: the fleet was not run.
+
+## One large record for many subscribers
+
+Each limit on the path admitted one more message of any size, and there were 64 reads, 16 caches and 16 windows per gateway. Refusing such records
+would have been simplest, but Kafka accepts them and stored logs may hold them. They are refused only where a heap is too small for even one.
+
+- A read returns no large message unless it says so, and a node has one such read in flight. Its result is cached for the other subscribers.
+- The message cache has one capacity per node, and checks the size of what it takes.
+- `DeliveryWindow` bounds the unconfirmed bytes of all channels. Each channel keeps 12 KiB outside it, so a command never waits in that queue. A waiter gets
+  a grant that reserves its room while it reads its message again; without that, every confirmation would start the reads of all waiters.
+
+With only these, 200 subscribers were served with a command p99 of 125 ms, but 2,000 gave 338 ms: memory was bounded, and the loops copied all the time.
+Messages above 2 MiB are therefore paced at 60 MiB/s per node. The same run left 320 MB live in buffers that only ever grew, so `WireWriter` now frees a
+large capacity after 256 small uses.
+
+Shard snapshots already travelled in chunks, and session frames are cut at 1 MiB plus one message, which is at most 16 MiB against a
+transport limit of 32.
+
+## Descriptors
+
+A static division cannot work: `dense` with a dead node needs 18,000 of 20,000 for devices, which would leave Kafka a few hundred even on a node without devices.
+A shared counter would miss files and jars. Linux always assigns the lowest free descriptor, so the number of an accepted socket says how many are
+open. Each client listener refuses numbers above its own threshold, with no shared state. `dense` with a dead node had 18,089 connections and 18,268 descriptors
+in one process, and none was refused.
+
+## Starting
+
+A `noexec` temporary directory was reported as "a node needs Linux on x86-64 or AArch64", `-Xmx160m` as an `OutOfMemoryError` for direct
+memory, and a limit of 40 open files as a missing class. Each now has one line with the cause and the remedy. The zstd and Snappy libraries are loaded at the start,
+because their failure would otherwise stop the node at the first compressed batch.

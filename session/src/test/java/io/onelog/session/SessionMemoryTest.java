@@ -1,0 +1,145 @@
+package io.onelog.session;
+
+import static io.onelog.session.testing.SessionCluster.createMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.capacity.HeapShare;
+import io.onelog.session.testing.Device;
+import io.onelog.session.testing.SessionCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SessionMemoryTest {
+  private static final int SHARE_BYTES = 20_000;
+
+  private final SessionCluster cluster = new SessionCluster();
+
+  /** Creates offline sessions until one is refused, and returns the others. */
+  private List<Device> fillBudget() {
+    List<Device> devices = new ArrayList<>();
+    while (true) {
+      Device device = new Device(cluster, "filler-" + (100 + devices.size())).connect(0);
+      if (device.closeReason != null) {
+        assertThat(device.closeReason).isEqualTo(CloseReason.MEMORY_LIMIT);
+        return devices;
+      }
+      device.disconnect();
+      devices.add(device);
+      assertThat(devices).hasSizeLessThan(SHARE_BYTES / 400);
+    }
+  }
+
+  private static void endSession(Device device) {
+    device.expirySeconds = 0;
+    device.connect(0).disconnect();
+  }
+
+  private static Will createWill(int payloadBytes) {
+    return new Will(createMessage("status", 1, "x".repeat(payloadBytes)), 0);
+  }
+
+  @Test
+  void shouldRefuseNewSessionsAndServeExistingOnesAboveTheBudget() {
+    cluster.setShareBytes(HeapShare.SESSIONS, SHARE_BYTES);
+    Device device = new Device(cluster, "d1");
+    device.will = createWill(2000);
+    device.connect(0).subscribe("devices/d1/commands", 1).disconnect();
+    fillBudget();
+    cluster.setShareBytes(HeapShare.SESSIONS, SHARE_BYTES / 10);
+    for (int nodeId = 0; nodeId < SessionCluster.STORAGE_NODE_COUNT; nodeId++) {
+      cluster.restartNode(nodeId);
+      cluster.runForSeconds(1);
+    }
+
+    assertThat(new Device(cluster, "new").connect(0).closeReason)
+        .isEqualTo(CloseReason.MEMORY_LIMIT);
+    assertThat(device.connect(1).session.sessionPresent()).isTrue();
+    assertThat(device.subscribe(Subscription.of("devices/d1/commands", 1), Subscription.of("a", 1)))
+        .containsExactly(SubscribeResult.GRANTED, SubscribeResult.QUOTA_EXCEEDED);
+    cluster.publish("devices/d1/commands", 1, "stop");
+    cluster.runUntil(() -> device.payloads.contains("stop"));
+  }
+
+  @Test
+  void shouldFreeEverythingThatAnEndedSessionHeld() {
+    cluster.setShareBytes(HeapShare.SESSIONS, SHARE_BYTES);
+    List<Device> fillers = fillBudget();
+    fillers.forEach(SessionMemoryTest::endSession);
+    cluster.publishRetained("devices/d2/readings", 1, "retained");
+    for (int round = 0; round < 10; round++) {
+      Device device = new Device(cluster, "d1");
+      device.will = createWill(500);
+      device.connect(0).subscribe("devices/+/readings", 1).subscribe("$share/g/a", 1);
+      device.handle.useShard(new ShardId(SessionCluster.READINGS, 0), () -> {});
+      device.handle.useShard(new ShardId(SessionCluster.READINGS, 1), () -> {});
+      cluster.settle();
+      device.dropConnection();
+      endSession(device);
+    }
+    cluster.runForSeconds(3);
+
+    assertThat(fillBudget()).hasSameSizeAs(fillers);
+  }
+
+  @Test
+  void shouldRefuseTheGrowthOfExistingSessions() {
+    cluster.setShareBytes(HeapShare.SESSIONS, SHARE_BYTES);
+    Device device = fillBudget().getFirst();
+
+    device.will = createWill(SHARE_BYTES);
+    assertThat(device.connect(0).closeReason).isEqualTo(CloseReason.MEMORY_LIMIT);
+    device.will = createWill(10);
+    assertThat(device.connect(0).session.sessionPresent()).isTrue();
+    assertThat(
+            device.subscribe(
+                Subscription.of("$share/g/" + "x".repeat(1000), 1), Subscription.of("a", 1)))
+        .containsExactly(SubscribeResult.QUOTA_EXCEEDED, SubscribeResult.GRANTED);
+
+    cluster.setShareBytes(HeapShare.SESSIONS, 1);
+    device.handle.useShard(new ShardId(SessionCluster.READINGS, 0), () -> {});
+    cluster.settle();
+    assertThat(device.closeReason).isNull();
+    device.handle.useShard(new ShardId(SessionCluster.READINGS, 1), () -> {});
+    cluster.settle();
+    assertThat(device.closeReason).isEqualTo(CloseReason.MEMORY_LIMIT);
+  }
+
+  @Test
+  void shouldRevokeAKnownDeviceAboveTheBudget() {
+    Device device = new Device(cluster, "d1").connect(0);
+    cluster.setShareBytes(HeapShare.SESSIONS, 1);
+
+    CredentialOutcome outcome =
+        cluster.changeCredentials(
+            CredentialChange.of(CredentialChange.Kind.REVOKE, "d1"),
+            CredentialChange.of(CredentialChange.Kind.REVOKE, "unknown"));
+
+    assertThat(outcome.refusedCount()).isOne();
+    assertThat(device.closeReason).isEqualTo(CloseReason.REVOKED);
+  }
+
+  @Test
+  void shouldDeliverALargeMessageToManySessionsWithoutOverflowingAConnection() {
+    List<Device> subscribers =
+        IntStream.range(0, 48)
+            .mapToObj(index -> new Device(cluster, "d" + index).connect(0).subscribe("large", 1))
+            .toList();
+
+    subscribers.forEach(Device::disconnect);
+    cluster.publish("large", 1, "x".repeat(4 << 20));
+    cluster.runForSeconds(2);
+    // A change of the metadata clears the read caches.
+    cluster.setShareBytes(HeapShare.SESSIONS, 1 << 30);
+
+    subscribers.forEach(device -> device.startConnect(0));
+    cluster.runUntil(
+        () ->
+            cluster.getCount("onelog.transport.overflows") > 0
+                || subscribers.stream().allMatch(device -> device.payloads.size() == 1));
+
+    assertThat(cluster.getCount("onelog.transport.overflows")).isZero();
+  }
+}
