@@ -54,3 +54,25 @@ tests:
           - exp_labels: {job: onelog, instance: filling, severity: warning}
             exp_annotations:
               summary: The disk of filling is over 90% full, or will be full in 6 hours
+
+  - name: An idle group is named with the time until a disk fills, and only a large hold is reported
+    interval: 1m
+    input_series:
+      - {series: 'disk_free_bytes{job="onelog",instance="a",path="/data"}', values: 7200x30}
+      - {series: 'onelog_retention_written_bytes_per_second{job="onelog",instance="a"}', values: 1x30}
+      - {series: 'onelog_group_idle_lag_records{instance="a",group="billing",stream="readings"}', values: 5x30}
+      - {series: 'onelog_retention_holder_bytes{instance="a",holder="group billing"}', values: 700x30}
+      - {series: 'onelog_retention_holder_bytes{instance="a",holder="client charger"}', values: 10x30}
+    alert_rule_test:
+      - alertname: OnelogGroupIdle
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {group: billing, stream: readings, severity: warning}
+            exp_annotations:
+              summary: Group billing does not read readings; without deletions a disk fills in 2h 0m 0s
+      - alertname: OnelogRetentionHeldBack
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: a, holder: group billing, severity: warning}
+            exp_annotations:
+              summary: The expired records that group billing holds endanger the disk of a
