@@ -19,6 +19,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StreamRulesTest extends StateMachineTestBase {
   private static final StreamConfig CONFIG = StreamConfig.createDefault("orders");
 
+  @Test
+  void shouldRefuseCreationRetriablyWhileEveryStorageNodeIsDead() {
+    List.of(0, 1, 2).forEach(nodeId -> setLiveness(nodeId, false));
+
+    assertThat(executeCommand(0, new CreateStream("orders", 1, CONFIG, false)).status())
+        .isEqualTo(Status.OVERLOADED);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "orders, 1, orders/{key}, OK",

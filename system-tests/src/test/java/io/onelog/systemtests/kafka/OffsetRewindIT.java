@@ -96,9 +96,8 @@ class OffsetRewindIT {
     offsets.forEach(member::seek);
     member.commitSync();
     for (Program program : programs) {
-      await()
-          .atMost(LocalCluster.TIMEOUT)
-          .until(() -> program.readOutput().contains(Long.toString(offset)));
+      // After a kill, the default timeouts of these clients can add up to a minute.
+await().atMost(LocalCluster.TIMEOUT.multipliedBy(2)).until(() -> program.readOutput().contains(Long.toString(offset)));
     }
     for (String groupId :
         List.of("java-admin", "java-member", "kafkajs", "librdkafka", "kafka-python")) {
