@@ -13,6 +13,7 @@ import io.onelog.simulation.fault.Fault;
 import io.onelog.simulation.fault.FaultInjector;
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
+import io.onelog.simulation.history.Violation;
 import io.onelog.testkit.SimulatedDisk;
 import io.onelog.testkit.Simulator;
 import java.time.Duration;
@@ -176,7 +177,7 @@ final class RandomScenario {
     }
   }
 
-  /** Stops all storage nodes but one, reads from it, and restarts one of the others. */
+  /** Stops all storage nodes but one, reads from it, and restarts it or one of the others. */
   void runQuorumLoss() {
     simulation.getCoverage().increment("phase.quorum_loss");
     simulation.waitForPendingEffects();
@@ -201,7 +202,9 @@ final class RandomScenario {
     workload.startBurst();
     simulator.runFor(Duration.ofSeconds(1));
     readFromSurvivor(endOffsets);
-    if (targets.size() == 2) {
+    if (random.nextBoolean()) {
+      restartSurvivor(survivor, endOffsets);
+    } else if (targets.size() == 2) {
       history.recordEvent(new Event.FaultsRepaired());
       restoreQuorum(targets);
       simulation.waitUntilResolved("P5", simulation::findSlowRequest);
@@ -230,7 +233,16 @@ final class RandomScenario {
     return cluster.listClientNodeIds(NodeRole.GATEWAY).equals(List.of(node.getId()));
   }
 
-  private void readFromSurvivor(Map<TopicPartition, Long> endOffsets) {
+  private void restartSurvivor(SimulatedNode survivor, Map<TopicPartition, Long> endOffsets) {
+    simulation.getCoverage().increment("phase.survivor_restart");
+    faults.injectFault(Draws.drawElement(random, STOPS), survivor);
+    faults.runNode(survivor);
+    if (readFromSurvivor(endOffsets).hasSeenEndOfLog()) {
+      throw new Violation("P5", survivor + " reported its saved commit offset as the end of a log");
+    }
+  }
+
+  private StandaloneConsumer readFromSurvivor(Map<TopicPartition, Long> endOffsets) {
     ClientContext context = workload.createContext("standalone");
     StandaloneConsumer consumer = new StandaloneConsumer(context, endOffsets.keySet());
     Supplier<List<Event.SurvivorRead>> reads =
@@ -252,6 +264,7 @@ final class RandomScenario {
     }
     reads.get().forEach(history::recordEvent);
     context.process().crash();
+    return consumer;
   }
 
   /** Stops amid an election, an ISR change or a registration, which a random time rarely meets. */

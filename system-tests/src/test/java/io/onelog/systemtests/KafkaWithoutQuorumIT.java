@@ -1,6 +1,7 @@
 package io.onelog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.onelog.systemtests.client.KafkaClients;
@@ -16,6 +17,9 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +68,41 @@ class KafkaWithoutQuorumIT {
       assertThat(consumer.groupMetadata().generationId()).isEqualTo(generation);
     }
     targets.getLast().restart();
+    CLUSTER.awaitRecovery();
+  }
+
+  @Test
+  void shouldReadFromSurvivorThatRestartsAlone() throws Exception {
+    String key = "restarted";
+    TopicPartition partition = new TopicPartition("readings", 0);
+    List<String> values = IntStream.range(0, 20).mapToObj(index -> key + "-" + index).toList();
+    try (KafkaProducer<String, String> producer = clients.createProducer("none")) {
+      for (String value : values) {
+        producer
+            .send(new ProducerRecord<>(partition.topic(), partition.partition(), key, value))
+            .get();
+      }
+    }
+    Thread.sleep(COMMIT_PROPAGATION_TIME);
+    CLUSTER.getStorageNodes().forEach(ClusterNode::kill);
+    ClusterNode survivor = CLUSTER.getNode(2);
+    survivor.restart();
+
+    try (KafkaConsumer<String, String> consumer = clients.createConsumer(key)) {
+      consumer.assign(List.of(partition));
+      consumer.seekToBeginning(List.of(partition));
+      assertThat(KafkaClients.pollValues(consumer, key, values.size())).isEqualTo(values);
+      assertThatThrownBy(() -> consumer.endOffsets(List.of(partition), Duration.ofSeconds(1)))
+          .isInstanceOf(RetriableException.class);
+    }
+    assertThat(
+            Program.run(
+                "kcat -b %s -t %s -C -q -c %d"
+                    .formatted(survivor.getKafkaAddress(), partition.topic(), values.size())))
+        .isEqualTo(values);
+
+    CLUSTER.getNode(0).restart();
+    CLUSTER.getNode(1).restart();
     CLUSTER.awaitRecovery();
   }
 

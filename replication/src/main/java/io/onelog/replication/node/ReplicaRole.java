@@ -62,7 +62,8 @@ final class ReplicaRole {
   }
 
   boolean hasLedOrFollowed() {
-    return hasLedOrFollowed;
+    // An elected leader learns the commit index only when its first entry commits.
+    return hasLedOrFollowed || (leadership != null && leadership.isReady());
   }
 
   int getLeaderId() {
@@ -204,6 +205,7 @@ final class ReplicaRole {
   }
 
   private void endRole() {
+    hasLedOrFollowed = hasLedOrFollowed();
     if (leadership != null) {
       leadership.close();
     }
@@ -225,7 +227,6 @@ final class ReplicaRole {
       return;
     }
     leaderId = context.getNodeId();
-    hasLedOrFollowed = true;
     leadership = new Leadership(context, services.groupCommit(), log, shard);
     retentionEnforcer = new RetentionEnforcer(context, leadership, services.retentionGuard());
   }

@@ -89,7 +89,8 @@ public final class FaultInjector {
           case KILL, FREEZE, PLANNED_RESTART, ISOLATE -> List.of(anyNode);
           case KILL_CONTROLLER_LEADER, FREEZE_CONTROLLER_LEADER ->
               List.of(cluster.getNode(anyNode.fetchControllerId()));
-          case KILL_IN_SUCCESSION, KILL_TWO, KILL_ALL, FILL_ALL_DISKS -> cluster.getNodes();
+          case KILL_IN_SUCCESSION, KILL_TWO, RESTART_SURVIVOR, KILL_ALL, FILL_ALL_DISKS ->
+              cluster.getNodes();
           case RESTORE_DISK_WITHOUT_HOLDER, RESTORE_FILES_WITHOUT_HOLDER, ZERO_WAL_WITHOUT_HOLDER ->
               cluster.getNodes();
           case CUT_LINK, KILL_DURING_MOVES -> storage.subList(0, 2);
@@ -109,6 +110,7 @@ public final class FaultInjector {
       case KILL, KILL_CONTROLLER_LEADER -> restartNode(node, this::holdFault);
       case KILL_IN_SUCCESSION -> killInSuccession(storage);
       case KILL_TWO -> killTwoNodes(storage);
+      case RESTART_SURVIVOR -> restartSurvivor(storage);
       case KILL_ALL -> killAllNodes();
       case FREEZE, FREEZE_CONTROLLER_LEADER -> freezeNode(node, this::holdFault);
       case PLANNED_RESTART -> {
@@ -187,6 +189,18 @@ public final class FaultInjector {
     scanDuringOutage(nodes.get(2));
     nodes.get(0).restart();
     load.awaitProgress();
+    nodes.get(1).restart();
+  }
+
+  private void restartSurvivor(List<ClusterNode> nodes) throws Exception {
+    nodes.get(0).kill();
+    nodes.get(1).kill();
+    history.record(new OutageStarted());
+    sleepRandomly();
+    restartNode(nodes.get(2), () -> {});
+    load.scanAvailableCommands("scan-" + scanCount++);
+    history.record(new OutageEnded());
+    nodes.get(0).restart();
     nodes.get(1).restart();
   }
 

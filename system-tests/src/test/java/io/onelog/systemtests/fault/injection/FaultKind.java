@@ -15,6 +15,8 @@ public enum FaultKind {
   KILL_IN_SUCCESSION,
   /** Two of the three storage nodes are down, and one of them returns first. */
   KILL_TWO,
+  /** Two of the three storage nodes are down, and the third restarts and is read from. */
+  RESTART_SURVIVOR,
   KILL_ALL,
   /** SIGSTOP of any node. */
   FREEZE,
@@ -56,6 +58,7 @@ public enum FaultKind {
   public boolean isPossibleWith(int storageNodeCount) {
     return switch (this) {
       case KILL_TWO,
+          RESTART_SURVIVOR,
           RESTORE_DISK_WITHOUT_HOLDER,
           RESTORE_FILES_WITHOUT_HOLDER,
           ZERO_WAL_WITHOUT_HOLDER ->

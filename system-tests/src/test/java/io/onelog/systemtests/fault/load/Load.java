@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -63,6 +64,8 @@ public final class Load implements AutoCloseable {
   private interface Cycle {
     void run() throws InterruptedException;
   }
+
+  private static final Duration SCAN_IDLE_TIMEOUT = Duration.ofSeconds(5);
 
   private final History history;
   private final ClusterSecurity security;
@@ -145,6 +148,30 @@ public final class Load implements AutoCloseable {
                     .allMatch(shard -> consumer.position(shard) >= endOffsets.get(shard));
               });
     }
+  }
+
+  /** Reads the commands from a node that reports no end, until none has arrived for a while. */
+  public void scanAvailableCommands(String reader) {
+    List<TopicPartition> commandShards =
+        shards.stream().filter(shard -> shard.topic().equals(COMMANDS)).toList();
+    try (KafkaConsumer<String, byte[]> consumer =
+        settings.createConsumer(Map.of("max.poll.records", 100_000))) {
+      consumer.assign(commandShards);
+      commandShards.forEach(shard -> consumer.seek(shard, 0));
+      LongSupplier recordCount = () -> commandShards.stream().mapToLong(consumer::position).sum();
+      await("the last available command for " + reader)
+          .atMost(LocalCluster.TIMEOUT)
+          .during(SCAN_IDLE_TIMEOUT)
+          .pollInSameThread()
+          .pollInterval(Duration.ofMillis(1))
+          .until(
+              () -> {
+                long previousCount = recordCount.getAsLong();
+                recorder.pollRecords(consumer, reader, reader);
+                return previousCount > 0 && previousCount == recordCount.getAsLong();
+              });
+    }
+    history.record(new ScanEnded(reader, COMMANDS));
   }
 
   /** Reads the commands with a new {@code kcat} process that knows only {@code broker}. */

@@ -1,0 +1,95 @@
+# 33: Reads after a restart without a quorum, and the voters' files
+
+## The problem
+
+With two of three nodes down, the survivor served committed records only until it restarted. After that it served 0 of 20,
+although they were on its disk and P5 promises that reads continue. A boot opened no replica and no Kafka listener before it had
+registered with the controller, and the controller had no majority.
+
+## Why the tests missed it
+
+The simulator's quorum loss phase and the fault tests' `KILL_TWO` never touched the survivor. `KILL_ALL` started all nodes
+together. The documentation listed the behavior as a limit, so no checker asked for more.
+
+## Where the metadata comes from
+
+A log on disk has a stream id and nothing else. Serving it needs topic names and ids, the brokers' addresses, users and rules.
+
+1. **Replay the voter's own Raft log.** Ratis does not store its commit index, a storage node need not be a voter, and the log
+   must stay closed until the disk is verified. Not built.
+2. **Publish a saved image as if the node had registered.** Every listener would then act on it: replicas would vote or resign, and
+   `ReplicaRemover` would suspend logs. Each would need a guard, and a later listener would forget its own. Not built.
+3. **A saved image with a view of its own** (chosen). `SavedImage` writes each new image to `metadata-image`, at most every 200 ms
+   and off the loop. A boot that has not registered after 2 s loads it. `ReadOnlyReplicas` opens the stream logs by it, in a table that
+   gets no message and no tick, so those replicas cannot vote. Only the Kafka front end reads that view. At registration the read-only
+   replicas are closed and the ordinary ones opened, and client connections stay open.
+
+The file names the disk id with which the node registered. It is withdrawn, and the listener closed, within 50 ms of the node
+learning that its disk is old. A store that recovery has flagged as damaged opens no replica. An old disk that nobody has refuted
+is served, since an entry below any saved commit index stays committed.
+
+## No false end of the log
+
+A survivor that never restarted reports its commit offset as the high watermark, which lets `kcat -e` end. A saved commit offset may be
+days old, so a replica that has neither led nor followed in this boot reports a high watermark of -1, and answers a Fetch at or beyond
+that offset with `NOT_LEADER_OR_FOLLOWER`. It holds that error for the request's wait time, or a consumer with many finished partitions
+would spin. `kcat -C -e` therefore prints everything and keeps waiting. The saved image has no groups, so ListGroups and DescribeGroups
+fail retriably too; otherwise they would have answered "no such group".
+
+Two guesses were wrong. The first version tied the rule to "not registered", but with separate voters a restarted survivor registers
+and knows no more than before. The second ended the rule when a replica was elected. The simulator's new check rejected that in 5 of 41
+seeds: with an ISR of two, one vote elects a leader that can commit nothing, and so never learns the commit index.
+
+## How fresh the saved commit index is
+
+| Option | Lag under load | Cost (reasoned) |
+|---|---|---|
+| The lazy sync alone, as before | 100 ms | none |
+| Also with every 16th group commit (chosen) | 16 to 50 ms | One small record per busy shard each time, and no further sync |
+| With every group commit | 1 to 3 ms | Nearly doubles the records of the write-ahead log |
+| A sync before each acknowledgment | none | A second sync in every commit |
+
+The last commit before a pause in the traffic still waits up to 100 ms. A survivor that outlives its peers by that long saves all it knows.
+
+## A race that the new file exposed
+
+The extra disk writes shifted the timing of `RecoveryTest.shouldReplaceDamagedSnapshotFromLeader`, which then installed one snapshot 23 times.
+A replica's state counted as lost until the leader's snapshot had been decoded and the log replayed, and every append in between requested the snapshot again.
+The flag now ends when the snapshot is stored.
+
+## The voters' files
+
+Ratis 3.2.2 calls `force` in three places, all on files. It renames `raft-meta`, which holds the term and the vote, creates, renames and
+deletes segments, and installs a snapshot by renaming a directory, all without syncing a directory. After a power loss a voter could vote twice in a
+term, or lack a segment whose entries it had acknowledged. The simulator replaces Ratis, and SIGKILL keeps the page cache, so neither could see it.
+
+Ratis has no hook at each of those places; the state machine's `flush` misses a segment that is closed before its first flush. So
+`VoterStorage` syncs the directory before every *output*: a request, a reply or an applied entry. To keep that off the usual path, it skips
+the sync while the directory's modification time is one that an earlier sync has covered. Two changes can share a timestamp, so a
+sync counts as covering only if it began 50 ms after that time was first seen. The cost is one `stat` per output, and a few syncs per election (reasoned).
+
+The log store and the identity files already synced every directory. The voter's own new directories did not, nor did the keys that
+`onelog tls` writes; both do now. Pid files and `cluster.json` are rewritten at each start and stay unsynced.
+
+| Test in `RatisConsensusLogTest` | Failure before the fix | Cause |
+|---|---|---|
+| `shouldSyncDirectoryOfNewSegments` | Flight Recorder saw no `force` of `current/` | See above |
+| `shouldKeepDirectoryOfNewVoterIdAfterLateAdmissionOfOldOne` | The new voter's directory was gone | `onAdmitted` of a replaced id deleted "the others" |
+| `shouldResumeAfterRatisHasClosedItself` | The voter had not returned after 60 s | See below |
+
+[Entry 30](30-secured-fault-audit.md) blamed the third on the storage lock, and the first fix here did too, without effect. Ratis retries the
+lock and gets it after 2 s. A thread dump showed the one RPC thread waiting for an append that the closed server never completes.
+Closing a server now cancels that wait.
+
+Entry 30 also suspected that a voter id could catch up and then retire before its addition commits. A heartbeat now carries the version of
+the voter set that its node knows. The leader adds a voter only once the node knows of that change, and a node that knows of it does not retire.
+`VoterReconcilerTest` checks the leader's half; the race itself was never reproduced.
+
+## Tests and cost
+
+`ReadsAfterRestartTest` covers each survivor, every refusal, a damaged store and an old disk. `KafkaWithoutQuorumIT` reads with kcat and the
+Java consumer. Half of the simulator's quorum loss phases restart the survivor, and require a complete read without any high watermark. The fault tests have
+`RESTART_SURVIVOR`.
+
+A change of the metadata costs each storage node one file write and two syncs, on a thread of its own. A boot that needs more than 2 s to
+register replays its stream logs twice. Both are reasoned, not measured.
