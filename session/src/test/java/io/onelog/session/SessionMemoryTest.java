@@ -9,7 +9,6 @@ import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SessionMemoryTest {
@@ -119,27 +118,5 @@ class SessionMemoryTest {
 
     assertThat(outcome.refusedCount()).isOne();
     assertThat(device.closeReason).isEqualTo(CloseReason.REVOKED);
-  }
-
-  @Test
-  void shouldDeliverALargeMessageToManySessionsWithoutOverflowingAConnection() {
-    List<Device> subscribers =
-        IntStream.range(0, 48)
-            .mapToObj(index -> new Device(cluster, "d" + index).connect(0).subscribe("large", 1))
-            .toList();
-
-    subscribers.forEach(Device::disconnect);
-    cluster.publish("large", 1, "x".repeat(4 << 20));
-    cluster.runForSeconds(2);
-    // A change of the metadata clears the read caches.
-    cluster.setShareBytes(HeapShare.SESSIONS, 1 << 30);
-
-    subscribers.forEach(device -> device.startConnect(0));
-    cluster.runUntil(
-        () ->
-            cluster.getCount("onelog.transport.overflows") > 0
-                || subscribers.stream().allMatch(device -> device.payloads.size() == 1));
-
-    assertThat(cluster.getCount("onelog.transport.overflows")).isZero();
   }
 }

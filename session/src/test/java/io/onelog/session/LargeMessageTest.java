@@ -1,0 +1,55 @@
+package io.onelog.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.session.testing.Device;
+import io.onelog.session.testing.SessionCluster;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LargeMessageTest {
+  private static List<Device> createSubscribers(SessionCluster cluster) {
+    return IntStream.range(0, 32)
+        .mapToObj(
+            index -> new Device(cluster, "d" + index).connect(index % 2).subscribe("large", 1))
+        .toList();
+  }
+
+  private static void waitForDeliveries(SessionCluster cluster, List<Device> subscribers) {
+    cluster.runUntil(() -> subscribers.stream().allMatch(device -> device.payloads.size() == 1));
+  }
+
+  @Test
+  void shouldHaveOneMessageAboveTheWindowInFlightPerNode() {
+    SessionCluster cluster = new SessionCluster(1, SessionCluster.TINY_CONFIG);
+    List<Device> subscribers = createSubscribers(cluster);
+    cluster.getGateway(0).getProcess().pause();
+    cluster.getGateway(1).getProcess().pause();
+
+    cluster.publish("large", 1, "x".repeat(10_000));
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.getCount("onelog.session.deliveries"))
+        .isEqualTo(SessionCluster.STORAGE_NODE_COUNT);
+    cluster.getGateway(0).getProcess().resume();
+    cluster.getGateway(1).getProcess().resume();
+    waitForDeliveries(cluster, subscribers);
+  }
+
+  @Test
+  void shouldDeliverACommandWhileOversizedMessagesWaitTheirTurn() {
+    SessionCluster cluster = new SessionCluster();
+    List<Device> subscribers = createSubscribers(cluster);
+    Device charger = new Device(cluster, "c1").connect(0).subscribe("devices/c1/commands", 1);
+    cluster.publish("large", 1, "x".repeat(3 << 20));
+    cluster.settle();
+
+    cluster.publish("devices/c1/commands", 1, "stop");
+    cluster.runUntil(() -> charger.payloads.contains("stop"));
+
+    assertThat(subscribers.stream().filter(device -> device.payloads.isEmpty()).count())
+        .isPositive();
+    waitForDeliveries(cluster, subscribers);
+  }
+}
