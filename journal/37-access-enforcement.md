@@ -60,6 +60,7 @@ access data. A device's new password needs none: only its session leader checks 
 | `TlsListenerTest.shouldRemoveAuthorityAndItsConnectionsDespiteOtherErrors` | `mosquitto_pub` still logged in under a CA that a truncated bundle had dropped |
 | `DeviceSecurityIT.shouldReportPendingUntilEveryNodeEnforcesChange`, `AccessEnforcementTest` | With a node frozen, `device revoke` and `user delete` exited with 0 |
 | `DeviceSecurityIT.shouldKeepNewAndInheritedDataFilesOwnerOnly` | 17 paths of a new data directory were open to others |
+| `KafkaSecurityIT.shouldLogAuthorOfAdministrativeChange` | Creating and deleting a topic left no audit event |
 | `LoginsTest.shouldKeepLoginOfOtherUserAboveLimit`; the refusal delay in MQTT's `AuthenticationTest` | Not run |
 
 The second column comes from a script with stock clients, run against both builds.

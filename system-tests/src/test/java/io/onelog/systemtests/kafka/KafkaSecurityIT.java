@@ -123,6 +123,26 @@ class KafkaSecurityIT {
   }
 
   @Test
+  void shouldLogAuthorOfAdministrativeChange() throws Exception {
+    String password = CLUSTER.getCredentials().adminPassword();
+    try (Admin admin = Admin.create(createSaslSettings(SCRAM, "admin", password))) {
+      admin.createTopics(List.of(new NewTopic("audited", 1, (short) 3))).all().get();
+      admin.deleteTopics(List.of("audited")).all().get();
+    }
+
+    await()
+        .atMost(LocalCluster.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(
+                        Program.run(
+                            "grep -rh --include=node-*.log Audit " + CLUSTER.getDirectory()))
+                    .asString()
+                    .containsPattern("User 'admin' applied CreateTopics.*audited")
+                    .containsPattern("User 'admin' applied DeleteTopics.*audited"));
+  }
+
+  @Test
   void shouldRefuseAdministrationWithKafkasErrors() throws Exception {
     ConfigResource readings = new ConfigResource(ConfigResource.Type.TOPIC, "readings");
     AlterConfigOp change =
