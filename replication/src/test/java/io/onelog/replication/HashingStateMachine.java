@@ -141,7 +141,8 @@ final class HashingStateMachine implements ShardStateMachine {
     }
     ByteBuffer state = new WireWriter().writeLong(hash).getView();
     long index =
-        replica.append(state, records.getView(), bufferedValues.size(), loop.getWallClockMillis());
+        replica.append(
+            state, records.getView(), bufferedValues.size(), loop.getClock().getHostMillis());
     uncommitted.add(new Position(index, recordCount, hash, List.copyOf(bufferedValues)));
     bufferedValues.clear();
   }

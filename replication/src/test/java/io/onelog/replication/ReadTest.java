@@ -51,7 +51,8 @@ class ReadTest {
   void shouldFindFirstEntryAtOrAfterTimestamp() {
     cluster.writeBatches(2);
     cluster.runFor(Duration.ofSeconds(1));
-    long timestampMillis = cluster.getNode(cluster.getLeaderId()).process().getWallClockMillis();
+    long timestampMillis =
+        cluster.getNode(cluster.getLeaderId()).process().getClock().getHostMillis();
     cluster.writeBatches(2);
 
     assertThat(findOffset(timestampMillis)).isEqualTo(20);

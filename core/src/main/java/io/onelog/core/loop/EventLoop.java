@@ -14,11 +14,6 @@ public interface EventLoop {
    */
   long getMonotonicNanos();
 
-  /** Returns the host's wall clock. A node's decisions use {@link #getClock} instead. */
-  default long getWallClockMillis() {
-    return getClock().getHostMillis();
-  }
-
   /** Returns the process's cluster time, which all of its loops share. */
   ClusterClock getClock();
 

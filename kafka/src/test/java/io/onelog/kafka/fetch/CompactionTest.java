@@ -449,6 +449,7 @@ class CompactionTest {
         .getFirst()
         .getEnvironment()
         .loop()
-        .getWallClockMillis();
+        .getClock()
+        .getHostMillis();
   }
 }

@@ -71,7 +71,8 @@ class BatchSettingsTest {
             .getNode(cluster.getShard(0).leaderId())
             .getEnvironment()
             .loop()
-            .getWallClockMillis();
+            .getClock()
+            .getHostMillis();
     MemoryRecords batch =
         MemoryRecords.withIdempotentRecords(
             GZIP,

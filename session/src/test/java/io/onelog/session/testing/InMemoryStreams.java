@@ -150,7 +150,7 @@ public final class InMemoryStreams {
                 return;
               }
               if (sessionsHoldingPacketId.add(new OpenSession(shard, sessionId))) {
-                appendMessages(shard, loop.getWallClockMillis(), List.of(message));
+                appendMessages(shard, loop.getClock().getHostMillis(), List.of(message));
                 publishedWills.add(new String(message.payload(), UTF_8));
               }
               listener.onComplete(token, PublishOutcome.COMMITTED);

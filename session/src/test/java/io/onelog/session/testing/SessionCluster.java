@@ -133,7 +133,8 @@ public final class SessionCluster {
 
   /** Appends one batch to any shard, as a Kafka producer may. */
   public void produce(ShardId shardId, List<MqttMessage> messages) {
-    streams.appendMessages(shardId, gateways.getFirst().process.getWallClockMillis(), messages);
+    streams.appendMessages(
+        shardId, gateways.getFirst().process.getClock().getHostMillis(), messages);
   }
 
   public void createStream(int streamId, String name, String template) {

@@ -105,7 +105,7 @@ final class PartitionWriter {
   }
 
   private ProduceRequestData createRequest(Batch batch) {
-    long timestamp = context.process().getWallClockMillis();
+    long timestamp = context.process().getClock().getHostMillis();
     SimpleRecord[] records =
         batch.messages().stream()
             .map(
