@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param offsets the first offset to read in each of {@code shardIndexes}, or {@link #NO_OFFSET}
  * @param filter null if the node has acknowledged {@code filterVersion}
- * @param barrier whether to confirm each shard's commit offset, and then answer without waiting
+ * @param barrier if not null, the node confirms each shard's commit offset, and then answers
+ *     without waiting
  * @param eager whether to answer as soon as any offset advances
  */
 @TypeId(410)
@@ -22,11 +23,20 @@ public record Poll(
     long[] offsets,
     long filterVersion,
     @Nullable KeyFilter filter,
-    boolean barrier,
+    @Nullable Barrier barrier,
     boolean eager)
     implements Message {
   /** Marks a shard that is not to be read, or whose commit offset could not be confirmed. */
   public static final long NO_OFFSET = -1;
+
+  /**
+   * The part of a poll on which subscriptions wait.
+   *
+   * @param sessionShardIndexes the session shards of those subscriptions
+   * @param unavailableShardIndexes in ascending order, the stream shards whose last confirmation
+   *     failed. Another attempt would delay the reply, so it is made only if the shard can commit.
+   */
+  public record Barrier(int[] sessionShardIndexes, int[] unavailableShardIndexes) {}
 
   /**
    * The answer to a poll.

@@ -1,23 +1,47 @@
 package io.onelog.session.routing;
 
+import io.micrometer.core.instrument.Counter;
 import io.onelog.session.protocol.Poll;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Batches requests for the commit offsets of all shards of one stream. A request that arrives while
  * offsets are being collected waits for the next batch, since those offsets may predate it.
+ *
+ * <p>A shard that lets a batch time out is <em>unavailable</em> until it confirms an offset. No
+ * batch waits for it meanwhile.
  */
 final class BarrierQueue {
   private final int shardCount;
+  private final long timeoutTickCount;
+  private final IntToLongFunction announcedOffsets;
+  private final Counter incompleteBarriers;
+  private final BitSet unavailableShards = new BitSet();
   private List<Consumer<long[]>> running = List.of();
   private List<Consumer<long[]>> waiting = new ArrayList<>();
   private long[] offsets = {};
 
-  BarrierQueue(int shardCount) {
+  /** The age of the running batch. Ticks, unlike time, do not pass while this node is paused. */
+  private int tickCount;
+
+  /**
+   * Creates a queue that takes the offset of an unavailable shard from {@code announcedOffsets}.
+   */
+  BarrierQueue(
+      int shardCount,
+      long timeoutTickCount,
+      IntToLongFunction announcedOffsets,
+      Counter incompleteBarriers) {
+    this.incompleteBarriers = incompleteBarriers;
     this.shardCount = shardCount;
+    this.timeoutTickCount = timeoutTickCount;
+    this.announcedOffsets = announcedOffsets;
   }
 
   void addRequest(Consumer<long[]> callback) {
@@ -33,23 +57,52 @@ final class BarrierQueue {
     waiting = new ArrayList<>();
     offsets = new long[shardCount];
     Arrays.fill(offsets, Poll.NO_OFFSET);
+    tickCount = 0;
     return true;
   }
 
   boolean needsOffset(int shardIndex) {
-    return !running.isEmpty() && offsets[shardIndex] == Poll.NO_OFFSET;
+    return !running.isEmpty()
+        && offsets[shardIndex] == Poll.NO_OFFSET
+        && !isUnavailable(shardIndex);
   }
 
-  /** Records an offset from a poll that was sent after {@link #startBatch}. */
+  boolean isUnavailable(int shardIndex) {
+    return unavailableShards.get(shardIndex);
+  }
+
+  int[] listUnavailableShards() {
+    return unavailableShards.stream().toArray();
+  }
+
+  /**
+   * Records the answer, or {@link Poll#NO_OFFSET}, to a poll that was sent after {@link
+   * #startBatch}.
+   */
   void setOffset(int shardIndex, long offset) {
+    if (offset != Poll.NO_OFFSET) {
+      unavailableShards.clear(shardIndex);
+    }
     if (needsOffset(shardIndex)) {
       offsets[shardIndex] = offset;
     }
   }
 
-  /** Completes the running batch if it has the offset of every shard. */
+  /** Counts a tick, and returns whether that has timed out the running batch. */
+  boolean countTick() {
+    if (running.isEmpty() || ++tickCount <= timeoutTickCount) {
+      return false;
+    }
+    IntStream.range(0, shardCount).filter(this::needsOffset).forEach(unavailableShards::set);
+    return true;
+  }
+
+  /** Completes the running batch if it has the offset of every available shard. */
   void completeBatchIfReady() {
-    if (!running.isEmpty() && Arrays.stream(offsets).allMatch(offset -> offset != Poll.NO_OFFSET)) {
+    if (!running.isEmpty() && IntStream.range(0, shardCount).noneMatch(this::needsOffset)) {
+      unavailableShards.stream()
+          .forEach(index -> offsets[index] = announcedOffsets.applyAsLong(index));
+      incompleteBarriers.increment(unavailableShards.isEmpty() ? 0 : 1);
       completeBatch();
     }
   }

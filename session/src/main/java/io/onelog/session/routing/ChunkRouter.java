@@ -1,12 +1,14 @@
 package io.onelog.session.routing;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.WorkBudget;
 import io.onelog.session.protocol.Chunk;
 import io.onelog.session.protocol.SourceMessage;
 import io.onelog.session.state.IndexEntry;
 import io.onelog.session.state.SubscriptionIndex;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,8 +19,11 @@ final class ChunkRouter {
   private static final Comparator<IndexEntry> BY_SHARD =
       Comparator.comparingInt(IndexEntry::getShardIndex);
 
+  private static final int SHAPES_PER_WORK_UNIT = 16;
+
   private record Receiver(RouteTarget target, long[] positions) {}
 
+  private final WorkBudget budget;
   private final SubscriptionIndex index;
   private final Map<Integer, RouteTarget> targets;
   private final List<IndexEntry> matches = new ArrayList<>();
@@ -26,12 +31,16 @@ final class ChunkRouter {
   /** The writable targets of the stream being routed, by session shard index. */
   private final Int2ObjectHashMap<Receiver> receivers = new Int2ObjectHashMap<>();
 
-  ChunkRouter(SubscriptionIndex index, Map<Integer, RouteTarget> targets) {
+  ChunkRouter(WorkBudget budget, SubscriptionIndex index, Map<Integer, RouteTarget> targets) {
+    this.budget = budget;
     this.index = index;
     this.targets = targets;
   }
 
-  void routeChunks(int streamId, List<Chunk> chunks) {
+  /**
+   * Routes the beginning of {@code chunks}, and leaves there what the work budget does not cover.
+   */
+  void routeChunks(int streamId, Deque<Chunk> chunks) {
     targets.forEach(
         (shardIndex, target) -> {
           long[] positions = target.getPositions(streamId);
@@ -39,28 +48,50 @@ final class ChunkRouter {
             receivers.put(shardIndex.intValue(), new Receiver(target, positions));
           }
         });
-    for (Chunk chunk : chunks) {
-      ShardId source = new ShardId(streamId, chunk.shardIndex());
-      for (SourceMessage message : chunk.messages()) {
-        routeMessage(source, chunk, message);
-      }
-      for (Receiver receiver : receivers.values()) {
-        if (needsOffset(receiver, chunk, chunk.nextOffset())) {
-          receiver.positions()[chunk.shardIndex()] = chunk.nextOffset();
-        }
+    while (!chunks.isEmpty()) {
+      routeFirstChunk(streamId, chunks);
+      if (budget.isExhausted()) {
+        break;
       }
     }
     receivers.clear();
   }
 
+  private void routeFirstChunk(int streamId, Deque<Chunk> chunks) {
+    Chunk chunk = chunks.removeFirst();
+    ShardId source = new ShardId(streamId, chunk.shardIndex());
+    List<SourceMessage> messages = chunk.messages();
+    int count = 0;
+    while (count < messages.size() && (count == 0 || !budget.isExhausted())) {
+      routeMessage(source, chunk, messages.get(count++));
+    }
+    long nextOffset = chunk.nextOffset();
+    if (count < messages.size()) {
+      nextOffset = messages.get(count).offset();
+      chunks.addFirst(
+          new Chunk(
+              source.index(),
+              nextOffset,
+              chunk.nextOffset(),
+              messages.subList(count, messages.size())));
+    }
+    for (Receiver receiver : receivers.values()) {
+      if (needsOffset(receiver, chunk, nextOffset)) {
+        receiver.positions()[source.index()] = nextOffset;
+      }
+    }
+  }
+
   private void routeMessage(ShardId source, Chunk chunk, SourceMessage message) {
-    index.collectMatches(message.message().topic(), matches);
+    int shapeCount = index.collectMatches(message.message().topic(), matches);
+    budget.charge(1L + shapeCount / SHAPES_PER_WORK_UNIT);
     matches.removeIf(
         match -> {
           Receiver receiver = receivers.get(match.getShardIndex());
           return receiver == null || !needsOffset(receiver, chunk, message.offset());
         });
     matches.sort(BY_SHARD);
+    budget.charge(matches.size());
     int start = 0;
     for (int end = 1; end <= matches.size(); end++) {
       int shardIndex = matches.get(start).getShardIndex();

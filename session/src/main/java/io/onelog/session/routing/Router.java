@@ -1,17 +1,20 @@
 package io.onelog.session.routing;
 
+import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.CommitOffsets;
 import io.onelog.session.protocol.Poll;
 import io.onelog.session.state.SubscriptionIndex;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +25,7 @@ import java.util.function.Consumer;
 public final class Router {
   private final Map<Integer, RouteTarget> targets = new TreeMap<>();
   private final Map<Integer, StreamPoller> pollers = new TreeMap<>();
+  private final Map<ShardId, Long> announcedOffsets = new HashMap<>();
   private final StreamInterests interests;
   private final StreamPoller.Context context;
 
@@ -30,11 +34,12 @@ public final class Router {
 
   /** Creates the router and registers it with {@code messenger} and {@code metadataView}. */
   public Router(
-      EventLoop loop,
+      Environment environment,
       SessionConfig config,
       Messenger messenger,
       MetadataView metadataView,
       SubscriptionIndex index) {
+    EventLoop loop = environment.loop();
     interests = new StreamInterests(loop, index, config.routing().keyBucketCount());
     context =
         new StreamPoller.Context(
@@ -42,8 +47,12 @@ public final class Router {
             config.timeouts(),
             messenger,
             interests,
-            targets.values(),
-            new ChunkRouter(index, targets));
+            targets,
+            announcedOffsets,
+            environment.metrics().counter("onelog.session.barriers.incomplete"),
+            new ChunkRouter(loop.getWorkBudget(), index, targets));
+    messenger.register(
+        CommitOffsets.class, (_, message) -> announcedOffsets.putAll(message.offsets()));
     messenger.register(Poll.Reply.class, this::handleReply);
     messenger.addListener(
         new PeerListener() {
@@ -89,6 +98,9 @@ public final class Router {
    * Gives {@code callback} an offset for each shard of a known stream that is above every record
    * acknowledged before this call. Every poll routed from then on has the key filter of this moment
    * or a later one. Requests of one batch get the same array, which they must not modify.
+   *
+   * <p>The offset of an {@link #isUnavailable unavailable} shard may be lower, or {@link
+   * Poll#NO_OFFSET}.
    */
   public void requestBarrier(int streamId, Consumer<long[]> callback) {
     getPoller(streamId).requestBarrier(callback);
@@ -106,6 +118,12 @@ public final class Router {
         .filter(poller::mayHaveRetained)
         .mapToObj(index -> new ShardId(interest.getStreamId(), index))
         .toList();
+  }
+
+  /** Returns whether {@code source} has failed to answer a barrier, and has answered none since. */
+  public boolean isUnavailable(ShardId source) {
+    StreamPoller poller = pollers.get(source.streamId());
+    return poller != null && poller.isUnavailable(source.index());
   }
 
   /** Repeats the polls that have timed out. */
@@ -139,6 +157,7 @@ public final class Router {
     }
     closed.forEach(StreamPoller::close);
     if (streamsChanged) {
+      announcedOffsets.keySet().removeIf(source -> updated.isStreamDeleted(source.streamId()));
       for (RouteTarget target : targets.values()) {
         target.onStreamsChanged();
         restartPolls(target);

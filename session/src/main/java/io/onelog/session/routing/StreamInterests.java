@@ -3,6 +3,7 @@ package io.onelog.session.routing;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.session.state.FilterShapeLimit;
 import io.onelog.session.state.SubscriptionIndex;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,13 +22,22 @@ public final class StreamInterests {
   private final RandomGenerator random;
   private final SortedMap<Integer, StreamInterest> interests = new TreeMap<>();
   private final Map<String, Integer> reservationCounts = new HashMap<>();
+  private final FilterShapeLimit shapeLimit = new FilterShapeLimit();
   private int nextStreamId;
 
   StreamInterests(EventLoop loop, SubscriptionIndex index, int keyBucketCount) {
     this.keyBucketCount = keyBucketCount;
     random = loop.getRandom();
     counter = new SubscriptionCounter(loop, index, interests.values());
-    index.setListener(counter);
+    index.setListener(
+        (subscription, delta) -> {
+          shapeLimit.countFilter(subscription.getFilter(), delta);
+          counter.countSubscription(subscription, delta);
+        });
+  }
+
+  public FilterShapeLimit getShapeLimit() {
+    return shapeLimit;
   }
 
   /** Returns the known streams, in id order. */
@@ -52,6 +62,7 @@ public final class StreamInterests {
   public List<StreamInterest> reserveFilter(String filter) {
     reservationCounts.merge(filter, 1, Integer::sum);
     countFilter(interests.values(), filter, 1);
+    shapeLimit.countFilter(filter, 1);
     String[] levels = StreamMatcher.splitLevels(filter);
     return interests.values().stream()
         .filter(interest -> interest.getMatcher().overlapsFilter(levels))
@@ -62,6 +73,7 @@ public final class StreamInterests {
   public void releaseFilter(String filter) {
     reservationCounts.computeIfPresent(filter, (_, count) -> count == 1 ? null : count - 1);
     countFilter(interests.values(), filter, -1);
+    shapeLimit.countFilter(filter, -1);
   }
 
   /** Adds and removes streams to match {@code metadata}, and returns whether any changed. */

@@ -1,5 +1,8 @@
 package io.onelog.session.routing;
 
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ShardInfo;
@@ -10,9 +13,11 @@ import io.onelog.session.protocol.Poll;
 import io.onelog.session.protocol.SourceMessage;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -33,13 +38,18 @@ final class StreamPoller {
       SessionConfig.Timeouts timeouts,
       Messenger messenger,
       StreamInterests interests,
-      Collection<RouteTarget> targets,
+      Map<Integer, RouteTarget> targets,
+      Map<ShardId, Long> announcedOffsets,
+      Counter incompleteBarriers,
       ChunkRouter chunkRouter) {}
 
   /** A node that leads shards of the stream. */
   private static final class Source {
     final Endpoint endpoint;
     final int[] shardIndexes;
+
+    /** The rest of the latest reply. The next poll waits until it is routed. */
+    final Deque<Chunk> unroutedChunks = new ArrayDeque<>();
 
     /** The poll whose reply is accepted; null if there is nothing to ask for, or during a retry. */
     @Nullable Poll poll;
@@ -57,6 +67,7 @@ final class StreamPoller {
   private final int streamId;
   private final BarrierQueue barriers;
   private final CoalescingTimer pollTimer;
+  private final BudgetedJob routingJob;
   private final Map<Endpoint, Source> sources = new TreeMap<>();
 
   /** The shards that had retained messages at their last barrier, or were routed one since. */
@@ -64,11 +75,21 @@ final class StreamPoller {
 
   private int[] leaderIds = {};
   private boolean retryScheduled;
+  private long nextProbeNanos;
 
   StreamPoller(Context context, StreamInfo stream) {
     this.context = context;
     this.streamId = stream.id();
-    barriers = new BarrierQueue(stream.getShardCount());
+    barriers =
+        new BarrierQueue(
+            stream.getShardCount(),
+            context.timeouts().requestTimeout().dividedBy(context.timeouts().tickInterval()) / 2,
+            index ->
+                context
+                    .announcedOffsets()
+                    .getOrDefault(new ShardId(streamId, index), Poll.NO_OFFSET),
+            context.incompleteBarriers());
+    routingJob = new BudgetedJob(context.loop(), this::routeNextReply);
     pollTimer =
         new CoalescingTimer(context.loop(), context.timeouts().batchInterval(), this::sendPolls);
     updateLeaders(stream);
@@ -81,7 +102,11 @@ final class StreamPoller {
   }
 
   boolean mayHaveRetained(int shardIndex) {
-    return retainedShards.get(shardIndex);
+    return retainedShards.get(shardIndex) || isUnavailable(shardIndex);
+  }
+
+  boolean isUnavailable(int shardIndex) {
+    return barriers.isUnavailable(shardIndex);
   }
 
   /** Replaces the outstanding polls. Their replies are ignored from now on. */
@@ -130,6 +155,13 @@ final class StreamPoller {
         retryLater(source);
       }
     }
+    if (barriers.countTick()) {
+      completeBarriers();
+    }
+    if (nowNanos >= nextProbeNanos && barriers.listUnavailableShards().length > 0) {
+      nextProbeNanos = nowNanos + context.timeouts().heartbeatInterval().toNanos();
+      requestBarrier(_ -> {});
+    }
   }
 
   void handleReply(Endpoint sender, Poll.Reply reply) {
@@ -141,7 +173,11 @@ final class StreamPoller {
     source.poll = null;
     source.acknowledgedFilterVersion = reply.hasFilter() ? poll.filterVersion() : null;
     trackRetainedShards(source, reply);
-    context.chunkRouter().routeChunks(streamId, reply.chunks());
+    source.unroutedChunks.addAll(reply.chunks());
+    context.chunkRouter().routeChunks(streamId, source.unroutedChunks);
+    if (!source.unroutedChunks.isEmpty()) {
+      routingJob.scheduleSteps();
+    }
     for (int slot = 0; slot < reply.barrierOffsets().length; slot++) {
       barriers.setOffset(source.shardIndexes[slot], reply.barrierOffsets()[slot]);
     }
@@ -151,8 +187,26 @@ final class StreamPoller {
     } else {
       pollTimer.request();
     }
+    completeBarriers();
+  }
+
+  /** Takes a random source, so that one with a long backlog does not starve the others. */
+  private boolean routeNextReply() {
+    List<Source> pending =
+        sources.values().stream().filter(source -> !source.unroutedChunks.isEmpty()).toList();
+    if (pending.isEmpty()) {
+      return false;
+    }
+    Source source = pending.get(context.loop().getRandom().nextInt(pending.size()));
+    context.chunkRouter().routeChunks(streamId, source.unroutedChunks);
+    pollTimer.request();
+    completeBarriers();
+    return true;
+  }
+
+  private void completeBarriers() {
     barriers.completeBatchIfReady();
-    context.targets().forEach(target -> target.onPositionsAdvanced(streamId));
+    context.targets().values().forEach(target -> target.onPositionsAdvanced(streamId));
   }
 
   private void trackRetainedShards(Source source, Poll.Reply reply) {
@@ -195,19 +249,28 @@ final class StreamPoller {
     boolean barrierStarted = barriers.startBatch();
     long[] offsets = findLowestPositions();
     boolean eager =
-        context.targets().stream().anyMatch(target -> target.isWaitingForPositions(streamId));
+        context.targets().values().stream()
+            .anyMatch(target -> target.isWaitingForPositions(streamId));
     for (Source source : sources.values()) {
-      if (barrierStarted || source.poll == null) {
-        sendPoll(source, interest, offsets, eager);
+      if (barrierStarted || (source.poll == null && source.unroutedChunks.isEmpty())) {
+        source.unroutedChunks.clear();
+        sendPoll(source, interest, offsets, barrierStarted || needsBarrier(source), eager);
       }
+    }
+    if (barrierStarted) {
+      completeBarriers();
     }
   }
 
   private void sendPoll(
-      Source source, StreamInterest interest, long[] lowestPositions, boolean eager) {
+      Source source,
+      StreamInterest interest,
+      long[] lowestPositions,
+      boolean barrier,
+      boolean eager) {
     long[] offsets = new long[source.shardIndexes.length];
     Arrays.setAll(offsets, slot -> lowestPositions[source.shardIndexes[slot]]);
-    boolean barrier = needsBarrier(source);
+
     if (!barrier && offsets[0] == Poll.NO_OFFSET) {
       return;
     }
@@ -220,11 +283,20 @@ final class StreamPoller {
             offsets,
             version,
             version.equals(source.acknowledgedFilterVersion) ? null : interest.getKeyFilter(),
-            barrier,
+            barrier ? createBarrier() : null,
             eager);
     source.deadlineNanos =
         context.loop().getMonotonicNanos() + context.timeouts().requestTimeout().toNanos();
     context.messenger().send(source.endpoint, source.poll);
+  }
+
+  private Poll.Barrier createBarrier() {
+    return new Poll.Barrier(
+        context.targets().entrySet().stream()
+            .filter(target -> target.getValue().isWaitingForPositions(streamId))
+            .mapToInt(Map.Entry::getKey)
+            .toArray(),
+        barriers.listUnavailableShards());
   }
 
   private boolean needsBarrier(Source source) {
@@ -240,7 +312,7 @@ final class StreamPoller {
   private long[] findLowestPositions() {
     long[] lowest = new long[leaderIds.length];
     Arrays.fill(lowest, Poll.NO_OFFSET);
-    for (RouteTarget target : context.targets()) {
+    for (RouteTarget target : context.targets().values()) {
       long[] positions = target.getPositions(streamId);
       if (positions == null || !target.isWritable()) {
         continue;

@@ -22,7 +22,7 @@ import org.agrona.collections.Int2IntCounterMap;
  * subscriptions are counted in slices, and only if the first level of some filter fits the stream's
  * template.
  */
-final class SubscriptionCounter implements SubscriptionIndex.Listener {
+final class SubscriptionCounter {
   private final SubscriptionIndex index;
   private final Collection<StreamInterest> interests;
   private final WorkBudget budget;
@@ -44,8 +44,8 @@ final class SubscriptionCounter implements SubscriptionIndex.Listener {
     job = new BudgetedJob(loop, this::countNextSession);
   }
 
-  @Override
-  public void onSubscriptionCountChanged(ActiveSubscription subscription, int delta) {
+  /** Counts a {@code subscription} that was added ({@code delta} 1) or removed (-1). */
+  void countSubscription(ActiveSubscription subscription, int delta) {
     String filter = subscription.getFilter();
     String[] levels = StreamMatcher.splitLevels(filter);
     countsByFirstLevelHash.addAndGet(levels[0].hashCode(), delta);

@@ -26,6 +26,7 @@ import io.onelog.session.shard.SessionShard;
 import io.onelog.session.shard.ShardContext;
 import io.onelog.session.shard.ShardLeader;
 import io.onelog.session.shard.ShareTransport;
+import io.onelog.session.source.CommitOffsetAnnouncer;
 import io.onelog.session.source.SourceService;
 import io.onelog.session.source.UnreadRecordGuard;
 import io.onelog.session.state.SubscriptionIndex;
@@ -73,7 +74,7 @@ public final class SessionService {
             new SessionMetrics(environment),
             new SessionAccess(new Authorizer(metadataView)),
             index,
-            new Router(environment.loop(), config, messenger, metadataView, index),
+            new Router(environment, config, messenger, metadataView, index),
             new LogReader(environment, config, messenger, metadataView),
             new EventSender(environment.loop(), messenger),
             shareTransport,
@@ -108,6 +109,11 @@ public final class SessionService {
           }
         });
     environment.loop().schedulePeriodic(config.timeouts().tickInterval(), this::onTick);
+    environment
+        .loop()
+        .schedulePeriodic(
+            config.timeouts().heartbeatInterval(),
+            new CommitOffsetAnnouncer(messenger, metadataView, replicas)::announceOffsets);
   }
 
   /** Creates the state machine of {@code replica}, which belongs to the session stream. */

@@ -3,6 +3,7 @@ package io.onelog.session.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.BudgetedJob;
 import io.onelog.replication.Replica;
 import io.onelog.session.protocol.Chunk;
 import io.onelog.session.protocol.KeyFilter;
@@ -20,11 +21,16 @@ import io.onelog.session.state.RetainedScan;
 import io.onelog.session.state.Session;
 import io.onelog.stream.mapping.TopicFilter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +53,15 @@ final class BacklogReader<T extends InboxOwner> {
   private final StreamCursors cursors;
   private final InboxPolicy policy;
   private final Consumer<T> onRefilled;
-  private final Set<T> scheduled = new LinkedHashSet<>();
+  private final BudgetedJob refillJob;
+  private Set<T> scheduled = new LinkedHashSet<>();
+  private Iterator<T> dueOwners = Collections.emptyIterator();
+
+  /**
+   * By session id, the owners whose retained scan waits for an unavailable source, without taking
+   * up a read.
+   */
+  private final Map<ShardId, Long2ObjectHashMap<T>> waitingBySource = new TreeMap<>();
 
   BacklogReader(
       ShardContext context,
@@ -64,6 +78,7 @@ final class BacklogReader<T extends InboxOwner> {
     this.cursors = cursors;
     this.policy = policy;
     this.onRefilled = onRefilled;
+    refillJob = new BudgetedJob(context.loop(), this::refillNextInbox);
   }
 
   void scheduleRefill(T owner) {
@@ -71,9 +86,44 @@ final class BacklogReader<T extends InboxOwner> {
   }
 
   void resumeRefills() {
-    List<T> due = List.copyOf(scheduled);
-    scheduled.clear();
-    due.stream().filter(InboxOwner::isActive).forEach(this::refillInbox);
+    if (dueOwners.hasNext()) {
+      return;
+    }
+    for (ShardId source : List.copyOf(waitingBySource.keySet())) {
+      if (!context.router().isUnavailable(source)) {
+        scheduled.addAll(requireNonNull(waitingBySource.remove(source)).values());
+      }
+    }
+    if (!scheduled.isEmpty()) {
+      dueOwners = scheduled.iterator();
+      scheduled = new LinkedHashSet<>();
+      refillJob.runSteps();
+    }
+  }
+
+  private boolean refillNextInbox() {
+    if (!dueOwners.hasNext()) {
+      return false;
+    }
+    T owner = dueOwners.next();
+    if (owner.isActive()) {
+      refillInbox(owner);
+    }
+    return true;
+  }
+
+  /**
+   * Has {@code owner} wait if the next read of {@code cursor} needs a leader that is unavailable.
+   */
+  private boolean deferUnavailableScan(T owner, BacklogCursor cursor) {
+    if (cursor.offset() < cursor.getNextScanOffset()
+        || !context.router().isUnavailable(cursor.source())) {
+      return false;
+    }
+    waitingBySource
+        .computeIfAbsent(cursor.source(), _ -> new Long2ObjectHashMap<>())
+        .put(owner.session.getSessionId(), owner);
+    return true;
   }
 
   /**
@@ -87,7 +137,10 @@ final class BacklogReader<T extends InboxOwner> {
     int freeCount = policy.getFreeCount(session);
     int maxReadCount =
         Math.min(MAX_CONCURRENT_READS, Math.min(freeCount, session.getBacklog().size()));
-    BacklogCursor cursor = owner.getReadCount() < maxReadCount ? owner.findIdleCursor() : null;
+    BacklogCursor cursor =
+        owner.getReadCount() < maxReadCount
+            ? owner.findIdleCursor(idle -> !deferUnavailableScan(owner, idle))
+            : null;
     if (cursor == null) {
       return;
     }

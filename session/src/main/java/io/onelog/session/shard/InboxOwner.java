@@ -6,6 +6,7 @@ import io.onelog.session.state.FilterQueues;
 import io.onelog.session.state.Session;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +28,14 @@ abstract class InboxOwner {
   }
 
   /**
-   * Returns the first backlog cursor that is neither being read nor waiting for a queued record.
+   * Returns the first backlog cursor that {@code isReadable}, and is neither being read nor waiting
+   * for a queued record.
    */
-  @Nullable BacklogCursor findIdleCursor() {
+  @Nullable BacklogCursor findIdleCursor(Predicate<BacklogCursor> isReadable) {
     for (BacklogCursor cursor : session.getBacklog()) {
       if ((sourcesInRead == null || !sourcesInRead.contains(cursor.source()))
-          && cursor.offset() < FilterQueues.findFirstQueuedOffset(session, cursor.source())) {
+          && cursor.offset() < FilterQueues.findFirstQueuedOffset(session, cursor.source())
+          && isReadable.test(cursor)) {
         return cursor;
       }
     }

@@ -86,7 +86,7 @@ final class InboxRouter implements RouteTarget {
 
   @Override
   public void onPositionsAdvanced(int streamId) {
-    cursors.completeBarriers(streamId);
+    cursors.completeBarriers();
   }
 
   @Override

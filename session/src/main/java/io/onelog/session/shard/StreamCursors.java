@@ -1,11 +1,14 @@
 package io.onelog.session.shard;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.session.protocol.Poll;
 import io.onelog.session.routing.StreamInterest;
 import io.onelog.session.routing.StreamInterests;
 import io.onelog.session.state.Operation;
 import io.onelog.session.state.ShardState;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,11 @@ final class StreamCursors {
   private final Map<Integer, Queue<Barrier>> barriersByStreamId = new TreeMap<>();
 
   private final Int2IntCounterMap pinCountsByStreamId = new Int2IntCounterMap(0);
+  private final BudgetedJob barrierJob;
+
+  /** Repeats the barriers that found no offset at which to start reading some shard. */
+  private List<Runnable> barrierRetries = new ArrayList<>();
+
   private long nextCheckpointNanos;
   private boolean closed;
 
@@ -42,6 +50,7 @@ final class StreamCursors {
     this.interests = context.router().getInterests();
     this.state = state;
     this.log = log;
+    barrierJob = new BudgetedJob(context.loop(), this::completeNextBarrier);
     state.getCursors().forEach((id, offsets) -> positionsByStreamId.put(id, offsets.clone()));
   }
 
@@ -65,17 +74,21 @@ final class StreamCursors {
 
   /**
    * Runs {@code callback} once the positions in the pinned stream are past every record that was
-   * acknowledged before this call, or the stream is deleted, or leadership has ended.
+   * acknowledged before this call, or the stream is deleted, or leadership has ended. It does not
+   * wait for an unavailable shard, whose position precedes every later record in any case.
    */
   void awaitBarrier(int streamId, Runnable callback) {
-    context.router().requestBarrier(streamId, offsets -> addBarrier(streamId, offsets, callback));
+    if (interests.findInterest(streamId) == null) {
+      callback.run();
+    } else {
+      context.router().requestBarrier(streamId, offsets -> addBarrier(streamId, offsets, callback));
+    }
   }
 
-  /** Runs the callbacks of the barriers that the positions in {@code streamId} have passed. */
-  void completeBarriers(int streamId) {
-    Queue<Barrier> barriers = barriersByStreamId.get(streamId);
-    while (barriers != null && !barriers.isEmpty() && hasPassed(streamId, barriers.element())) {
-      barriers.remove().callback().run();
+  /** Runs the callbacks of the barriers that the positions have passed. */
+  void completeBarriers() {
+    if (!barriersByStreamId.isEmpty()) {
+      barrierJob.runSteps();
     }
   }
 
@@ -111,8 +124,7 @@ final class StreamCursors {
       if (isUnused(streamId)) {
         positionsByStreamId.remove(streamId);
         log.appendOperation(new Operation.DropCursors(streamId));
-        completeBarriers(streamId);
-        barriersByStreamId.remove(streamId);
+        completeBarriers();
       }
     }
   }
@@ -124,12 +136,40 @@ final class StreamCursors {
           nowNanos + context.config().routing().cursorCheckpointInterval().toNanos();
       reconcileStreams();
       checkpointAllStreams();
+      retryBarriers();
+      // A shard may have become unavailable after it confirmed its offset. A barrier finds that
+      // out.
+      barriersByStreamId.keySet().stream()
+          .filter(streamId -> interests.findInterest(streamId) != null)
+          .forEach(streamId -> context.router().requestBarrier(streamId, _ -> {}));
     }
   }
 
   void close() {
     closed = true;
-    barriersByStreamId.keySet().forEach(this::completeBarriers);
+    retryBarriers();
+    completeBarriers();
+  }
+
+  private void retryBarriers() {
+    List<Runnable> due = barrierRetries;
+    barrierRetries = new ArrayList<>();
+    due.forEach(Runnable::run);
+  }
+
+  private boolean completeNextBarrier() {
+    for (var entries = barriersByStreamId.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<Integer, Queue<Barrier>> entry = entries.next();
+      Queue<Barrier> barriers = entry.getValue();
+      if (hasPassed(entry.getKey(), barriers.element())) {
+        if (barriers.size() == 1) {
+          entries.remove();
+        }
+        barriers.remove().callback().run();
+        return true;
+      }
+    }
+    return false;
   }
 
   private void addBarrier(int streamId, long[] offsets, Runnable callback) {
@@ -138,6 +178,10 @@ final class StreamCursors {
       return;
     }
     if (getPositions(streamId) == null) {
+      if (Arrays.stream(offsets).anyMatch(offset -> offset == Poll.NO_OFFSET)) {
+        barrierRetries.add(() -> awaitBarrier(streamId, callback));
+        return;
+      }
       startStream(streamId, offsets.clone());
     }
     barriersByStreamId
@@ -156,7 +200,10 @@ final class StreamCursors {
     return closed
         || positions == null
         || IntStream.range(0, positions.length)
-            .allMatch(index -> positions[index] >= barrier.offsets()[index]);
+            .allMatch(
+                index ->
+                    positions[index] >= barrier.offsets()[index]
+                        || context.router().isUnavailable(new ShardId(streamId, index)));
   }
 
   private boolean isUnused(int streamId) {

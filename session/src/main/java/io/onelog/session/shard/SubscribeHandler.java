@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Adds and removes subscriptions, and queues the retained messages that they ask for. */
 final class SubscribeHandler {
@@ -58,6 +59,8 @@ final class SubscribeHandler {
         context.config().limits().maxSubscriptions()
             - session.getSubscriptions().size()
             - state.getShares().getMemberships(session).size();
+    Predicate<String> admitsShape =
+        context.router().getInterests().getShapeLimit().createAdmission(session);
     List<SubscribeResult> results = new ArrayList<>();
     Map<String, Subscription> granted = new LinkedHashMap<>();
     for (Subscription subscription : request.subscriptions()) {
@@ -66,7 +69,10 @@ final class SubscribeHandler {
         results.add(SubscribeResult.NOT_AUTHORIZED);
         continue;
       }
-      if (!hasSubscription(session, filter) && newFilters.size() < freeCount) {
+      if (!hasSubscription(session, filter)
+          && newFilters.size() < freeCount
+          && admitsShape.test(
+              SharedFilter.isShared(filter) ? SharedFilter.getTopicFilter(filter) : filter)) {
         newFilters.add(filter);
       }
       if (newFilters.contains(filter) || hasSubscription(session, filter)) {

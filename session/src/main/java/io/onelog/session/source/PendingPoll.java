@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,10 @@ final class PendingPoll {
   private final List<List<SourceMessage>> messagesByShard = new ArrayList<>();
   private final LogScanner.Budget budget;
 
-  /** Confirmations or scans that have not finished. No round starts or ends before they do. */
+  /** No round starts before the confirmations have finished or timed out. */
+  private final BitSet confirmingSlots = new BitSet();
+
+  /** Scans that have not finished. No round starts or ends before they do. */
   private int outstandingCount;
 
   private boolean hasMessages;
@@ -52,7 +56,7 @@ final class PendingPoll {
     this.deadlineNanos = deadlineNanos;
     this.replySender = replySender;
     positions = poll.offsets().clone();
-    barrierOffsets = new long[poll.barrier() ? positions.length : 0];
+    barrierOffsets = new long[poll.barrier() != null ? positions.length : 0];
     Arrays.fill(barrierOffsets, Poll.NO_OFFSET);
     for (int slot = 0; slot < positions.length; slot++) {
       messagesByShard.add(List.of());
@@ -73,14 +77,20 @@ final class PendingPoll {
 
   /** Answers with the positions reached, if the poll has waited long enough. */
   void checkDeadline(long nowNanos) {
-    if (!closed && outstandingCount == 0 && nowNanos >= deadlineNanos) {
+    if (closed || outstandingCount > 0 || nowNanos < deadlineNanos) {
+      return;
+    }
+    if (confirmingSlots.isEmpty()) {
       sendReply();
+    } else {
+      confirmingSlots.clear();
+      scanShards();
     }
   }
 
   /** Scans each shard's new records, and answers if there is a reason to. */
   void scanShards() {
-    if (closed || outstandingCount > 0) {
+    if (closed || outstandingCount > 0 || !confirmingSlots.isEmpty()) {
       return;
     }
     outstandingCount++;
@@ -102,21 +112,31 @@ final class PendingPoll {
 
   private void confirmCommitOffset(int slot) {
     Replica replica = findReplica(slot);
-    if (replica == null || !replica.isLeader()) {
+    if (replica == null || !canConfirmLeadership(replica)) {
       return;
     }
     // The earliest offset that is correct lets a subscription see the publishes that race with it.
     long commitOffset = replica.getCommitOffset();
-    outstandingCount++;
+    confirmingSlots.set(slot);
     replica.confirmLeadership(
         confirmed -> {
+          if (!confirmingSlots.get(slot)) {
+            return;
+          }
           if (confirmed) {
             barrierOffsets[slot] = commitOffset;
             retainedSlots.set(slot, RetainedReader.getTable(replica).getCount() > 0);
           }
-          outstandingCount--;
+          confirmingSlots.clear(slot);
           scanShards();
         });
+  }
+
+  private boolean canConfirmLeadership(Replica replica) {
+    int[] unavailable = Objects.requireNonNull(poll.barrier()).unavailableShardIndexes();
+    return Arrays.binarySearch(unavailable, replica.getShardId().index()) >= 0
+        ? replica.isAvailableForRemovals()
+        : replica.isLeader() && replica.hasConnectedPeer();
   }
 
   /**
@@ -124,7 +144,7 @@ final class PendingPoll {
    * further.
    */
   private long getScanEndOffset(int slot) {
-    return poll.barrier() && barrierOffsets[slot] != Poll.NO_OFFSET
+    return poll.barrier() != null && barrierOffsets[slot] != Poll.NO_OFFSET
         ? barrierOffsets[slot]
         : Long.MAX_VALUE;
   }
@@ -144,7 +164,9 @@ final class PendingPoll {
     }
     boolean advanced = !Arrays.equals(positions, poll.offsets());
     // Answering with records left unscanned yields the loop; the next poll continues.
-    if (hasMessages || poll.barrier() || (advanced && (poll.eager() || hasUnscannedRecords()))) {
+    if (hasMessages
+        || poll.barrier() != null
+        || (advanced && (poll.eager() || hasUnscannedRecords()))) {
       sendReply();
     }
   }

@@ -102,7 +102,7 @@ final class InMemoryReplica implements Replica {
 
   @Override
   public boolean isWritable() {
-    return leader && shard.writable;
+    return leader && shard.writable && shard.leaderAvailable;
   }
 
   @Override
@@ -166,13 +166,16 @@ final class InMemoryReplica implements Replica {
 
   @Override
   public void confirmLeadership(ResultCallback callback) {
+    if (!shard.leaderAvailable) {
+      return;
+    }
     int epoch = shard.leaderEpoch;
     node.process.schedule(IO_DELAY, () -> callback.onResult(leader && epoch == shard.leaderEpoch));
   }
 
   @Override
   public boolean canServeReads() {
-    return true;
+    return shard.readable;
   }
 
   @Override

@@ -30,6 +30,8 @@ public final class InMemoryShard {
   long logStartOffset;
   boolean cached = true;
   boolean writable = true;
+  boolean leaderAvailable = true;
+  boolean readable = true;
 
   private final Simulator simulator;
   private boolean commitsHeld;
@@ -70,6 +72,12 @@ public final class InMemoryShard {
   /** Sets whether reads are served from memory, or asynchronously. */
   public void setCached(boolean cached) {
     this.cached = cached;
+  }
+
+  /** Sets whether the leader can confirm its leadership, and whether any replica serves reads. */
+  public void setAvailable(boolean leaderAvailable, boolean readable) {
+    this.leaderAvailable = leaderAvailable;
+    this.readable = readable;
   }
 
   public void setWritable(boolean writable) {

@@ -1,0 +1,13 @@
+package io.onelog.session.protocol;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.TypeId;
+import io.onelog.transport.Message;
+import java.util.Map;
+
+/**
+ * Offsets that the sender's replicas know to be committed. A session shard's first subscription to
+ * a stream starts there in a shard that is unavailable.
+ */
+@TypeId(430)
+public record CommitOffsets(Map<ShardId, Long> offsets) implements Message {}

@@ -1,0 +1,60 @@
+package io.onelog.session.source;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicaManager;
+import io.onelog.session.protocol.CommitOffsets;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Sends {@link CommitOffsets} to the leaders of session shards. A lost message costs only
+ * precision.
+ */
+public final class CommitOffsetAnnouncer {
+  /** Unchanged offsets are repeated this rarely, for nodes that have restarted or begun to lead. */
+  private static final int ROUNDS_PER_REPETITION = 5;
+
+  private final Messenger messenger;
+  private final MetadataView metadataView;
+  private final ReplicaManager replicas;
+  private final Map<ShardId, Long> announcedOffsets = new HashMap<>();
+  private long roundCount;
+
+  /** Creates an announcer of the stream shards in {@code replicas}. */
+  public CommitOffsetAnnouncer(
+      Messenger messenger, MetadataView metadataView, ReplicaManager replicas) {
+    this.messenger = messenger;
+    this.metadataView = metadataView;
+    this.replicas = replicas;
+  }
+
+  /** Runs one round. */
+  public void announceOffsets() {
+    if (roundCount++ % ROUNDS_PER_REPETITION == 0) {
+      announcedOffsets.clear();
+    }
+    Map<ShardId, Long> changed = new LinkedHashMap<>();
+    for (Replica replica : replicas.getReplicas()) {
+      Long offset = replica.getCommitOffset();
+      if (replica.canServeReads()
+          && !offset.equals(announcedOffsets.put(replica.getShardId(), offset))) {
+        changed.put(replica.getShardId(), offset);
+      }
+    }
+    StreamInfo sessionStream = metadataView.getMetadata().getSessionStream();
+    if (sessionStream != null && !changed.isEmpty()) {
+      sessionStream.shards().stream()
+          .filter(ShardInfo::hasLeader)
+          .map(ShardInfo::leaderId)
+          .distinct()
+          .forEach(nodeId -> messenger.send(Endpoint.ofNode(nodeId), new CommitOffsets(changed)));
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.onelog.session;
+
+import static io.onelog.session.testing.SessionCluster.COMMANDS;
+import static io.onelog.session.testing.SessionCluster.SHARD_COUNT;
+import static io.onelog.session.testing.SessionCluster.createMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.testing.Device;
+import io.onelog.session.testing.SessionCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Subscribes while no replica of some stream shards answers. */
+class UnavailableSourceTest {
+  private static final String TOPIC = "devices/d1/commands";
+
+  private final SessionCluster cluster = new SessionCluster();
+  private final Device device = new Device(cluster, "d1").connect(0);
+  private final List<SubscribeResult> results = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldSubscribeAndMissNothingPublishedAfterSuback(boolean isFirstSubscription) {
+    if (!isFirstSubscription) {
+      device.subscribe("devices/other/commands", 1);
+    }
+    produceMessage(0, "before");
+    cluster.runForSeconds(2);
+    setAvailable(0, false);
+
+    subscribeAndWait(TOPIC, Duration.ofSeconds(3));
+    assertThat(results).containsExactly(SubscribeResult.GRANTED);
+    IntStream.range(0, SHARD_COUNT).forEach(index -> produceMessage(index, "p" + index));
+    cluster.runForSeconds(2);
+    assertThat(device.payloads).containsExactlyInAnyOrder("p1", "p2", "p3");
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    setAvailable(0, true);
+    cluster.runForSeconds(3);
+
+    assertThat(device.payloads).containsExactlyInAnyOrder("p0", "p1", "p2", "p3");
+  }
+
+  @Test
+  void shouldWaitForTimeoutOnlyOnce() {
+    device.subscribe("devices/a/commands", 1);
+    setAvailable(0, false);
+    subscribeAndWait("devices/b/commands", Duration.ofSeconds(3));
+
+    subscribeAndWait(TOPIC, Duration.ofMillis(50));
+
+    assertThat(results).hasSize(2);
+  }
+
+  @Test
+  void shouldSendRetainedMessageOnceItsShardReturns() {
+    cluster.publishRetained(TOPIC, 1, "retained");
+    cluster.runForSeconds(2);
+    IntStream.range(0, SHARD_COUNT).forEach(index -> setAvailable(index, false));
+
+    subscribeAndWait(TOPIC, Duration.ofSeconds(3));
+    assertThat(results).hasSize(1);
+    IntStream.range(0, SHARD_COUNT).forEach(index -> setAvailable(index, true));
+    cluster.publish(TOPIC, 1, "live");
+    cluster.runForSeconds(3);
+
+    assertThat(device.payloads).containsExactly("retained", "live");
+  }
+
+  @Test
+  void shouldWaitForShardThatHasNeverAnnouncedAnOffset() {
+    setAvailable(0, false);
+    produceMessage(0, "before");
+
+    subscribeAndWait(TOPIC, Duration.ofSeconds(5));
+    assertThat(results).isEmpty();
+    setAvailable(0, true);
+    cluster.runForSeconds(3);
+
+    assertThat(results).hasSize(1);
+    assertThat(device.payloads).isEmpty();
+  }
+
+  private void subscribeAndWait(String filter, Duration duration) {
+    device.handle.subscribe(List.of(Subscription.of(filter, 1)), results::addAll);
+    cluster.getSimulator().runFor(duration);
+  }
+
+  private void setAvailable(int shardIndex, boolean available) {
+    cluster.getShard(new ShardId(COMMANDS, shardIndex)).setAvailable(available, available);
+  }
+
+  private void produceMessage(int shardIndex, String payload) {
+    cluster.produce(new ShardId(COMMANDS, shardIndex), List.of(createMessage(TOPIC, 1, payload)));
+  }
+}
