@@ -27,6 +27,7 @@ public abstract class Checker {
         new DurabilityChecker(history, cluster, coverage),
         new OrderChecker(history, cluster.getShape().hasRetention()),
         new ExactlyOnceChecker(history),
+        new SubscriptionStartChecker(history, cluster, coverage),
         new ResumptionChecker(history),
         new QuorumChecker(history, coverage),
         new CredentialChecker(coverage),

@@ -32,13 +32,6 @@ final class ExactlyOnceChecker extends Checker {
         instanceof Event.Delivered(Subscription subscription, Message message, int qos, _)) {
       int deliveryCount = subscription.getDeliveryCounts().getOrDefault(message, 0);
       require(qos < 2 || deliveryCount == 1, subscription, " received ", message, " twice");
-      require(
-          message.getAcknowledgedNanos() > subscription.getRequestedNanos()
-              || message.getTransmissionCount() > 1,
-          subscription,
-          " received ",
-          message,
-          ", which was acknowledged before SUBSCRIBE");
     }
   }
 

@@ -88,6 +88,12 @@ public final class Workload {
           context -> new GroupMember(context, groupId, protocol, drawRequestTimeout()));
     }
     addClient("probe", LatestOffsetProbe::new);
+    for (int index = Draws.drawValue(random, 0, 0, 0, 6); index > 0; index--) {
+      addClient(
+              "broadcast" + index,
+              context -> new Device(context, DeviceProfile.drawBroadcastProfile(random, keys)))
+          .startSubscribing();
+    }
     if (Draws.drawChance(random, 30)) {
       addClient("ledger", GroupLifecycleClient::new);
     }

@@ -58,6 +58,26 @@ public record DeviceProfile(
               ClusterShape.READINGS, filterKey, Draws.drawValue(random, 0, 1, 1, 2, 2, 2)));
     }
 
+    return drawProfile(random, key, keys, isPersistent, filters);
+  }
+
+  /**
+   * Draws a persistent subscriber of all commands. While several are offline, the filter has a
+   * queue.
+   */
+  public static DeviceProfile drawBroadcastProfile(RandomGenerator random, List<String> keys) {
+    Subscription.Filter filter =
+        new Subscription.Filter(
+            ClusterShape.COMMANDS, Subscription.Filter.ANY_KEY, Draws.drawValue(random, 1, 2, 2));
+    return drawProfile(random, keys.getFirst(), keys, true, List.of(filter));
+  }
+
+  private static DeviceProfile drawProfile(
+      RandomGenerator random,
+      String key,
+      List<String> keys,
+      boolean isPersistent,
+      List<Subscription.Filter> filters) {
     return new DeviceProfile(
         random.nextBoolean(),
         isPersistent,

@@ -140,7 +140,7 @@ public final class MeterClients {
       int index = getTopicIndex(value);
       int version = Integer.parseInt(value.payload());
       if (versions[index] == 0
-          ? version < minFirstVersions[index]
+          ? version < minFirstVersions[index] && !mayPrecedeSubscription(value)
           : version != versions[index] + 1 || value.retain()) {
         context.reportInvalidResponse(
             "%s follows version=%d, with minFirstVersion=%d"
@@ -159,6 +159,18 @@ public final class MeterClients {
         }
       }
       return super.findPendingWork(sinceNanos);
+    }
+
+    /**
+     * A subscription may start early in a shard that is unavailable. Every later version still
+     * follows.
+     */
+    private boolean mayPrecedeSubscription(Text value) {
+      return !value.retain()
+          && context
+              .history()
+              .getIncompleteBarriers()
+              .hasOccurred(connectedNanos, context.getNowNanos());
     }
   }
 
