@@ -20,4 +20,11 @@ public record SourceMessage(long offset, long timestampMs, MqttMessage message) 
             ? message.withProperties(properties.withExpirySeconds(stream.messageExpirySeconds()))
             : message);
   }
+
+  /** Returns whether the message has an expiry interval that has passed at {@code nowMs}. */
+  public boolean hasExpired(long nowMs) {
+    long expirySeconds = message.properties().expirySeconds();
+    return expirySeconds != MessageProperties.NO_EXPIRY
+        && nowMs - timestampMs > expirySeconds * 1000;
+  }
 }

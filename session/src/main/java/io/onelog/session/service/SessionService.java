@@ -2,6 +2,7 @@ package io.onelog.session.service;
 
 import io.micrometer.core.instrument.Gauge;
 import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.capacity.HeapShare;
@@ -37,6 +38,7 @@ import io.onelog.transport.PeerListener;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * The session module on one storage node: it creates the state machines of session shards, serves
@@ -44,6 +46,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class SessionService {
   private final Messenger messenger;
+  private final ReplicaManager replicas;
   private final ShardContext context;
   private final SourceService source;
   private final UnreadRecordGuard retentionGuard;
@@ -64,6 +67,7 @@ public final class SessionService {
       ShardContext.FenceClientFactory fenceClients,
       Decompressor decompressor) {
     this.messenger = messenger;
+    this.replicas = replicas;
     SubscriptionIndex index = new SubscriptionIndex();
     ShareTransport shareTransport =
         new ShareTransport(environment.loop(), messenger, metadataView, leaders);
@@ -85,10 +89,17 @@ public final class SessionService {
                 HeapShare.SESSIONS, StreamInfo::isInternal, metadataView, environment.metrics()),
             new StateBudget(
                 HeapShare.INBOXES, StreamInfo::isInternal, metadataView, environment.metrics()));
+    retentionGuard = new UnreadRecordGuard(environment, config.timeouts(), messenger, metadataView);
     source =
         new SourceService(
-            environment, config.routing(), messenger, metadataView, replicas, decompressor);
-    retentionGuard = new UnreadRecordGuard(environment, config.timeouts(), messenger, metadataView);
+            environment,
+            config.routing(),
+            messenger,
+            metadataView,
+            replicas,
+            retentionGuard::observePoll,
+            decompressor);
+
     Gauge.builder("onelog.session.stored", sessionCount::get).register(environment.metrics());
     Gauge.builder("onelog.session.credentials.stored", credentialCount::get)
         .register(environment.metrics());
@@ -136,8 +147,15 @@ public final class SessionService {
   }
 
   private void handleQuery(Endpoint peer, UnreadOffsetsQuery query) {
-    for (ShardLeader leader : leaders.values()) {
-      leader.reportUnreadOffsets(query, reply -> messenger.send(peer, reply));
+    Consumer<UnreadOffsetsQuery.Reply> replySender = reply -> messenger.send(peer, reply);
+    if (query.unansweredShardIndexes().isEmpty()) {
+      leaders.values().forEach(leader -> leader.reportUnreadOffsets(query, replySender));
+    }
+    for (int shardIndex : query.unansweredShardIndexes()) {
+      Replica replica = replicas.getReplica(new ShardId(StreamInfo.SESSION_STREAM_ID, shardIndex));
+      if (replica != null && replica.getStateMachine() instanceof SessionShard shard) {
+        shard.reportUnconfirmedOffsets(query, replySender);
+      }
     }
   }
 

@@ -285,7 +285,8 @@ final class BacklogReader<T extends InboxOwner> {
     log.appendOperation(new Operation.Refill(session.getSessionId(), source, entries, nextOffset));
   }
 
-  private static @Nullable DeliveryOptions matchSubscriptions(
+  /** Returns how a {@code message} behind {@code cursor} is delivered, or null if it is not. */
+  static @Nullable DeliveryOptions matchSubscriptions(
       Session session, BacklogCursor cursor, SourceMessage message) {
     List<ActiveSubscription> matches = new ArrayList<>(1);
     for (ActiveSubscription subscription : session.getSubscriptions()) {

@@ -3,6 +3,7 @@ package io.onelog.session.shard;
 import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.LatencySampler;
+import io.onelog.core.loop.BudgetedJob;
 import io.onelog.replication.Replica;
 import io.onelog.session.Delivery;
 import io.onelog.session.protocol.Event;
@@ -17,6 +18,8 @@ import io.onelog.session.state.Session;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -29,6 +32,8 @@ final class Dispatcher {
   private final DeliveryGuard guard;
   private final PayloadReader payloads;
   private final QueueReader queues;
+  private final BudgetedJob resumeJob;
+  private final SequencedSet<GatewayChannel> resumedChannels = new LinkedHashSet<>();
   private final BacklogReader<Attachment> backlogs;
 
   Dispatcher(
@@ -46,6 +51,7 @@ final class Dispatcher {
     this.log = log;
     this.cache = cache;
     payloads = new PayloadReader(context, log, cache, this::dispatchInbox);
+    resumeJob = new BudgetedJob(context.loop(), this::resumeNextConnection);
     queues = new QueueReader(context, replica, log, policy, cache, this::dispatchAfterCommit);
     backlogs =
         new BacklogReader<>(
@@ -143,12 +149,22 @@ final class Dispatcher {
   /** Continues the connections that wait for room in the window of {@code channel}. */
   void resumeChannel(GatewayChannel channel) {
     queues.resumeChannel(channel);
-    for (Attachment waiting = channel.pollWaitingAttachment();
-        waiting != null;
-        waiting = channel.pollWaitingAttachment()) {
+    resumedChannels.add(channel);
+    resumeJob.runSteps();
+    context.deliveryWindow().resumeWaiters();
+  }
+
+  private boolean resumeNextConnection() {
+    if (resumedChannels.isEmpty()) {
+      return false;
+    }
+    Attachment waiting = resumedChannels.getFirst().pollWaitingAttachment();
+    if (waiting == null) {
+      resumedChannels.removeFirst();
+    } else {
       dispatchInbox(waiting);
     }
-    context.deliveryWindow().resumeWaiters();
+    return true;
   }
 
   /** Sends as many entries as the connection takes, and refills the inbox if it has room. */
@@ -160,6 +176,7 @@ final class Dispatcher {
         && attachment.sendSequence < attachment.committedSequence
         && dispatchEntry(attachment, attachment.sendSequence)) {
       attachment.sendSequence++;
+      context.loop().getWorkBudget().charge(1);
     }
     queues.requestTurn(attachment);
     backlogs.refillInbox(attachment);
@@ -201,15 +218,15 @@ final class Dispatcher {
         sendMessage(attachment, sequence, entry.options(), message);
         yield true;
       }
-      case DROP -> dropUnauthorizedEntry(attachment, sequence, entry);
+      case DROP -> dropUnauthorizedEntry(attachment, sequence);
       case KEEP -> false;
     };
   }
 
   /** A started QoS 2 exchange continues with PUBREL, after a commit; the result is then false. */
-  private boolean dropUnauthorizedEntry(Attachment attachment, long sequence, InboxEntry entry) {
+  private boolean dropUnauthorizedEntry(Attachment attachment, long sequence) {
     context.metrics().unauthorizedMessages.increment();
-    if (entry.options().qos() < 2 || sequence >= attachment.session.getStartedSequence()) {
+    if (!attachment.session.isStartedExchange(sequence)) {
       completeEntry(attachment, sequence);
       return true;
     }
@@ -225,10 +242,10 @@ final class Dispatcher {
     MqttMessage message = source.message();
     long expirySeconds = message.properties().expirySeconds();
     if (expirySeconds != MessageProperties.NO_EXPIRY) {
-      long ageMs =
-          Math.max(0, context.loop().getClock().getEarliestMillis() - source.timestampMs());
+      long nowMs = context.loop().getClock().getEarliestMillis();
+      long ageMs = Math.max(0, nowMs - source.timestampMs());
       // The device may hold the packet id of a started QoS 2 exchange, so that one is finished.
-      if (ageMs > expirySeconds * 1000 && !(started && options.qos() == 2)) {
+      if (source.hasExpired(nowMs) && !(started && options.qos() == 2)) {
         context.metrics().expiredMessages.increment();
         completeEntry(attachment, sequence);
         return;

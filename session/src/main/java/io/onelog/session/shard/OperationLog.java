@@ -3,6 +3,9 @@ package io.onelog.session.shard;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.core.loop.WorkBudget;
 import io.onelog.replication.Replica;
 import io.onelog.session.state.Operation;
 import io.onelog.session.state.ShardState;
@@ -33,8 +36,13 @@ final class OperationLog {
   private final WireWriter buffer = new WireWriter();
   private final ByteBuffer noRecords = ByteBuffer.allocate(0);
   private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private final WorkBudget workBudget;
+  private final BudgetedJob waiterJob;
+  private boolean closed;
 
-  OperationLog(Replica replica, ShardState state) {
+  OperationLog(EventLoop loop, Replica replica, ShardState state) {
+    workBudget = loop.getWorkBudget();
+    waiterJob = new BudgetedJob(loop, this::runNextWaiter);
     this.replica = replica;
     this.state = state;
   }
@@ -73,6 +81,7 @@ final class OperationLog {
       buffer.writeByte(VERSION);
     }
     CODEC.write(buffer, operation);
+    workBudget.charge(1);
   }
 
   private void flushIfLarge() {
@@ -88,10 +97,14 @@ final class OperationLog {
   void runAfterCommit(Runnable action) {
     requestFlush();
     long index = replica.getLastIndex() + (buffer.getSize() > 0 ? 1 : 0);
-    if (waiters.isEmpty() && index <= replica.getCommitIndex()) {
+    boolean isCommitted = index <= replica.getCommitIndex();
+    if (waiters.isEmpty() && isCommitted && !closed && !workBudget.isExhausted()) {
       action.run();
-    } else {
-      waiters.add(new Waiter(index, action));
+      return;
+    }
+    waiters.add(new Waiter(index, action));
+    if (isCommitted) {
+      waiterJob.scheduleSteps();
     }
   }
 
@@ -110,8 +123,18 @@ final class OperationLog {
   }
 
   void runCommittedWaiters() {
-    while (!waiters.isEmpty() && waiters.element().index() <= replica.getCommitIndex()) {
-      waiters.remove().action().run();
+    waiterJob.runSteps();
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private boolean runNextWaiter() {
+    if (closed || waiters.isEmpty() || waiters.element().index() > replica.getCommitIndex()) {
+      return false;
     }
+    waiters.remove().action().run();
+    return true;
   }
 }

@@ -73,7 +73,7 @@ final class PayloadReader {
       }
       if (messageIndex == messages.size()
           || messages.get(messageIndex).offset() != entry.offset()) {
-        dropDeletedEntry(attachment.session, sequence, entry);
+        dropDeletedEntry(context, log, attachment.session, sequence);
       } else if (sequence == attachment.sendSequence
           && attachment.writable
           && attachment.channel.hasWindow()) {
@@ -86,10 +86,11 @@ final class PayloadReader {
   }
 
   /** A started QoS 2 exchange continues with PUBREL, which frees the packet id in the device. */
-  private void dropDeletedEntry(Session session, long sequence, InboxEntry entry) {
+  static void dropDeletedEntry(
+      ShardContext context, OperationLog log, Session session, long sequence) {
     context.metrics().deletedMessages.increment();
     log.appendOperation(
-        entry.options().qos() == 2 && sequence < session.getStartedSequence()
+        session.isStartedExchange(sequence)
             ? new Operation.MarkReceived(session.getSessionId(), sequence)
             : new Operation.CompleteDelivery(session.getSessionId(), sequence));
   }

@@ -41,6 +41,10 @@ final class SessionLifecycle {
   /** Counts the ticks at which the shard was writable: only then can a device come back. */
   private long tickCount;
 
+  // What is left of the current tick's limits.
+  private int remainingCheckCount;
+  private int remainingDeadlineCount;
+
   SessionLifecycle(
       ShardContext context,
       ShardState state,
@@ -105,6 +109,12 @@ final class SessionLifecycle {
         attachment == null ? session.getInbox().getEndSequence() : attachment.sendSequence;
     long nowMs = context.loop().getClock().getTimeMillis();
     countUnsentQos0Entries(session, attachment);
+    context
+        .loop()
+        .getWorkBudget()
+        .charge(
+            (long) session.getSubscriptions().size()
+                + session.getInbox().getSpan() / HoldScan.ENTRIES_PER_WORK_UNIT);
     log.appendOperation(
         new Operation.Disconnect(
             session.getSessionId(), nowMs, expirySeconds, keepWill, startedSequence));
@@ -154,18 +164,23 @@ final class SessionLifecycle {
   /** Must be called only while the shard is writable. */
   void onTick() {
     tickCount++;
-    int budget = MAX_SESSIONS_PER_TICK;
-    while (budget > 0 && hasDueCheck()) {
+    remainingCheckCount = MAX_SESSIONS_PER_TICK;
+    remainingDeadlineCount = MAX_SESSIONS_PER_TICK;
+  }
+
+  /** Handles one session that is due in this tick, and returns false if there is none. */
+  boolean checkNextSession() {
+    if (remainingCheckCount > 0 && hasDueCheck()) {
+      remainingCheckCount--;
       dueChecks.next().run();
-      budget--;
+      return true;
     }
-    for (int count = 0; count < MAX_SESSIONS_PER_TICK; count++) {
-      Session session = deadlines.findDueSession();
-      if (session == null) {
-        break;
-      }
+    Session session = remainingDeadlineCount > 0 ? deadlines.findDueSession() : null;
+    if (session != null) {
+      remainingDeadlineCount--;
       checkDeadline(session);
     }
+    return session != null;
   }
 
   /** Without an {@code attachment}, it is unknown what was sent, and every QoS 0 entry counts. */

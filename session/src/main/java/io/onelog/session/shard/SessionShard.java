@@ -1,14 +1,17 @@
 package io.onelog.session.shard;
 
 import io.onelog.core.codec.WireWriter;
+import io.onelog.core.loop.BudgetedJob;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.SlicedTask;
+import io.onelog.session.protocol.UnreadOffsetsQuery;
 import io.onelog.session.state.ShardSnapshot;
 import io.onelog.session.state.ShardState;
 import io.onelog.storage.Entry;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * {@link ShardLeader}, which is discarded as a whole when leadership ends.
  */
 public final class SessionShard implements ShardStateMachine {
+  private static final int SNAPSHOT_BYTES_PER_SESSION = 100;
+
   private final ShardContext context;
   private final Replica replica;
   private final int shardIndex;
@@ -39,6 +44,14 @@ public final class SessionShard implements ShardStateMachine {
   /** Returns null unless this replica leads. */
   public @Nullable SessionAdministration getAdministration() {
     return leader == null ? null : leader.getAdministration();
+  }
+
+  /** Answers {@code query} from this replica's state, which may be older than its leader's. */
+  public void reportUnconfirmedOffsets(
+      UnreadOffsetsQuery query, Consumer<UnreadOffsetsQuery.Reply> replySender) {
+    if (replica.canServeReads() && replica.isStateCurrent()) {
+      new HoldReporter(context, state, _ -> false, _ -> {}).reportHolds(query, replySender);
+    }
   }
 
   @Override
@@ -71,7 +84,12 @@ public final class SessionShard implements ShardStateMachine {
     SlicedTask restore =
         snapshot == null ? SlicedTask.COMPLETE : ShardSnapshot.beginRestore(snapshot, state);
     return sliceBytes -> {
-      boolean isComplete = restore.runSlice(sliceBytes);
+      boolean isComplete =
+          context
+                  .subscriptionIndex()
+                  .removeClosedSessions(
+                      shardIndex, Math.ceilDiv(sliceBytes, SNAPSHOT_BYTES_PER_SESSION))
+              && restore.runSlice(sliceBytes);
       updateAccounts();
       return isComplete;
     };
@@ -124,6 +142,9 @@ public final class SessionShard implements ShardStateMachine {
   @Override
   public void close() {
     state.close();
+    new BudgetedJob(
+            context.loop(), () -> !context.subscriptionIndex().removeClosedSessions(shardIndex, 1))
+        .runSteps();
     sessionAccount.close();
     inboxAccount.close();
   }

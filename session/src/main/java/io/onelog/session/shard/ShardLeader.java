@@ -1,6 +1,7 @@
 package io.onelog.session.shard;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.BudgetedJob;
 import io.onelog.replication.Replica;
 import io.onelog.session.CloseReason;
 import io.onelog.session.CredentialChange;
@@ -40,7 +41,12 @@ public final class ShardLeader {
   private final ShareMembers members;
   private final ShareGroups groups;
   private final SessionAdministration administration;
+  private final ExpirySweeper sweeper;
+  private final HoldReporter holds;
+  private final BudgetedJob deferredRequestJob;
+  private final BudgetedJob lifecycleJob;
   private final Map<Endpoint, GatewayChannel> channels = new TreeMap<>();
+  private boolean closed;
 
   ShardLeader(
       ShardContext context,
@@ -53,7 +59,7 @@ public final class ShardLeader {
     this.replica = replica;
     this.state = state;
     leaderEpoch = replica.getLeaderEpoch();
-    log = new OperationLog(replica, state);
+    log = new OperationLog(context.loop(), replica, state);
     cache = new MessageCache(context.cacheCapacity());
     AttachmentTable attachments = new AttachmentTable(cache);
     cursors = new StreamCursors(context, state, log);
@@ -98,6 +104,12 @@ public final class ShardLeader {
     administration =
         new SessionAdministration(replica, state, log, attachments, lifecycle, connects);
     subscribes = new SubscribeHandler(context, state, memory, log, cursors, dispatcher, members);
+    sweeper = new ExpirySweeper(context, replica, state, log, cursors);
+    holds = new HoldReporter(context, state, cursors::isPinned, sweeper::startSweeps);
+    deferredRequestJob = new BudgetedJob(context.loop(), this::handleDeferredRequests);
+    lifecycleJob =
+        new BudgetedJob(
+            context.loop(), () -> !closed && replica.isWritable() && lifecycle.checkNextSession());
   }
 
   /** Returns the number of sessions in the shard, connected or not. */
@@ -169,17 +181,10 @@ public final class ShardLeader {
       UnreadOffsetsQuery query, Consumer<UnreadOffsetsQuery.Reply> replySender) {
     replica.confirmLeadership(
         confirmed -> {
-          if (!confirmed) {
-            return;
+          if (confirmed && !closed) {
+            cursors.checkpointAllStreams();
+            holds.reportHolds(query, reply -> log.runAfterCommit(() -> replySender.accept(reply)));
           }
-          cursors.checkpointAllStreams();
-          Map<ShardId, Long> offsets = new TreeMap<>();
-          state.forEachUnreadOffset((source, offset) -> offsets.merge(source, offset, Math::min));
-          int nextStreamId = context.router().getInterests().getNextStreamId();
-          UnreadOffsetsQuery.Reply reply =
-              new UnreadOffsetsQuery.Reply(
-                  query.queryId(), state.getShardIndex(), nextStreamId, offsets);
-          log.runAfterCommit(() -> replySender.accept(reply));
         });
   }
 
@@ -195,6 +200,7 @@ public final class ShardLeader {
     }
     if (replica.isWritable()) {
       lifecycle.onTick();
+      lifecycleJob.runSteps();
       cursors.onTick();
       dispatcher.resumeRefills();
       members.onTick();
@@ -233,17 +239,14 @@ public final class ShardLeader {
 
   void onWritable() {
     context.router().restartPolls(inboxRouter);
-
-    for (GatewayChannel channel : channels.values()) {
-      dispatcher.resumeChannel(channel);
-      DeferredRequests deferred = channel.getDeferredRequests();
-      while (!deferred.isEmpty() && replica.isWritable()) {
-        handleRequest(channel, deferred.removeOldestRequest());
-      }
-    }
+    channels.values().forEach(dispatcher::resumeChannel);
+    deferredRequestJob.runSteps();
   }
 
   void close() {
+    closed = true;
+    log.close();
+    sweeper.close();
     channels.values().forEach(GatewayChannel::close);
     context.router().removeTarget(state.getShardIndex());
     cache.close();
@@ -253,6 +256,19 @@ public final class ShardLeader {
     connects.close();
     wills.close();
     usedShards.close();
+  }
+
+  /** Handles one request of each channel, and returns false if it can handle none. */
+  private boolean handleDeferredRequests() {
+    boolean handled = false;
+    for (GatewayChannel channel : channels.values()) {
+      DeferredRequests deferred = channel.getDeferredRequests();
+      if (!closed && !deferred.isEmpty() && replica.isWritable()) {
+        handleRequest(channel, deferred.removeOldestRequest());
+        handled = true;
+      }
+    }
+    return handled;
   }
 
   private void evictConnection(Session session) {

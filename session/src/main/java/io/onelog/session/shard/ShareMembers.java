@@ -2,6 +2,7 @@ package io.onelog.session.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.Subscription;
@@ -15,12 +16,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,8 @@ final class ShareMembers {
   private final Consumer<Attachment> onEntriesAdded;
   private final int leaderEpoch;
   private final CoalescingTimer reportTimer;
-  private final SortedSet<Long> dueMemberIds = new TreeSet<>();
+  private final BudgetedJob reportJob;
+  private final SequencedSet<Long> dueMemberIds = new LinkedHashSet<>();
 
   /**
    * By member id, the number of the report that the group has yet to answer. The answer to an
@@ -55,6 +57,7 @@ final class ShareMembers {
 
   private long nextReportNumber;
   private long nextHeartbeatNanos;
+  private Iterator<Membership> heartbeatMembers = Collections.emptyIterator();
   private boolean closed;
 
   ShareMembers(
@@ -73,9 +76,10 @@ final class ShareMembers {
     this.onEntriesAdded = onEntriesAdded;
     this.leaderEpoch = leaderEpoch;
     nextReportNumber = (long) leaderEpoch << REPORT_COUNTER_BITS;
+    reportJob = new BudgetedJob(context.loop(), this::sendNextReport);
     reportTimer =
         new CoalescingTimer(
-            context.loop(), context.config().timeouts().batchInterval(), this::sendReports);
+            context.loop(), context.config().timeouts().batchInterval(), reportJob::runSteps);
     state
         .getShares()
         .getMemberships()
@@ -165,14 +169,10 @@ final class ShareMembers {
    */
   void onTick() {
     long nowNanos = context.loop().getMonotonicNanos();
-    if (nowNanos >= nextHeartbeatNanos) {
+    if (nowNanos >= nextHeartbeatNanos && !heartbeatMembers.hasNext()) {
       nextHeartbeatNanos = nowNanos + context.config().timeouts().heartbeatInterval().toNanos();
-      for (Membership membership : state.getShares().getMemberships()) {
-        if (unansweredReportNumbers.containsKey(membership.getMemberId())
-            || findConnection(membership) != null) {
-          requestReport(membership.getMemberId());
-        }
-      }
+      heartbeatMembers = List.copyOf(state.getShares().getMemberships()).iterator();
+      reportJob.runSteps();
     }
   }
 
@@ -202,19 +202,26 @@ final class ShareMembers {
     reportTimer.request();
   }
 
-  private void sendReports() {
-    if (closed) {
-      return;
+  private boolean sendNextReport() {
+    if (closed || (dueMemberIds.isEmpty() && !heartbeatMembers.hasNext())) {
+      return false;
     }
-    List<ShareFrame.Report> reports =
-        dueMemberIds.stream()
-            .map(memberId -> state.getShares().findMembership(memberId))
-            .filter(Objects::nonNull)
-            .map(this::createReport)
-            .toList();
-    dueMemberIds.clear();
-    nextReportNumber++;
-    log.runAfterCommit(() -> reports.forEach(context.shareTransport()::sendReport));
+    if (heartbeatMembers.hasNext()) {
+      Membership next = heartbeatMembers.next();
+      if (unansweredReportNumbers.containsKey(next.getMemberId()) || findConnection(next) != null) {
+        requestReport(next.getMemberId());
+      }
+    }
+    Membership due =
+        dueMemberIds.isEmpty()
+            ? null
+            : state.getShares().findMembership(dueMemberIds.removeFirst());
+    if (due != null) {
+      ShareFrame.Report report = createReport(due);
+      nextReportNumber++;
+      log.runAfterCommit(() -> context.shareTransport().sendReport(report));
+    }
+    return true;
   }
 
   private ShareFrame.Report createReport(Membership membership) {

@@ -25,6 +25,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,7 @@ public final class SourceService {
       Messenger messenger,
       MetadataView metadataView,
       ReplicaManager replicas,
+      Consumer<Poll> pollObserver,
       Decompressor decompressor) {
     this.loop = environment.loop();
     this.config = config;
@@ -69,7 +71,12 @@ public final class SourceService {
     retainedReader = new RetainedReader(metadataView);
     results = new FrameBatcher<>(messenger, ReadFrame.Reply::new);
     resultTimer = new CoalescingTimer(loop, Duration.ZERO, results::sendFrames);
-    messenger.register(Poll.class, this::handlePoll);
+    messenger.register(
+        Poll.class,
+        (peer, poll) -> {
+          pollObserver.accept(poll);
+          handlePoll(peer, poll);
+        });
     BudgetedJob readJob = new BudgetedJob(loop, this::handleNextRead);
     messenger.register(
         ReadFrame.class,

@@ -9,37 +9,55 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.Poll;
 import io.onelog.session.protocol.UnreadOffsetsQuery;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps retention behind the session shards. One query to all of them serves every request made
- * before it was sent; if any shard does not answer, nothing is deleted.
+ * before it was sent. If a shard's leader does not answer, its other replicas are asked, and the
+ * shard holds only what {@link LastKnownOffsets} cannot rule out.
  */
 public final class UnreadRecordGuard implements RetentionGuard {
+  /** How often the last known offsets are renewed while retention has nothing to delete. */
+  private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(1);
+
   private record Candidate(long offset, LongConsumer callback) {}
 
   private record Round(
-      long queryId,
-      long deadlineNanos,
+      UnreadOffsetsQuery query,
       BitSet unansweredShards,
       Map<ShardId, Candidate> candidates,
-      Map<ShardId, Long> unreadOffsets) {}
+      List<UnreadOffsetsQuery.Reply> replies) {}
 
   private final EventLoop loop;
-  private final SessionConfig.Timeouts timeouts;
+  private final long timeoutTickCount;
   private final Messenger messenger;
   private final MetadataView metadataView;
   private final Counter limitedDeletions;
   private final Counter queryTimeouts;
+  private final Map<Integer, LastKnownOffsets> lastKnownBySessionShard = new HashMap<>();
+  private final Map<ShardId, List<RetentionGuard.Reader>> readersBySource = new HashMap<>();
   private Map<ShardId, Candidate> waitingCandidates = new TreeMap<>();
   private @Nullable Round round;
+  private long roundNumber;
+
+  /** The age of the round. Ticks, unlike time, do not pass while this node is paused. */
+  private int tickCount;
+
+  private long nextRefreshNanos;
 
   /** Creates the guard and registers it with {@code messenger}. */
   public UnreadRecordGuard(
@@ -48,9 +66,9 @@ public final class UnreadRecordGuard implements RetentionGuard {
       Messenger messenger,
       MetadataView metadataView) {
     this.loop = environment.loop();
-    this.timeouts = timeouts;
     this.messenger = messenger;
     this.metadataView = metadataView;
+    timeoutTickCount = timeouts.requestTimeout().dividedBy(timeouts.tickInterval());
     limitedDeletions = environment.metrics().counter("onelog.session.retention.limited");
     queryTimeouts = environment.metrics().counter("onelog.session.retention.timeouts");
     messenger.register(UnreadOffsetsQuery.Reply.class, (_, reply) -> handleReply(reply));
@@ -61,53 +79,143 @@ public final class UnreadRecordGuard implements RetentionGuard {
     waitingCandidates.put(shardId, new Candidate(candidateOffset, callback));
   }
 
-  /** Starts a query if requests are waiting and none is running. */
-  public void onTick() {
-    long nowNanos = loop.getMonotonicNanos();
-    if (round != null && nowNanos >= round.deadlineNanos()) {
-      queryTimeouts.increment();
-      round = null;
+  @Override
+  public List<RetentionGuard.Reader> listReaders(ShardId shardId) {
+    return readersBySource.getOrDefault(shardId, List.of());
+  }
+
+  /** Notes which session shards may begin to read the stream of {@code poll}. */
+  public void observePoll(Poll poll) {
+    Poll.Barrier barrier = poll.barrier();
+    if (barrier != null) {
+      for (int shardIndex : barrier.sessionShardIndexes()) {
+        getLastKnownOffsets(shardIndex).recordBarrier(poll.streamId(), roundNumber);
+      }
     }
+  }
+
+  /** Starts a query if one is due, and runs the timeouts of the current one. */
+  public void onTick() {
     StreamInfo sessionStream = metadataView.getMetadata().getSessionStream();
-    if (round != null || waitingCandidates.isEmpty() || sessionStream == null) {
+    if (sessionStream == null) {
       return;
     }
+    if (round == null) {
+      if (isQueryDue()) {
+        startRound(sessionStream);
+      }
+    } else if (++tickCount >= timeoutTickCount) {
+      queryTimeouts.increment();
+      finishRound(round);
+    } else if (tickCount == timeoutTickCount / 2) {
+      queryReplicas(round, sessionStream);
+    }
+  }
+
+  private boolean isQueryDue() {
+    int nextStreamId = metadataView.getMetadata().getNextStreamId();
+    return !waitingCandidates.isEmpty()
+        || loop.getMonotonicNanos() >= nextRefreshNanos
+        || !lastKnownBySessionShard.values().stream()
+            .allMatch(known -> known.coversStreams(nextStreamId));
+  }
+
+  private void startRound(StreamInfo sessionStream) {
     BitSet unansweredShards = new BitSet();
     unansweredShards.set(0, sessionStream.getShardCount());
-    long queryId = loop.getRandom().nextLong();
-    long deadlineNanos = nowNanos + timeouts.requestTimeout().toNanos();
-    round = new Round(queryId, deadlineNanos, unansweredShards, waitingCandidates, new TreeMap<>());
+    unansweredShards.stream().forEach(this::getLastKnownOffsets);
+    Map<ShardId, Long> candidateOffsets = new TreeMap<>();
+    waitingCandidates.forEach(
+        (source, candidate) -> candidateOffsets.put(source, candidate.offset()));
+    UnreadOffsetsQuery query =
+        new UnreadOffsetsQuery(loop.getRandom().nextLong(), candidateOffsets, List.of());
+    round = new Round(query, unansweredShards, waitingCandidates, new ArrayList<>());
     waitingCandidates = new TreeMap<>();
-    sessionStream.shards().stream()
-        .filter(ShardInfo::hasLeader)
-        .map(shard -> Endpoint.ofNode(shard.leaderId()))
-        .distinct()
-        .forEach(leader -> messenger.send(leader, new UnreadOffsetsQuery(queryId)));
+    roundNumber++;
+    tickCount = 0;
+    nextRefreshNanos = loop.getMonotonicNanos() + REFRESH_INTERVAL.toNanos();
+    sendQuery(
+        query,
+        sessionStream.shards().stream().filter(ShardInfo::hasLeader).map(ShardInfo::leaderId));
+  }
+
+  private void queryReplicas(Round current, StreamInfo sessionStream) {
+    List<Integer> shardIndexes = current.unansweredShards().stream().boxed().toList();
+    sendQuery(
+        new UnreadOffsetsQuery(
+            current.query().queryId(), current.query().candidateOffsets(), shardIndexes),
+        shardIndexes.stream()
+            .flatMap(index -> sessionStream.shards().get(index).replicas().stream()));
+  }
+
+  private void sendQuery(UnreadOffsetsQuery query, Stream<Integer> nodeIds) {
+    nodeIds.distinct().forEach(nodeId -> messenger.send(Endpoint.ofNode(nodeId), query));
   }
 
   private void handleReply(UnreadOffsetsQuery.Reply reply) {
     Round current = round;
-    if (current == null || current.queryId() != reply.queryId()) {
+    int shardIndex = reply.sessionShardIndex();
+    if (current == null
+        || current.query().queryId() != reply.queryId()
+        || !current.unansweredShards().get(shardIndex)) {
       return;
     }
-    current.candidates().keySet().removeIf(shard -> shard.streamId() >= reply.nextStreamId());
-    reply
-        .offsets()
-        .forEach((shard, offset) -> current.unreadOffsets().merge(shard, offset, Math::min));
-    current.unansweredShards().clear(reply.sessionShardIndex());
-    if (!current.unansweredShards().isEmpty()) {
-      return;
+    current.replies().add(reply);
+    if (reply.isConfirmed()) {
+      getLastKnownOffsets(shardIndex).recordConfirmedReply(reply, roundNumber);
+      current.unansweredShards().clear(shardIndex);
     }
+    if (current.unansweredShards().isEmpty()) {
+      finishRound(current);
+    }
+  }
+
+  private void finishRound(Round finished) {
     round = null;
-    current
+    readersBySource.clear();
+    finished
         .candidates()
         .forEach(
-            (shard, candidate) -> {
-              long unreadOffset = current.unreadOffsets().getOrDefault(shard, Long.MAX_VALUE);
+            (source, candidate) -> {
+              long unreadOffset = findUnreadOffset(finished, source);
               if (unreadOffset < candidate.offset()) {
                 limitedDeletions.increment();
+                readersBySource.put(
+                    source,
+                    finished.replies().stream()
+                        .flatMap(reply -> reply.readers().getOrDefault(source, List.of()).stream())
+                        .distinct()
+                        .sorted(Comparator.comparingLong(RetentionGuard.Reader::offset))
+                        .limit(UnreadOffsetsQuery.Reply.MAX_READER_COUNT)
+                        .toList());
               }
               candidate.callback().accept(Math.min(unreadOffset, candidate.offset()));
             });
+  }
+
+  private long findUnreadOffset(Round finished, ShardId source) {
+    long offset = Long.MAX_VALUE;
+    Map<Integer, List<UnreadOffsetsQuery.Reply>> replicaReplies = new HashMap<>();
+    for (UnreadOffsetsQuery.Reply reply : finished.replies()) {
+      if (reply.isConfirmed()) {
+        offset = Math.min(offset, reply.getUnreadOffset(source));
+      } else {
+        replicaReplies
+            .computeIfAbsent(reply.sessionShardIndex(), _ -> new ArrayList<>())
+            .add(reply);
+      }
+    }
+    for (int shardIndex : finished.unansweredShards().stream().toArray()) {
+      offset =
+          Math.min(
+              offset,
+              getLastKnownOffsets(shardIndex)
+                  .findLowerBound(source, replicaReplies.getOrDefault(shardIndex, List.of())));
+    }
+    return offset;
+  }
+
+  private LastKnownOffsets getLastKnownOffsets(int sessionShardIndex) {
+    return lastKnownBySessionShard.computeIfAbsent(sessionShardIndex, _ -> new LastKnownOffsets());
   }
 }

@@ -100,6 +100,15 @@ public final class Session {
   }
 
   /**
+   * Returns whether the entry at {@code sequence} is QoS 2 and an earlier connection may have been
+   * sent it.
+   */
+  public boolean isStartedExchange(long sequence) {
+    InboxEntry entry = inbox.getEntry(sequence);
+    return sequence < startedSequence && entry != null && entry.options().qos() == 2;
+  }
+
+  /**
    * Returns the number of the connection's latest SUBSCRIBE that queued retained messages, or 0.
    */
   public long getRetainedCallNumber() {

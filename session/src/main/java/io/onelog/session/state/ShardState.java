@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.ObjLongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -118,32 +117,6 @@ public final class ShardState {
     return Collections.unmodifiableSortedMap(endedSessions);
   }
 
-  /** Visits every stream offset that a cursor or an inbox still has to read. */
-  public void forEachUnreadOffset(ObjLongConsumer<ShardId> visitor) {
-    cursorsByStreamId.forEach(
-        (streamId, offsets) -> {
-          for (int sourceIndex = 0; sourceIndex < offsets.length; sourceIndex++) {
-            visitor.accept(new ShardId(streamId, sourceIndex), offsets[sourceIndex]);
-          }
-        });
-    shares.forEachLeasedOffset(visitor);
-    for (FilterQueue queue : queues.getQueuesByFilter().values()) {
-      queue
-          .getSources()
-          .forEach(source -> visitor.accept(source, queue.getRecords(source).getFirst().offset()));
-    }
-    for (Session session : sessionsWithUnreadMessages.values()) {
-      session.getBacklog().forEach(cursor -> visitor.accept(cursor.source(), cursor.offset()));
-      Inbox inbox = session.getInbox();
-      for (long sequence = inbox.getHeadSequence(); sequence < inbox.getEndSequence(); sequence++) {
-        InboxEntry entry = inbox.getEntry(sequence);
-        if (entry != null && !entry.received()) {
-          visitor.accept(entry.source(), entry.offset());
-        }
-      }
-    }
-  }
-
   /** Applies {@code operation}, which must be valid in the current state. */
   public void apply(Operation operation) {
     switch (operation) {
@@ -181,12 +154,12 @@ public final class ShardState {
     }
   }
 
-  /** Takes the shard's subscriptions out of the node's index. The state is unusable afterwards. */
+  /**
+   * Begins to take the shard's subscriptions out of the node's index. The state is unusable
+   * afterwards.
+   */
   public void close() {
     index.removeShard(this);
-    for (Session session : sessionsById.values()) {
-      session.getSubscriptions().forEach(index::removeSubscription);
-    }
   }
 
   public long getLastConnectionEpoch() {

@@ -2,7 +2,6 @@ package io.onelog.session.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.onelog.core.ShardId;
 import io.onelog.session.Subscription;
 import io.onelog.session.protocol.ShareFrame;
 import java.util.ArrayList;
@@ -10,9 +9,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.ObjLongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -120,12 +119,12 @@ public final class ShareState {
     getMemberships(session).forEach(membership -> membership.subscribed = false);
   }
 
-  void forEachLeasedOffset(ObjLongConsumer<ShardId> visitor) {
-    for (SortedMap<Long, GroupMember> members : membersByGroup.values()) {
-      for (GroupMember member : members.values()) {
-        member.leases.values().forEach(lease -> visitor.accept(lease.source(), lease.offset()));
-      }
-    }
+  /** Returns the sessions of the groups that have members. */
+  public List<Session> listGroups() {
+    return membersByGroup.keySet().stream()
+        .map(sessionId -> shard.findSession(sessionId))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   Image takeImage() {

@@ -1,6 +1,8 @@
 package io.onelog.session.state;
 
 import io.onelog.stream.mapping.TopicFilter;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,10 @@ public final class SubscriptionIndex {
   private final SortedMap<FilterShape, Long2ObjectHashMap<IndexEntry>> tables =
       new TreeMap<>(FilterShape.BY_LEVEL_COUNT);
   private final Set<ShardState> shards = new LinkedHashSet<>();
+
+  /** By shard index, the sessions of a closed shard whose subscriptions are still in the index. */
+  private final Int2ObjectHashMap<Iterator<Session>> closedSessions = new Int2ObjectHashMap<>();
+
   private Listener listener = (_, _) -> {};
 
   public void setListener(Listener listener) {
@@ -66,15 +73,36 @@ public final class SubscriptionIndex {
     return shapeCount;
   }
 
+  /**
+   * Removes the subscriptions of up to {@code maxCount} sessions of the closed shard {@code
+   * shardIndex}, and returns whether none remains.
+   */
+  public boolean removeClosedSessions(int shardIndex, int maxCount) {
+    Iterator<Session> sessions = closedSessions.get(shardIndex);
+    for (int count = 0; sessions != null && sessions.hasNext(); count++) {
+      if (count == maxCount) {
+        return false;
+      }
+      sessions.next().getSubscriptions().forEach(this::removeSubscription);
+    }
+    closedSessions.remove(shardIndex);
+    return true;
+  }
+
   void addShard(ShardState shard) {
     shards.add(shard);
   }
 
   void removeShard(ShardState shard) {
-    shards.remove(shard);
+    if (shards.remove(shard) && !shard.getSessions().isEmpty()) {
+      removeClosedSessions(shard.getShardIndex(), Integer.MAX_VALUE);
+      closedSessions.put(shard.getShardIndex(), new ArrayList<>(shard.getSessions()).iterator());
+    }
   }
 
   void addSubscription(ActiveSubscription subscription) {
+    // Two states of one shard must not share a set.
+    removeClosedSessions(subscription.getShardIndex(), Integer.MAX_VALUE);
     IndexEntry existing = findEntry(subscription.getShardIndex(), subscription.getFilter());
     if (existing == null) {
       linkEntry(subscription);

@@ -1,0 +1,313 @@
+package io.onelog.session.shard;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.replication.Replica;
+import io.onelog.session.protocol.Chunk;
+import io.onelog.session.protocol.KeyFilter;
+import io.onelog.session.protocol.Selection;
+import io.onelog.session.protocol.SourceMessage;
+import io.onelog.session.routing.StreamInterest;
+import io.onelog.session.state.ActiveSubscription;
+import io.onelog.session.state.BacklogCursor;
+import io.onelog.session.state.FilterQueue;
+import io.onelog.session.state.FilterQueues;
+import io.onelog.session.state.Inbox;
+import io.onelog.session.state.InboxEntry;
+import io.onelog.session.state.Operation;
+import io.onelog.session.state.QueuedRecord;
+import io.onelog.session.state.Session;
+import io.onelog.session.state.ShardState;
+import io.onelog.stream.mapping.TopicFilter;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Drops the expired messages with which offline sessions, share groups and filter queues hold back
+ * retention. A reference does not store its expiry, which a stream's default may change at any
+ * time, so the sweeper reads the records. It has one read in flight, and ends in each stream shard
+ * at the first message that is still needed.
+ */
+final class ExpirySweeper {
+  private static final int MAX_MESSAGES_PER_READ = 1024;
+
+  /** The remaining {@code holds} of one stream shard, the lowest first. */
+  private static final class Sweep {
+    final ShardId source;
+    final Queue<Hold> holds;
+
+    /** Nothing is gained from this offset on. */
+    long endOffset;
+
+    Sweep(ShardId source, List<Hold> holds, long endOffset) {
+      this.source = source;
+      this.holds = new ArrayDeque<>(holds);
+      this.endOffset = endOffset;
+    }
+  }
+
+  private final ShardContext context;
+  private final Replica replica;
+  private final ShardState state;
+  private final OperationLog log;
+  private final StreamCursors cursors;
+  private final BudgetedJob job;
+
+  /** They take turns, one read each. */
+  private final SequencedMap<ShardId, Sweep> sweeps = new LinkedHashMap<>();
+
+  private boolean reading;
+  private long readDeadlineNanos;
+  private boolean closed;
+
+  ExpirySweeper(
+      ShardContext context,
+      Replica replica,
+      ShardState state,
+      OperationLog log,
+      StreamCursors cursors) {
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.cursors = cursors;
+    job = new BudgetedJob(context.loop(), this::examineNextHold);
+  }
+
+  /** Examines the holds that the finished {@code scan} has found. */
+  void startSweeps(HoldScan scan) {
+    scan.getCandidateOffsets()
+        .forEach(
+            (source, offset) ->
+                sweeps.put(source, new Sweep(source, scan.listHolds(source), offset)));
+    if (context.loop().getMonotonicNanos() >= readDeadlineNanos) {
+      reading = false;
+    }
+    job.scheduleSteps();
+  }
+
+  void close() {
+    closed = true;
+    reading = false;
+  }
+
+  private boolean examineNextHold() {
+    // Releasing holds is the remedy for full disks.
+    if (closed || reading || sweeps.isEmpty() || !replica.isAvailableForRemovals()) {
+      return false;
+    }
+    Sweep sweep = Objects.requireNonNull(sweeps.pollFirstEntry()).getValue();
+    Hold hold = sweep.holds.peek();
+    if (hold != null && hold.offset() < sweep.endOffset) {
+      sweeps.put(sweep.source, sweep);
+      switch (hold) {
+        case Hold.OfSession held -> examineSession(sweep, held.session());
+        case Hold.OfQueue held -> examineQueue(sweep, held.filter());
+      }
+      if (!reading) {
+        sweep.holds.remove();
+      }
+    }
+    return true;
+  }
+
+  private void examineSession(Sweep sweep, Session session) {
+    if (!hasNoConnection(session)) {
+      return;
+    }
+    long[] offsets =
+        streamSequences(session, sweep.source)
+            .map(sequence -> getEntry(session, sequence).offset())
+            .filter(offset -> offset < sweep.endOffset)
+            .sorted()
+            .distinct()
+            .limit(MAX_MESSAGES_PER_READ)
+            .toArray();
+    BacklogCursor cursor = session.findBacklogCursor(sweep.source);
+    StreamInterest stream = context.router().getInterests().findInterest(sweep.source.streamId());
+    if (offsets.length > 0) {
+      startRead(
+          sweep,
+          Selection.ofOffsets(offsets),
+          chunk -> dropEntries(sweep, session, offsets, chunk));
+    } else if (cursor != null
+        && stream != null
+        && cursor.offset() < Math.min(sweep.endOffset, findCursorLimit(session, sweep.source))) {
+      List<ActiveSubscription> subscriptions = session.getSubscriptions();
+      startRead(
+          sweep,
+          Selection.ofRange(
+              cursor.offset(),
+              sweep.endOffset,
+              stream.createKeyFilter(subscriptions),
+              MAX_MESSAGES_PER_READ),
+          chunk -> {
+            if (hasNoConnection(session)
+                && cursor.equals(session.findBacklogCursor(sweep.source))
+                && subscriptions.equals(session.getSubscriptions())) {
+              advanceCursor(sweep, session, cursor, chunk);
+            }
+          });
+    }
+  }
+
+  private void examineQueue(Sweep sweep, String filter) {
+    List<QueuedRecord> records = getQueuedRecords(filter, sweep.source);
+    if (records.isEmpty() || records.getFirst().offset() >= sweep.endOffset) {
+      return;
+    }
+    QueuedRecord first = records.getFirst();
+    List<QueuedRecord> examined =
+        first.isRange()
+            ? List.of(first)
+            : records.stream()
+                .takeWhile(queued -> !queued.isRange())
+                .limit(MAX_MESSAGES_PER_READ)
+                .toList();
+    Selection selection =
+        first.isRange()
+            ? Selection.ofRange(
+                first.offset(), sweep.endOffset, KeyFilter.ALL_KEYS, MAX_MESSAGES_PER_READ)
+            : Selection.ofOffsets(examined.stream().mapToLong(QueuedRecord::offset).toArray());
+    startRead(
+        sweep,
+        selection,
+        chunk -> {
+          if (examined.equals(
+              getQueuedRecords(filter, sweep.source).stream().limit(examined.size()).toList())) {
+            long nextOffset =
+                skipExpiredMessages(
+                    sweep,
+                    chunk,
+                    message -> TopicFilter.matches(filter, message.message().topic()));
+            if (nextOffset > first.offset()) {
+              log.appendOperation(new Operation.ReleaseQueued(filter, sweep.source, nextOffset));
+            }
+          }
+        });
+  }
+
+  private void startRead(Sweep sweep, Selection selection, Consumer<Chunk> onChunk) {
+    reading = true;
+    long deadlineNanos =
+        context.loop().getMonotonicNanos() + context.config().timeouts().requestTimeout().toNanos();
+    readDeadlineNanos = deadlineNanos;
+    context
+        .logReader()
+        .readRecords(
+            sweep.source,
+            selection,
+            () -> reading && readDeadlineNanos == deadlineNanos,
+            chunk -> {
+              reading = false;
+              if (context.router().getInterests().findInterest(sweep.source.streamId()) == null) {
+                sweeps.remove(sweep.source);
+              } else {
+                onChunk.accept(chunk);
+              }
+              job.scheduleSteps();
+            });
+  }
+
+  private void dropEntries(Sweep sweep, Session session, long[] readOffsets, Chunk chunk) {
+    if (!hasNoConnection(session)) {
+      return;
+    }
+    Long2ObjectHashMap<SourceMessage> messagesByOffset = new Long2ObjectHashMap<>();
+    chunk.messages().forEach(message -> messagesByOffset.put(message.offset(), message));
+    for (long sequence : streamSequences(session, sweep.source).toArray()) {
+      InboxEntry entry = getEntry(session, sequence);
+      if (entry.offset() >= chunk.nextOffset()
+          || Arrays.binarySearch(readOffsets, entry.offset()) < 0) {
+        continue;
+      }
+      SourceMessage message = messagesByOffset.get(entry.offset());
+      if (message == null) {
+        PayloadReader.dropDeletedEntry(context, log, session, sequence);
+      } else if (hasExpired(message) && !session.isStartedExchange(sequence)) {
+        context.metrics().expiredMessages.increment();
+        log.appendOperation(new Operation.CompleteDelivery(session.getSessionId(), sequence));
+      } else {
+        sweep.endOffset = Math.min(sweep.endOffset, entry.offset());
+      }
+    }
+  }
+
+  private void advanceCursor(Sweep sweep, Session session, BacklogCursor cursor, Chunk chunk) {
+    long nextOffset =
+        Math.min(
+            findCursorLimit(session, sweep.source),
+            skipExpiredMessages(
+                sweep,
+                chunk,
+                message -> BacklogReader.matchSubscriptions(session, cursor, message) != null));
+    if (nextOffset > cursor.offset()) {
+      cursors.checkpointStream(sweep.source.streamId());
+      log.appendOperation(
+          new Operation.Refill(session.getSessionId(), sweep.source, List.of(), nextOffset));
+    }
+  }
+
+  /**
+   * Returns the offset of the first message that {@code isSubscribed} and is still needed, or else
+   * the end of {@code chunk}. A QoS 0 message holds nothing.
+   */
+  private long skipExpiredMessages(
+      Sweep sweep, Chunk chunk, Predicate<SourceMessage> isSubscribed) {
+    for (SourceMessage message : chunk.messages()) {
+      if (message.message().qos() > 0 && isSubscribed.test(message)) {
+        if (!hasExpired(message)) {
+          sweep.endOffset = Math.min(sweep.endOffset, message.offset());
+          return message.offset();
+        }
+        context.metrics().expiredMessages.increment();
+      }
+    }
+    return chunk.nextOffset();
+  }
+
+  private long findCursorLimit(Session session, ShardId source) {
+    return Math.min(
+        cursors.getPosition(source), FilterQueues.findFirstQueuedOffset(session, source));
+  }
+
+  private boolean hasExpired(SourceMessage message) {
+    return message.hasExpired(context.loop().getClock().getAgreedMillis());
+  }
+
+  /** A connection drops expired messages when their turn comes. */
+  private boolean hasNoConnection(Session session) {
+    return state.findSession(session.getSessionId()) != null
+        && (!session.isConnected() || session.isShareGroup());
+  }
+
+  private List<QueuedRecord> getQueuedRecords(String filter, ShardId source) {
+    FilterQueue queue = state.getQueues().getQueuesByFilter().get(filter);
+    return queue == null ? List.of() : queue.getRecords(source);
+  }
+
+  /** Returns the sequences of the inbox entries that need a record of {@code source}. */
+  private LongStream streamSequences(Session session, ShardId source) {
+    Inbox inbox = session.getInbox();
+    context.loop().getWorkBudget().charge(inbox.getSpan() / HoldScan.ENTRIES_PER_WORK_UNIT);
+    return LongStream.range(inbox.getHeadSequence(), inbox.getEndSequence())
+        .filter(
+            sequence -> {
+              InboxEntry entry = inbox.getEntry(sequence);
+              return entry != null && !entry.received() && entry.source().equals(source);
+            });
+  }
+
+  private static InboxEntry getEntry(Session session, long sequence) {
+    return Objects.requireNonNull(session.getInbox().getEntry(sequence));
+  }
+}
