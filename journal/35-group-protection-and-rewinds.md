@@ -1,0 +1,104 @@
+# Group protection, rewinds and topics that are created again
+
+## What was wrong
+
+Each case was run against 678c74c on real processes with stock clients. That commit lacks some of the commands and probes that the
+tests use, so two of them ran as reduced copies.
+
+| Test | On 678c74c |
+|---|---|
+| `GroupProtectionIT` (reduced): kcat reads one record and stops; group expiry 10 s, retention 1 s | 0 of 3 unread records remained, and health said "healthy" |
+| By hand: one record in a partition that kcat's group had never read | Lag 0. After an upgrade of the same directory it is 1, and the group is protected. |
+| `OffsetRewindIT` | KafkaJS reported success, and 0 of 6 partitions had moved back |
+| By hand: librdkafka 2.14's admin client rewinds after a consumer's commit | "Broker transport failure". It succeeds now. |
+| `TopicRecreationIT` (reduced) | The Java consumer still lacked records of the new topic after 25 s |
+
+The tests were written after the fixes and then run against the old build. The module tests were not run against it.
+
+## Why 100,000 seeds and the fault tests missed them
+
+- The simulated members committed every assigned partition in one request, read or not, and the fault test began by committing offset 0
+  everywhere. No stock client does either.
+- Group expiry stayed at 7 days while retention was scaled to milliseconds. The coverage showed zero expired groups, and that was accepted.
+- No client ever moved an offset back, and the checker would have called it a violation. No topic was ever deleted.
+
+`GroupLifecycleClient` now repeats a topic's whole life under the simulator's faults. In 200 seeds it checked 1,062 holds of a stopped group
+and 1,020 rewinds, while 243 groups expired. A further seed found that CreateTopics gave a final error while every storage node was marked dead.
+Another failed because a 2 s expiry restarts a group's epochs, which the ownership checker compares; that checker now runs only with the long expiry.
+`StoppedGroupProbe` adds the stopped group and the rewinds to the fault tests, which still delete no topic. The simulator runs with a
+protection age of 0, so only module tests and `GroupProtectionIT` cover the age itself.
+
+## Which groups stay
+
+| Option | Verdict |
+|---|---|
+| A longer expiry | It moves the loss to a later day. |
+| No group expires | Each console consumer would fill the disks. |
+| Leaders tell the controller whether a group has unread records, and it expires without any | It needs a new message, and a group on a quiet stream still loses what is written a day after its expiry. |
+| An established group never expires while it holds a stream | Chosen. The controller decides from its own state. |
+
+The price is that a service with a random group id per start, which runs for over an hour, leaves a holder behind each time. `group_idle` names it
+a minute later. Members that never commit now hold their streams too, which also blocks retention in the seeds that have such members.
+
+A group's streams include its subscriptions. They accumulate, because members leave one at a time, and the last subscription of a group that
+is shutting down may name only some of its topics. A release is a mark beside the offsets. Deleting the offsets would have been less code, but the
+consumer would then restart at the end of the log, and the deletions could not be counted. A commit does not end a release, since a slow group
+commits all the time. A restart of the group does, so that billing is not left unprotected a year after an incident.
+
+Stored records could not change, and a copy of every enclosing record for one new field was too much. `@AddedIn` gives a component a default in older
+format versions. The defaults are chosen so that old groups decode as established, from a snapshot and from log entries alike.
+
+## When health degrades
+
+| Rule | Verdict |
+|---|---|
+| Any hold | One offline charger degrades the cluster for weeks. |
+| A hold while a disk is nearly full, or fills within a day | The charger's 800 bytes get the blame for a small disk. |
+| Held bytes exceed a quarter of a node's writable space | Chosen. It has no unit, and at a constant rate it leaves four times as long as the hold has lasted. |
+
+Everything below that is a warning with names. The forecast uses the gross write rate, because free space is flat until a hold begins.
+
+## Late commits
+
+The coordinator had three heuristics: a newer connection of the same client, any change of the live nodes, and a commit that differs from the
+connection's previous one. The last took KafkaJS's second partition for another client's commit.
+
+| Option | Verdict |
+|---|---|
+| Order a member's connections in the coordinator | After a takeover or a pause it must distrust every older connection, so a seek-back fails a day later. |
+| Refuse every commit of a superseded connection, lower or not | KafkaJS keeps its connections across a coordinator change, so ordinary commits would fail. |
+| Record one writer per member | A late commit of another partition makes the old connection the writer again. |
+| Record the writer of each offset in the controller | Chosen. Journal 29 rejected it because an administrator's old connection could never rewind; an open connection from outside the group is now exempt. |
+
+The rule is that a connection may not lower an offset that another has written, in the same member epoch, since it was accepted. The late-commit
+tests of `CoordinatorFailoverTest` pass unchanged. A member that returns to an older connection and seeks back with its first commit there has that
+connection closed, and must retry. A consumer outside any group sends the same bytes as an administrator, often under the same default client id, so
+its late commit is recognized only when the close of its connection has arrived too. The old heuristics caught more of those, at the price of rewinds.
+
+## A topic that is created again
+
+A new stream starts above the leader epochs of all deleted streams. A consumer then validates its position, learns that its epoch ends at offset 0,
+and reads the new log from its start. Answering "undefined epoch" would have reset it to the end.
+
+For the producer, `UNKNOWN_PRODUCER_ID` was the first guess, but librdkafka treats it as fatal for a batch that has been retried
+(`rd_kafka_handle_idempotent_Produce_error`). Accepting any first sequence lets a batch overtake a refused one. So the shard refuses once, retriably, and accepts
+the lowest sequence that arrives twice. Expired producers take the same path, where they used to be accepted at any sequence. Reading that code showed
+another fault: the expiry of one producer switched off the detection of old duplicates for all with a lower id. It is now recorded per producer.
+
+A retry that arrives after its producer has been forgotten is still appended twice, and no error prevents that: Java's client would start a new epoch and
+write it again. It takes a day, or five minutes without memory, which no default delivery timeout of the Java client or librdkafka exceeds.
+
+## Failed commits under overload
+
+Two overloaded secured benchmarks had counted failed commits. Three secured nodes of 678c74c on one core, offered 40,000 readings/s, repeat that: 43 and 48 failures
+in two runs, with clean audits and no rebalance. The first guess was the fence after a node's death, but no node was declared dead. In the second run the controller's
+leader stepped down, and all 48 failures came within 6 s: 18 `COORDINATOR_NOT_AVAILABLE`, 4 `COORDINATOR_LOAD_IN_PROGRESS`, 1 `NOT_COORDINATOR`
+and 25 disconnects, presumably the client's own after those errors. All are retriable, and the benchmark counts them because `commitAsync` does not retry.
+No offset is wrong, so the coordinator was left as it is.
+
+## Cost
+
+These are reasoned, not measured. Readings take no new path. A member's offset grows by about 15 bytes in the controller, and a commit from outside a group
+costs one system call. Each node scans its groups' shards every 5 s, as before, now including those without a commit. A producer pays one
+retry per partition after a re-creation or an expiry. In availability, a stopped established group now ends in refused writes instead of lost records,
+unless an operator releases it or the stream has a limit.
