@@ -87,7 +87,8 @@ the voter set that its node knows. The leader adds a voter only once the node kn
 
 ## Tests and cost
 
-`ReadsAfterRestartTest` covers each survivor, every refusal, a damaged store and an old disk. `KafkaWithoutQuorumIT` reads with kcat and the
+`ReadsAfterRestartTest` covers each survivor, every refusal, a damaged store and an old disk. On 678c74c, 11 of its 12 cases fail because the node accepts no connection.
+`KafkaWithoutQuorumIT` reads with kcat and the
 Java consumer. Half of the simulator's quorum loss phases restart the survivor, and require a complete read without any high watermark. The fault tests have
 `RESTART_SURVIVOR`.
 

@@ -6,7 +6,7 @@ The controller limited counts: 10,000 groups and 100,000 shards. Their product h
 snapshot for a node exceeded the 32 MiB of a message, and each new leader exited when it tried to send it. With 5,000 groups a restart never ended: a node
 asked for a snapshot with every heartbeat, five times a second, and the leader built a whole new one each time.
 
-The simulator and the fault tests have a handful of groups on a few shards, so neither came within a factor of 1,000 of these sizes.
+The simulator and the fault tests have a handful of groups on a few shards, so neither came near these sizes.
 
 ## Smaller state
 
@@ -54,7 +54,8 @@ with a load average of about 45 from other work, so the times are upper bounds.
 
 The longest loop cycle was 440 ms in the second run, and about 100 ms on an idle cluster on the same machine. It was not attributed.
 
-`LargeStateTest` sends state above the message limit through a failover, a restart and a partition. `StateAdmissionTest` covers each limit, and that a voter which
+`LargeStateTest` sends state above the message limit through a failover, a restart and a partition. On 678c74c both cases fail with "exceeds the message limit".
+`StateAdmissionTest` covers each limit, and that a voter which
 restores a snapshot decides as the others do.
 
 ## What remains in one task
