@@ -122,6 +122,10 @@ final class SimulatedConnection implements Connection {
     return received.isEmpty() ? InputState.IDLE : InputState.READABLE;
   }
 
+  boolean hasCloseArrived() {
+    return peer.pollInputState() == InputState.CLOSED;
+  }
+
   /** Closes both ends and loses the data in transit. */
   void reset() {
     inTransit.removeIf(segment -> segment.bytes().length > 0);

@@ -1,6 +1,7 @@
 package io.onelog.testkit;
 
 import io.onelog.core.HostPort;
+import io.onelog.core.net.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -85,5 +86,10 @@ public final class SimulatedNetwork {
 
   void retryAfterHeal(Runnable action) {
     retransmissions.add(action);
+  }
+
+  /** Returns whether the other end's host knows that {@code connection} is closed. */
+  public static boolean hasCloseArrived(Connection connection) {
+    return ((SimulatedConnection) connection).hasCloseArrived();
   }
 }

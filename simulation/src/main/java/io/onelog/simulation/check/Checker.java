@@ -26,6 +26,7 @@ public abstract class Checker {
         new ConvergenceChecker(history, cluster),
         new DurabilityChecker(history, cluster, coverage),
         new OrderChecker(history, cluster.getShape().hasRetention()),
+        new ConnectionOrderChecker(history),
         new ExactlyOnceChecker(history),
         new SubscriptionStartChecker(history, cluster, coverage),
         new ResumptionChecker(history),

@@ -6,6 +6,7 @@ import io.onelog.simulation.client.kafka.GroupLifecycleClient;
 import io.onelog.simulation.client.kafka.GroupMember;
 import io.onelog.simulation.client.kafka.LatestOffsetProbe;
 import io.onelog.simulation.client.kafka.Producer;
+import io.onelog.simulation.client.mqtt.AbandoningClient;
 import io.onelog.simulation.client.mqtt.Device;
 import io.onelog.simulation.client.mqtt.DeviceProfile;
 import io.onelog.simulation.client.mqtt.ExpiryProbe;
@@ -108,6 +109,9 @@ public final class Workload {
     }
     if (Draws.drawChance(random, 20)) {
       addClient("limits", LimitClient::new);
+    }
+    if (Draws.drawChance(random, 40)) {
+      addClient("abandoning", AbandoningClient::new);
     }
     if (Draws.drawChance(random, 30)) {
       List<ConsumerProtocolMember> group = new ArrayList<>();

@@ -7,6 +7,7 @@ import io.onelog.core.net.ConnectionHandler;
 import io.onelog.metadata.NodeRole;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.testkit.SimulatedNetwork;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -106,6 +107,10 @@ final class DeviceConnection implements ConnectionHandler {
   void close() {
     abandon();
     socket.close();
+  }
+
+  boolean hasCloseArrived() {
+    return SimulatedNetwork.hasCloseArrived(socket);
   }
 
   /** Stops using the socket without telling the gateway, as when a modem loses its signal. */

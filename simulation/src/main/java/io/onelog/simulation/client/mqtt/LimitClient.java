@@ -9,9 +9,7 @@ import io.onelog.simulation.cluster.SimulatedLimits;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,9 +46,6 @@ public final class LimitClient implements Client {
   private final BitSet refusedVersions = new BitSet();
   private final BitSet deliveredVersions = new BitSet();
   private final BitSet acceptedTopics = new BitSet();
-
-  /** By answered or delivered version: the latest one that had been sent at that time. */
-  private final Map<Integer, Integer> lastConcurrentVersions = new HashMap<>();
 
   private final int[] acceptedVersions;
   private int[] minRetainedVersions = {};
@@ -143,7 +138,7 @@ public final class LimitClient implements Client {
 
   private void onAcknowledgment(int reasonCode) {
     isIdle = true;
-    lastConcurrentVersions.putIfAbsent(version, version);
+
     if (reasonCode == QUOTA_EXCEEDED && !acceptedTopics.get(topicIndex)) {
       context.coverage().increment("mqtt.retained_refused");
       refusedVersions.set(version);
@@ -162,10 +157,7 @@ public final class LimitClient implements Client {
     int index = Integer.parseInt(Packets.readString(body).substring(TOPIC_PREFIX.length()));
     int deliveredVersion = body.getInt(body.limit() - PAYLOAD_BYTES);
     deliveredVersions.set(deliveredVersion);
-    // A publish without a PUBACK may be appended at any time up to its first delivery.
-    int lastConcurrentVersion =
-        lastConcurrentVersions.computeIfAbsent(deliveredVersion, _ -> version);
-    if (isRetained && lastConcurrentVersion < minRetainedVersions[index]) {
+    if (isRetained && deliveredVersion < minRetainedVersions[index]) {
       context.reportInvalidResponse(
           "retained version=%d precedes acceptedVersion=%d"
               .formatted(deliveredVersion, minRetainedVersions[index]));
