@@ -17,6 +17,7 @@ import io.netty.handler.codec.mqtt.MqttConnAckMessage;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.mqtt.codec.ProtocolVersion;
+import io.onelog.session.ClientState;
 import io.onelog.session.CloseReason;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -156,6 +157,57 @@ class ConnectTest {
     clients.getFirst().closeSocket();
 
     assertThat(fixture.openSocket(MQTT_5).takeEvents()).isEmpty();
+  }
+
+  @Test
+  void shouldNotReportClientAsWaitingWhoseCloseArrivedDuringShortPause() {
+    TestClient client = fixture.openSocket(MQTT_5);
+    fixture.process.pause();
+    client.send(createConnect(MQTT_5, "d42").build());
+    client.closeSocket();
+
+    fixture.process.resume();
+    fixture.settleNetwork();
+
+    assertThat(fixture.getSession().initialClientState).isEqualTo(ClientState.UNDETERMINED);
+    assertThat(fixture.getSession().calls).containsExactly("disconnect will=true expiry=-1");
+  }
+
+  @Test
+  void shouldPublishForClosedClientsOfOneClientIdInArrivalOrder() {
+    List<String> topics = List.of("a", "b", "c");
+    for (String topic : topics) {
+      TestClient client = fixture.sendConnect(MQTT_5, "d42");
+      client.send(TestClient.createPublish(topic, 0, 0).build());
+      client.closeSocket();
+    }
+
+    for (int count = 1; count <= topics.size(); count++) {
+      assertThat(fixture.sessions).hasSize(count);
+      assertThat(fixture.getSession().listener.pollClientState()).isEqualTo(ClientState.CLOSED);
+      fixture.getSession().accept();
+      fixture.settleNetwork();
+    }
+
+    assertThat(fixture.publisher.getTopics()).isEqualTo(topics);
+  }
+
+  @Test
+  void shouldHandleReceivedPublishesBeforeReportingTakeover() {
+    TestClient client = fixture.connect(MQTT_5);
+    FakeSession session = fixture.getSession();
+    session.arePublishesHeld = true;
+    client.send(TestClient.createPublish("a", 0, 0).build());
+    session.listener.onClosed(CloseReason.TAKEN_OVER);
+    assertThat(fixture.publisher.writes).isEmpty();
+
+    session.arePublishesHeld = false;
+    session.listener.onPublishesResumed();
+
+    assertThat(client.takeEvents()).containsExactly("DISCONNECT 0x8E", "closed");
+    assertThat(session.listener.hasPendingPublishes()).isTrue();
+    fixture.publisher.writes.getFirst().commit();
+    assertThat(session.listener.hasPendingPublishes()).isFalse();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.onelog.mqtt;
 
 import io.onelog.core.ShardId;
+import io.onelog.session.ClientState;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.Delivery;
 import io.onelog.session.SessionHandle;
@@ -23,6 +24,7 @@ final class FakeSession implements SessionHandle {
 
   final ConnectOptions options;
   final SessionListener listener;
+  final ClientState initialClientState;
   final List<String> calls = new ArrayList<>();
   final Queue<Runnable> pendingRequests = new ArrayDeque<>();
   boolean isWritable = true;
@@ -34,6 +36,7 @@ final class FakeSession implements SessionHandle {
   FakeSession(ConnectOptions options, SessionListener listener) {
     this.options = options;
     this.listener = listener;
+    this.initialClientState = listener.pollClientState();
   }
 
   /** Establishes the connection. The session is present if it has {@code usedShards}. */

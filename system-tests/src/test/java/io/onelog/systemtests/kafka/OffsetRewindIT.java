@@ -97,7 +97,9 @@ class OffsetRewindIT {
     member.commitSync();
     for (Program program : programs) {
       // After a kill, the default timeouts of these clients can add up to a minute.
-await().atMost(LocalCluster.TIMEOUT.multipliedBy(2)).until(() -> program.readOutput().contains(Long.toString(offset)));
+      await()
+          .atMost(LocalCluster.TIMEOUT.multipliedBy(2))
+          .until(() -> program.readOutput().contains(Long.toString(offset)));
     }
     for (String groupId :
         List.of("java-admin", "java-member", "kafkajs", "librdkafka", "kafka-python")) {

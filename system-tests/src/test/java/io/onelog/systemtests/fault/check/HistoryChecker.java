@@ -25,6 +25,7 @@ public final class HistoryChecker {
             new DeliveryChecker(log, violations)::checkEntry,
             new CompletenessChecker(entries, violations)::checkEntry,
             new StoppedGroupChecker(violations)::checkEntry,
+            new ConnectionOrderChecker(violations)::checkEntry,
             new CredentialChecker(violations)::checkEntry,
             new AvailabilityChecker(violations)::checkEntry);
     checkers.forEach(entries::forEach);

@@ -187,6 +187,10 @@ class HistoryCheckerTest {
               new Read("b", GROUP, COMMANDS, 0, COMMAND_0));
       case P1_UNREAD_RECORD_IS_KEPT ->
           insertBefore(new FaultEnded(), new Event.UnreadShardListed(READINGS, 1));
+      case P2_LOG_KEEPS_CONNECTION_ORDER ->
+          events.addAll(List.of(new Event.RankRead("a", 2), new Event.RankRead("a", 1)));
+      case P6_CLOSED_CONNECTION_DISPLACES_NOBODY ->
+          events.add(new Event.ProbeConnectionFailed(2, 0x8E));
       case P4_REWIND_IS_APPLIED ->
           insertBefore(new FaultEnded(), new Event.OffsetMoved(GROUP, READINGS, 1, 2));
       case P4_GROUP_DOES_NOT_REBALANCE -> insertBefore(new FaultEnded(), new Rebalanced(GROUP));

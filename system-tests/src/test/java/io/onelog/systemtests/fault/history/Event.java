@@ -60,6 +60,14 @@ public sealed interface Event {
   record Disconnected(String device, int nodeId, boolean isInjected, String cause)
       implements Event {}
 
+  /** A record of the abandoning device, which orders its connections and wills by {@code rank}. */
+  record RankRead(String reader, int rank) implements Event {}
+
+  /**
+   * A connection of that device timed out, or was ended with {@code reasonCode} if that is not 0.
+   */
+  record ProbeConnectionFailed(int rank, int reasonCode) implements Event {}
+
   /** A SUBACK that precedes every message of {@code series}. */
   record Subscribed(String device, Series series) implements Event {}
 

@@ -29,6 +29,7 @@ import java.util.stream.Collectors;
  */
 public final class FaultInjector {
   private static final int MAX_DELAY_MILLIS = 3000;
+  private static final int MAX_BRIEF_FREEZE_MILLIS = 1000;
 
   /** Exceeds the time after which the voters recognize a copy of a disk as older. */
   private static final Duration COPY_AGE = Duration.ofSeconds(2);
@@ -89,7 +90,12 @@ public final class FaultInjector {
           case KILL, FREEZE, PLANNED_RESTART, ISOLATE -> List.of(anyNode);
           case KILL_CONTROLLER_LEADER, FREEZE_CONTROLLER_LEADER ->
               List.of(cluster.getNode(anyNode.fetchControllerId()));
-          case KILL_IN_SUCCESSION, KILL_TWO, RESTART_SURVIVOR, KILL_ALL, FILL_ALL_DISKS ->
+          case FREEZE_BRIEFLY,
+              KILL_IN_SUCCESSION,
+              KILL_TWO,
+              RESTART_SURVIVOR,
+              KILL_ALL,
+              FILL_ALL_DISKS ->
               cluster.getNodes();
           case RESTORE_DISK_WITHOUT_HOLDER, RESTORE_FILES_WITHOUT_HOLDER, ZERO_WAL_WITHOUT_HOLDER ->
               cluster.getNodes();
@@ -113,6 +119,7 @@ public final class FaultInjector {
       case RESTART_SURVIVOR -> restartSurvivor(storage);
       case KILL_ALL -> killAllNodes();
       case FREEZE, FREEZE_CONTROLLER_LEADER -> freezeNode(node, this::holdFault);
+      case FREEZE_BRIEFLY -> freezeEachBriefly(affected);
       case PLANNED_RESTART -> {
         node.terminate();
         holdFault();
@@ -174,6 +181,13 @@ public final class FaultInjector {
           load.awaitProgress();
         });
     node.setClockOffset(Duration.ZERO);
+  }
+
+  private void freezeEachBriefly(List<ClusterNode> nodes) throws Exception {
+    for (ClusterNode node : nodes) {
+      freezeNode(node, () -> Thread.sleep(random.nextInt(MAX_BRIEF_FREEZE_MILLIS)));
+      load.awaitProgress();
+    }
   }
 
   private void killInSuccession(List<ClusterNode> nodes) throws Exception {

@@ -21,6 +21,8 @@ public enum FaultKind {
   /** SIGSTOP of any node. */
   FREEZE,
   FREEZE_CONTROLLER_LEADER,
+  /** SIGSTOP of each node in turn, for less than a second. */
+  FREEZE_BRIEFLY,
   /** SIGTERM of any node. */
   PLANNED_RESTART,
   /** A node is drained and undrained. During each set of moves, a node is killed or erased. */

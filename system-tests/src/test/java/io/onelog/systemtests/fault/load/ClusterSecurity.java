@@ -60,6 +60,7 @@ public final class ClusterSecurity {
             "read group *",
             "read stream *",
             "write stream " + Load.COMMANDS,
+            "manage stream " + AbandoningProbe.STREAM,
             "write stream " + StoppedGroupProbe.STREAM,
             "manage stream " + StoppedGroupProbe.STREAM)) {
       String[] words = rule.split(" ", -1);
@@ -77,6 +78,16 @@ public final class ClusterSecurity {
             "resource", "stream",
             "name", Load.READINGS,
             "key", "{client_id}"));
+    rules.add(
+        Map.of(
+            "subject",
+            "role:device",
+            "operation",
+            "write",
+            "resource",
+            "stream",
+            "name",
+            AbandoningProbe.STREAM));
     submitChange("POST", "/v1/rules/add", Map.of("rules", rules));
     String expected = fetchRules(httpAddresses.getFirst());
     for (HostPort address : httpAddresses) {

@@ -1,0 +1,100 @@
+# The order of a client id's connections
+
+## Problem
+
+A connection's packets could act after its successor's. These are the results of the new system tests on real processes:
+
+| Test | At 678c74c | Now |
+|---|---|---|
+| `ConnectionOrderIT`: "old" waits in a paused gateway's socket, persistent session, QoS 1 | 3 of 10 topics retain "old" | 0 |
+| The same with a clean session and QoS 0 | 3 of 10 | 0 |
+| The same with CONNECT and PUBLISH both unread | 10 of 10 | 0 |
+| A closed Clean Start CONNECT waits for 0.7 s in a gateway with deliveries | the successor gets 0x8E | it gets its command |
+| 20 healthy reconnects with 500 QoS 0 messages each | message 500 arrives first | all 10,000 in order |
+| `PipelinedPublishIT`: 100 times CONNECT, PUBLISH, DISCONNECT and close, over PROXY and TLS | token 1, password 70, certificate 85, user 61 | 100 each |
+| The same over WebSocket | token 10, certificate 98 | 100 each |
+
+There were four causes. Stream shards fenced only sessions with QoS 2 state. A CONNECT's epoch limit was read when the gateway
+forwarded it, which after a pause is later than the successor's connect, and nothing looked at the socket. A close during
+authentication on another thread discarded the deferred packets. And the transport dropped unread input when a reply met a reset, or when
+the close was read during the last step of a TLS handshake.
+
+## Publishes
+
+| Option | Why not (reasoned, not built) |
+|---|---|
+| Open every session in each shard that it writes to, as for QoS 2 | Three commits before the first reading, and a session write for QoS 1. |
+| One fence per client id, kept for ever | Random client ids grow it without bound. |
+| The session shard lists the predecessors that have not drained, and the successor fences them | The list must be replicated and outlive clean sessions, and a dead gateway's entries need a second protocol to be collected. |
+| A table of fixed size in the leader's memory, with a floor at its highest epoch after a failover | Every publish would then wait for its session shard's recovery, and a storm into one shard would disconnect healthy devices. |
+| **Replicated fences that collapse into a floor** | Chosen. |
+
+Each publish says up to which epoch its connection is known to have owned the session. A displaced connection can never claim its
+successor's epoch, so one number per session shard can replace any set of fences. Time decides when that happens, and affects only
+availability: a floor also refuses a live connection whose gateway has not heard from its session shard for over a minute of writes, and the
+device must reconnect. The scheme does not use writers' sequences, so it survives a change to one sequence per frame.
+
+A will fences its own connection, so "online" cannot land after "offline". The floor can express that only if the will consumes an epoch.
+
+A connection refused by the floor gets a fence, because its next publish may carry a later ownership epoch and would leave a hole. If that next
+publish were itself delayed until this fence is collected, while no newer connection of that session shard wrote to the shard, the hole would
+remain. Neither message would be acknowledged. We left that case.
+
+## QoS 0 on a healthy reconnect
+
+Strict order, no loss and no waiting cannot all hold: a fence drops what the old gateway has yet to send. So CONNACK does not wait, and the
+successor's publishes wait while the old gateway reports progress. A frozen old gateway costs the first publish 300 ms, and a dead one
+nothing. On a takeover the will has to wait for that drain too, so CONNACK no longer waits for it; the publishes do.
+
+## CONNECT
+
+[The earlier design](21-delayed-connect.md) had an epoch limit, a replay flag and a comparison of wall clocks. The leader now has one rule,
+a compare-and-set on the epoch. What makes it sound is the order of two reads in the gateway: first the limit, then the socket.
+`poll(2)` with `POLLRDHUP` sees a FIN behind unread bytes. TLS and WebSocket closes are data, so a readable socket is read first.
+
+Wrong guesses:
+
+- We first compared the limit with ended sessions only for closed clients. Writing the model showed the gap: a request that left an open
+  socket is delayed, its successor comes and goes, and the request's will is then published last.
+- Recording every connect in the hash buckets would have given much of a storm a second round trip. Only ended sessions are recorded.
+- Refusing every replayed request that conflicts failed three cases of `ExchangeFailoverTest`. A conflict exactly at the limit cannot be a successor.
+
+A closed client with pipelined packets must be served and must displace nobody, so its request waits for a free session. Its socket proves
+nothing about order. Successive clients of that kind reach different gateways within milliseconds, and refusing each conflict would drop
+their messages, so the limit may be raised within 250 ms of arrival. A sweep that is 50 ms late dates arrivals back to the start of the
+stall. Within about 0.3 s such a connection can therefore swap places with another. The model leaves this window out. Its mutations
+`CONNECT_ARRIVES` and `CLOSE_ARRIVES` show the same reordering when the network is the cause, which no server can detect.
+
+## Cost
+
+Thread CPU time in a loop over 300,000 clients and 48 shards, three rounds after a warm-up, on a busy machine:
+
+| | ns |
+|---|---|
+| Per reading: the check, with no fences | 20 to 29 |
+| The same after a storm of 300,000 | 83 to 101 |
+| Per connect: `poll` | 692 to 853 |
+| Per connect: the client key | 340 to 439 |
+| Per connect and shard: the fence, which logs 20 bytes | 233 to 243 |
+
+So these steps add about 0.45 s of CPU to a storm of 300,000, spread over all gateways and leaders. A reading is 9 to about 14 bytes longer between
+gateway and leader, and the same on disk. Every gateway now keeps a channel to every session shard, even without devices.
+
+We also ran three-node clusters side by side, with the gateway and session change and just before it. Each round resumed 12,000 sessions on another
+node with one QoS 1 reading each, and then sent 90,000 readings. These are microseconds of broker CPU without the compiler threads, after a warm-up round:
+
+| | Before | After |
+|---|---|---|
+| Connect, first reading and close | 375, 348, 312, 286 | 405, 338, 318, 303 |
+| Reading | 71.6, 72.4, 68.8, 69.0 | 72.6, 72.3, 69.3, 68.4 |
+
+That is 3% and 0.3% on average, both within the spread. The load was light, so fixed costs dominate. A storm of 300,000 was not run.
+
+## Why the tests missed it
+
+The simulator had short pauses, but checked only the first occurrence of acknowledged messages, treated 0x8E as retriable, and its devices waited at least
+0.5 s for CONNACK. The limit client did find the bug, at seed 1003759, and its check was loosened. It is strict again.
+`ConnectionOrderChecker` now attributes every record to a connection, and `AbandoningClient` checks wills and displacement. 600 seeds pass with that client in each.
+
+The fault tests had only persistent stock clients and long freezes. They now have `AbandoningProbe`, `FREEZE_BRIEFLY` and two rules.
+`connection-order.pml` verifies the design with four connections, and each of its 14 mutations gives a counterexample.
