@@ -2,6 +2,7 @@ package io.onelog.mqtt;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.loop.WorkBudget;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.InputState;
@@ -83,6 +84,7 @@ final class ClientConnection implements ConnectionHandler {
   private long lastPacketNanos;
   private long suspendedSinceNanos;
   private boolean isSuspended;
+  private boolean isWaitingForTurn;
   private boolean isReading = true;
   private boolean isSocketClosed;
 
@@ -219,6 +221,7 @@ final class ClientConnection implements ConnectionHandler {
     state = State.ESTABLISHED;
     pendingConnectBytes = 0;
     socket.markAuthenticated();
+    context.rateHistory.restoreUsage(requireNonNull(clientId), rateLimiter);
     lastPacketNanos = context.loop.getMonotonicNanos();
     context.metrics.establishedConnections.increment();
     finishConnect();
@@ -260,6 +263,7 @@ final class ClientConnection implements ConnectionHandler {
     }
     boolean shouldRead =
         !rateLimiter.checkThrottled()
+            && !isWaitingForTurn
             && !output.isReplyQueueFull()
             && (deferred == null || !deferred.isFull());
     if (shouldRead != isReading) {
@@ -375,6 +379,7 @@ final class ClientConnection implements ConnectionHandler {
 
   private void receivePackets(ByteBuffer data) {
     MqttConfig.ClientLimits limits = context.config.client();
+    WorkBudget budget = context.loop.getWorkBudget();
     while (!isClosed()) {
       boolean isFirstPacket = state == State.AWAITING_CONNECT;
       int maxPacketBytes = isFirstPacket ? limits.maxConnectPacketBytes() : limits.maxPacketBytes();
@@ -393,7 +398,18 @@ final class ClientConnection implements ConnectionHandler {
         defer(data, packetBytes);
       }
       data.position(data.position() + packetBytes);
+      budget.chargeBytes(packetBytes);
+      if (budget.isExhausted()) {
+        isWaitingForTurn = true;
+        context.busyConnections.addTask(this::startTurn);
+        return;
+      }
     }
+  }
+
+  private void startTurn() {
+    isWaitingForTurn = false;
+    updateFlowControl();
   }
 
   private static boolean isDataPacket(PacketType type) {
@@ -492,6 +508,8 @@ final class ClientConnection implements ConnectionHandler {
       context.admission.cancel(this);
     } else if (previousState == State.AWAITING_SESSION) {
       context.admission.releaseSlot();
+    } else if (previousState == State.ESTABLISHED) {
+      context.rateHistory.saveUsage(requireNonNull(clientId), rateLimiter);
     }
     if (deferred != null) {
       context.capacityWaiters.cancel(this);

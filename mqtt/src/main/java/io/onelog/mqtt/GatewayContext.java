@@ -2,6 +2,7 @@ package io.onelog.mqtt;
 
 import io.onelog.core.Environment;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.core.loop.PacedQueue;
 import io.onelog.core.net.RateLimiter;
 import io.onelog.mqtt.codec.ConnectDecoder;
 import io.onelog.mqtt.codec.ControlDecoder;
@@ -30,6 +31,11 @@ final class GatewayContext {
   final DeferredPackets.Budget deferralBudget;
   final CapacityWaiters capacityWaiters;
   final PauseDetector pauseDetector;
+
+  /** The connections that have used up a task's work budget, and wait for their turn to read. */
+  final PacedQueue busyConnections;
+
+  final RateHistory rateHistory = new RateHistory();
   final RateLimiter.Shared rateLimiting;
   final RateLimiter.Shared deviceRateLimiting;
 
@@ -59,6 +65,7 @@ final class GatewayContext {
     deferralBudget = new DeferredPackets.Budget(config.capacity());
     capacityWaiters = new CapacityWaiters(publishClient);
     pauseDetector = new PauseDetector(loop, config.timeouts(), onPause);
+    busyConnections = new PacedQueue(loop);
     rateLimiting =
         new RateLimiter.Shared(loop, config.client().rate(), metrics.throttledConnections);
     deviceRateLimiting =

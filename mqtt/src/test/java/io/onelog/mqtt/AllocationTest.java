@@ -31,6 +31,9 @@ class AllocationTest {
 
   private final CountingSocket socket = new CountingSocket();
   private final SingleWritePublishClient publisher = new SingleWritePublishClient();
+  private final Simulator simulator = new Simulator(1);
+  private final Environment environment =
+      simulator.getHost("gateway").startProcess().getEnvironment();
 
   @ParameterizedTest
   @CsvSource({
@@ -65,8 +68,6 @@ class AllocationTest {
   }
 
   private ClientConnection connect(ByteBuffer connectPacket, boolean authenticates) {
-    Simulator simulator = new Simulator(1);
-    Environment environment = simulator.getHost("gateway").startProcess().getEnvironment();
     MutableMetadataView metadata = new MutableMetadataView();
     metadata.publish(new ClusterMetadataBuilder().addNodes(3).addInitialStreams(1).build());
     List<FakeSession> sessions = new ArrayList<>();
@@ -91,6 +92,7 @@ class AllocationTest {
 
   private void sendReadings(ClientConnection connection, List<ByteBuffer> packets) {
     for (int i = 0; i < READING_COUNT * packets.size(); i++) {
+      environment.loop().getWorkBudget().reset();
       connection.onData(packets.get(i % packets.size()).rewind());
       publisher.listener.onComplete(publisher.token, PublishOutcome.COMMITTED);
     }

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.onelog.core.net.RateLimit;
 import io.onelog.mqtt.codec.NettyCodec;
+import io.onelog.session.CloseReason;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +26,39 @@ class RateLimitTest {
               CONFIG.capacity(),
               CONFIG.timeouts(),
               CONFIG.features()));
+
+  @Test
+  void shouldNotRenewAllowanceAtReconnect() {
+    TestClient client = fixture.connect(MQTT_5);
+    client.sendHex(PINGREQ.repeat(5 * RATE.controlPerSecond()));
+    fixture.getSession().listener.onClosed(CloseReason.TAKEN_OVER);
+
+    TestClient nextClient = fixture.connect(MQTT_5);
+    nextClient.sendHex(PINGREQ);
+
+    assertThat(nextClient.takeEvents()).isEmpty();
+    fixture.advanceSeconds(6);
+    assertThat(nextClient.takeEvents()).containsExactly("PINGRESP");
+  }
+
+  @Test
+  void shouldServeOtherClientWithinBurstAndLoseNoPublishOfIt() {
+    GatewayFixture gateway = new GatewayFixture();
+    gateway.simulator.getNetwork().setWindowBytes(1 << 20);
+    TestClient burstClient = gateway.connect(MQTT_5);
+    TestClient otherClient = gateway.connect(MQTT_5);
+    int burstCount = 50_000;
+
+    burstClient.socket.write(
+        ByteBuffer.wrap(HexFormat.of().parseHex("300400016100".repeat(burstCount))));
+    burstClient.socket.close();
+    gateway.simulator.runFor(Duration.ofMillis(10));
+    otherClient.publish("other", 0, 0);
+    gateway.advanceSeconds(1);
+
+    assertThat(gateway.publisher.getTopics().indexOf("other")).isBetween(1, burstCount / 2);
+    assertThat(gateway.publisher.writes.size()).isEqualTo(burstCount + 1);
+  }
 
   @Test
   void shouldPauseInProportionToTheExcessWithoutKeepAliveTimeout() {

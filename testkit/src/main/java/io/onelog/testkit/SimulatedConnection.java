@@ -44,6 +44,7 @@ final class SimulatedConnection implements Connection {
   private boolean closing;
   private boolean closed;
   private boolean closeSent;
+  private boolean hasClosedGracefully;
 
   SimulatedConnection(
       Simulator simulator,
@@ -181,6 +182,7 @@ final class SimulatedConnection implements Connection {
       sendSegment(Arrays.copyOfRange(bytes, splitIndex, length));
     }
     if (queued.getSize() == 0 && closing) {
+      hasClosedGracefully = true;
       abort();
     } else if (queued.getSize() == 0 && length > 0 && handler != null) {
       handler.onDrained();
@@ -235,8 +237,8 @@ final class SimulatedConnection implements Connection {
       receiveBuffer.deliver(ByteBuffer.wrap(bytes), handler);
       Arrays.fill(bytes, POISON);
     }
-    // As epoll does, report a close even while reading is disabled.
-    if (handler != null && !readEnabled && hasReceivedClose()) {
+    // While reading is disabled, epoll reports a reset, but not the end of the input.
+    if (handler != null && !readEnabled && hasReceivedClose() && !peer.hasClosedGracefully) {
       abort();
     }
   }

@@ -18,6 +18,11 @@ public final class RateLimiter {
   /** What the limiters of one loop share. {@code throttleCounter} counts the delays. */
   public record Shared(EventLoop loop, RateLimit limit, Counter throttleCounter) {}
 
+  /**
+   * What a limiter has counted in its current window, which starts in the future during a delay.
+   */
+  public record Usage(long windowStartNanos, int dataCount, int controlCount, long byteCount) {}
+
   private final Runnable onResume;
   private Shared shared;
   private long windowStartNanos;
@@ -36,6 +41,21 @@ public final class RateLimiter {
   /** Applies the limit of {@code newShared} from now on, also to what the window has counted. */
   public void setShared(Shared newShared) {
     shared = newShared;
+  }
+
+  public Usage getUsage() {
+    return new Usage(windowStartNanos, dataCount, controlCount, byteCount);
+  }
+
+  /** Continues the window of the same client's earlier connection, and the rest of its delay. */
+  public void addEarlierUsage(Usage usage) {
+    dataCount += usage.dataCount();
+    controlCount += usage.controlCount();
+    byteCount += usage.byteCount();
+    if (!isThrottled) {
+      windowStartNanos = usage.windowStartNanos();
+      delayUntilWindowStart(shared.loop().getMonotonicNanos());
+    }
   }
 
   public void countPacket(boolean isData, int sizeBytes) {
@@ -72,6 +92,10 @@ public final class RateLimiter {
     dataCount = 0;
     controlCount = 0;
     byteCount = 0;
+    delayUntilWindowStart(nowNanos);
+  }
+
+  private void delayUntilWindowStart(long nowNanos) {
     if (windowStartNanos > nowNanos) {
       isThrottled = true;
       shared.throttleCounter().increment();

@@ -69,7 +69,7 @@ final class BatchDispatcher {
               "the batches that wait for their shards exceed maxHeldBytes="
                   + config.maxHeldBytes()));
     } else {
-      ByteBuffer copy = ByteBuffer.allocate(batch.remaining()).put(batch.duplicate()).flip();
+      ByteBuffer copy = copyBatch(batch);
       long deadlineNanos = loop.getMonotonicNanos() + config.maxHoldTime().toNanos();
       heldBatchesByShard
           .computeIfAbsent(shardId, _ -> new ArrayDeque<>())
@@ -78,6 +78,10 @@ final class BatchDispatcher {
       heldBatchCounter.increment();
       retryTimer.request();
     }
+  }
+
+  static ByteBuffer copyBatch(ByteBuffer batch) {
+    return ByteBuffer.allocate(batch.remaining()).put(batch.duplicate()).flip();
   }
 
   boolean lacksQuorum(ShardId shardId) {
@@ -89,13 +93,15 @@ final class BatchDispatcher {
     long nowNanos = loop.getMonotonicNanos();
     heldBatchesByShard.forEach((shardId, queue) -> retryShard(shardId, queue, nowNanos));
     heldBatchesByShard.values().removeIf(Deque::isEmpty);
-    if (!heldBatchesByShard.isEmpty()) {
+    if (loop.getWorkBudget().isExhausted()) {
+      loop.executeInNextCycle(this::retryHeldBatches);
+    } else if (!heldBatchesByShard.isEmpty()) {
       retryTimer.request();
     }
   }
 
   private void retryShard(ShardId shardId, Deque<HeldBatch> queue, long nowNanos) {
-    while (!queue.isEmpty()) {
+    while (!queue.isEmpty() && !loop.getWorkBudget().isExhausted()) {
       ShardAccess access = resolveShard(shardId);
       if (shouldWait(access) && nowNanos < queue.getFirst().deadlineNanos()) {
         return;

@@ -5,6 +5,7 @@ import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.kafka.KafkaDecompressor;
 import io.onelog.kafka.cluster.Broker;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.ShardAccess;
@@ -17,6 +18,7 @@ import io.onelog.kafka.protocol.ErrorMessages;
 import io.onelog.kafka.protocol.Request;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.stream.BatchProducer;
+import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordError;
 import io.onelog.stream.shard.ProduceResult;
@@ -47,6 +49,7 @@ public final class ProduceHandler {
   private final ClusterView cluster;
   private final ShardResolver shards;
   private final BatchDispatcher dispatcher;
+  private final Decompressor decompressor = new KafkaDecompressor();
   private final ErrorCounter errors;
   private final Counter receivedBytes;
 
@@ -77,6 +80,7 @@ public final class ProduceHandler {
   private final class Operation {
     private final Request request;
     private final short acks;
+    private final PendingBatches batches;
     private final ProduceResponseData response = new ProduceResponseData();
     private final CompletionCounter completion = new CompletionCounter(this::finish);
     private final List<ShardId> shardIds = new ArrayList<>();
@@ -86,6 +90,7 @@ public final class ProduceHandler {
     Operation(Request request, short acks) {
       this.request = request;
       this.acks = acks;
+      this.batches = new PendingBatches(request, dispatcher, decompressor);
     }
 
     void start(ProduceRequestData body) {
@@ -145,7 +150,7 @@ public final class ProduceHandler {
       receivedBytes.increment(batch.remaining());
       shardIds.add(shardId);
       completion.startOperation();
-      dispatcher.dispatchBatch(
+      batches.addBatch(
           shardId,
           batch,
           outcome -> {

@@ -1,5 +1,7 @@
 package io.onelog.kafka.protocol;
 
+import static io.onelog.core.Invariants.checkInvariant;
+
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.InputState;
@@ -13,6 +15,7 @@ import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a connection's bytes into requests and writes the responses in request order.
@@ -31,11 +34,17 @@ final class ClientConnection implements ConnectionHandler {
   private static final int API_VERSION_OFFSET = 2;
   private static final int CORRELATION_ID_OFFSET = 4;
   private static final int MIN_REQUEST_BYTES = 8;
+  private static final int WORK_UNITS_PER_REQUEST = 10;
+  private static final int RESPONSE_BYTES_PER_WORK_UNIT = 64;
+
+  /** A smaller request has too few fields to be expensive, unless it holds batches. */
+  private static final int MIN_EXPENSIVE_REQUEST_BYTES = 8 << 10;
 
   private final ConnectionAcceptor acceptor;
   private final Connection socket;
   private final ConnectionLimits limits;
   private final RateLimiter rateLimiter;
+  private final RequestScheduler scheduler;
   private final ClientAuthentication authentication;
   private final ClientState clientState;
   private final Deque<Request> startedRequests = new ArrayDeque<>();
@@ -46,6 +55,13 @@ final class ClientConnection implements ConnectionHandler {
   private long pipelinedFrameBytes;
   private long chargedBytes;
   private int quotaDelayCount;
+
+  /** Set while the connection waits in the {@link #scheduler}. */
+  private @Nullable Runnable queuedTurn;
+
+  private boolean hasExpensiveTurn;
+  private boolean wasLastRequestExpensive;
+  private int largestCheapRequestBytes = MIN_EXPENSIVE_REQUEST_BYTES;
   private boolean paused;
   private boolean nextIsProduce;
   private boolean closed;
@@ -54,6 +70,7 @@ final class ClientConnection implements ConnectionHandler {
     this.acceptor = acceptor;
     this.socket = socket;
     this.limits = limits;
+    this.scheduler = acceptor.getScheduler();
     this.authentication = acceptor.createAuthentication(this, socket);
     this.lastActivityNanos = acceptor.getMonotonicNanos();
     this.clientState = acceptor.createClientState();
@@ -89,17 +106,59 @@ final class ClientConnection implements ConnectionHandler {
       }
       nextIsProduce = data.getShort(frameStart) == ApiKeys.PRODUCE.id;
       if (!canStartNextRequest()) {
-        paused = true;
-        socket.setReadEnabled(false);
+        pauseReading();
         return;
       }
+      if (scheduler.isPacingExpensiveWork() && !hasExpensiveTurn && mayBeExpensive(size)) {
+        awaitTurn(true, () -> hasExpensiveTurn = true);
+        return;
+      }
+      hasExpensiveTurn = false;
       data.position(frameStart + size);
       if (authentication.expectsRawFrame()) {
         authentication.handleRawFrame(data.slice(frameStart, size));
       } else {
         startRequest(data.slice(frameStart, size));
       }
+      scheduler.getBudget().charge(WORK_UNITS_PER_REQUEST);
+      if (scheduler.getBudget().isExhausted() && queuedTurn == null) {
+        awaitTurn(false, () -> {});
+      }
     }
+  }
+
+  /** Predicts the cost of the next request from its size and from the connection's earlier ones. */
+  private boolean mayBeExpensive(int frameBytes) {
+    return wasLastRequestExpensive || (!nextIsProduce && frameBytes > largestCheapRequestBytes);
+  }
+
+  private void pauseReading() {
+    paused = true;
+    socket.setReadEnabled(false);
+  }
+
+  /** Reading stops at once, so a client's orderly close cannot cancel its last request. */
+  void awaitTurn(boolean isExpensive, Runnable task) {
+    if (closed) {
+      return;
+    }
+    checkInvariant(queuedTurn == null, "the connection already waits for a turn");
+    pauseReading();
+    queuedTurn =
+        () -> {
+          queuedTurn = null;
+          task.run();
+          resumeIfPossible();
+        };
+    scheduler.awaitTurn(isExpensive, queuedTurn);
+  }
+
+  RequestScheduler getScheduler() {
+    return scheduler;
+  }
+
+  void addRequestBytes(int addedBytes) {
+    requestBytes += addedBytes;
   }
 
   @Override
@@ -173,7 +232,9 @@ final class ClientConnection implements ConnectionHandler {
       requestBytes -= request.getMemoryBytes();
       pipelinedFrameBytes -= request.getFrameBytes();
       try {
-        request.writeResponse(socket);
+        int responseBytes = request.writeResponse(socket);
+        wasLastRequestExpensive |=
+            scheduler.recordWork(responseBytes / RESPONSE_BYTES_PER_WORK_UNIT);
       } catch (RuntimeException e) { // A value that the request's version cannot represent.
         close(CloseReason.UNENCODABLE_RESPONSE, e.toString());
       }
@@ -217,6 +278,9 @@ final class ClientConnection implements ConnectionHandler {
 
   private void abandonRequests() {
     closed = true;
+    if (queuedTurn != null) {
+      scheduler.cancelTurn(queuedTurn);
+    }
     measureMemory();
     while (!startedRequests.isEmpty()) {
       startedRequests.removeFirst().notifyClosed();
@@ -226,6 +290,7 @@ final class ClientConnection implements ConnectionHandler {
   private boolean canStartNextRequest() {
     if (rateLimiter.checkThrottled()
         || quotaDelayCount > 0
+        || queuedTurn != null
         || authentication.isRawFramePending()
         || socket.getQueuedBytes() > limits.maxQueuedResponseBytes()) {
       return false;
@@ -267,6 +332,12 @@ final class ClientConnection implements ConnectionHandler {
     } catch (RuntimeException e) { // The codec reports invalid input as plain RuntimeException.
       close(CloseReason.MALFORMED_REQUEST, api.key() + " v" + version + ": " + e);
       return;
+    } finally {
+      scheduler.getBudget().charge(reader.estimateWorkUnits());
+      wasLastRequestExpensive = scheduler.recordWork(reader.estimateWorkUnits());
+    }
+    if (!wasLastRequestExpensive && !nextIsProduce) {
+      largestCheapRequestBytes = Math.max(largestCheapRequestBytes, frame.limit());
     }
     // The batches of a Produce request are borrowed; other requests copy their bytes.
     Request request =

@@ -36,6 +36,7 @@ public final class ConnectionAcceptor {
   private final Map<ApiKeys, Counter> requestCounters = new EnumMap<>(ApiKeys.class);
   private final Cancellable idleTimer;
   private final MemoryBudget memory;
+  private final RequestScheduler scheduler;
   private final RateLimiter.Shared rateLimiting;
   private long earliestLogNanos;
   private boolean memoryCheckQueued;
@@ -59,6 +60,7 @@ public final class ConnectionAcceptor {
     this.limits = limits;
     this.registry = registry;
     this.metadata = metadata;
+    this.scheduler = new RequestScheduler(environment);
     this.rateLimiting =
         new RateLimiter.Shared(
             environment.loop(),
@@ -115,6 +117,10 @@ public final class ConnectionAcceptor {
   void startQuotaDelay(Duration delay, Runnable onEnd) {
     environment.metrics().counter("onelog.kafka.quota.delays").increment();
     environment.loop().schedule(delay, onEnd);
+  }
+
+  RequestScheduler getScheduler() {
+    return scheduler;
   }
 
   MemoryBudget getMemory() {

@@ -19,7 +19,7 @@ public final class Request {
   private final ClientConnection connection;
   private final RequestHeaderData header;
   private final int frameBytes;
-  private final int memoryBytes;
+  private int memoryBytes;
   private @Nullable ApiMessage response;
   private @Nullable Runnable closeListener;
   private @Nullable Consumer<ApiMessage> responseEditor;
@@ -73,6 +73,24 @@ public final class Request {
   /** Starts none of the connection's later requests before {@code delay} has passed. */
   public void delayNextRequest(Duration delay) {
     connection.delayNextRequest(delay);
+  }
+
+  public RequestScheduler getScheduler() {
+    return connection.getScheduler();
+  }
+
+  /**
+   * Runs {@code task} in the connection's next turn, unless the connection is closed first. No
+   * later request starts meanwhile.
+   */
+  public void awaitTurn(boolean isExpensive, Runnable task) {
+    connection.awaitTurn(isExpensive, task);
+  }
+
+  /** Charges {@code copiedBytes} to the connection until this request is completed. */
+  public void addMemoryBytes(int copiedBytes) {
+    memoryBytes += copiedBytes;
+    connection.addRequestBytes(copiedBytes);
   }
 
   /** Returns the size of a response that the node's memory budget can afford at present. */
@@ -142,10 +160,11 @@ public final class Request {
     return header.requestApiKey() == ApiKeys.PRODUCE.id;
   }
 
-  void writeResponse(Connection socket) {
-    if (response != null) {
-      ResponseWriter.writeResponse(socket, header.correlationId(), response, getVersion());
-    }
+  /** Returns the size of the response without its records. */
+  int writeResponse(Connection socket) {
+    return response == null
+        ? 0
+        : ResponseWriter.writeResponse(socket, header.correlationId(), response, getVersion());
   }
 
   void notifyClosed() {

@@ -19,6 +19,7 @@ final class RequestReader extends ByteBufferAccessor {
   private static final int FIELDS_PER_STRING = 10;
 
   private static final int BYTES_PER_FIELD = 50;
+  private static final int FIELDS_PER_WORK_UNIT = 8;
 
   private final int maxFieldCount;
   private int fieldCount;
@@ -31,6 +32,11 @@ final class RequestReader extends ByteBufferAccessor {
   /** Estimates the memory of the objects decoded so far, without the contents of their arrays. */
   int estimateObjectBytes() {
     return fieldCount * BYTES_PER_FIELD;
+  }
+
+  /** Estimates the work of decoding the fields so far and of handling their request. */
+  int estimateWorkUnits() {
+    return fieldCount / FIELDS_PER_WORK_UNIT;
   }
 
   @Override

@@ -21,8 +21,11 @@ final class ResponseWriter extends ByteBufferAccessor {
     this.envelope = envelope;
   }
 
-  /** Writes the frame's size, the response header and {@code body}. */
-  static void writeResponse(
+  /**
+   * Writes the frame's size, the response header and {@code body}, and returns the size without the
+   * records.
+   */
+  static int writeResponse(
       Connection connection, int correlationId, ApiMessage body, short version) {
     short headerVersion = ApiKeys.forId(body.apiKey()).responseHeaderVersion(version);
     ResponseHeaderData header = new ResponseHeaderData().setCorrelationId(correlationId);
@@ -37,6 +40,7 @@ final class ResponseWriter extends ByteBufferAccessor {
     header.write(writer, cache, headerVersion);
     body.write(writer, cache, version);
     writer.flushEnvelope();
+    return envelope.capacity();
   }
 
   @Override

@@ -122,6 +122,11 @@ public final class WireClient implements ConnectionHandler {
     return closed;
   }
 
+  /** Closes the connection after its queued bytes have been sent. */
+  public void closeGracefully() {
+    connection.close();
+  }
+
   public void close() {
     connection.abort();
   }

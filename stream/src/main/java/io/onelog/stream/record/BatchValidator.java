@@ -25,6 +25,8 @@ public final class BatchValidator {
   private final RecordBatch batch = new RecordBatch();
   private final RecordReader reader;
   private final int maxBatchBytes;
+  private long elementCount;
+  private long reportedDecompressedBytes;
 
   public BatchValidator(Decompressor decompressor, int maxBatchBytes, int maxDecompressedBytes) {
     this.reader = new RecordReader(decompressor, maxDecompressedBytes);
@@ -46,6 +48,18 @@ public final class BatchValidator {
       throw new InvalidBatchException(
           ProduceError.INVALID_RECORD, "malformed record: " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the {@link BatchCost} of the batch of {@code sentBytes} since the previous call. */
+  public long takeWorkUnits(int sentBytes) {
+    long units =
+        BatchCost.computeUnits(
+            sentBytes,
+            reader.getTotalDecompressedBytes() - reportedDecompressedBytes,
+            elementCount);
+    reportedDecompressedBytes = reader.getTotalDecompressedBytes();
+    elementCount = 0;
+    return units;
   }
 
   private void validateHeader(ByteBuffer source) {
@@ -99,6 +113,7 @@ public final class BatchValidator {
                 .formatted(index, reader.getHeaderCount(), MAX_HEADERS_PER_RECORD));
       }
       headerCount += reader.getHeaderCount();
+      elementCount += 1 + reader.getHeaderCount();
       checkBatchCount("headerCount", headerCount, MAX_HEADERS_PER_BATCH);
       while (reader.nextHeader()) {
         // Reading a header checks its framing.

@@ -6,6 +6,7 @@ import io.onelog.core.codec.WireWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over the records of consecutive batches, and allocates nothing per record. The slices
@@ -22,6 +23,11 @@ public final class RecordReader {
   private static final int MAX_INT_VARINT_BYTES = 5;
   private static final int DECOMPRESSION_CHUNK_BYTES = 8 << 10;
 
+  /** A reader that pages through a batch, or serves several nodes, opens it again and again. */
+  private static final int MIN_CACHED_BYTES = 1 << 20;
+
+  private record CompressedRecords(Compression compression, ByteBuffer bytes) {}
+
   private final Decompressor decompressor;
   private final int maxDecompressedBytes;
   private final WireWriter decompressed = new WireWriter(0);
@@ -34,6 +40,11 @@ public final class RecordReader {
 
   private ByteBuffer batches = ByteBuffer.allocate(0);
   private int nextBatchStart;
+  private long totalDecompressedBytes;
+
+  /** A copy of the input of {@link #decompressed}, if that is complete and large. */
+  private @Nullable CompressedRecords cachedInput;
+
   private long firstOffset;
 
   /** The current batch's records. Its limit is the end of the current record. */
@@ -150,6 +161,11 @@ public final class RecordReader {
     return headerValue;
   }
 
+  /** Returns the decompressed size of all batches that this reader has opened, valid or not. */
+  long getTotalDecompressedBytes() {
+    return totalDecompressedBytes;
+  }
+
   private void openNextBatch() {
     batch.wrap(batches, nextBatchStart);
     nextBatchStart += batch.getSizeBytes();
@@ -170,6 +186,21 @@ public final class RecordReader {
   }
 
   private ByteBuffer decompress(Compression compression, ByteBuffer compressed) {
+    if (cachedInput != null && cachedInput.equals(new CompressedRecords(compression, compressed))) {
+      totalDecompressedBytes += decompressed.getSize();
+      return decompressed.getView();
+    }
+    cachedInput = null;
+    ByteBuffer output = readStream(compression, compressed.duplicate());
+    if (output.remaining() >= MIN_CACHED_BYTES) {
+      ByteBuffer copy =
+          ByteBuffer.allocate(compressed.remaining()).put(compressed.duplicate()).flip();
+      cachedInput = new CompressedRecords(compression, copy);
+    }
+    return output;
+  }
+
+  private ByteBuffer readStream(Compression compression, ByteBuffer compressed) {
     decompressed.clear();
     try (InputStream stream = decompressor.openStream(compression, compressed)) {
       while (decompressed.getSize() <= maxDecompressedBytes) {
@@ -179,6 +210,7 @@ public final class RecordReader {
           return decompressed.getView();
         }
         target.position(target.position() + readBytes);
+        totalDecompressedBytes += readBytes;
       }
     } catch (IOException | RuntimeException e) {
       throw new InvalidBatchException(

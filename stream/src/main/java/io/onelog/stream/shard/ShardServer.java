@@ -93,7 +93,9 @@ public final class ShardServer {
       context.refuseBatch(
           callback, ProduceError.NOT_LEADER_OR_FOLLOWER, "this node does not lead shard " + shard);
     } else {
+      int sentBytes = batch.remaining();
       leadership.batches().produce(batch, callback);
+      context.loop().getWorkBudget().charge(context.validator().takeWorkUnits(sentBytes));
     }
   }
 

@@ -1,0 +1,65 @@
+package io.onelog.kafka.protocol;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.loop.PacedQueue;
+import io.onelog.core.loop.WorkBudget;
+import java.time.Duration;
+
+/**
+ * Shares a loop among Kafka connections, so that those with little work never wait for the others.
+ *
+ * <p>A connection that has used up a task's {@link WorkBudget} continues in turn with the others
+ * that have. A request or batch cannot be interrupted, so each <em>expensive</em> one is followed
+ * by a proportional pause for the expensive work of all connections. See
+ * journal/41-client-limits.md.
+ */
+public final class RequestScheduler {
+  /** The work of decompressing the size of the largest uncompressed batch. */
+  public static final int MIN_EXPENSIVE_UNITS = (2 << 20) / WorkBudget.BYTES_PER_UNIT;
+
+  /** Leaves time for the other readers of a batch as well, each of which repeats the work. */
+  private static final long PAUSE_NANOS_PER_UNIT = 8_000;
+
+  private final WorkBudget budget;
+  private final PacedQueue busyConnections;
+  private final PacedQueue expensiveConnections;
+  private final Counter expensiveOperations;
+
+  RequestScheduler(Environment environment) {
+    budget = environment.loop().getWorkBudget();
+    busyConnections = new PacedQueue(environment.loop());
+    expensiveConnections = new PacedQueue(environment.loop());
+    expensiveOperations = environment.metrics().counter("onelog.kafka.expensive.operations");
+  }
+
+  public WorkBudget getBudget() {
+    return budget;
+  }
+
+  /** Returns whether expensive work must wait for its turn. */
+  public boolean isPacingExpensiveWork() {
+    return expensiveConnections.isActive();
+  }
+
+  /**
+   * Reports the {@code units} of one request, response or batch; returns whether it was expensive.
+   */
+  public boolean recordWork(long units) {
+    if (units < MIN_EXPENSIVE_UNITS) {
+      return false;
+    }
+    expensiveOperations.increment();
+    expensiveConnections.extendPause(Duration.ofNanos(units * PAUSE_NANOS_PER_UNIT));
+    return true;
+  }
+
+  void awaitTurn(boolean isExpensive, Runnable task) {
+    (isExpensive ? expensiveConnections : busyConnections).addTask(task);
+  }
+
+  void cancelTurn(Runnable task) {
+    busyConnections.removeTask(task);
+    expensiveConnections.removeTask(task);
+  }
+}

@@ -1,0 +1,114 @@
+package io.onelog.kafka.protocol;
+
+import static io.onelog.kafka.testing.Requests.METADATA_VERSION;
+import static io.onelog.kafka.testing.Requests.PRODUCE_VERSION;
+import static io.onelog.kafka.testing.Requests.createBatch;
+import static io.onelog.kafka.testing.Requests.createMetadata;
+import static io.onelog.kafka.testing.Requests.createProduce;
+import static io.onelog.kafka.testing.Requests.getResult;
+import static io.onelog.kafka.testing.Requests.produce;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.kafka.testing.KafkaCluster;
+import io.onelog.kafka.testing.WireClient;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+/** Expensive requests are all served, in each connection's order, and cheap ones overtake them. */
+class ExpensiveRequestTest {
+  private static final int EXPENSIVE_COUNT = 20;
+  private static final MemoryRecords EXPENSIVE_BATCH =
+      MemoryRecords.withRecords(
+          Compression.zstd().build(),
+          Collections.nCopies(3, new SimpleRecord(new byte[1 << 20])).toArray(SimpleRecord[]::new));
+
+  private final KafkaCluster cluster = new KafkaCluster();
+  private final WireClient bystander = cluster.connectToLeader(0);
+
+  @Test
+  void shouldServeOtherProducerBetweenBatchesOfOneRequest() {
+    ProduceRequestData request = createProduce(0, EXPENSIVE_BATCH);
+    var topic = request.topicData().iterator().next();
+    topic.setPartitionData(Collections.nCopies(EXPENSIVE_COUNT, topic.partitionData().getFirst()));
+    WireClient client = cluster.connectToLeader(0);
+    var expensiveCall = client.<ProduceResponseData>send(request, PRODUCE_VERSION);
+    var laterCall =
+        client.<ProduceResponseData>send(createProduce(0, createBatch("later")), PRODUCE_VERSION);
+    cluster.runFor(Duration.ofMillis(20));
+
+    assertThat(produce(bystander, 0, createBatch("a")).baseOffset()).isEqualTo(3);
+
+    assertThat(expensiveCall.awaitResponse().responses().iterator().next().partitionResponses())
+        .extracting(PartitionProduceResponse::baseOffset)
+        .startsWith(0L, 4L)
+        .isSorted();
+    assertThat(getResult(laterCall.awaitResponse()).baseOffset())
+        .isEqualTo(3 * EXPENSIVE_COUNT + 1);
+  }
+
+  @Test
+  void shouldServeOtherProducerBetweenBatchesOfManyConnections() {
+    var calls =
+        connectClients().stream()
+            .map(
+                client ->
+                    client.<ProduceResponseData>send(
+                        createProduce(0, EXPENSIVE_BATCH), PRODUCE_VERSION))
+            .toList();
+    cluster.runFor(Duration.ofMillis(20));
+    MemoryRecords cheapBatch =
+        MemoryRecords.withRecords(Compression.gzip().build(), new SimpleRecord(new byte[1]));
+
+    assertThat(produce(bystander, 0, cheapBatch).baseOffset()).isEqualTo(3);
+
+    assertThat(calls.stream().map(call -> getResult(call.awaitResponse()).baseOffset()))
+        .containsAll(
+            LongStream.range(1, EXPENSIVE_COUNT).map(index -> 3 * index + 1).boxed().toList());
+  }
+
+  @Test
+  void shouldAppendWaitingBatchOfUnacknowledgedProducerThatHasClosed() {
+    produce(bystander, 0, EXPENSIVE_BATCH);
+    WireClient client = cluster.connectToLeader(0);
+    client.sendBytes(
+        WireClient.encodeFrame(
+            createProduce(0, EXPENSIVE_BATCH).setAcks((short) 0), PRODUCE_VERSION, 1));
+    client.closeGracefully();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(produce(bystander, 0, createBatch("a")).baseOffset()).isEqualTo(6);
+  }
+
+  @Test
+  void shouldServeOtherProducerBetweenRequestsWithManyElements() {
+    MetadataRequestData request = createMetadata(KafkaCluster.TOPIC);
+    request.setTopics(Collections.nCopies(9_000, request.topics().getFirst()));
+    var calls =
+        connectClients().stream()
+            .map(client -> client.<MetadataResponseData>send(request, METADATA_VERSION))
+            .toList();
+    cluster.runFor(Duration.ofMillis(50));
+
+    assertThat(produce(bystander, 0, createBatch("a")).baseOffset()).isZero();
+
+    assertThat(calls.stream().filter(WireClient.Call::isDone).count())
+        .isLessThan(EXPENSIVE_COUNT / 2);
+    calls.forEach(call -> assertThat(call.awaitResponse().topics()).hasSize(1));
+  }
+
+  private List<WireClient> connectClients() {
+    return Stream.generate(() -> cluster.connectToLeader(0)).limit(EXPENSIVE_COUNT).toList();
+  }
+}
