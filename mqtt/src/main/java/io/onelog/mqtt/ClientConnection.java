@@ -230,6 +230,11 @@ final class ClientConnection implements ConnectionHandler {
     resume();
   }
 
+  /** Passes the use of the rate limits on to the client's next connection. */
+  void saveRateUsage() {
+    context.rateHistory.saveUsage(requireNonNull(clientId), rateLimiter);
+  }
+
   /** Defers later packets until {@link #resume}, for at most the hold timeout. */
   void suspend() {
     if (!isSuspended) {
@@ -509,7 +514,7 @@ final class ClientConnection implements ConnectionHandler {
     } else if (previousState == State.AWAITING_SESSION) {
       context.admission.releaseSlot();
     } else if (previousState == State.ESTABLISHED) {
-      context.rateHistory.saveUsage(requireNonNull(clientId), rateLimiter);
+      saveRateUsage();
     }
     if (deferred != null) {
       context.capacityWaiters.cancel(this);

@@ -186,6 +186,7 @@ final class ClientSession implements SessionListener {
       return;
     }
     isTakenOver = true;
+    connection.saveRateUsage();
     if (publisher.cancelSessionCalls() || isAwaitingReply) {
       connection.resume();
     }

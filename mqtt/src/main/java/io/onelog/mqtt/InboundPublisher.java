@@ -80,6 +80,12 @@ final class InboundPublisher implements PublishListener {
   private boolean isWaitingForPredecessors;
   private boolean isWaitingForShard;
   private boolean hasLostSession;
+
+  /** The slots of the {@link PublishWindow} in use, and those that the current packet needs. */
+  private int usedSlotCount;
+
+  private int currentSlotCount;
+  private boolean isWaitingForSlots;
   private boolean isWaitingForWindow;
   private boolean isFinishing;
 
@@ -154,6 +160,11 @@ final class InboundPublisher implements PublishListener {
       checkReceiveMaximum();
     }
     if (qos > 0 && !tryReserveAcknowledgment()) {
+      return false;
+    }
+    currentSlotCount = PublishWindow.computeSlots(qos, packetBytes);
+    if (currentSlotCount > 0 && usedSlotCount >= PublishWindow.SLOT_COUNT) {
+      isWaitingForSlots = true;
       return false;
     }
     if (isDuplicate) {
@@ -326,13 +337,16 @@ final class InboundPublisher implements PublishListener {
                 sessionId,
                 connectionEpoch,
                 qos == 2 && isDurable ? packetId : NO_PACKET_ID,
-                qos == 0 ? getQos0Listener() : getAcknowledgedListener(),
-                acknowledgments.getNextToken());
+                qos == 0
+                    ? getQos0Listener()
+                    : addSlotRelease(getAcknowledgedListener(), currentSlotCount),
+                qos == 0 ? currentSlotCount : acknowledgments.getNextToken());
     if (!isAppended) {
       refuseOversizedRecord(qos, packetId);
       return;
     }
     context.metrics.receivedPublishes.increment();
+    usedSlotCount += currentSlotCount;
     if (qos == 0) {
       pendingQos0Count++;
     } else {
@@ -358,9 +372,31 @@ final class InboundPublisher implements PublishListener {
     };
   }
 
+  private PublishListener addSlotRelease(PublishListener listener, int slotCount) {
+    if (slotCount == 0) {
+      return listener;
+    }
+    return (token, outcome) -> {
+      listener.onComplete(token, outcome);
+      releaseSlots(slotCount);
+    };
+  }
+
+  private void releaseSlots(int slotCount) {
+    usedSlotCount -= slotCount;
+    if (isWaitingForSlots && usedSlotCount <= PublishWindow.SLOT_COUNT / 2) {
+      isWaitingForSlots = false;
+      connection.resume();
+    }
+  }
+
   private PublishListener getQos0Listener() {
     if (qos0Listener == null) {
-      qos0Listener = (_, outcome) -> completeQos0Publish(outcome);
+      qos0Listener =
+          (slotCount, outcome) -> {
+            completeQos0Publish(outcome);
+            releaseSlots(slotCount);
+          };
     }
     return qos0Listener;
   }

@@ -58,6 +58,15 @@ final class FakePublishClient implements PublishClient {
     callbacks.forEach(Runnable::run);
   }
 
+  private int committedCount;
+
+  /** Commits the writes that no earlier call has committed. */
+  void commitAll() {
+    for (int endIndex = writes.size(); committedCount < endIndex; ) {
+      writes.get(committedCount++).commit();
+    }
+  }
+
   @Override
   public @Nullable ShardId resolve(Publication publication) {
     return hasStreams ? getShard(publication.getTopic().toString()) : null;

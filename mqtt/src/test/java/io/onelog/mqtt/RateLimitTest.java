@@ -14,6 +14,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RateLimitTest {
   private static final String PINGREQ = "c000";
@@ -26,6 +28,27 @@ class RateLimitTest {
               CONFIG.capacity(),
               CONFIG.timeouts(),
               CONFIG.features()));
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, 1024", "0, 65536, 16", "1, 65536, 16"})
+  void shouldBoundUncommittedPublishesOfOneConnection(
+      int qos, int payloadBytes, int expectedCount) {
+    GatewayFixture gateway = new GatewayFixture(MqttConfig.DEFAULT);
+    TestClient client = gateway.connect(MQTT_5);
+    for (int packetId = 1; packetId <= expectedCount + 4; packetId++) {
+      var publish =
+          TestClient.createPublish("a", qos, packetId)
+              .payload(Unpooled.wrappedBuffer(new byte[payloadBytes]));
+      client.socket.write(client.codec.encode(publish.build()));
+    }
+
+    gateway.advanceSeconds(2);
+    assertThat(gateway.publisher.writes.size()).isEqualTo(expectedCount);
+
+    gateway.publisher.commitAll();
+    gateway.advanceSeconds(2);
+    assertThat(gateway.publisher.writes.size()).isEqualTo(expectedCount + 4);
+  }
 
   @Test
   void shouldNotRenewAllowanceAtReconnect() {
@@ -48,6 +71,7 @@ class RateLimitTest {
     TestClient burstClient = gateway.connect(MQTT_5);
     TestClient otherClient = gateway.connect(MQTT_5);
     int burstCount = 50_000;
+    gateway.process.schedulePeriodic(Duration.ofNanos(100_000), gateway.publisher::commitAll);
 
     burstClient.socket.write(
         ByteBuffer.wrap(HexFormat.of().parseHex("300400016100".repeat(burstCount))));
