@@ -1,8 +1,8 @@
 package io.onelog.bench.interference;
 
 import io.onelog.bench.workload.RunPlan;
-import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -11,7 +11,9 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 
-/** Repeats Kafka requests that name one topic or partition as often as the field limit allows. */
+/**
+ * Repeats Kafka requests that name as many unknown topics or partitions as the field limit allows.
+ */
 final class RequestElementsInterference implements Interference {
   private static final int TOPIC_COUNT = 9_900;
   private static final int PARTITION_COUNT = 24_000;
@@ -21,23 +23,23 @@ final class RequestElementsInterference implements Interference {
 
   @Override
   public void prepare(InterferenceContext context) {
-    var metadata = new MetadataRequestData();
+    var metadata = new MetadataRequestData().setAllowAutoTopicCreation(false);
     var produce = new ProduceRequestData().setAcks((short) -1);
     for (int count = 0; count < TOPIC_COUNT; count++) {
       metadata
           .topics()
-          .add(new MetadataRequestData.MetadataRequestTopic().setName(RunPlan.COMMANDS_TOPIC));
+          .add(new MetadataRequestData.MetadataRequestTopic().setName(context.createId(count)));
       produce
           .topicData()
-          .add(new ProduceRequestData.TopicProduceData().setName(RunPlan.COMMANDS_TOPIC));
+          .add(new ProduceRequestData.TopicProduceData().setName(context.createId(count)));
     }
     var fetchTopic =
         new FetchRequestData.FetchTopic()
             .setTopic(RunPlan.COMMANDS_TOPIC)
             .setPartitions(
-                Collections.nCopies(
-                    PARTITION_COUNT,
-                    new FetchRequestData.FetchPartition().setPartitionMaxBytes(1)));
+                IntStream.range(0, PARTITION_COUNT)
+                    .mapToObj(index -> new FetchRequestData.FetchPartition().setPartition(index))
+                    .toList());
     requests =
         List.of(
             new MetadataRequest(metadata, VERSION),

@@ -328,6 +328,7 @@ final class ClientConnection implements ConnectionHandler {
     RequestReader reader = new RequestReader(frame, limits.maxRequestFields());
     try {
       header = new RequestHeaderData(reader, api.key().requestHeaderVersion(version));
+      RepeatedKeyCheck.checkRequest(api.key(), version, frame, limits.maxRequestFields());
       body.read(reader, version);
     } catch (RuntimeException e) { // The codec reports invalid input as plain RuntimeException.
       close(CloseReason.MALFORMED_REQUEST, api.key() + " v" + version + ": " + e);

@@ -14,6 +14,7 @@ import io.onelog.kafka.testing.WireClient;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
@@ -25,6 +26,8 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Expensive requests are all served, in each connection's order, and cheap ones overtake them. */
 class ExpensiveRequestTest {
@@ -36,6 +39,20 @@ class ExpensiveRequestTest {
 
   private final KafkaCluster cluster = new KafkaCluster();
   private final WireClient bystander = cluster.connectToLeader(0);
+
+  @ParameterizedTest
+  @CsvSource({"256, false", "257, true"})
+  void shouldCloseConnectionThatRepeatsNameTooOften(int repeatCount, boolean expectedClosed) {
+    MetadataRequestData request = createMetadata(KafkaCluster.TOPIC);
+    request.setTopics(Collections.nCopies(repeatCount, request.topics().getFirst()));
+    WireClient client = cluster.connectToLeader(0);
+
+    var call = client.send(request, METADATA_VERSION);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(client.isClosed()).isEqualTo(expectedClosed);
+    assertThat(call.isDone()).isEqualTo(!expectedClosed);
+  }
 
   @Test
   void shouldServeOtherProducerBetweenBatchesOfOneRequest() {
@@ -94,7 +111,13 @@ class ExpensiveRequestTest {
   @Test
   void shouldServeOtherProducerBetweenRequestsWithManyElements() {
     MetadataRequestData request = createMetadata(KafkaCluster.TOPIC);
-    request.setTopics(Collections.nCopies(9_000, request.topics().getFirst()));
+    request
+        .setTopics(
+            IntStream.range(0, 9_000)
+                .mapToObj(
+                    index -> new MetadataRequestData.MetadataRequestTopic().setName("t" + index))
+                .toList())
+        .setAllowAutoTopicCreation(false);
     var calls =
         connectClients().stream()
             .map(client -> client.<MetadataResponseData>send(request, METADATA_VERSION))
@@ -105,7 +128,7 @@ class ExpensiveRequestTest {
 
     assertThat(calls.stream().filter(WireClient.Call::isDone).count())
         .isLessThan(EXPENSIVE_COUNT / 2);
-    calls.forEach(call -> assertThat(call.awaitResponse().topics()).hasSize(1));
+    calls.forEach(call -> assertThat(call.awaitResponse().topics()).hasSize(9_000));
   }
 
   private List<WireClient> connectClients() {

@@ -1,0 +1,91 @@
+package io.onelog.kafka.protocol;
+
+import java.nio.ByteBuffer;
+import org.agrona.collections.Int2IntCounterMap;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.types.BoundField;
+import org.apache.kafka.common.protocol.types.CompactArrayOf;
+import org.apache.kafka.common.protocol.types.Schema;
+import org.apache.kafka.common.protocol.types.TaggedFields;
+import org.apache.kafka.common.protocol.types.Type;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a request in which an array repeats a name or partition very often, before the codec sees
+ * it. The codec's hash tables take seconds for a few thousand elements with equal hash codes.
+ */
+final class RepeatedKeyCheck {
+  /** The pairs among 256 equal keys. */
+  private static final int MAX_EQUAL_PAIRS = 256 * 255 / 2;
+
+  private static final int MIN_CHECKED_ARRAY_LENGTH = 64;
+
+  private final ByteBuffer body;
+  private final ByteBufferAccessor varints;
+  private int remainingElementCount;
+  private int equalPairCount;
+
+  private RepeatedKeyCheck(ByteBuffer body, int maxElementCount) {
+    this.body = body;
+    this.varints = new ByteBufferAccessor(body);
+    this.remainingElementCount = maxElementCount;
+  }
+
+  /** Throws a {@link RuntimeException} if {@code body} exceeds a limit or is malformed. */
+  static void checkRequest(ApiKeys api, short version, ByteBuffer body, int maxElementCount) {
+    // LeaveGroup uses no hash table, and names each static member with an empty member id.
+    if (api != ApiKeys.LEAVE_GROUP) {
+      new RepeatedKeyCheck(body.duplicate(), maxElementCount)
+          .readKey(api.messageType.requestSchemas()[version]);
+    }
+  }
+
+  /** Reads one value, and returns its first string or 32-bit integer outside nested arrays. */
+  private @Nullable Object readKey(Type type) {
+    if (type instanceof Schema schema) {
+      Object firstKey = null;
+      for (BoundField field : schema.fields()) {
+        Object key = readKey(field.def.type);
+        firstKey = firstKey == null ? key : firstKey;
+      }
+      return firstKey;
+    } else if (type.isArray()) {
+      int length =
+          type instanceof CompactArrayOf ? varints.readUnsignedVarint() - 1 : body.getInt();
+      readElements(type.arrayElementType().orElseThrow(), countElements(length));
+      return null;
+    } else if (type instanceof TaggedFields) {
+      for (int count = countElements(varints.readUnsignedVarint()); count > 0; count--) {
+        varints.readUnsignedVarint();
+        varints.readByteBuffer(varints.readUnsignedVarint());
+      }
+      return null;
+    }
+    Object value = type.read(body);
+    return value instanceof String || value instanceof Integer ? value : null;
+  }
+
+  private int countElements(int length) {
+    remainingElementCount -= Math.max(0, length);
+    if (remainingElementCount < 0) {
+      throw new IllegalArgumentException("the request's elements exceed maxRequestFields");
+    }
+    return length;
+  }
+
+  private void readElements(Type elementType, int length) {
+    Int2IntCounterMap countsByHash =
+        length < MIN_CHECKED_ARRAY_LENGTH ? null : new Int2IntCounterMap(0);
+    for (int index = 0; index < length; index++) {
+      Object key = readKey(elementType);
+      if (countsByHash != null && key != null) {
+        equalPairCount += countsByHash.getAndIncrement(key.hashCode());
+        if (equalPairCount > MAX_EQUAL_PAIRS) {
+          throw new IllegalArgumentException(
+              "repeated names or partitions exceed maxEqualPairs=" + MAX_EQUAL_PAIRS);
+        }
+      }
+    }
+  }
+}
