@@ -159,12 +159,7 @@ final class InboundPublisher implements PublishListener {
     if (qos > 0 && !isDuplicate) {
       checkReceiveMaximum();
     }
-    if (qos > 0 && !tryReserveAcknowledgment()) {
-      return false;
-    }
-    currentSlotCount = PublishWindow.computeSlots(qos, packetBytes);
-    if (currentSlotCount > 0 && usedSlotCount >= PublishWindow.SLOT_COUNT) {
-      isWaitingForSlots = true;
+    if (!checkWindows(qos, packetBytes)) {
       return false;
     }
     if (isDuplicate) {
@@ -316,6 +311,15 @@ final class InboundPublisher implements PublishListener {
           ReasonCode.RECEIVE_MAXIMUM_EXCEEDED,
           "unfinished publishes exceed receiveMaximum=" + receiveMaximum);
     }
+  }
+
+  private boolean checkWindows(int qos, int packetBytes) {
+    if (qos > 0 && !tryReserveAcknowledgment()) {
+      return false;
+    }
+    currentSlotCount = PublishWindow.computeSlots(qos, packetBytes);
+    isWaitingForSlots = currentSlotCount > 0 && usedSlotCount >= PublishWindow.SLOT_COUNT;
+    return !isWaitingForSlots;
   }
 
   private boolean tryReserveAcknowledgment() {
