@@ -13,6 +13,7 @@ import io.onelog.session.state.ActiveSubscription;
 import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
 import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SubscriptionQuota;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -55,10 +56,9 @@ final class SubscribeHandler {
   void handleSubscribe(Attachment attachment, Request.Subscribe request) {
     Session session = attachment.session;
     Set<String> newFilters = new HashSet<>();
-    int freeCount =
-        context.config().limits().maxSubscriptions()
-            - session.getSubscriptions().size()
-            - state.getShares().getMemberships(session).size();
+    SubscriptionQuota quota =
+        new SubscriptionQuota(
+            session, state.getShares(), context.config().limits().maxSubscriptions());
     Predicate<String> admitsShape =
         context.router().getInterests().getShapeLimit().createAdmission(session);
     List<SubscribeResult> results = new ArrayList<>();
@@ -70,7 +70,8 @@ final class SubscribeHandler {
         continue;
       }
       if (!hasSubscription(session, filter)
-          && newFilters.size() < freeCount
+          && !newFilters.contains(filter)
+          && quota.tryAddFilter(filter)
           && admitsShape.test(
               SharedFilter.isShared(filter) ? SharedFilter.getTopicFilter(filter) : filter)) {
         newFilters.add(filter);
