@@ -3,10 +3,14 @@ package io.onelog.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.HostPort;
+import io.onelog.systemtests.client.Device;
+import io.onelog.systemtests.client.Device.Message;
 import io.onelog.systemtests.client.KafkaClients;
+import io.onelog.systemtests.client.MqttLibrary;
 import io.onelog.systemtests.client.Program;
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -33,6 +37,45 @@ class CommandLineClientsIT {
     assertThat(Program.run(formatKcat("-C -t readings -e -q -K :")))
         .containsOnlyOnce(key + ":7.4kWh");
     assertThat(new KafkaClients(CLUSTER).readValues("readings", key)).containsExactly("7.4kWh");
+  }
+
+  @Test
+  void shouldDeliverControlCharactersEscapedToMosquitto() throws Exception {
+    String subscribe =
+        formatSubscribe(1, "escaped", "devices/escaped/commands/#") + " -V mqttv5 -x 60";
+    Program.run(subscribe + " -E");
+
+    Program.run(
+        formatKcat("-P -t commands -k escaped -H mqtt.topic=a\u0001b -H note=\u007F"), "stop");
+
+    assertThat(Program.run(subscribe + " -C 1 -F %t,%P,%p"))
+        .containsExactly("devices/escaped/commands/a%01b,note:%7F,stop");
+  }
+
+  @Test
+  void shouldRemoveRetainedMessagesOfDeletedDeviceOnly() throws Exception {
+    Program.run(formatPublish(0, "devices/gone/readings/a") + " -q 1 -r -m ownKey");
+    Program.run(formatPublish(0, "devices/gone/status") + " -q 1 -r -m published -i gone");
+    Program.run(formatPublish(0, "devices/gone/commands") + " -q 1 -r -m kept");
+
+    Program.run(
+        "%s device delete gone --yes --server %s"
+            .formatted(System.getProperty("onelog.launcher"), CLUSTER.getNode(1).getHttpAddress()));
+
+    // A retained message would be delivered before the later message of its topic.
+    Map<String, String> expectedPayloads =
+        Map.of("readings/a", "later", "status", "later", "commands", "kept");
+    for (String level : expectedPayloads.keySet()) {
+      String topic = "devices/gone/" + level;
+      try (Device watcher = MqttLibrary.PAHO_3.createDevice()) {
+        watcher.connect(CLUSTER.getNode(2));
+        watcher.subscribe(topic, 1);
+        watcher.publish(topic, 1, "later");
+
+        assertThat(watcher.takeMessages(1))
+            .containsExactly(new Message(topic, 1, expectedPayloads.get(level)));
+      }
+    }
   }
 
   @Test

@@ -111,6 +111,23 @@ class JavaClientsIT {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void shouldDeliverKeyAndHeaderWithNewlineEscaped(MqttLibrary library) throws Exception {
+    try (Device device = library.createDevice();
+        var producer = kafka.createProducer("none")) {
+      device.connect(CLUSTER.getNode(0));
+      device.subscribe(device.getId() + "/#", 1);
+      var record = new ProducerRecord<>("mqtt", device.getId() + "/a\nb", "stop");
+      record.headers().add("note", new byte[] {'\n'});
+
+      producer.send(record).get();
+
+      assertThat(device.takeMessages(1))
+          .containsExactly(new Message(device.getId() + "/a%0Ab", 1, "stop"));
+    }
+  }
+
   @Test
   void shouldServeCreatedStreamUnderItsDefaultTemplate() throws Exception {
     try (Admin admin = kafka.createAdmin();

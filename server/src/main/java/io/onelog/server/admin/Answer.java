@@ -93,6 +93,10 @@ public sealed interface Answer {
   @TypeId(8)
   record Appended(long offset) implements Answer {}
 
+  /** The requested change is committed. */
+  @TypeId(40)
+  record Completed() implements Answer {}
+
   /** Carries an answer between nodes. */
   @TypeId(481)
   record Envelope(long queryId, Answer answer) implements Message {}

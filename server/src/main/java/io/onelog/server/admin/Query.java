@@ -4,6 +4,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.codec.TypeId;
 import io.onelog.session.shard.SessionAdministration;
 import io.onelog.transport.Message;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,13 @@ public sealed interface Query {
   /** Answered with {@link Answer.Appended} by the shard's leader. */
   @TypeId(5)
   record AppendBatch(ShardId shardId, byte[] batch) implements Query {}
+
+  /** Answered with {@link Answer.Completed} by the leader of all {@code targets}. */
+  @TypeId(40)
+  record RemoveRetained(long clientKey, List<RetainedTarget> targets) implements Query {}
+
+  /** A shard, and the topic of the device's own key in its stream, if there is one. */
+  record RetainedTarget(ShardId shardId, @Nullable String keyTopic) {}
 
   /** Carries a query between nodes. */
   @TypeId(480)

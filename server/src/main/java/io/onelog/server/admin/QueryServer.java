@@ -95,6 +95,7 @@ public final class QueryServer {
     switch (query) {
       case Query.ListGroups list -> callback.accept(listGroups(list));
       case Query.ApplySessionAction action -> applySessionAction(storage, action, callback);
+      case Query.RemoveRetained remove -> new RetainedRemoval().start(storage, remove, callback);
       case Query.AppendBatch append -> appendBatch(storage, append, callback);
       case Query.ReadRecords read -> {
         StreamInfo stream = metadata.getClient().getMetadata().getStream(read.streamId());

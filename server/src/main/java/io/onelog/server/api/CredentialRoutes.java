@@ -128,6 +128,9 @@ public final class CredentialRoutes {
     if (kind != Kind.RESTORE) {
       Enforcement.awaitEnforcement(context, clientId);
     }
+    if (kind == Kind.DELETE) {
+      RetainedCleanup.removeMessages(context, clientId);
+    }
     return outcome;
   }
 
