@@ -15,7 +15,7 @@ import org.apache.kafka.common.requests.ProduceRequest;
  * Repeats Kafka requests that name as many unknown topics or partitions as the field limit allows.
  */
 final class RequestElementsInterference implements Interference {
-  private static final int TOPIC_COUNT = 9_900;
+  private static final int TOPIC_COUNT = 9_000;
   private static final int PARTITION_COUNT = 24_000;
   private static final short VERSION = 11;
 
