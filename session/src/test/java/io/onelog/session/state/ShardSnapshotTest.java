@@ -81,7 +81,7 @@ class ShardSnapshotTest {
     };
   }
 
-  private static Map<Long, String> describeSessions(ShardState described) {
+  static Map<Long, String> describeSessions(ShardState described) {
     Map<Long, String> images = new TreeMap<>();
     for (Session session : described.getSessions()) {
       WireWriter writer = new WireWriter();
