@@ -1,0 +1,113 @@
+# Broadcasts, subscribing during an outage, and what sessions hold
+
+Measurements are single runs on a shared 32-vCPU machine. Options without a figure were rejected by reasoning and not built.
+
+## A broadcast
+
+With 100,000 offline sessions on `tariffs/#`, 1,000 four-byte messages delayed other devices' commands by 96 s and caused
+over 300 elections at 678c74c. Each record collected and sorted every matching subscription of the node, and logged a
+recipient for each, all in one task.
+
+| Option | Why not |
+|---|---|
+| Slice the fan-out | It ends the elections, but still writes 7.5 log bytes per session and message (measured). |
+| Give each offline session a backlog cursor at the first message | A cursor per session and stream shard is kilobytes, and each resume searches the log from that point with its own keys. |
+| One shared cursor per filter | It needs no memory, but a resume after a week searches a week of unrelated traffic. |
+| **One queue of references per filter and session shard** | Chosen. A subscription has one `long`, and a resume reads only its own records. |
+
+The hard part was order. A session may have a queued tariff and then get its own command in the same stream shard. Moving
+the queue into its inbox first would restore the cost per session. Instead the command goes to the queue of its own
+filter, and a dequeue merges all of a session's queues by a sequence of the session shard. The same merge delivers a record
+that matches two filters once.
+
+`Dequeue` logs only a count, so every replica must derive the same entries. `QueueReplayTest` checks that against
+snapshots taken amid changes.
+
+A queue must be bounded, and dropping its head would lose where each subscriber stands in each stream shard. So compaction
+keeps the first record after each subscriber position and marks it as a range. The first idea, to stop appending when the
+queue is full, fails as soon as one subscriber is connected: there is then always a position behind the last record.
+
+Slicing alone does not protect commands, because deliveries then wait in commits, channels and gateways. A shard therefore
+has one slice of 128 records in a commit, and 8 KiB unconfirmed per gateway. For that, gateways confirm every 4 KiB
+instead of every 256 KiB.
+
+`scripts/benchmark dense --rate 5000 --devices 2000 --duration 20 --interference broadcast`, three nodes with 2 GiB heaps,
+at commit 1008922 and a load average of 12 to 18:
+
+| Sessions | Command p99 / max | Elections, exits | Resumed within the run | Deliveries, all in order |
+|---|---|---|---|---|
+| 100,000 | 39 / 70 ms | 0, 0 | 8,778 | 8.8 million |
+| 1,000,000 | 34 / 74 ms | 0, 0 | 8,170 | 8.2 million |
+
+The other sessions were not resumed, which at this rate would take 4 and 40 minutes.
+
+The costs, by reasoning, are about 20 bytes per subscription, and one more loop cycle for a delivery through a queue.
+
+One bug got as far as a test. After a failover, a connection with an empty inbox and queued records was not served until
+the next message. Seed 18 of `RandomFaultTest.shouldDeliverBroadcastsOnceInShardOrder` found it.
+
+## Other tasks that grew with the state
+
+These now run as a `BudgetedJob`: routing a poll's reply, commit waiters (and so inherited wills and closes), barrier
+callbacks, deferred requests, refills, resuming a channel, share reports and leases, lost connections and expiry, retention
+queries, and removing a closed shard from the index.
+
+A new stream must know which keys the existing filters name. A summary by first level rules that out for most streams, but
+`devices/ID/#` does overlap a new `devices/{key}/alarms`, so the count remains for that case. It runs in slices, and the
+stream is polled without a key filter meanwhile. Hiding the stream until the count ends was rejected, because the catch-all
+stream would miss messages after a deletion.
+
+A record costs one lookup per wildcard shape. Shapes deeper than the topic are now skipped, and those of more than 8 levels
+are limited.
+
+Still linear, at a pointer or a few per element: copying a shard's session list at the start of a scan, closing a gateway's
+channel, and dropping a stream's backlog cursors. Sessions that resume into a compacted range share a search only if their
+filters name the same keys.
+
+## Subscribing while shards are down
+
+The barrier needs an offset in each shard that is no later than SUBACK, and preferably no earlier than SUBSCRIBE. Only the
+first half is needed to miss nothing. For a shard that does not answer:
+
+| Start at | Verdict |
+|---|---|
+| Its offset when it returns | It misses what was published in between. |
+| The start of its next leader epoch | The old leader may still be committing on the other side of a partition. |
+| The time of the SUBSCRIBE | Kafka producers choose their timestamps. |
+| Offset 0 | It would deliver week-old commands. |
+| The session shard's cursor, or else a commit offset that a replica has announced | Chosen. Both are lower bounds, usually by a second or less. |
+
+The price is that such a subscription may get the last messages from before it, and one small message per pair of storage
+nodes and second. The simulator forbade any earlier message. `SubscriptionStartChecker` still does, except when a node
+counted an incomplete barrier between that SUBSCRIBE and its SUBACK. In 300 seeds, 50 had an incomplete barrier and one used
+the exception.
+
+On six real nodes with three killed, 6 of 12 command shards were down. All five clients whose session shard was up got
+their SUBACK, every later acknowledged message, and not the earlier one.
+
+## Retention
+
+A reference does not store its expiry. Adding it would not help data of 0.1.0, cursors, or a stream default that is set
+later. Letting the stream's leader skip expired records fails too: the next record is usually another device's delivered
+command, which never expires. So the session leader reads the held records, but only those that retention wants to delete.
+
+For a session shard without a leader, any older state is a safe bound in the streams that it read. The risk is a stream
+that it began to read later, and the barrier polls reveal that. One case remains, and it follows from keeping both sides of
+a partition available: a first subscription on one side, and retention on the other. Registering each session shard's
+streams with the controller would close it, but a first SUBSCRIBE would then need the controller.
+
+## Why the tests missed these
+
+No test had more than a few subscribers of one filter, and simulated tasks took no time. The checkers asked only that
+subscribing and retention resume after a repair, not that they continue during a fault. A quarter of the seeds now have six
+subscribers of all commands, and the simulator fails a task that exceeds its budget. Progress during a fault is checked by
+the module's tests:
+
+| Test | At 678c74c |
+|---|---|
+| `BroadcastTest.shouldWriteLessThanOneBytePerOfflineSessionAndMessage` | 150,404 bytes for 20,000 pairs |
+| `BroadcastTest.shouldReadLogOncePerNodeWhenAllResume` | 300 reads for 300 sessions, and 109,214 with small inboxes |
+| `BroadcastTest.shouldServeConnectedSubscribersWithoutDelayingCommand` | The command followed 46,410 of 50,000 deliveries. |
+| `UnavailableSourceTest` | No SUBACK in any case |
+| `RetentionHoldTest.shouldHoldOnlyFromFirstUnexpiredMessage` | Offset 0 stayed held. |
+| `RetentionHoldTest.shouldHoldOnlyWhatUnavailableSessionShardCouldNeed` | The guard never answered. |
