@@ -51,6 +51,11 @@ The chosen rule needed five additions. Each is a rule of `disk-verification.pml`
   frames and would outgrow the evidence in a few restarts. Positions used to restart at 0 when the WAL was resized, which would have
   flagged every node at once; they now continue.
 
+Seed 710002 then found a sixth, which the model cannot, because its messages arrive at once or never. C was partitioned, and
+after the partition healed it received a prefix of the announcements that had been queued. The prefix ended near the copy, so C
+vouched. An announcement carries the receiver's own generation as the sender knew it, so C can see that it is stale, and now treats
+its sender as it does after a pause (`shouldNotTrustWitnessThatHeardOnlyDelayedAnnouncements`).
+
 The window trades exposure against the skew of one power loss. With a generation every 500 ms and heartbeats every 200 ms, a
 witness's file lagged by up to 1.2 s, so the window would have been near 2 s. With 100 ms and an announcement after each sync, it
 lags by 0.2 s. A window of 0.7 s then tolerates stops that are 0.5 s apart.

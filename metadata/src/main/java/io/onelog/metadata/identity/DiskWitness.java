@@ -65,6 +65,7 @@ final class DiskWitness {
    */
   void mergeVersions(int senderId, Map<Integer, DiskVersion> announced) {
     int localNodeId = durableIdentity.get().nodeId();
+    long minRecentGeneration = durableIdentity.get().evidence().minVouchingGeneration();
     announced.forEach(
         (nodeId, version) -> {
           if (nodeId != localNodeId) {
@@ -72,6 +73,9 @@ final class DiskWitness {
                 nodeId,
                 version,
                 (known, other) -> other.generation() > known.generation() ? other : known);
+          } else if (version.generation() < minRecentGeneration) {
+            // The announcement is delayed, so those that followed it may never arrive.
+            interruptedNodeIds.add(senderId);
           } else if (version.generation() > pausedGeneration) {
             interruptedNodeIds.remove(senderId);
           }
@@ -92,7 +96,7 @@ final class DiskWitness {
     return List.copyOf(excludedNodeIds);
   }
 
-  /** Returns the nodes that may have committed unnoticed while this process was paused. */
+  /** Returns the nodes that may have committed unnoticed, during a pause or a delay. */
   List<Integer> listInterruptedNodeIds() {
     return List.copyOf(interruptedNodeIds);
   }

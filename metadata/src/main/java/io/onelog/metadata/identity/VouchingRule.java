@@ -81,12 +81,14 @@ record VouchingRule(
   }
 
   /**
-   * A voucher heard this node until the directory's last generation, and was not paused during a
-   * possible later run. A planned stop is no common power loss, so only a survivor can follow it.
+   * A voucher heard this node without delay until the directory's last generation, and was not
+   * paused during a possible later run. A planned stop is no common power loss, so only a survivor
+   * can follow it.
    */
   private boolean isVoucher(int nodeId, Set<Integer> holderIds) {
     IdentityResponse witness = requireNonNull(witnesses.get(nodeId));
     return getWitnessedVersion(witness).generation() >= stored.evidence().minVouchingGeneration()
+        && !witness.interruptedNodeIds().contains(stored.nodeId())
         && Collections.disjoint(witness.interruptedNodeIds(), holderIds)
         && (!stored.evidence().isStopPlanned() || isVerified(nodeId));
   }

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param founders the voter ids, by node id, with which the cluster formed
  * @param voters the newest set that the answering node knows; it may itself have left it
- * @param interruptedNodeIds the nodes that the answering process heard until it was paused, and has
- *     not heard since
+ * @param interruptedNodeIds the nodes whose latest announcement was delayed, or directly preceded a
+ *     pause of the answering process
  * @param acceptedLossNodeIds the nodes of a recent {@link LossAcceptance}
  * @param isrPeers the nodes that share an ISR with the asking node, with their addresses; null
  *     unless the answering node reaches the controller

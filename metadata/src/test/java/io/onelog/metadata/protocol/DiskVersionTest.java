@@ -24,7 +24,8 @@ class DiskVersionTest {
     DiskVersion restored = runFrom(runFrom(FIRST, 1), 2);
 
     assertThat(List.of(new DiskVersion(1, 11, List.of()), runFrom(FIRST, 3)))
-        .allMatch(abandoned -> abandoned.conflictsWith(restored) && restored.conflictsWith(abandoned));
+        .allMatch(
+            abandoned -> abandoned.conflictsWith(restored) && restored.conflictsWith(abandoned));
   }
 
   @Test

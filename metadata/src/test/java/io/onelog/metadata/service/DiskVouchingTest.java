@@ -142,6 +142,20 @@ class DiskVouchingTest extends ClusterTestBase {
     assertControllerCommits(1);
   }
 
+  /** TCP may deliver any prefix of what was sent during a partition, which could end at a copy. */
+  @Test
+  void shouldNotTrustWitnessThatHeardOnlyDelayedAnnouncements() {
+    isolateNode(2);
+    simulator.runFor(GAP);
+    cluster.getNode(0).process().pause();
+    losePower(1);
+    simulator.getNetwork().heal();
+
+    startAndRun(1);
+
+    assertThat(getStatus(1).awaitedNodeIds()).containsEntry(1, List.of(0));
+  }
+
   /** Node 2 has witnessed exactly the copy's generation, but missed the run that followed it. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
