@@ -15,7 +15,7 @@ public record CommandResult(Status status, long value, String message) {
     OK,
     /** The outcome is unknown, and the command may still be applied. */
     TIMEOUT,
-    /** The client's queue is full, or no storage node is alive. A retry may succeed. */
+    /** The client's queue is full, or the cluster waits for storage nodes. A retry may succeed. */
     OVERLOADED,
     /** A version, epoch, generation or incarnation in the command is stale. */
     CONFLICT,

@@ -194,11 +194,11 @@ final class StreamRules {
           "expected shardCount from %d to %d, got %d"
               .formatted(currentCount + 1, ClusterSettings.MAX_SHARDS_PER_STREAM, shardCount));
     }
-    if (metadata.getSessionStream() != null && metadata.getLiveNodes(NodeRole.STORAGE).isEmpty()) {
-      return CommandResult.createFailure(Status.OVERLOADED, "no storage node is alive");
+    if (metadata.getSessionStream() == null || metadata.getLiveNodes(NodeRole.STORAGE).isEmpty()) {
+      return CommandResult.createFailure(
+          Status.OVERLOADED, "the cluster is waiting for its storage nodes");
     }
-    if (metadata.getSessionStream() == null
-        || !ReplicaPlacement.isPossible(metadata, settings.replicationFactor())) {
+    if (!ReplicaPlacement.isPossible(metadata, settings.replicationFactor())) {
       return CommandResult.createFailure(
           Status.NOT_ENOUGH_NODES,
           "too few storage nodes for replicationFactor=" + settings.replicationFactor());
