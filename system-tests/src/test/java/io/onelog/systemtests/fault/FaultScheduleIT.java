@@ -33,9 +33,11 @@ class FaultScheduleIT {
     Violations violations =
         FaultRun.createLocal(CLUSTER, DEVICE_COUNT, SEED)
             .execute(
-                (load, history) ->
-                    new FaultInjector(CLUSTER, load, history, SEED)
-                        .injectFaults(KINDS, KINDS.size()),
+                (load, history) -> {
+                  FaultInjector injector = new FaultInjector(CLUSTER, load, history, SEED);
+                  injector.injectFaults(KINDS, KINDS.size());
+                  injector.injectFaults(List.of(FaultKind.FREEZE_BRIEFLY), 1);
+                },
                 CLUSTER.getDirectory());
 
     assertThat(violations.getViolatedRules()).as(violations.toString()).isEmpty();

@@ -36,9 +36,9 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * The clients of a fault test: devices, an idempotent producer of their commands, a consumer group
- * with fixed members, a group whose member keeps restarting, a {@link StoppedGroupProbe}, and
- * queries for the latest and the committed offsets. A secured cluster also gets a {@link
- * CredentialProbe}. The streams must be empty at the start.
+ * with fixed members, a group whose member keeps restarting, a {@link StoppedGroupProbe}, an {@link
+ * AbandoningProbe}, and queries for the latest and the committed offsets. A secured cluster also
+ * gets a {@link CredentialProbe}. The streams must be empty at the start.
  */
 public final class Load implements AutoCloseable {
   public static final String READINGS = "readings";
@@ -76,6 +76,7 @@ public final class Load implements AutoCloseable {
   private final List<GroupMember> stableMembers = new ArrayList<>();
   private final List<TopicPartition> shards = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
+  private AbandoningProbe abandoningProbe;
   private int offsetQueryCount;
   private volatile boolean isWriting = true;
   private volatile boolean isRunning = true;
@@ -102,6 +103,8 @@ public final class Load implements AutoCloseable {
     startQueries();
     StoppedGroupProbe stoppedGroup = new StoppedGroupProbe(settings, recorder);
     startLoop(QUERY_INTERVAL, stoppedGroup::runCycle, stoppedGroup::close);
+    abandoningProbe = new AbandoningProbe(gateways, security, settings, history, seed);
+    startLoop(READING_INTERVAL, abandoningProbe::runCycle, () -> {});
     Random random = new Random(seed);
     for (int index = 0; index < deviceCount; index++) {
       LoadDevice device = new LoadDevice(index, gateways, security, history, random.nextLong());
@@ -130,8 +133,9 @@ public final class Load implements AutoCloseable {
     progress.awaitObservers(0);
   }
 
-  /** Reads both streams from offset 0 to their current end. */
+  /** Reads the streams from offset 0 to their current end. */
   public void scanLog(String reader) {
+    abandoningProbe.scanLog(reader);
     try (KafkaConsumer<String, byte[]> consumer =
         settings.createConsumer(Map.of("max.poll.records", 100_000))) {
       consumer.assign(shards);
