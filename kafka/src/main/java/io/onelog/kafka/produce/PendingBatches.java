@@ -52,7 +52,7 @@ final class PendingBatches {
       request.awaitTurn(
           true,
           () -> {
-            dispatchBatch(waitingBatches.remove());
+            scheduler.runMeasured(() -> dispatchBatch(waitingBatches.remove()));
             dispatchWaitingBatches();
           });
       return false;

@@ -2,9 +2,11 @@ package io.onelog.kafka.protocol;
 
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
+import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.PacedQueue;
 import io.onelog.core.loop.WorkBudget;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Shares a loop among Kafka connections, so that those with little work never wait for the others.
@@ -21,12 +23,17 @@ public final class RequestScheduler {
   /** Leaves time for the other readers of a batch as well, each of which repeats the work. */
   private static final long PAUSE_NANOS_PER_UNIT = 8_000;
 
+  /** A longer time is a pause of the process, and not the cost of the work. */
+  private static final long MAX_MEASURED_UNITS = 500_000;
+
+  private final EventLoop loop;
   private final WorkBudget budget;
   private final PacedQueue busyConnections;
   private final PacedQueue expensiveConnections;
   private final Counter expensiveOperations;
 
   RequestScheduler(Environment environment) {
+    loop = environment.loop();
     budget = environment.loop().getWorkBudget();
     busyConnections = new PacedQueue(environment.loop());
     expensiveConnections = new PacedQueue(environment.loop());
@@ -52,6 +59,16 @@ public final class RequestScheduler {
     expensiveOperations.increment();
     expensiveConnections.extendPause(Duration.ofNanos(units * PAUSE_NANOS_PER_UNIT));
     return true;
+  }
+
+  /** Runs {@code work}, and also records the time by which a slow CPU exceeds its charged units. */
+  public void runMeasured(Runnable work) {
+    long startNanos = loop.getMonotonicNanos();
+    long initialUnits = budget.getUsedUnits();
+    work.run();
+    long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(loop.getMonotonicNanos() - startNanos);
+    recordWork(
+        Math.min(elapsedMicros, MAX_MEASURED_UNITS) - (budget.getUsedUnits() - initialUnits));
   }
 
   void awaitTurn(boolean isExpensive, Runnable task) {
