@@ -29,6 +29,7 @@ class RandomSeedsTest {
                 "onelog.mqtt.connections.throttled",
                 "onelog.kafka.connections.throttled",
                 "onelog.mqtt.connections.closed{cause=buffer_overload}",
+                "mqtt.session_refused",
                 "mqtt.retained_refused"))
         .allMatch(name -> runner.getCount(name) > 0);
   }

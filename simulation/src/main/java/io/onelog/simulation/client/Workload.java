@@ -12,6 +12,7 @@ import io.onelog.simulation.client.mqtt.DeviceProfile;
 import io.onelog.simulation.client.mqtt.ExpiryProbe;
 import io.onelog.simulation.client.mqtt.LimitClient;
 import io.onelog.simulation.client.mqtt.MeterClients;
+import io.onelog.simulation.client.mqtt.SessionFloodClient;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.LogContext;
@@ -109,6 +110,9 @@ public final class Workload {
     }
     if (Draws.drawChance(random, 20)) {
       addClient("limits", LimitClient::new);
+    }
+    if (shape.hasSmallHeap()) {
+      addClient("flood", SessionFloodClient::new);
     }
     if (Draws.drawChance(random, 40)) {
       addClient("abandoning", AbandoningClient::new);

@@ -2,8 +2,10 @@ package io.onelog.simulation.cluster;
 
 import io.onelog.core.HostPort;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.server.config.NodeConfigReader;
+import io.onelog.server.config.NodeResources;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -114,6 +116,11 @@ public record ClusterShape(
         : Long.parseLong(tuning.getOrDefault(Tuning.RETENTION_MS, Long.toString(Long.MAX_VALUE)));
   }
 
+  /** With one session shard, no move of a replica lowers the limit that the heap implies. */
+  public boolean hasSmallHeap() {
+    return sessionShardCount == 1;
+  }
+
   /** Returns whether retention deletes records during a run. */
   public boolean hasRetention() {
     return tuning.containsKey(Tuning.RETENTION_BYTES) || tuning.containsKey(Tuning.RETENTION_MS);
@@ -150,6 +157,11 @@ public record ClusterShape(
     tuning.forEach((key, value) -> settings.put("tuning." + key, value));
     StringBuilder toml = new StringBuilder();
     settings.forEach((key, value) -> toml.append(key).append(" = '").append(value).append("'\n"));
-    return NodeConfigReader.parseConfig(toml.toString(), Map.of(), Path.of("/"));
+    NodeResources resources =
+        hasSmallHeap() && roles.contains(NodeRole.STORAGE)
+            ? NodeResources.UNLIMITED.withHeapBytes(
+                HeapShare.SESSIONS.computeRequiredHeapBytes(SimulatedLimits.SESSION_BYTES))
+            : NodeResources.UNLIMITED;
+    return NodeConfigReader.parseConfig(toml.toString(), Map.of(), Path.of("/"), resources);
   }
 }

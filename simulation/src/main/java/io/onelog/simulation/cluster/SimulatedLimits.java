@@ -6,5 +6,8 @@ public final class SimulatedLimits {
   public static final int BUFFERED_BYTES = 256 << 10;
   public static final int CONTROL_PACKETS_PER_SECOND = 50;
 
+  /** The share of each storage node if {@link ClusterShape#hasSmallHeap}. */
+  public static final int SESSION_BYTES = 4_140_000;
+
   private SimulatedLimits() {}
 }
