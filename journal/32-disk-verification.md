@@ -26,7 +26,9 @@ fault at a time. `replication.pml` assumed detection. Every layer had been fitte
 `RollbackPhase` now removes nodes first, and rolls back the whole directory, `log/`, the identity files or the WAL's tail.
 The existing checkers suffice: added to 678c74c, it fails 32 of seeds 0-299, of which 72 run the phase. On the new code all 300
 pass. Its first version failed 3 of 400 seeds, because `Draws.drawDuration` can return less than its minimum, so copies fell into
-the indistinguishable window. The simulated consensus has no disk, so `controller/` is rolled back only by the fault tests. Five
+the indistinguishable window. One later seed with a 64 KiB WAL lost commits to a zeroed tail with no damage logged. It could not be
+replayed; the inferred cause is a checkpoint just before the stop, which leaves only the last 0.1 s in the WAL. The phase now stops
+the node's commits 0.3 s before that fault. The simulated consensus has no disk, so `controller/` is rolled back only by the fault tests. Five
 `WITHOUT_HOLDER` faults with security on gave no violation in 43,739 acknowledged messages.
 
 ## Options for the rule

@@ -58,8 +58,14 @@ final class RollbackPhase {
     SimulatedDisk disk = target.getHost().getDisk();
     SimulatedDisk.Image copy = disk.copyImage();
     runLoad(MIN_WRITE_AGE, MAX_GAP);
+    DiskRollback rollback = Draws.drawElement(random, List.of(DiskRollback.values()));
+    if (rollback == DiskRollback.WAL_TAIL) {
+      // A checkpoint may have left only the youngest commits in the write-ahead log.
+      faults.injectFault(Fault.NODE_ISOLATION, target);
+      simulation.getSimulator().runFor(MIN_WRITE_AGE);
+    }
     faults.injectFault(Draws.drawElement(random, STOPS), target);
-    Draws.drawElement(random, List.of(DiskRollback.values())).applyTo(disk, copy);
+    rollback.applyTo(disk, copy);
     target.recordDataLoss();
 
     simulation.getSimulator().getNetwork().heal();
