@@ -95,6 +95,7 @@ That is 3% and 0.3% on average, both within the spread. The load was light, so f
 The simulator had short pauses, but checked only the first occurrence of acknowledged messages, treated 0x8E as retriable, and its devices waited at least
 0.5 s for CONNACK. The limit client did find the bug, at seed 1003759, and its check was loosened. It is strict again.
 `ConnectionOrderChecker` now attributes every record to a connection, and `AbandoningClient` checks wills and displacement. 600 seeds pass with that client in each.
+With the client fences switched off, it reports a wrong order in 7 of the first 50.
 
 The fault tests had only persistent stock clients and long freezes. They now have `AbandoningProbe`, `FREEZE_BRIEFLY` and two rules.
 `connection-order.pml` verifies the design with four connections, and each of its 14 mutations gives a counterexample.
