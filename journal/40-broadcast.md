@@ -57,6 +57,10 @@ A new stream must know which keys the existing filters name. A summary by first 
 stream is polled without a key filter meanwhile. Hiding the stream until the count ends was rejected, because the catch-all
 stream would miss messages after a deletion.
 
+`--interference stream-changes` with a million sessions created and deleted seven streams without an election or exit. Its
+command p99 of 328 ms missed the gate. The load average was above 100 and the generator missed its own gate, so the latency
+needs another measurement.
+
 A record costs one lookup per wildcard shape. Shapes deeper than the topic are now skipped, and those of more than 8 levels
 are limited.
 
