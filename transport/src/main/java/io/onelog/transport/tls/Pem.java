@@ -114,8 +114,8 @@ public record Pem(Path file, String text) {
 
   private List<Block> splitBlocks() throws IOException {
     List<Block> blocks = new ArrayList<>();
-    // A block that is commented out must not stay in use.
-    String active = text.replaceAll("(?m)^\\h*(#|//|;).*", "");
+    // A block that is commented out must not stay in use. A line of Base64 may start with "//".
+    String active = text.replaceAll("(?m)^\\h*(#|;|//.*-----).*", "");
     Matcher begin = BEGIN_LINE.matcher(active);
     int index = 0;
     while (begin.find(index)) {

@@ -1,0 +1,34 @@
+package io.onelog.transport.tls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Base64;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PemTest {
+  private static final Path FILE = Path.of("ca.pem");
+
+  @Test
+  void shouldReadBase64LineThatStartsWithTwoSlashes() throws Exception {
+    byte[] encoding = TlsFixture.CA.signer().chain().getFirst().getEncoded();
+    Arrays.fill(encoding, encoding.length - 6, encoding.length, (byte) 0xff);
+    String body = Base64.getEncoder().encodeToString(encoding).replace("//", "\n//");
+    String text = "-----BEGIN CERTIFICATE-----\n" + body + "\n-----END CERTIFICATE-----\n";
+
+    assertThat(new Pem(FILE, text).parseCertificates().getFirst().getEncoded()).isEqualTo(encoding);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#", "//", " // ", ";"})
+  void shouldIgnoreBlockThatIsCommentedOut(String prefix) throws Exception {
+    String removed = Pem.formatCertificates(TlsFixture.CA.signer().chain());
+    String kept = Pem.formatCertificates(TlsFixture.OTHER_CA.signer().chain());
+
+    assertThat(new Pem(FILE, removed.replaceAll("(?m)^", prefix) + kept).parseCertificates())
+        .isEqualTo(TlsFixture.OTHER_CA.signer().chain());
+  }
+}
