@@ -23,8 +23,8 @@ The tests were written after the fixes and then run against the old build. The m
 - No client ever moved an offset back, and the checker would have called it a violation. No topic was ever deleted.
 
 `GroupLifecycleClient` now repeats a topic's whole life under the simulator's faults. In 200 seeds it checked 1,062 holds of a stopped group
-and 1,020 rewinds, while 243 groups expired. A further seed found that CreateTopics gave a final error while every storage node was marked dead.
-Another failed because a 2 s expiry restarts a group's epochs, which the ownership checker compares; that checker now runs only with the long expiry.
+and 1,020 rewinds, while 243 groups expired. Further seeds found that CreateTopics gave a final error while the cluster was forming or every storage node was marked dead.
+Another failed because a 2 s expiry restarts a group's epochs, which the ownership checker compares; that group now commits an offset first, and so stays.
 `StoppedGroupProbe` adds the stopped group and the rewinds to the fault tests, which still delete no topic. The simulator runs with a
 protection age of 0, so only module tests and `GroupProtectionIT` cover the age itself.
 

@@ -15,6 +15,7 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public final class ConsumerProtocolMember implements Client {
   private final Map<Uuid, List<Integer>> owned = new TreeMap<>();
   private int epoch;
   private int incarnation;
+  private boolean hasCommitted;
   private @Nullable Overlap suspectedOverlap;
 
   /**
@@ -97,6 +99,10 @@ public final class ConsumerProtocolMember implements Client {
       scheduleHeartbeat();
       return;
     }
+    if (group.stream().noneMatch(member -> member.hasCommitted)) {
+      commitFirstOffset(coordinator.nodeId());
+      return;
+    }
     ConsumerGroupHeartbeatRequestData request =
         new ConsumerGroupHeartbeatRequestData()
             .setGroupId(GROUP_ID)
@@ -126,6 +132,23 @@ public final class ConsumerProtocolMember implements Client {
           if (request.memberEpoch() == epoch) {
             onResponse(response);
           }
+          scheduleHeartbeat();
+        },
+        this::scheduleHeartbeat);
+  }
+
+  /** An offset keeps the group from expiring, which would restart the epochs that are compared. */
+  private void commitFirstOffset(int coordinatorId) {
+    brokers.sendRequest(
+        coordinatorId,
+        new GroupRequests(GROUP_ID)
+            .createCommit("", -1, Map.of(context.shape().getPartitions().getFirst(), 0L)),
+        9,
+        OffsetCommitResponseData.class,
+        response -> {
+          hasCommitted =
+              response.topics().getFirst().partitions().getFirst().errorCode()
+                  == Errors.NONE.code();
           scheduleHeartbeat();
         },
         this::scheduleHeartbeat);
