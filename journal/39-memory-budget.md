@@ -23,7 +23,8 @@ zstd record for 200 subscribers ended two nodes with `OutOfMemoryError`.
 
 The simulator missed both because it has no memory: its nodes share one large heap, it has a few dozen sessions, and its largest
 message has 6 KiB. The system tests with small heaps exceeded the buffers of connections, which had budgets, and created no
-lasting state.
+lasting state. A third of the seeds now give the storage nodes a small heap, and `SessionFloodClient` checks that no leader admits more sessions than fit and
+that each admitted one resumes. It reached the limit in 36 of 300 seeds. The simulator does not yet exhaust the other shares.
 
 ## Who decides, and from what
 
@@ -99,7 +100,7 @@ would have been simplest, but Kafka accepts them and stored logs may hold them. 
 
 With only these, 200 subscribers were served with a command p99 of 125 ms, but 2,000 gave 338 ms: memory was bounded, and the loops copied all the time.
 Messages above 2 MiB are therefore paced at 60 MiB/s per node. The same run left 320 MB live in buffers that only ever grew, so `WireWriter` now frees a
-large capacity after 256 small uses.
+large capacity after 256 small uses. That gained less than expected: 280 MB were still live directly after a later run, and their owners were not traced.
 
 Shard snapshots already travelled in chunks, and session frames are cut at 1 MiB plus one message, which is at most 16 MiB against a
 transport limit of 32.
@@ -116,3 +117,43 @@ in one process, and none was refused.
 A `noexec` temporary directory was reported as "a node needs Linux on x86-64 or AArch64", `-Xmx160m` as an `OutOfMemoryError` for direct
 memory, and a limit of 40 open files as a missing class. Each now has one line with the cause and the remedy. The zstd and Snappy libraries are loaded at the start,
 because their failure would otherwise stop the node at the first compressed batch.
+
+## Results on real processes
+
+Each row is one run of three combined nodes beside `dense` with 1,000 devices, 2,000 readings/s and 500 commands/s. Other work shared the machine, at load averages
+of 15 to 145 on 32 cores, so the latencies are upper bounds. Every audit was clean, there was no exit and no election, and the cluster started again after a kill of all nodes.
+
+| Heap | Client | Outcome | Command p99 |
+|---|---|---|---|
+| 160 MiB | 320,000 new sessions | 62,824 served and the rest refused; 56 MB live | 72 ms |
+| 160 MiB | ten times that, of which 431,000 were tried in the run | 62,645 served and the rest refused | **225 ms**, load 87 |
+| 2 GiB | ten times that, of which 590,000 were tried | all served, at 47% of the share | **360 ms**, load 145 |
+| 160 MiB | retained messages of 16 KiB | 395 served, 9,473 refused | 19 ms |
+| 160 MiB | 15 MB for 2,000 subscribers | `MESSAGE_TOO_LARGE` | 123 ms |
+| 2 GiB | 15 MB for 200 subscribers, before pacing | all served | 125 ms |
+| 2 GiB | 15 MB for 2,000 subscribers | 1,525 served when the run timed out | 189 ms, load 50 |
+| 2 GiB | the same in a longer run | all served | **268 ms**, load over 100 |
+
+The three figures above 200 ms need a repetition on a quiet machine. Without a benchmark beside it, a flood of 60 kB wills filled the share of a 2 GiB heap: 13,060 were served and
+43,159 refused, 814 MB were live against 793 MB charged, and the restart took 8 s.
+
+## Tests, and how they failed before
+
+| Test | Without the change |
+|---|---|
+| `SessionMemoryTest`, the three cases that fill the budget | No session was refused. |
+| `StreamMemoryTest`, five cases | The producer, the retained message, the large record and the packet id were accepted, and the will was retained. |
+| `LargeMessageTest` | 8 messages were in flight instead of 3, and oversized messages were not paced. |
+
+## Costs and what remains
+
+The CPU cost is reasoned, not measured: a QoS 1 reading has no new work, a QoS 2 reading has a few comparisons, and an entry updates four counters. The cost in
+availability is that the smallest node limits its pools even while it is down, and that a flood can use up the room for *new* devices until an operator ends it.
+
+These are not bounded by a share:
+
+- Backlog cursors that routing creates are counted, and stop further admission, but cannot be refused. A session can have one per source shard.
+- The replication windows, and the unsent bytes to each peer, keep their fixed limits.
+- Requests that wait on a storage node are limited per gateway and shard, and not in bytes per node.
+- Each poll of a stream may return one large record.
+- The cluster and HTTP listeners may together take the descriptors that are kept for data files, whose opening is then retried.
