@@ -80,7 +80,7 @@ final class BlockingKafkaClient implements Closeable {
                         .setIndex(partition.partition())
                         .setRecords(records))
             .toList();
-    var data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(Sockets.TIMEOUT_MS);
+    var data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(Sockets.TIMEOUT_MS / 2);
     data.topicData()
         .add(
             new ProduceRequestData.TopicProduceData()
