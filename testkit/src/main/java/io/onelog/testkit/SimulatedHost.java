@@ -18,6 +18,7 @@ public final class SimulatedHost {
   private double clockRate = 1;
   private long rateChangeNanos;
   private long oscillatorBaseNanos;
+  private long bootOscillatorNanos;
 
   SimulatedHost(Simulator simulator, String name) {
     this.simulator = simulator;
@@ -49,6 +50,7 @@ public final class SimulatedHost {
   public void losePower() {
     processes.forEach(process -> process.terminate(false));
     disk.losePower();
+    bootOscillatorNanos = getOscillatorNanos();
   }
 
   /** Moves the wall clock by {@code offset}, which may be negative. */
@@ -90,7 +92,12 @@ public final class SimulatedHost {
     return TimeUnit.NANOSECONDS.toMillis(simulatedNanos) + EPOCH_OFFSET_MILLIS;
   }
 
-  long getOscillatorNanos() {
+  /** Returns the monotonic clock behind cluster time, which a power loss resets. */
+  long getUptimeNanos() {
+    return getOscillatorNanos() - bootOscillatorNanos;
+  }
+
+  private long getOscillatorNanos() {
     return oscillatorBaseNanos + (long) ((simulator.getNowNanos() - rateChangeNanos) * clockRate);
   }
 

@@ -47,7 +47,7 @@ public final class SimulatedProcess implements EventLoop {
     this.workBudget = new WorkBudget(simulator.getWorkLimit());
     this.continuations = new ContinuationQueue(workBudget);
     this.sockets = new SimulatedSockets(simulator, this);
-    this.clock = new ClusterClock(host::getOscillatorNanos, host::getWallClockMillis);
+    this.clock = new ClusterClock(host::getUptimeNanos, host::getWallClockMillis);
   }
 
   public SimulatedHost getHost() {

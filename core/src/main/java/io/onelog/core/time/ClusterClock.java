@@ -73,6 +73,11 @@ public final class ClusterClock {
         : current.agreedUptimeMillis();
   }
 
+  /** Returns false while the estimate may rest on one wrong clock, as after a full restart. */
+  public boolean hasSeenAgreement() {
+    return calibration.agreedUntilMillis() != 0;
+  }
+
   /** Returns false while a node has read no clock but its own, so that the bounds prove nothing. */
   public boolean hasBounds() {
     return calibration.hasBounds();

@@ -17,6 +17,12 @@ final class AgreedTimeFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(AgreedTimeFile.class);
   private static final String PATH = "agreed-time";
   private static final long SAVE_INTERVAL_MILLIS = 60_000;
+  private static final int PAYLOAD_BYTES = 2 * Long.BYTES;
+
+  /** An agreed time, and the host's monotonic clock at that time, which outlasts a process. */
+  record Contents(long agreedMillis, long monotonicMillis) {
+    static final Contents NONE = new Contents(0, 0);
+  }
 
   private final FileSystem fileSystem;
   private final IoExecutor executor;
@@ -27,38 +33,41 @@ final class AgreedTimeFile {
     executor = fileSystem.createExecutor("agreed-time");
   }
 
-  /** Returns the saved time, or 0 if there is none. It blocks. */
-  long readTime() {
+  /** Returns the saved time, or {@link Contents#NONE}. It blocks. */
+  Contents readTime() {
     try {
       byte[] frame = fileSystem.readFile(PATH);
       byte[] payload = frame == null ? null : ChecksumFrame.unwrap(frame);
-      return payload == null || payload.length != Long.BYTES
-          ? 0
-          : ByteBuffer.wrap(payload).getLong();
+      if (payload == null || payload.length != PAYLOAD_BYTES) {
+        return Contents.NONE;
+      }
+      ByteBuffer fields = ByteBuffer.wrap(payload);
+      return new Contents(fields.getLong(), fields.getLong());
     } catch (IOException e) {
       LOGGER.warn("Cannot read {}: {}", PATH, e.toString());
-      return 0;
+      return Contents.NONE;
     }
   }
 
-  /** Saves {@code agreedMillis} in the background, unless a nearby time has been saved. */
-  void saveTime(long agreedMillis) {
-    if (Math.abs(agreedMillis - savedMillis) >= SAVE_INTERVAL_MILLIS) {
-      savedMillis = agreedMillis;
+  /** Saves {@code contents} in the background, unless a nearby time has been saved. */
+  void saveTime(Contents contents) {
+    if (Math.abs(contents.agreedMillis() - savedMillis) >= SAVE_INTERVAL_MILLIS) {
+      savedMillis = contents.agreedMillis();
       executor.submit(
-          () -> writeTime(agreedMillis),
+          () -> writeTime(contents),
           _ -> {},
           e -> LOGGER.warn("Cannot write {}: {}", PATH, e.toString()));
     }
   }
 
-  private long writeTime(long agreedMillis) throws IOException {
+  private Contents writeTime(Contents contents) throws IOException {
+    ByteBuffer payload = ByteBuffer.allocate(PAYLOAD_BYTES);
+    payload.putLong(contents.agreedMillis()).putLong(contents.monotonicMillis());
     try (DiskFile file = fileSystem.open(PATH, false)) {
-      file.write(
-          ChecksumFrame.wrap(ByteBuffer.allocate(Long.BYTES).putLong(agreedMillis).array()), 0);
+      file.write(ChecksumFrame.wrap(payload.array()), 0);
       file.sync();
     }
     fileSystem.syncDirectory("");
-    return agreedMillis;
+    return contents;
   }
 }

@@ -7,8 +7,15 @@ import io.onelog.transport.Message;
  * A node's clocks when it handled {@code request}.
  *
  * @param savedMillis the agreed time that its disk held at boot, or 0
+ * @param isContinuous whether its wall clock shows {@code savedMillis} plus the monotonic time
+ *     since then, so that the host has neither rebooted nor stepped its clock
  */
 @TypeId(181)
 public record ClockResponse(
-    ClockRequest request, long hostMillis, long clusterMillis, ClockState state, long savedMillis)
+    ClockRequest request,
+    long hostMillis,
+    long clusterMillis,
+    ClockState state,
+    long savedMillis,
+    boolean isContinuous)
     implements Message {}

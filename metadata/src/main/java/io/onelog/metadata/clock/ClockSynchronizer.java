@@ -35,7 +35,7 @@ public final class ClockSynchronizer implements PeerListener {
   private final TimeEstimator estimator;
   private final int nodeId;
   private final long bootId;
-  private final long savedMillis;
+  private final AgreedTimeFile.Contents saved;
   private final Map<Integer, ClockSample> samples = new TreeMap<>();
   private TimeSources sources = new TimeSources(List.of(), false);
   private volatile ClockReport report = new ClockReport(ClockState.UNSYNCHRONIZED, 0, false);
@@ -59,7 +59,7 @@ public final class ClockSynchronizer implements PeerListener {
     this.configuredVoterIds = configuredVoterIds;
     this.metadata = metadata;
     file = fileSystem == null ? null : new AgreedTimeFile(fileSystem);
-    savedMillis = file == null ? 0 : file.readTime();
+    saved = file == null ? AgreedTimeFile.Contents.NONE : file.readTime();
     estimator = new TimeEstimator(clock, config);
     nodeId = messenger.getLocalEndpoint().nodeId();
     bootId = loop.getRandom().nextLong();
@@ -119,8 +119,16 @@ public final class ClockSynchronizer implements PeerListener {
   }
 
   private ClockResponse createResponse(ClockRequest request) {
+    long hostMillis = clock.getHostMillis();
+    long continuedMillis =
+        saved.agreedMillis() + clock.getMonotonicMillis() - saved.monotonicMillis();
     return new ClockResponse(
-        request, clock.getHostMillis(), clock.getTimeMillis(), estimator.getState(), savedMillis);
+        request,
+        hostMillis,
+        clock.getTimeMillis(),
+        estimator.getState(),
+        saved.agreedMillis(),
+        Math.abs(hostMillis - continuedMillis) <= config.maxSkew().toMillis());
   }
 
   private void onResponse(Endpoint peer, ClockResponse response) {
@@ -144,7 +152,8 @@ public final class ClockSynchronizer implements PeerListener {
     estimator.updateClock(
         own, samples.values(), sources.findMajorityOffset(votes, config.maxSkew().toMillis()));
     if (file != null && estimator.getState() == ClockState.AGREED) {
-      file.saveTime(clock.getAgreedMillis());
+      file.saveTime(
+          new AgreedTimeFile.Contents(clock.getAgreedMillis(), clock.getMonotonicMillis()));
     }
     updateReport();
   }

@@ -2,11 +2,11 @@ package io.onelog.metadata.clock;
 
 import io.onelog.core.time.Calibration;
 import io.onelog.core.time.ClusterClock;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,15 +15,11 @@ import org.jspecify.annotations.Nullable;
  * clock moves only as far as a sample proves it wrong, so a delayed response changes nothing.
  */
 final class TimeEstimator {
-  /** A wall clock at most this far past the saved time is taken to show a short outage. */
-  private static final long SHORT_OUTAGE_MILLIS = Duration.ofMinutes(15).toMillis();
-
   private static final long NO_STEP = Long.MAX_VALUE;
 
   private final ClusterClock clock;
   private final ClockConfig config;
   private final long maxSkewMillis;
-  private final long startMillis;
   private ClockState state = ClockState.UNSYNCHRONIZED;
   private long offsetMillis;
   private long agreedUntilMillis;
@@ -31,11 +27,13 @@ final class TimeEstimator {
   private long lastUpdateMillis;
   private long stepDueMillis = NO_STEP;
 
+  /** Outlasts the samples' timeout, so that a silent peer does not leave one clock to decide. */
+  private List<ClockSample> lastPeers = List.of();
+
   TimeEstimator(ClusterClock clock, ClockConfig config) {
     this.clock = clock;
     this.config = config;
     maxSkewMillis = config.maxSkew().toMillis();
-    startMillis = clock.getMonotonicMillis();
   }
 
   ClockState getState() {
@@ -49,6 +47,7 @@ final class TimeEstimator {
    * @param majority the offset on which a majority of wall clocks agrees, or null
    */
   void updateClock(ClockSample own, Collection<ClockSample> peers, @Nullable OffsetRange majority) {
+    lastPeers = peers.isEmpty() ? lastPeers : List.copyOf(peers);
     ClockState previousState = state;
     long previousOffsetMillis = offsetMillis;
     if (state == ClockState.UNSYNCHRONIZED) {
@@ -72,13 +71,13 @@ final class TimeEstimator {
                       .filter(peer -> peer.getState() != ClockState.UNSYNCHRONIZED)
                       .map(ClockSample::getClusterOffset));
           case UNSYNCHRONIZED ->
-              followPlausibleClock(Stream.concat(Stream.of(own), peers.stream()).toList());
+              followPlausibleClock(Stream.concat(Stream.of(own), lastPeers.stream()).toList());
         };
     bounds.accept(offsetMillis);
     boolean isStep = Math.abs(offsetMillis - previousOffsetMillis) > maxSkewMillis;
     publishCalibration(
         bounds,
-        state != ClockState.UNSYNCHRONIZED || !peers.isEmpty(),
+        state != ClockState.UNSYNCHRONIZED || !lastPeers.isEmpty(),
         isStep,
         !isStep && previousState == ClockState.AGREED && state == ClockState.AGREED);
   }
@@ -120,25 +119,27 @@ final class TimeEstimator {
 
   /**
    * Chooses among wall clocks that form no majority, and returns the offsets of those that may be
-   * right. A clock before the saved time is wrong. Among the others, one that shows a short outage
-   * is preferred, and otherwise the latest, because a late timestamp expires nothing early.
+   * right. A clock before the saved time is wrong. Among the others, the continuous ones are
+   * preferred, and of those the latest, because a late timestamp expires nothing early.
    */
   private LongSummaryStatistics followPlausibleClock(List<ClockSample> samples) {
     long savedMillis =
         samples.stream().mapToLong(sample -> sample.response().savedMillis()).max().orElseThrow();
     List<ClockSample> plausible =
-        samples.stream()
-            .filter(sample -> sample.response().hostMillis() >= savedMillis - maxSkewMillis)
-            .toList();
+        preferSamples(samples, response -> response.hostMillis() >= savedMillis - maxSkewMillis);
+    List<ClockSample> preferred = preferSamples(plausible, ClockResponse::isContinuous);
     LongSummaryStatistics offsets =
-        summarizeOffsets(
-            (plausible.isEmpty() ? samples : plausible).stream().map(ClockSample::getHostOffset));
-    long outageMillis = clock.getMonotonicMillis() + offsets.getMin() - savedMillis;
-    offsetMillis =
-        !plausible.isEmpty() && outageMillis <= SHORT_OUTAGE_MILLIS + getUptimeMillis()
-            ? offsets.getMin()
-            : offsets.getMax();
+        summarizeOffsets(plausible.stream().map(ClockSample::getHostOffset));
+    offsetMillis = summarizeOffsets(preferred.stream().map(ClockSample::getHostOffset)).getMax();
     return offsets;
+  }
+
+  /** Returns the samples that meet {@code condition}, or all of them if none does. */
+  private static List<ClockSample> preferSamples(
+      List<ClockSample> samples, Predicate<ClockResponse> condition) {
+    List<ClockSample> matching =
+        samples.stream().filter(sample -> condition.test(sample.response())).toList();
+    return matching.isEmpty() ? samples : matching;
   }
 
   /** A step goes to the lower bound, which is never ahead, however long the request waited. */
@@ -146,10 +147,6 @@ final class TimeEstimator {
     return range.computeDistance(offsetMillis) > maxSkewMillis
         ? range.min()
         : range.clampOffset(offsetMillis);
-  }
-
-  private long getUptimeMillis() {
-    return clock.getMonotonicMillis() - startMillis;
   }
 
   private LongSummaryStatistics summarizeOffsets(Stream<OffsetRange> offsets) {

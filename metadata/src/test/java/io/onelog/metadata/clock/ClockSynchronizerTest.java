@@ -147,8 +147,15 @@ class ClockSynchronizerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"PT1M, P40D", "PT1M, -PT6H", "P5D, -PT6H", "P5D, -P4000D"})
-  void shouldChooseBetweenTwoClocksBySavedTime(Duration downtime, Duration step) {
+  @CsvSource({
+    "PT1M, P40D",
+    "PT1M, -PT6H",
+    "P5D, -PT6H",
+    "P5D, -P4000D",
+    "PT1H, P40D",
+    "PT6H, -PT6H"
+  })
+  void shouldChooseClockThatHasRunSinceLastAgreement(Duration downtime, Duration step) {
     NODE_IDS.forEach(this::stopNode);
     simulator.runFor(downtime);
     getHost(0).adjustClock(step);
@@ -157,6 +164,24 @@ class ClockSynchronizerTest {
 
     assertTrueTimeFor(1200, MAX_ERROR_MILLIS);
     assertStates(ClockState.UNSYNCHRONIZED);
+    assertThat(getClock(0).getAgreedMillis()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PT6H, -PT6H, PT0S", "PT10M, -PT5M, PT0S", "P5D, -P4000D, PT0S", "PT1M, P40D, P40D"})
+  void shouldNeverStampTooEarlyAfterPowerLoss(Duration downtime, Duration step, Duration lead) {
+    NODE_IDS.forEach(id -> getHost(id).losePower());
+    simulator.runFor(downtime);
+    getHost(0).adjustClock(step);
+    List.of(0, 1).forEach(this::startNode);
+    simulator.runFor(Duration.ofSeconds(2));
+    nodes[1].process().pause();
+    simulator.runFor(Duration.ofSeconds(10));
+
+    long trueMillis = getHost(0).getTrueTimeMillis();
+    assertThat(getClock(0).getTimeMillis())
+        .isCloseTo(trueMillis + lead.toMillis(), within(MAX_ERROR_MILLIS));
+    assertThat(getClock(0).getEarliestMillis()).isLessThan(trueMillis + MAX_ERROR_MILLIS);
     assertThat(getClock(0).getAgreedMillis()).isZero();
   }
 

@@ -35,6 +35,7 @@ final class SessionLifecycle {
   private final ConnectOrder connectOrder;
   private final long graceTickCount;
   private final SessionDeadlines deadlines;
+  private final DisconnectTimes disconnectTimes;
   private final Queue<GracePeriod> gracePeriods = new ArrayDeque<>();
   private Iterator<Runnable> dueChecks = List.<Runnable>of().iterator();
 
@@ -62,6 +63,7 @@ final class SessionLifecycle {
     this.wills = wills;
     this.usedShards = usedShards;
     deadlines = new SessionDeadlines(context.loop().getClock());
+    disconnectTimes = new DisconnectTimes(context.loop().getClock());
     graceTickCount =
         context
             .config()
@@ -107,7 +109,7 @@ final class SessionLifecycle {
     Attachment attachment = attachments.detachSession(session);
     long startedSequence =
         attachment == null ? session.getInbox().getEndSequence() : attachment.sendSequence;
-    long nowMs = context.loop().getClock().getTimeMillis();
+    long nowMs = disconnectTimes.recordDisconnect(session, keepWill);
     countUnsentQos0Entries(session, attachment);
     context
         .loop()
@@ -131,6 +133,7 @@ final class SessionLifecycle {
       return false;
     }
     deadlines.removeSession(session);
+    disconnectTimes.removeSession(session);
     Will will = session.getWill();
     // After a failover, a will or an expiry that was due at once may not have been logged.
     boolean ends = cleanStart || session.getExpirySeconds() == 0;
@@ -170,6 +173,15 @@ final class SessionLifecycle {
 
   /** Handles one session that is due in this tick, and returns false if there is none. */
   boolean checkNextSession() {
+    // No deadline is checked while any may rest on a wrong time.
+    if (disconnectTimes.hasCorrection()) {
+      if (remainingCheckCount == 0) {
+        return false;
+      }
+      remainingCheckCount--;
+      correctDisconnectTime(disconnectTimes.takeCorrection());
+      return true;
+    }
     if (remainingCheckCount > 0 && hasDueCheck()) {
       remainingCheckCount--;
       dueChecks.next().run();
@@ -181,6 +193,19 @@ final class SessionLifecycle {
       checkDeadline(session);
     }
     return session != null;
+  }
+
+  private void correctDisconnectTime(DisconnectTimes.Correction correction) {
+    Session session = correction.session();
+    deadlines.removeSession(session);
+    log.appendOperation(
+        new Operation.Disconnect(
+            session.getSessionId(),
+            correction.atMs(),
+            session.getExpirySeconds(),
+            true,
+            session.getStartedSequence()));
+    deadlines.addSession(session);
   }
 
   /** Without an {@code attachment}, it is unknown what was sent, and every QoS 0 entry counts. */
@@ -248,6 +273,7 @@ final class SessionLifecycle {
   }
 
   private void endSession(Session session) {
+    disconnectTimes.removeSession(session);
     connectOrder.recordEndedSession(session);
     context.metrics().endedSessionMessages.increment(session.getInbox().getSpan());
     log.appendOperation(new Operation.EndSession(session.getSessionId()));

@@ -3,6 +3,7 @@ package io.onelog.session.testing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.StreamInfo;
@@ -225,6 +226,10 @@ public final class SessionCluster {
   }
 
   /** Crashes a gateway and starts a new process with the same endpoint. */
+  public ClusterClock getClock(int nodeId) {
+    return nodes.get(nodeId).getProcess().getClock();
+  }
+
   public void restartGateway(int index) {
     gateways.get(index).process.crash();
     gateways.set(index, new Gateway(simulator, STORAGE_NODE_COUNT + index, config));

@@ -1,0 +1,63 @@
+package io.onelog.session;
+
+import static io.onelog.session.testing.SessionCluster.createMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.time.Calibration;
+import io.onelog.core.time.ClusterClock;
+import io.onelog.session.testing.Device;
+import io.onelog.session.testing.SessionCluster;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The session leader has chosen the wrong one of two clocks, and has seen no agreement. */
+class UnsynchronizedClockTest {
+  private final SessionCluster cluster = new SessionCluster();
+  private final Device device = new Device(cluster, "d1");
+  private final ClusterClock clock = cluster.getClock(cluster.getSessionShard("d1").getLeaderId());
+  private final long trueOffsetMillis = clock.getHostMillis() - clock.getMonotonicMillis();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"P40D", "-P40D"})
+  void shouldExpireSessionByTrueTimeOnceClocksAgree(Duration error) {
+    chooseWrongClock(error.toMillis());
+    device.expirySeconds = 60;
+    device.connect(0).disconnect();
+    cluster.runForSeconds(20);
+    long agreedUntilMillis = clock.getHostMillis() + Duration.ofHours(1).toMillis();
+    clock.setCalibration(new Calibration(trueOffsetMillis, 0, 0, 0, agreedUntilMillis, 0, true));
+    cluster.runForSeconds(1);
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+
+    cluster.runForSeconds(37);
+    assertThat(cluster.getCount("onelog.session.expired")).isZero();
+    cluster.runForSeconds(4);
+    assertThat(cluster.getCount("onelog.session.expired")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"P40D", "-P40D"})
+  void shouldPublishDelayedWillOnTime(Duration error) {
+    chooseWrongClock(error.toMillis());
+    device.will = new Will(createMessage("status/d1", 1, "offline"), 30);
+    device.connect(0).dropConnection();
+
+    cluster.runForSeconds(29);
+    assertThat(cluster.getStreams().getPublishedWills()).isEmpty();
+    cluster.runForSeconds(2);
+    assertThat(cluster.getStreams().getPublishedWills()).hasSize(1);
+  }
+
+  private void chooseWrongClock(long errorMillis) {
+    clock.setCalibration(
+        new Calibration(
+            trueOffsetMillis + errorMillis,
+            0,
+            Math.max(0, errorMillis),
+            Math.max(0, -errorMillis),
+            0,
+            0,
+            true));
+  }
+}
