@@ -5,7 +5,9 @@ import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.service.MetadataService;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
@@ -42,18 +44,23 @@ public final class AccessEnforcer implements PeerListener {
   private record Gateway(EventLoop loop, Consumer<String> connectionCloser) {}
 
   private record Call(
-      Set<Integer> pendingIds, Cancellable resendTimer, Consumer<List<Integer>> callback) {}
+      Request request,
+      Set<Integer> pendingIds,
+      Cancellable resendTimer,
+      Consumer<List<Integer>> callback) {}
 
   private final EventLoop loop;
   private final Messenger messenger;
+  private final MetadataService service;
   private final MetadataClient metadata;
   private final List<Gateway> gateways = new ArrayList<>();
   private final Map<Long, Call> calls = new TreeMap<>();
 
-  AccessEnforcer(EventLoop loop, Messenger messenger, MetadataClient metadata) {
+  AccessEnforcer(EventLoop loop, Messenger messenger, MetadataService service) {
     this.loop = loop;
     this.messenger = messenger;
-    this.metadata = metadata;
+    this.service = service;
+    metadata = service.getClient();
     messenger.register(Request.class, this::handleRequest);
     messenger.register(
         Confirmation.class, (peer, confirmation) -> confirmNode(confirmation.requestId(), peer));
@@ -85,19 +92,28 @@ public final class AccessEnforcer implements PeerListener {
     Runnable sender = () -> pendingIds.forEach(id -> messenger.send(Endpoint.ofNode(id), request));
     calls.put(
         request.requestId(),
-        new Call(pendingIds, loop.schedulePeriodic(RESEND_INTERVAL, sender), callback));
+        new Call(request, pendingIds, loop.schedulePeriodic(RESEND_INTERVAL, sender), callback));
     loop.schedule(timeout, () -> completeCall(request.requestId()));
     sender.run();
   }
 
   /**
    * An ended process has no connections. A firewall can refuse too, so the controller must also
-   * have lost the node.
+   * have lost the node. A storage node still has users and rules on its disk, by which it serves
+   * reads if it restarts without the controller.
    */
   @Override
   public void onConnectionRefused(Endpoint peer) {
-    if (!metadata.getMetadata().isAlive(peer.nodeId())) {
-      List.copyOf(calls.keySet()).forEach(requestId -> confirmNode(requestId, peer));
+    ClusterMetadata image = metadata.getMetadata();
+    if (image.isAlive(peer.nodeId())) {
+      return;
+    }
+    NodeInfo node = image.getNode(peer.nodeId());
+    boolean hasSavedImage = node != null && node.hasRole(NodeRole.STORAGE);
+    for (Call call : List.copyOf(calls.values())) {
+      if (call.request().clientId() != null || !hasSavedImage) {
+        confirmNode(call.request().requestId(), peer);
+      }
     }
   }
 
@@ -122,7 +138,7 @@ public final class AccessEnforcer implements PeerListener {
   }
 
   private void handleRequest(Endpoint peer, Request request) {
-    if (metadata.getMetadata().getAccessControl().version() >= request.accessVersion()) {
+    if (service.getEnforcedAccessVersion() >= request.accessVersion()) {
       visitGateways(0, peer, request);
     }
   }

@@ -85,7 +85,7 @@ public final class Node {
             metadata.getClient(),
             fileSystem);
     clock.start();
-    accessEnforcer = new AccessEnforcer(environment.loop(), messenger, metadata.getClient());
+    accessEnforcer = new AccessEnforcer(environment.loop(), messenger, metadata);
     credentials =
         new CredentialClient(
             environment.loop(), config.modules().session(), messenger, metadata.getClient());

@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.HostPort;
 import io.onelog.core.net.ConnectionHandler;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.access.AccessChange;
+import io.onelog.metadata.access.AccessControl;
 import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.simulation.cluster.SimulatedNode;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -78,11 +84,64 @@ class AccessEnforcementTest {
     assertThat(isClosed).isTrue();
   }
 
+  @Test
+  void shouldCountKilledGatewayAsConfirmedButNotOneWithoutPower() {
+    getNode(3).getProcess().crash();
+    scenario.simulator.getNetwork().partition(List.of("node4"), List.of("node0", "node1", "node2"));
+    getNode(4).getHost().losePower();
+    scenario.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(enforceRevocation()).containsExactly(4);
+    assertThat(enforceAccess(null)).containsExactly(4);
+  }
+
+  @Test
+  void shouldReportRulesPendingOnKilledStorageNodeUntilItReturns() {
+    getNode(2).getProcess().crash();
+    scenario.simulator.runFor(Duration.ofSeconds(5));
+    removeRule();
+
+    assertThat(enforceRevocation()).isEmpty();
+    assertThat(enforceAccess(null)).containsExactly(2);
+    getNode(2).start();
+    scenario.simulation.recover();
+    assertThat(enforceAccess(null)).isEmpty();
+  }
+
+  @Test
+  void shouldReportRulesPendingUntilStorageNodeHasSavedThem() {
+    getNode(2).getHost().getDisk().setLatency(TIMEOUT, TIMEOUT.plusMillis(1));
+    removeRule();
+
+    assertThat(enforceAccess(null)).containsExactly(2);
+    scenario.simulator.runFor(Duration.ofSeconds(10));
+    assertThat(enforceAccess(null)).isEmpty();
+  }
+
+  private SimulatedNode getNode(int nodeId) {
+    return scenario.cluster.getNodes().get(nodeId);
+  }
+
+  private void removeRule() {
+    List<CommandResult> results = new ArrayList<>();
+    AccessChange change =
+        new AccessChange.RemoveRules(List.of(AccessControl.INITIAL.rules().getLast()));
+    requireNonNull(getNode(0).getNode())
+        .getMetadataService()
+        .getClient()
+        .submit(new Command.ChangeAccess(change), results::add);
+    scenario.simulator.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(10));
+  }
+
   private List<Integer> enforceRevocation() {
+    return enforceAccess("r");
+  }
+
+  private List<Integer> enforceAccess(@Nullable String clientId) {
     List<List<Integer>> results = new ArrayList<>();
-    requireNonNull(scenario.cluster.getNodes().getFirst().getNode())
+    requireNonNull(getNode(0).getNode())
         .getAccessEnforcer()
-        .enforceAccess("r", TIMEOUT, results::add);
+        .enforceAccess(clientId, TIMEOUT, results::add);
     scenario.simulator.runFor(TIMEOUT.multipliedBy(2));
     return results.getFirst();
   }

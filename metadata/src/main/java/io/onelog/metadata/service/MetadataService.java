@@ -109,6 +109,15 @@ public final class MetadataService {
     return requireNonNull(savedImage).getView();
   }
 
+  /**
+   * Returns the oldest version of the users and rules that this node may use, even after a restart.
+   */
+  public long getEnforcedAccessVersion() {
+    return savedImage == null
+        ? client.getMetadata().getAccessControl().version()
+        : savedImage.getSavedAccessVersion();
+  }
+
   /** Returns whether this node leads the controller. */
   public boolean isControllerLeader() {
     return controller != null && controller.isLeader();

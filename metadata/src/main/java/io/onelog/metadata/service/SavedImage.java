@@ -45,6 +45,7 @@ final class SavedImage {
   private final LongSupplier unrefutedDiskId;
   private final CoalescingTimer saveTimer;
   private final MutableMetadataView view = new MutableMetadataView();
+  private long savedAccessVersion;
   private boolean isSaving;
   private boolean hasLoggedFailure;
 
@@ -66,6 +67,11 @@ final class SavedImage {
 
   MetadataView getView() {
     return view;
+  }
+
+  /** Returns the version of the users and rules that this boot has made durable, or 0. */
+  long getSavedAccessVersion() {
+    return savedAccessVersion;
   }
 
   /** An ordinary boot registers before the image is loaded, and so replays its logs only once. */
@@ -133,6 +139,7 @@ final class SavedImage {
           return true;
         },
         _ -> {
+          savedAccessVersion = image.getAccessControl().version();
           isSaving = false;
           hasLoggedFailure = false;
         },

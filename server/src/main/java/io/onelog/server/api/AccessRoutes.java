@@ -57,7 +57,13 @@ final class AccessRoutes {
   }
 
   private UserDocument createUser(Request request) {
-    User user = applySettings(request, NO_LOGIN, List.of(), User.Quota.UNLIMITED);
+    User user =
+        applySettings(
+            request.getPathParameter("name"),
+            request.readBody(UserDocument.Settings.class),
+            NO_LOGIN,
+            List.of(),
+            User.Quota.UNLIMITED);
     UserDocument document = UserDocument.of(user);
     submitChange(request, new AccessChange.CreateUser(user), "created " + document);
     return document;
@@ -67,14 +73,18 @@ final class AccessRoutes {
     // The barrier makes a change visible that was made through another node a moment ago.
     mainLoop.submitCommand(new Command.Barrier());
     User current = findUser(mainLoop.getMetadata(), request.getPathParameter("name"));
-    User user = applySettings(request, current.login(), current.roles(), current.quota());
+    UserDocument.Settings settings = request.readBody(UserDocument.Settings.class);
+    User user =
+        applySettings(current.name(), settings, current.login(), current.roles(), current.quota());
     UserDocument document = UserDocument.of(user);
     String subject = user.login().equals(current.login()) ? "the settings" : "the login";
     submitChange(
         request,
         new AccessChange.UpdateUser(current, user),
         "changed " + subject + " of " + document);
-    Enforcement.awaitEnforcement(context, null);
+    if (settings.password() != null || settings.roles() != null || settings.certificate() != null) {
+      Enforcement.awaitEnforcement(context, null);
+    }
     return document;
   }
 
@@ -90,8 +100,11 @@ final class AccessRoutes {
 
   /** Hashes a new password on the request's own thread. */
   private static User applySettings(
-      Request request, User.Login login, List<String> roles, User.Quota quota) {
-    UserDocument.Settings settings = request.readBody(UserDocument.Settings.class);
+      String name,
+      UserDocument.Settings settings,
+      User.Login login,
+      List<String> roles,
+      User.Quota quota) {
     List<ScramCredential> credentials = login.credentials();
     if (settings.password() != null) {
       credentials =
@@ -101,7 +114,7 @@ final class AccessRoutes {
     }
     try {
       return new User(
-          request.getPathParameter("name"),
+          name,
           requireNonNullElse(settings.roles(), roles),
           new User.Login(
               credentials, requireNonNullElse(settings.certificate(), login.acceptsCertificate())),

@@ -25,8 +25,9 @@ final class Enforcement {
     if (!pendingIds.isEmpty()) {
       throw new ApiException(
           ApiException.Code.PENDING,
-          ("the change is stored, but pending on the nodes %s, which may still grant the old"
-                  + " access; repeat the request until it succeeds, or stop and remove those nodes")
+          ("the change is stored, but pending on the nodes %s, which may grant the old"
+                  + " access until they are in contact again; repeat the request once they are, or stop and"
+                  + " remove them")
               .formatted(pendingIds));
     }
   }
