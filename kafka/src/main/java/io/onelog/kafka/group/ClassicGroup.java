@@ -4,6 +4,7 @@ import static io.onelog.kafka.group.GroupState.COMPLETING_REBALANCE;
 import static io.onelog.kafka.group.GroupState.EMPTY;
 import static io.onelog.kafka.group.GroupState.PREPARING_REBALANCE;
 import static io.onelog.kafka.group.GroupState.STABLE;
+import static io.onelog.metadata.ControllerSizes.measureString;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -121,14 +122,22 @@ final class ClassicGroup implements CoordinatedGroup {
     return members.getIdCount() == 0 && !writer.isSaving();
   }
 
+  @Override
+  public long measureUnsavedBytes() {
+    return writer.subtractSavedBytes(members.measureBytes() + measureString(protocolType));
+  }
+
+  long measureGrowthBytes(JoinAttempt attempt) {
+    return attempt.measureGrowthBytes(members.findSender(attempt.body()));
+  }
+
   void join(JoinAttempt attempt) {
     JoinGroupRequestData body = attempt.body();
-    Member staticMember = members.findStaticMember(body.groupInstanceId());
-    Member known = staticMember != null ? staticMember : members.findMember(body.memberId());
+    Member known = members.findSender(body);
     if (!acceptsProtocols(body, known)) {
       attempt.refuse(Errors.INCONSISTENT_GROUP_PROTOCOL);
     } else if (body.memberId().isEmpty()) {
-      joinWithoutId(attempt, staticMember);
+      joinWithoutId(attempt, members.findStaticMember(body.groupInstanceId()));
     } else if (body.groupInstanceId() == null && members.redeemId(body.memberId())) {
       addMember(attempt, body.memberId());
     } else {

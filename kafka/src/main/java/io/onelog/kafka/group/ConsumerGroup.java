@@ -34,15 +34,19 @@ import org.jspecify.annotations.Nullable;
 final class ConsumerGroup implements CoordinatedGroup {
   static final String PROTOCOL_TYPE = "consumer";
 
+  /** Each distinct pattern may match every stream, and is resolved for each new epoch. */
+  private static final int MAX_PATTERN_COUNT = 32;
+
   private final Environment environment;
   private final GroupConfig config;
   private final MetadataClient client;
   private final GroupWriter writer;
   private final Map<String, ConsumerMember> members = new TreeMap<>();
   private final List<ConsumerHeartbeat> pendingHeartbeats = new ArrayList<>();
-  private final PatternMatches patterns = new PatternMatches();
+  private final PatternMatches patterns;
   private int epoch;
   private long resolvedMetadataVersion = -1;
+  private boolean hasUnsavedLeaves;
 
   ConsumerGroup(
       Environment environment, GroupConfig config, MetadataClient client, GroupInfo saved) {
@@ -60,6 +64,7 @@ final class ConsumerGroup implements CoordinatedGroup {
         .membership()
         .members()
         .forEach(member -> members.put(member.memberId(), ConsumerMember.fromSaved(member)));
+    patterns = new PatternMatches(environment.loop());
     patterns.update(members.values(), client.getMetadata());
     extendSessions();
   }
@@ -80,7 +85,10 @@ final class ConsumerGroup implements CoordinatedGroup {
   }
 
   @Override
-  public Set<String> listSubscribedTopics() {
+  public @Nullable Set<String> listSubscribedTopics() {
+    if (patterns.isLoading()) {
+      return null;
+    }
     ClusterMetadata metadata = client.getMetadata();
     return members.values().stream()
         .map(member -> member.subscription)
@@ -120,10 +128,19 @@ final class ConsumerGroup implements CoordinatedGroup {
     return members.isEmpty() && !writer.isSaving();
   }
 
+  @Override
+  public long measureUnsavedBytes() {
+    return pendingHeartbeats.stream().mapToLong(ConsumerHeartbeat::measureBytes).sum();
+  }
+
   void handleHeartbeat(ConsumerHeartbeat heartbeat) {
     int sentEpoch = heartbeat.body().memberEpoch();
     ConsumerMember member = members.get(heartbeat.memberId());
-    if (sentEpoch == 0) {
+    if (patterns.isLoading()) {
+      heartbeat.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    } else if (sentEpoch >= 0 && exceedsPatternLimit(heartbeat.body().subscribedTopicRegex())) {
+      heartbeat.refuse(Errors.GROUP_MAX_SIZE_REACHED);
+    } else if (sentEpoch == 0) {
       join(heartbeat, member);
     } else if (member == null) {
       heartbeat.refuse(Errors.UNKNOWN_MEMBER_ID);
@@ -173,6 +190,9 @@ final class ConsumerGroup implements CoordinatedGroup {
 
   @Override
   public Errors leave(String memberId, @Nullable String instanceId) {
+    if (patterns.isLoading()) {
+      return Errors.COORDINATOR_LOAD_IN_PROGRESS;
+    }
     ConsumerMember member =
         instanceId == null ? members.get(memberId) : findStaticMember(instanceId);
     if (member == null) {
@@ -182,13 +202,25 @@ final class ConsumerGroup implements CoordinatedGroup {
       return Errors.FENCED_INSTANCE_ID;
     }
     members.remove(member.id);
-    updateTargets(true);
-    writer.saveMembership(getMembership(), () -> {});
+    hasUnsavedLeaves = true;
     return Errors.NONE;
   }
 
   @Override
+  public void completeLeaves() {
+    if (hasUnsavedLeaves) {
+      hasUnsavedLeaves = false;
+      updateTargets(true);
+      writer.saveMembership(getMembership(), () -> {});
+    }
+  }
+
+  @Override
   public void checkTimeouts() {
+    if (patterns.isLoading()) {
+      extendSessions();
+      return;
+    }
     long nowNanos = getNowNanos();
     int memberCount = members.size();
     boolean hasExpired = members.values().removeIf(member -> member.isExpired(nowNanos));
@@ -216,9 +248,18 @@ final class ConsumerGroup implements CoordinatedGroup {
 
   @Override
   public void failRequests(Errors error) {
+    patterns.stopMatching();
     List<ConsumerHeartbeat> failed = List.copyOf(pendingHeartbeats);
     pendingHeartbeats.clear();
     failed.forEach(heartbeat -> heartbeat.refuse(error));
+  }
+
+  private boolean exceedsPatternLimit(@Nullable String regex) {
+    if (regex == null || regex.isEmpty()) {
+      return false;
+    }
+    Set<String> regexes = PatternMatches.listRegexes(members.values());
+    return regexes.size() >= MAX_PATTERN_COUNT && !regexes.contains(regex);
   }
 
   private void join(ConsumerHeartbeat heartbeat, @Nullable ConsumerMember known) {

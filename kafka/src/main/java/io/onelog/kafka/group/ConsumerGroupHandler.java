@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves ConsumerGroupHeartbeat and ConsumerGroupDescribe. */
 final class ConsumerGroupHandler {
   private static final byte CONSUMER_MEMBER_TYPE = 1;
+  private static final int MAX_RACK_ID_LENGTH = 255;
 
   private final GroupCoordinator coordinator;
   private final GroupConfig config;
@@ -74,7 +75,7 @@ final class ConsumerGroupHandler {
             request.getClientHost(),
             readOwnedShards(body),
             reply -> respond(request, body.groupId(), memberId, reply));
-    Errors error = checkHeartbeat(body);
+    Errors error = checkHeartbeat(heartbeat);
     if (error != Errors.NONE) {
       heartbeat.refuse(error);
       return;
@@ -83,19 +84,26 @@ final class ConsumerGroupHandler {
     if (group == null) {
       heartbeat.refuse(
           body.memberEpoch() == 0 ? Errors.GROUP_ID_NOT_FOUND : Errors.UNKNOWN_MEMBER_ID);
-    } else if (cluster.getClient().isControllerReachable()) {
+    } else if (!cluster.getClient().isControllerReachable()) {
+      group.confirmMember(heartbeat);
+    } else if (!heartbeat.hasSubscription()
+        || coordinator.tryReserveBytes(body.groupId(), heartbeat.measureBytes())) {
       group.handleHeartbeat(heartbeat);
     } else {
-      group.confirmMember(heartbeat);
+      heartbeat.refuse(
+          body.memberEpoch() == 0
+              ? Errors.GROUP_MAX_SIZE_REACHED
+              : Errors.COORDINATOR_LOAD_IN_PROGRESS);
     }
   }
 
-  private Errors checkHeartbeat(ConsumerGroupHeartbeatRequestData body) {
-    boolean hasSubscription =
-        body.subscribedTopicNames() != null || body.subscribedTopicRegex() != null;
+  private Errors checkHeartbeat(ConsumerHeartbeat heartbeat) {
+    ConsumerGroupHeartbeatRequestData body = heartbeat.body();
     if (!GroupCoordinator.isValidGroupId(body.groupId())
         || body.memberEpoch() < ConsumerMember.DEPARTED_EPOCH
-        || (body.memberEpoch() == 0 && (!hasSubscription || body.rebalanceTimeoutMs() < 0))
+        || (body.memberEpoch() == 0
+            && (!heartbeat.hasSubscription() || body.rebalanceTimeoutMs() < 0))
+        || (body.rackId() != null && body.rackId().length() > MAX_RACK_ID_LENGTH)
         || (body.subscribedTopicNames() != null
             && body.subscribedTopicNames().stream().mapToLong(String::length).sum()
                 > config.maxSubscriptionBytes())) {

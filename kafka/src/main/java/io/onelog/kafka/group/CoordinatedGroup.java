@@ -21,6 +21,9 @@ sealed interface CoordinatedGroup permits ClassicGroup, ConsumerGroup {
   /** Returns whether this object holds nothing that the controller does not. */
   boolean isUnused();
 
+  /** Returns the estimated heap of the members beyond what the controller has saved. */
+  long measureUnsavedBytes();
+
   /** Checks that the sender of {@code body} may commit offsets. */
   Errors checkCommit(OffsetCommitRequestData body);
 
@@ -29,6 +32,9 @@ sealed interface CoordinatedGroup permits ClassicGroup, ConsumerGroup {
 
   /** Removes a member. An administrator names a static member by {@code instanceId} alone. */
   Errors leave(String memberId, @Nullable String instanceId);
+
+  /** Must follow the calls of {@link #leave} for one request, in the same task. */
+  default void completeLeaves() {}
 
   void checkTimeouts();
 

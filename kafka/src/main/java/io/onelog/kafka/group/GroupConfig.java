@@ -9,9 +9,10 @@ import java.time.Duration;
  * @param consumerSessionTimeout the session timeout in the consumer protocol, where the server sets
  *     it
  * @param consumerHeartbeatInterval the heartbeat interval in the consumer protocol
- * @param maxGroups the number of groups with members on one coordinator
+ * @param maxGroups the number of groups with members at which a coordinator refuses new groups
  * @param maxMembers the number of members of a group
  * @param maxSubscriptionBytes the total size of a member's protocol metadata
+ * @param maxUnsavedBytes the heap of a coordinator's members beyond what the controller has saved
  * @param maxOffsetMetadataLength the length of the string committed with an offset
  */
 public record GroupConfig(
@@ -23,6 +24,7 @@ public record GroupConfig(
     int maxGroups,
     int maxMembers,
     int maxSubscriptionBytes,
+    long maxUnsavedBytes,
     int maxOffsetMetadataLength) {
   public static final GroupConfig DEFAULT =
       new GroupConfig(
@@ -34,5 +36,6 @@ public record GroupConfig(
           10_000,
           1_000,
           256 << 10,
+          32 << 20,
           4_096);
 }

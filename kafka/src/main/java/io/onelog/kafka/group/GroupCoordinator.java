@@ -38,6 +38,7 @@ public final class GroupCoordinator {
   private final Environment environment;
   private final GroupConfig config;
   private final ClusterView cluster;
+  private final MemberBudget budget;
   private final Map<String, CoordinatedGroup> groupsById = new LinkedHashMap<>();
   private final Set<String> refusedGroupIds = new HashSet<>();
 
@@ -50,6 +51,7 @@ public final class GroupCoordinator {
     this.environment = environment;
     this.config = config;
     this.cluster = cluster;
+    this.budget = new MemberBudget(config.maxUnsavedBytes());
     environment.metrics().gauge("onelog.kafka.groups", groupsById, Map::size);
     cluster.getClient().addListener(_ -> updateOwnership());
     updateOwnership();
@@ -77,6 +79,7 @@ public final class GroupCoordinator {
       }
     }
     unloadGroups((_, group) -> group.isStale() || group.isUnused());
+    budget.recountBytes(groupsById.values());
     if (wasPaused || !cluster.getClient().isControllerReachable()) {
 
       groupsById.values().forEach(CoordinatedGroup::extendSessions);
@@ -158,8 +161,17 @@ public final class GroupCoordinator {
         : error;
   }
 
+  /** The controller limits the saved groups, so new ones cannot exclude them. */
   boolean hasCapacityFor(String groupId) {
-    return groupsById.size() < config.maxGroups() || groupsById.containsKey(groupId);
+    return groupsById.size() < config.maxGroups()
+        || groupsById.containsKey(groupId)
+        || hasGroup(groupId);
+  }
+
+  /** Returns whether the members of the group may grow by {@code addedBytes}. */
+  boolean tryReserveBytes(String groupId, long addedBytes) {
+    return budget.tryReserveBytes(
+        loadGroup(groupId), cluster.getClient().getGroups().getGroup(groupId), addedBytes);
   }
 
   /** Returns the group, which is empty if it does not exist. This node must be its coordinator. */

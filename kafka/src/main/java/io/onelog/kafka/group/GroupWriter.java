@@ -2,6 +2,7 @@ package io.onelog.kafka.group;
 
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.ControllerSizes;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.GroupMembership;
 import io.onelog.metadata.MetadataClient;
@@ -24,6 +25,7 @@ final class GroupWriter {
   private final Supplier<@Nullable Set<String>> topicSupplier;
   private final Consumer<CommandResult> failureListener;
   private long savedVersion;
+  private long savedBytes;
   private boolean saving;
   private boolean failed;
   private @Nullable GroupMembership queuedMembership;
@@ -39,6 +41,7 @@ final class GroupWriter {
     this.topicSupplier = topicSupplier;
     this.groupId = saved.groupId();
     this.savedVersion = saved.version();
+    this.savedBytes = ControllerSizes.measureMembers(saved.membership(), null);
     this.failureListener = failureListener;
   }
 
@@ -58,6 +61,13 @@ final class GroupWriter {
         : Errors.COORDINATOR_NOT_AVAILABLE;
   }
 
+  /** Returns the part of {@code memberBytes}, and of the group itself, that has not been saved. */
+  long subtractSavedBytes(long memberBytes) {
+    return savedVersion == 0
+        ? memberBytes + ControllerSizes.measureEmptyGroup(groupId)
+        : Math.max(0, memberBytes - savedBytes);
+  }
+
   boolean isSaving() {
     return saving;
   }
@@ -74,16 +84,18 @@ final class GroupWriter {
     }
     Command save = new Command.SaveGroup(groupId, savedVersion, queuedMembership, queuedTopics);
     List<Runnable> callbacks = queuedCallbacks;
+    long sizeBytes = ControllerSizes.measureMembers(queuedMembership, null);
     queuedMembership = null;
     queuedCallbacks = new ArrayList<>();
     saving = true;
-    client.submit(save, result -> completeSave(result, callbacks));
+    client.submit(save, result -> completeSave(result, sizeBytes, callbacks));
   }
 
-  private void completeSave(CommandResult result, List<Runnable> callbacks) {
+  private void completeSave(CommandResult result, long sizeBytes, List<Runnable> callbacks) {
     saving = false;
     if (result.isOk()) {
       savedVersion = result.value();
+      savedBytes = sizeBytes;
       callbacks.forEach(Runnable::run);
       submitQueuedMembership();
     } else {

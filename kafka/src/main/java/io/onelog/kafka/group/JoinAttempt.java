@@ -1,9 +1,11 @@
 package io.onelog.kafka.group;
 
+import io.onelog.metadata.ControllerSizes;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A JoinGroup request with what a group needs to know about its sender.
@@ -32,6 +34,17 @@ record JoinAttempt(
     Member member = new Member(memberId, body.groupInstanceId(), clientId, clientHost);
     member.applyJoin(body);
     return member;
+  }
+
+  /** Returns the estimated heap that this request adds to a group that has {@code known}. */
+  long measureGrowthBytes(@Nullable Member known) {
+    if (known != null) {
+      return createMember(known.getId()).measureBytes() - known.measureBytes();
+    }
+    return createMember("").measureBytes()
+        + MemberTable.ISSUED_ID_BYTES
+        + ControllerSizes.measureEmptyGroup(body.groupId())
+        + ControllerSizes.measureString(body.protocolType());
   }
 
   void refuse(Errors error) {

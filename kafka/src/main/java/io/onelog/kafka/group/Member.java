@@ -1,5 +1,6 @@
 package io.onelog.kafka.group;
 
+import static io.onelog.metadata.ControllerSizes.measureString;
 import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.metadata.GroupMember;
@@ -19,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 /** A member of a group, with its JoinGroup or SyncGroup request if one awaits a response. */
 final class Member {
   private static final byte[] NO_BYTES = {};
+
+  /** A member with its table entries and a pending request. */
+  private static final int MEMBER_BYTES = 384;
+
+  private static final int PROTOCOL_BYTES = 64;
 
   private final String id;
   private final @Nullable String instanceId;
@@ -62,6 +68,19 @@ final class Member {
         rebalanceTimeoutMs,
         getSubscription(protocolName),
         assignment);
+  }
+
+  long measureBytes() {
+    long sizeBytes =
+        MEMBER_BYTES
+            + measureString(id)
+            + measureString(instanceId)
+            + measureString(clientId)
+            + assignment.length;
+    for (Map.Entry<String, byte[]> protocol : subscriptions.entrySet()) {
+      sizeBytes += PROTOCOL_BYTES + measureString(protocol.getKey()) + protocol.getValue().length;
+    }
+    return sizeBytes;
   }
 
   String getId() {

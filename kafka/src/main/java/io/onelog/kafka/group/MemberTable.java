@@ -10,11 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** The members of a group in join order, and the ids issued to members that have yet to join. */
 final class MemberTable {
+  /** An issued id of the greatest length, with its table entry. */
+  static final int ISSUED_ID_BYTES = 448;
+
   private final Map<String, Member> membersById = new LinkedHashMap<>();
   private final Map<String, Member> membersByInstanceId = new HashMap<>();
   private final Map<String, Long> deadlineNanosByIssuedId = new LinkedHashMap<>();
@@ -33,12 +37,23 @@ final class MemberTable {
     return membersById.size() + deadlineNanosByIssuedId.size();
   }
 
+  long measureBytes() {
+    return getMembers().stream().mapToLong(Member::measureBytes).sum()
+        + (long) ISSUED_ID_BYTES * deadlineNanosByIssuedId.size();
+  }
+
   @Nullable Member findMember(@Nullable String memberId) {
     return membersById.get(memberId);
   }
 
   @Nullable Member findStaticMember(@Nullable String instanceId) {
     return membersByInstanceId.get(instanceId);
+  }
+
+  /** Returns the member that {@code join} renews or replaces. */
+  @Nullable Member findSender(JoinGroupRequestData join) {
+    Member staticMember = findStaticMember(join.groupInstanceId());
+    return staticMember != null ? staticMember : findMember(join.memberId());
   }
 
   /** Checks that {@code memberId} is a member and, if it is static, has not been replaced. */

@@ -91,10 +91,12 @@ final class MembershipHandler {
     Errors error = checkJoin(body);
     ClassicGroup group =
         error == Errors.NONE ? coordinator.loadGroup(body.groupId(), ClassicGroup.class) : null;
-    if (group != null) {
+    if (group == null) {
+      attempt.refuse(error == Errors.NONE ? Errors.INCONSISTENT_GROUP_PROTOCOL : error);
+    } else if (coordinator.tryReserveBytes(body.groupId(), group.measureGrowthBytes(attempt))) {
       group.join(attempt);
     } else {
-      attempt.refuse(error == Errors.NONE ? Errors.INCONSISTENT_GROUP_PROTOCOL : error);
+      attempt.refuse(Errors.GROUP_MAX_SIZE_REACHED);
     }
   }
 
@@ -165,6 +167,7 @@ final class MembershipHandler {
                     .setGroupInstanceId(member.groupInstanceId())
                     .setErrorCode(errors.recordError(memberError)));
       }
+      group.completeLeaves();
     }
     request.respond(response.setErrorCode(errors.recordError(error)));
   }

@@ -38,6 +38,9 @@ final class OffsetFetchHandler {
   private static final int FIRST_VERSION_WITH_GROUP_LIST = 8;
   private static final CommittedOffset NO_OFFSET = new CommittedOffset(-1, -1, "");
 
+  /** Beyond this many offsets, a response leaves its remaining groups to the client's retry. */
+  private static final int MAX_RESPONSE_OFFSETS = 32_000;
+
   private final GroupCoordinator coordinator;
   private final ClusterView cluster;
   private final ErrorCounter errors;
@@ -70,8 +73,18 @@ final class OffsetFetchHandler {
     }
     // Each group is described once, so that a small request cannot multiply a large answer.
     Map<String, OffsetFetchResponseGroup> results = new LinkedHashMap<>();
+    int offsetCount = 0;
     for (OffsetFetchRequestGroup group : body.groups()) {
-      results.computeIfAbsent(group.groupId(), _ -> describeGroup(group, isCurrent));
+      if (!results.containsKey(group.groupId())) {
+        OffsetFetchResponseGroup result =
+            offsetCount < MAX_RESPONSE_OFFSETS
+                ? describeGroup(group, isCurrent)
+                : new OffsetFetchResponseGroup()
+                    .setGroupId(group.groupId())
+                    .setErrorCode(errors.recordError(Errors.COORDINATOR_LOAD_IN_PROGRESS));
+        results.put(group.groupId(), result);
+        offsetCount += result.topics().stream().mapToInt(topic -> topic.partitions().size()).sum();
+      }
     }
     request.respond(new OffsetFetchResponseData().setGroups(List.copyOf(results.values())));
   }

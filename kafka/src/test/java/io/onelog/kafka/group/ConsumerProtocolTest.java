@@ -7,10 +7,12 @@ import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.testing.GroupClient;
 import io.onelog.kafka.testing.KafkaCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -87,10 +89,7 @@ class ConsumerProtocolTest {
     second.sendHeartbeat();
     first.sendHeartbeat();
     if (crashesCoordinator) {
-      cluster.crashNode(coordinatorId);
-      cluster.runFor(Duration.ofSeconds(3));
-      coordinatorId =
-          GroupClient.findCoordinator(cluster, (coordinatorId + 1) % KafkaCluster.NODE_COUNT);
+      replaceCoordinator();
     }
     assertThat(second.sendHeartbeat()).isEqualTo(Errors.NONE);
     assertThat(first.partitions).containsExactly(0, 1);
@@ -174,6 +173,8 @@ class ConsumerProtocolTest {
   @CsvSource({
     "read.*, NONE, 3",
     "read, NONE, 0",
+    "r[a-z]{7}|[0-9a-f]{8}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{12}, NONE, 3",
+    "(abcdefghijklmnopqrstuvwxyz){1000}, INVALID_REGULAR_EXPRESSION, 0",
     "(, INVALID_REGULAR_EXPRESSION, 0",
     "((a{999}){999}){999}, INVALID_REGULAR_EXPRESSION, 0"
   })
@@ -185,6 +186,53 @@ class ConsumerProtocolTest {
     cluster.runFor(Duration.ofSeconds(1));
     first.sendHeartbeat();
     assertThat(first.partitions).hasSize(expectedCount);
+  }
+
+  @Test
+  void shouldKeepAssignmentWhileNewCoordinatorMatchesExpensivePatterns() {
+    List<Client> clients = new ArrayList<>();
+    for (int index = 0; index <= 32; index++) {
+      Client client = new Client("member" + index, null);
+      String regex = index == 31 ? "z{1000}|read.*" : "x{1000}y{1000}" + index;
+      client.request.setSubscribedTopicNames(null).setSubscribedTopicRegex(regex);
+      assertThat(client.sendHeartbeat())
+          .isEqualTo(index < 32 ? Errors.NONE : Errors.GROUP_MAX_SIZE_REACHED);
+      clients.add(client);
+    }
+    Client owner = clients.get(31);
+    cluster.runFor(Duration.ofSeconds(1));
+    owner.sendHeartbeat();
+    int epoch = owner.request.memberEpoch();
+
+    replaceCoordinator();
+
+    assertThat(owner.sendHeartbeat()).isEqualTo(Errors.NONE);
+    assertThat(owner.partitions).containsExactly(0, 1, 2);
+    assertThat(owner.request.memberEpoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void shouldStartOneEpochForAllMembersOfLeaveRequest() {
+    LeaveGroupRequestData leave = new LeaveGroupRequestData().setGroupId(GroupClient.GROUP_ID);
+    for (int index = 0; index < 10; index++) {
+      new Client("member" + index, null).sendHeartbeat();
+      leave.members().add(new LeaveGroupRequestData.MemberIdentity().setMemberId("member" + index));
+    }
+    first.sendHeartbeat();
+    int epoch = first.request.memberEpoch();
+
+    callCoordinator(leave, 5);
+    first.sendHeartbeat();
+
+    assertThat(first.request.memberEpoch()).isEqualTo(epoch + 1);
+    assertThat(first.partitions).containsExactly(0, 1, 2);
+  }
+
+  private void replaceCoordinator() {
+    cluster.crashNode(coordinatorId);
+    cluster.runFor(Duration.ofSeconds(3));
+    coordinatorId =
+        GroupClient.findCoordinator(cluster, (coordinatorId + 1) % KafkaCluster.NODE_COUNT);
   }
 
   private <T extends ApiMessage> T callCoordinator(ApiMessage request, int version) {

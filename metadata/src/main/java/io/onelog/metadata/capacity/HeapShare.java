@@ -33,6 +33,8 @@ public enum HeapShare {
   PUBLISH_BUFFERS(3, 16),
   /** Requests and responses of Kafka connections. */
   KAFKA_BUFFERS(5, 0),
+  /** Members of consumer groups that the controller has not saved. */
+  GROUP_MEMBERS(1, 0),
   /** Messages on their way from the log to the gateways. */
   DELIVERIES(4, 0),
   /** Segment indexes and the keys of a compaction pass. */

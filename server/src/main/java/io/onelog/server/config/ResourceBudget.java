@@ -110,6 +110,8 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
     maxDefaults.put("limits.kafka.max_descriptor", descriptorCount - KAFKA_DESCRIPTOR_RESERVE);
     if (hasStorageRole) {
 
+      maxDefaults.put(
+          "tuning.kafka.groups.max_unsaved_bytes", getShareBytes(HeapShare.GROUP_MEMBERS));
       maxDefaults.put("tuning.session.limits.message_cache_bytes", deliveryBytes / 2);
       maxDefaults.put("tuning.session.limits.node_window_bytes", deliveryBytes / 4);
       maxDefaults.put("tuning.session.routing.max_reply_bytes", deliveryBytes / READS_IN_FLIGHT);
