@@ -62,14 +62,6 @@ public interface Replica extends RecordSource {
   /** Returns the greatest index that this replica knows to be committed. */
   long getCommitIndex();
 
-  /**
-   * Returns whether this replica has neither led nor followed in this boot, so that its commit
-   * index is the saved one.
-   */
-  default boolean hasOnlySavedCommitIndex() {
-    return false;
-  }
-
   /** Returns the offset of the next appended record. */
   long getEndOffset();
 

@@ -56,12 +56,21 @@ class KafkaWithoutQuorumIT {
       targets.forEach(ClusterNode::kill);
       Future<RecordMetadata> delayed = producer.send(new ProducerRecord<>(TOPIC, key, "delayed"));
 
-      assertThat(Program.run(formatKcat(survivorId, "-C -e -q"))).containsSequence(backlog);
-      assertThat(KafkaClients.pollValues(consumer, key, backlog.size())).isEqualTo(backlog);
-      awaitLeadership(survivorId);
-      assertThat(delayed).isNotDone();
+      try (Program kcat = new Program(formatKcat(survivorId, "-C -e -q -u"))) {
+        await()
+            .atMost(LocalCluster.TIMEOUT)
+            .untilAsserted(() -> assertThat(kcat.readOutput()).containsSequence(backlog));
+        assertThat(KafkaClients.pollValues(consumer, key, backlog.size())).isEqualTo(backlog);
+        awaitLeadership(survivorId);
+        assertThat(delayed).isNotDone();
+        // This fails if kcat has exited, which it may do only once a quorum confirms the end.
+        kcat.readOutput();
 
-      targets.getFirst().restart();
+        targets.getFirst().restart();
+        assertThat(kcat.awaitOutput())
+            .containsSequence(backlog)
+            .containsOnlyOnceElementsOf(backlog);
+      }
       delayed.get(LocalCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
       assertThat(KafkaClients.pollValues(consumer, key, 1)).containsExactly("delayed");
       consumer.commitSync();

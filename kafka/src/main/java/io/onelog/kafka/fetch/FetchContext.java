@@ -12,6 +12,7 @@ record FetchContext(
     FetchConfig config,
     ClusterView cluster,
     ShardResolver shards,
+    LogEndConfirmations confirmations,
     FetchWaiters waiters,
     ColdFetchQueue coldFetches,
     ErrorCounter errors,

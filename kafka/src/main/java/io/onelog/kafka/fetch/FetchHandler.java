@@ -33,6 +33,7 @@ public final class FetchHandler {
             config,
             cluster,
             shards,
+            new LogEndConfirmations(environment.loop()),
             waiters,
             new ColdFetchQueue(environment.loop(), config.maxColdFetches()),
             errors,

@@ -9,6 +9,7 @@ import io.onelog.kafka.protocol.ClientState;
 import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.Request;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.Replica;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -60,6 +61,7 @@ final class FetchOperation {
             Math.min(context.config().maxResponseBytes(), request.getResponseAllowanceBytes()));
     boolean hasTopicIds = request.getVersion() >= FIRST_VERSION_WITH_TOPIC_IDS;
     Errors unknownTopic = hasTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    long acceptedAtNanos = request.getClientState().getAcceptedAtNanos();
     for (FetchTopic topic : body.topics()) {
       StreamInfo stream =
           hasTopicIds
@@ -67,7 +69,8 @@ final class FetchOperation {
               : context.cluster().findStream(topic.topic());
       topic
           .partitions()
-          .forEach(query -> reads.add(new PartitionRead(query, stream, unknownTopic)));
+          .forEach(
+              query -> reads.add(new PartitionRead(query, stream, unknownTopic, acceptedAtNanos)));
     }
   }
 
@@ -88,7 +91,10 @@ final class FetchOperation {
   /** Responds, starts the asynchronous work that a response needs, or goes on waiting. */
   void evaluate() {
     int sizeBytes = inspectPartitions();
-    if (hasStatus(Status.BEYOND_END)) {
+    if (reads.stream().anyMatch(read -> read.findUnconfirmedLeader() != null)) {
+      stopWaiting();
+      confirmLeaders();
+    } else if (hasStatus(Status.BEYOND_END)) {
       stopWaiting();
       confirmLogEnds();
     } else if (hasStatus(Status.COLD)) {
@@ -130,6 +136,24 @@ final class FetchOperation {
         if (remainingBytes == 0 || --remainingReadCount == 0) {
           break;
         }
+      }
+    }
+    completion.seal();
+  }
+
+  private void confirmLeaders() {
+    CompletionCounter completion =
+        new CompletionCounter(
+            () -> {
+              if (!closed) {
+                evaluate();
+              }
+            });
+    for (PartitionRead read : reads) {
+      Replica leader = read.findUnconfirmedLeader();
+      if (leader != null) {
+        completion.startOperation();
+        context.confirmations().confirmLeadership(leader, completion::completeOperation);
       }
     }
     completion.seal();
@@ -212,9 +236,6 @@ final class FetchOperation {
     client.setExhaustedFetchCount(exhaustedCount % MAX_EXHAUSTED_FETCHES);
     if (exhaustedCount == MAX_EXHAUSTED_FETCHES) {
       client.requestRedirect();
-      reads.stream()
-          .filter(read -> read.isFallbackLeader() && read.getStatus() == Status.WAITING)
-          .forEach(read -> read.fail(Errors.NOT_LEADER_OR_FOLLOWER));
     }
   }
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.ShardId;
 import io.onelog.core.net.Connection;
 import io.onelog.kafka.cluster.ShardAccess;
+import io.onelog.kafka.fetch.LogEndConfirmations.Outcome;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.StreamedRecords;
 import io.onelog.metadata.StreamInfo;
@@ -42,6 +43,7 @@ final class PartitionRead implements StreamedRecords {
   private final FetchPartition query;
   private final @Nullable ShardId shardId;
   private final Errors unknownTopicError;
+  private final long acceptedAtNanos;
   private final List<ByteBuffer> coldRecords = new ArrayList<>(0);
   private Status status = Status.WAITING;
   private Errors error = Errors.NONE;
@@ -52,18 +54,24 @@ final class PartitionRead implements StreamedRecords {
   private int sizeBytes;
   private long nextOffset;
 
-  /** A consumer would take a saved commit offset for the end of the log. */
-  private boolean isCommitOffsetSaved;
+  /** Unless it is confirmed, another replica may have committed more than this one. */
+  private Outcome confirmation = Outcome.FAILED;
 
   /**
    * Creates the read of {@code query} in {@code stream}.
    *
    * @param unknownTopicError the error if {@code stream} is null
+   * @param acceptedAtNanos when the connection was accepted
    */
-  PartitionRead(FetchPartition query, @Nullable StreamInfo stream, Errors unknownTopicError) {
+  PartitionRead(
+      FetchPartition query,
+      @Nullable StreamInfo stream,
+      Errors unknownTopicError,
+      long acceptedAtNanos) {
     this.query = query;
     this.shardId = stream == null ? null : new ShardId(stream.id(), query.partition());
     this.unknownTopicError = unknownTopicError;
+    this.acceptedAtNanos = acceptedAtNanos;
   }
 
   @Nullable ShardId getShardId() {
@@ -82,8 +90,9 @@ final class PartitionRead implements StreamedRecords {
     return !coldRecords.isEmpty();
   }
 
-  boolean isFallbackLeader() {
-    return access != null && access.isFallbackLeader();
+  /** Returns the local leader if the response should wait for its first confirmation. */
+  @Nullable Replica findUnconfirmedLeader() {
+    return access != null && confirmation == Outcome.NONE ? access.replica() : null;
   }
 
   long getRecordCount() {
@@ -132,7 +141,7 @@ final class PartitionRead implements StreamedRecords {
       }
       case ShardAccess.Granted granted -> {
         access = granted;
-        isCommitOffsetSaved = granted.replica().hasOnlySavedCommitIndex();
+        confirmation = checkConfirmation(context.confirmations(), granted);
         inspectReplica(granted.replica(), remainingBytes, isResponseEmpty);
       }
     }
@@ -191,7 +200,7 @@ final class PartitionRead implements StreamedRecords {
             .setHighWatermark(-1)
             .setRecords(this);
     if (error == Errors.NONE) {
-      long endOffset = isCommitOffsetSaved ? -1 : getReplica().getCommitOffset();
+      long endOffset = confirmation == Outcome.CONFIRMED ? getReplica().getCommitOffset() : -1;
       result
           .setHighWatermark(endOffset)
           .setLastStableOffset(endOffset)
@@ -221,18 +230,29 @@ final class PartitionRead implements StreamedRecords {
         endOffset >= nextOffset, "wrote up to offset=%d but measured %d", endOffset, nextOffset);
   }
 
+  private Outcome checkConfirmation(
+      LogEndConfirmations confirmations, ShardAccess.Granted granted) {
+    if (granted.isFallbackLeader()) {
+      return Outcome.FAILED;
+    }
+    Outcome outcome = confirmations.getOutcome(granted.replica(), acceptedAtNanos);
+    if (outcome == Outcome.FAILED) {
+      confirmations.retryConfirmation(granted.replica());
+    }
+    return outcome;
+  }
+
   private void inspectReplica(Replica replica, int remainingBytes, boolean isResponseEmpty) {
     long offset = query.fetchOffset();
     if (offset < getRecords().getLogStartOffset()) {
       fail(Errors.OFFSET_OUT_OF_RANGE);
     } else if (asyncError != null) {
       fail(asyncError);
-    } else if (offset >= replica.getCommitOffset() && isCommitOffsetSaved) {
+    } else if (offset >= replica.getCommitOffset() && confirmation == Outcome.FAILED) {
       error = Errors.NOT_LEADER_OR_FOLLOWER;
       status = Status.WAITING;
     } else if (offset >= replica.getCommitOffset()) {
-      boolean isBeyondEnd = offset > replica.getEndOffset() && !isFallbackLeader();
-      status = isBeyondEnd ? Status.BEYOND_END : Status.WAITING;
+      status = offset > replica.getEndOffset() ? Status.BEYOND_END : Status.WAITING;
     } else if (remainingBytes <= 0 && !isResponseEmpty) {
       status = Status.AVAILABLE;
     } else {

@@ -6,14 +6,20 @@ import io.onelog.metadata.CommitOrigin;
 public final class ClientState {
   private final long connectionId;
   private final long acceptedAtVersion;
+  private final long acceptedAtNanos;
   private long earliestFetchResponseNanos;
   private int exhaustedFetchCount;
   private boolean redirectRequested;
 
   /** {@code acceptedAtVersion} is the last controller version that this node has received. */
-  ClientState(long connectionId, long acceptedAtVersion) {
+  ClientState(long connectionId, long acceptedAtVersion, long acceptedAtNanos) {
     this.connectionId = connectionId;
     this.acceptedAtVersion = acceptedAtVersion;
+    this.acceptedAtNanos = acceptedAtNanos;
+  }
+
+  public long getAcceptedAtNanos() {
+    return acceptedAtNanos;
   }
 
   public CommitOrigin createCommitOrigin(int memberEpoch) {

@@ -106,7 +106,9 @@ public final class ConnectionAcceptor {
 
   ClientState createClientState() {
     return new ClientState(
-        environment.loop().getRandom().nextLong(), metadata.getReceivedVersion());
+        environment.loop().getRandom().nextLong(),
+        metadata.getReceivedVersion(),
+        environment.loop().getMonotonicNanos());
   }
 
   ClientAuthentication createAuthentication(ClientConnection connection, Connection socket) {

@@ -7,10 +7,12 @@ import static io.onelog.kafka.testing.Requests.METADATA_VERSION;
 import static io.onelog.kafka.testing.Requests.appendValues;
 import static io.onelog.kafka.testing.Requests.assertError;
 import static io.onelog.kafka.testing.Requests.createBatch;
+import static io.onelog.kafka.testing.Requests.createFetch;
 import static io.onelog.kafka.testing.Requests.createMetadata;
 import static io.onelog.kafka.testing.Requests.describeTopic;
 import static io.onelog.kafka.testing.Requests.fetch;
 import static io.onelog.kafka.testing.Requests.findEpochEnd;
+import static io.onelog.kafka.testing.Requests.getQuery;
 import static io.onelog.kafka.testing.Requests.getValues;
 import static io.onelog.kafka.testing.Requests.listOffset;
 import static io.onelog.kafka.testing.Requests.produce;
@@ -26,6 +28,7 @@ import java.util.List;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
@@ -74,7 +77,9 @@ class ReadsWithoutQuorumTest {
   void shouldClaimNothingThatItCannotProve(int replicaIndex) {
     WireClient survivor = keepOnlyReplica(replicaIndex);
 
-    assertError(fetch(survivor, 100).errorCode(), Errors.NONE);
+    assertThat(fetch(survivor, 0).highWatermark()).isEqualTo(-1);
+    assertError(fetch(survivor, 2).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
+    assertError(fetch(survivor, 100).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
     assertThat(findEpochEnd(survivor, shard.leaderEpoch()).endOffset()).isEqualTo(Long.MAX_VALUE);
     assertError(listOffset(survivor, LATEST).errorCode(), Errors.LEADER_NOT_AVAILABLE);
     assertError(listOffset(survivor, Long.MAX_VALUE).errorCode(), Errors.LEADER_NOT_AVAILABLE);
@@ -101,8 +106,11 @@ class ReadsWithoutQuorumTest {
   @ValueSource(ints = {0, 1})
   void shouldSendExhaustedConsumerToAnotherNodeOnce(int replicaIndex) {
     WireClient survivor = keepOnlyReplica(replicaIndex);
-    assertError(fetch(survivor, 2).errorCode(), Errors.NONE);
-    assertError(fetch(survivor, 2).errorCode(), Errors.NONE);
+    for (int count = 0; count < 2; count++) {
+      assertError(fetch(survivor, 2).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
+      assertThat(describeTopic(survivor, TOPIC).partitions().getFirst().leaderId())
+          .isEqualTo(survivorId);
+    }
 
     assertError(fetch(survivor, 2).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
     assertThat(describeTopic(survivor, TOPIC).partitions().getFirst().leaderId())
@@ -143,6 +151,36 @@ class ReadsWithoutQuorumTest {
         .isInstanceOf(RetriableException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void shouldReportNoStaleEndWhileMajorityCommits(int partition) {
+    ShardInfo before = cluster.getShard(partition);
+    WireClient isolated = cluster.connectToLeader(partition);
+    List<Integer> majorityIds =
+        before.replicas().stream().filter(id -> id != before.leaderId()).toList();
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .partition(
+            List.of(getHostName(before.leaderId())),
+            majorityIds.stream().map(this::getHostName).toList());
+    for (int attempt = 0; ; attempt++) {
+      assertThat(attempt).isLessThan(500);
+      cluster.runFor(Duration.ofMillis(20));
+      WireClient producer = cluster.connect(majorityIds.get(attempt % majorityIds.size()));
+      if (produce(producer, partition, createBatch("new")).errorCode() == Errors.NONE.code()) {
+        break;
+      }
+    }
+
+    FetchRequestData request = createFetch(0, 100);
+    getQuery(request).setPartition(partition);
+    for (int count = 0; count < 50; count++) {
+      assertThat(fetch(isolated, request).highWatermark()).as("fetch %d", count).isEqualTo(-1);
+      cluster.runFor(Duration.ofMillis(100));
+    }
+  }
+
   @Test
   void shouldNameNoLeaderBetweenLosingContactAndStandingIn() {
     cluster.crashNode(shard.replicas().get(0));
@@ -181,6 +219,10 @@ class ReadsWithoutQuorumTest {
 
     assertError(deleted.responses().find(TOPIC).errorCode(), Errors.NOT_CONTROLLER);
     assertThat(metadata.controllerId()).isNotEqualTo(survivorId).isNotNegative();
+  }
+
+  private String getHostName(int nodeId) {
+    return cluster.getProcess(nodeId).getHost().getName();
   }
 
   private WireClient keepOnlyReplica(int replicaIndex) {

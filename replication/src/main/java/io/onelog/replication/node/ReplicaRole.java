@@ -42,7 +42,6 @@ final class ReplicaRole {
   private int votedEpoch;
   private long votedIncarnation;
   private boolean resigning;
-  private boolean hasLedOrFollowed;
   private @Nullable Leadership leadership;
   private @Nullable RetentionEnforcer retentionEnforcer;
   private @Nullable Followership followership;
@@ -59,11 +58,6 @@ final class ReplicaRole {
 
   int getEpoch() {
     return epoch;
-  }
-
-  boolean hasLedOrFollowed() {
-    // An elected leader learns the commit index only when its first entry commits.
-    return hasLedOrFollowed || (leadership != null && leadership.isReady());
   }
 
   int getLeaderId() {
@@ -205,7 +199,6 @@ final class ReplicaRole {
   }
 
   private void endRole() {
-    hasLedOrFollowed = hasLedOrFollowed();
     if (leadership != null) {
       leadership.close();
     }
@@ -255,7 +248,6 @@ final class ReplicaRole {
     }
     if (followership == null) {
       leaderId = senderId;
-      hasLedOrFollowed = true;
       followership =
           new Followership(context, log, services.ackSender(), installer, senderId, epoch);
     }

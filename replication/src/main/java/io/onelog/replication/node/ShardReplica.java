@@ -142,11 +142,6 @@ final class ShardReplica implements Replica {
   }
 
   @Override
-  public boolean hasOnlySavedCommitIndex() {
-    return !role.hasLedOrFollowed();
-  }
-
-  @Override
   public long getEndOffset() {
     return log.getStoredLog().getEndOffset();
   }
