@@ -134,6 +134,10 @@ public record TopicTemplate(
     if (isCatchAll || other.isCatchAll) {
       return isCatchAll && other.isCatchAll;
     }
+    // Creating a stream compares it with every other, so the usual case splits no levels.
+    if (!beforeKey.startsWith(other.beforeKey) && !other.beforeKey.startsWith(beforeKey)) {
+      return false;
+    }
     List<String> levels = getLevels();
     List<String> otherLevels = other.getLevels();
     for (int i = 0; i < Math.min(levels.size(), otherLevels.size()); i++) {

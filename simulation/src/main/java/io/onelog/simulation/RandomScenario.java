@@ -237,12 +237,10 @@ final class RandomScenario {
     simulation.getCoverage().increment("phase.survivor_restart");
     faults.injectFault(Draws.drawElement(random, STOPS), survivor);
     faults.runNode(survivor);
-    if (readFromSurvivor(endOffsets).hasSeenEndOfLog()) {
-      throw new Violation("P5", survivor + " reported its saved commit offset as the end of a log");
-    }
+    readFromSurvivor(endOffsets);
   }
 
-  private StandaloneConsumer readFromSurvivor(Map<TopicPartition, Long> endOffsets) {
+  private void readFromSurvivor(Map<TopicPartition, Long> endOffsets) {
     ClientContext context = workload.createContext("standalone");
     StandaloneConsumer consumer = new StandaloneConsumer(context, endOffsets.keySet());
     Supplier<List<Event.SurvivorRead>> reads =
@@ -264,7 +262,9 @@ final class RandomScenario {
     }
     reads.get().forEach(history::recordEvent);
     context.process().crash();
-    return consumer;
+    if (consumer.hasSeenEndOfLog()) {
+      throw new Violation("P5", "a survivor without a quorum reported the end of a log");
+    }
   }
 
   /** Stops amid an election, an ISR change or a registration, which a random time rarely meets. */

@@ -42,7 +42,7 @@ final class CommandChannel {
   private static final int GROUP_COMMAND_COST_BYTES = 256;
 
   /** The least cost of a command that visits all streams, groups, users or rules. */
-  private static final int SCANNING_COMMAND_COST_BYTES = 8 << 10;
+  private static final int SCANNING_COMMAND_COST_BYTES = 16 << 10;
 
   private final EventLoop loop;
   private final MetadataConfig config;
