@@ -8,6 +8,7 @@ import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -44,6 +45,32 @@ class RetainedTest {
     assertThat(subscribe(Subscription.of("devices/#", 1)))
         .containsExactlyInAnyOrder("k1", "k2", "k3", "parent");
     assertThat(device.deliveries).allMatch(delivery -> delivery.retain() && delivery.qos() <= 1);
+  }
+
+  @Test
+  void shouldKeepRetainedMessageUntilNewStreamOfItsTopicReplacesIt() {
+    List<String> expected = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      cluster.publishRetained("alarms/" + index, 1, "old" + index);
+    }
+    cluster.publishRetained("alarms/7/detail", 1, "other stream");
+    expected.add("other stream");
+    cluster.createStream(4, "alarms", "alarms/{key}");
+    for (int index = 0; index < 40; index += 4) {
+      cluster.publish("alarms/" + index, 1, "not retained");
+      cluster.publishRetained("alarms/" + (index + 1), 1, "new" + index);
+      cluster.publishRetained("alarms/" + (index + 2), 1, "");
+      MessageProperties expiring = MessageProperties.NONE.withExpirySeconds(1);
+      cluster.publish(new MqttMessage("alarms/" + (index + 3), 1, true, new byte[1], expiring));
+      expected.addAll(List.of("old" + index, "new" + index));
+    }
+    cluster.runForSeconds(2);
+
+    assertThat(subscribe(Subscription.of("alarms/#", 1)))
+        .containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(subscribe(Subscription.of("alarms/0", 1))).containsExactly("old0");
+    assertThat(subscribe(Subscription.of("alarms/1", 1))).containsExactly("new0");
+    assertThat(subscribe(Subscription.of("alarms/2", 1))).isEmpty();
   }
 
   @Test

@@ -9,15 +9,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param afterTopic for retained messages, which are in topic order: where the next read continues,
  *     or null if none remains
+ * @param changedTopics the answer to {@link Selection#ofChangedTopics}
  */
 public record Chunk(
     int shardIndex,
     long fromOffset,
     long nextOffset,
     List<SourceMessage> messages,
-    @Nullable String afterTopic) {
+    @Nullable String afterTopic,
+    List<String> changedTopics) {
   /** Creates a chunk of the log. */
   public Chunk(int shardIndex, long fromOffset, long nextOffset, List<SourceMessage> messages) {
-    this(shardIndex, fromOffset, nextOffset, messages, null);
+    this(shardIndex, fromOffset, nextOffset, messages, null, List.of());
+  }
+
+  /** Returns a chunk of retained messages that has only {@code subset}. */
+  public Chunk withMessages(List<SourceMessage> subset, @Nullable String subsetAfterTopic) {
+    return new Chunk(shardIndex, fromOffset, nextOffset, subset, subsetAfterTopic, changedTopics);
   }
 }

@@ -1,5 +1,6 @@
 package io.onelog.session.protocol;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +19,17 @@ public record Selection(
     @Nullable Retained retained) {
   private static final long[] ANY_OFFSET = {};
 
-  /** The retained messages that match {@code topicFilter} and sort behind {@code afterTopic}. */
-  public record Retained(String topicFilter, String afterTopic) {}
+  /**
+   * The retained messages that match {@code topicFilter} and sort behind {@code afterTopic}.
+   *
+   * @param probedTopics if not empty, the read returns only {@link Chunk#changedTopics}
+   */
+  public record Retained(String topicFilter, String afterTopic, List<String> probedTopics) {}
+
+  /** Asks which {@code topics} have had a retained record, once {@code endOffset} is committed. */
+  public static Selection ofChangedTopics(List<String> topics, long endOffset) {
+    return ofRetained(new Retained("", "", topics), endOffset, 0);
+  }
 
   /** Selects the next {@code maxMessages} retained messages below {@code endOffset}. */
   public static Selection ofRetained(Retained retained, long endOffset, int maxMessages) {

@@ -59,6 +59,7 @@ public final class LogReader {
   private final List<Task> failed = new ArrayList<>();
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final ReadCache cache;
+  private final SupersededMessageFilter supersededFilter;
 
   /** The reads that have met a large message. One of them at a time continues. */
   private final Queue<Task> waitingLarge = new ArrayDeque<>();
@@ -77,6 +78,7 @@ public final class LogReader {
     this.config = config;
     cache = new ReadCache(config.limits().messageCacheBytes() / 2);
     this.metadataView = metadataView;
+    supersededFilter = new SupersededMessageFilter(this, metadataView);
     // A reply to an earlier boot of this node must not match a read of this one.
     lastReadId = loop.getRandom().nextLong();
     batcher = new FrameBatcher<>(messenger, ReadFrame::new);
@@ -101,6 +103,10 @@ public final class LogReader {
           cache.clear();
           failAttempts(attempt -> !metadata.isAlive(attempt.replica().nodeId()));
         });
+  }
+
+  public SupersededMessageFilter getSupersededFilter() {
+    return supersededFilter;
   }
 
   public ReadCache getCache() {

@@ -10,6 +10,7 @@ import io.onelog.session.protocol.KeyFilter;
 import io.onelog.session.protocol.Selection;
 import io.onelog.session.protocol.SourceMessage;
 import io.onelog.session.routing.StreamInterest;
+import io.onelog.session.routing.SupersededMessageFilter.Scan;
 import io.onelog.session.state.ActiveSubscription;
 import io.onelog.session.state.BacklogCursor;
 import io.onelog.session.state.DeliveryOptions;
@@ -185,7 +186,7 @@ final class BacklogReader<T extends InboxOwner> {
   private void readRetained(T owner, ShardId source, RetainedScan scan, int maxMessages) {
     Selection selection =
         Selection.ofRetained(
-            new Selection.Retained(scan.filter(), scan.afterTopic()),
+            new Selection.Retained(scan.filter(), scan.afterTopic(), List.of()),
             scan.endOffset(),
             maxMessages);
     startRead(
@@ -202,6 +203,12 @@ final class BacklogReader<T extends InboxOwner> {
 
   private void startRead(T owner, ShardId source, Selection selection, Consumer<Chunk> onChunk) {
     owner.beginRead(source);
+    Consumer<Chunk> finishRead =
+        chunk -> {
+          owner.endRead(source);
+          onChunk.accept(chunk);
+          onRefilled.accept(owner);
+        };
     context
         .logReader()
         .readRecords(
@@ -209,10 +216,18 @@ final class BacklogReader<T extends InboxOwner> {
             selection,
             owner::isActive,
             chunk -> {
-              owner.endRead(source);
-              onChunk.accept(chunk);
-              onRefilled.accept(owner);
+              if (selection.retained() == null) {
+                finishRead.accept(chunk);
+              } else {
+                Scan scan = new Scan(source, this::getPositionOrZero, owner::isActive, finishRead);
+                context.logReader().getSupersededFilter().filterChunk(scan, chunk);
+              }
             });
+  }
+
+  private long getPositionOrZero(ShardId source) {
+    long[] positions = cursors.getPositions(source.streamId());
+    return positions == null ? 0 : Math.max(0, positions[source.index()]);
   }
 
   private void appendRetained(T owner, BacklogCursor cursor, Chunk chunk) {

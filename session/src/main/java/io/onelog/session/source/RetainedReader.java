@@ -62,6 +62,11 @@ final class RetainedReader {
         };
     int shardIndex = replica.getShardId().index();
     Selection.Retained scan = selection.retained();
+    if (scan != null && !scan.probedTopics().isEmpty()) {
+      List<String> changedTopics =
+          scan.probedTopics().stream().filter(table::hasChangedTopic).toList();
+      return new Chunk(shardIndex, 0, selection.endOffset(), List.of(), null, changedTopics);
+    }
     if (scan != null) {
       String afterTopic =
           table.scanMessages(
@@ -70,7 +75,7 @@ final class RetainedReader {
               selection.endOffset(),
               MAX_TOPICS_PER_SCAN,
               collector);
-      return new Chunk(shardIndex, 0, selection.endOffset(), messages, afterTopic);
+      return new Chunk(shardIndex, 0, selection.endOffset(), messages, afterTopic, List.of());
     }
     long nextOffset = selection.fromOffset();
     for (long offset : selection.offsets()) {

@@ -86,6 +86,16 @@ public final class RetainedTable {
     }
   }
 
+  /** Occurs only in snapshots, all of whose changes are committed. */
+  @TypeId(3)
+  record TombstoneSnapshot(long[] topicHashes, boolean isSaturated) implements Change {
+    @Override
+    public long getOffset() {
+      return -1;
+    }
+  }
+
+  private final Tombstones tombstones = new Tombstones();
   private final NavigableMap<String, Stored> messagesByTopic = new TreeMap<>();
   private final Long2ObjectHashMap<Stored> messagesByOffset = new Long2ObjectHashMap<>();
   private final NavigableSet<Stored> expiringMessages =
@@ -213,6 +223,14 @@ public final class RetainedTable {
   }
 
   /**
+   * Returns whether this shard has set or removed the message of {@code topic}, which supersedes
+   * one that the catch-all stream retained before this stream was created.
+   */
+  public boolean hasChangedTopic(String topic) {
+    return messagesByTopic.containsKey(topic) || tombstones.containsTopic(topic);
+  }
+
+  /**
    * Passes the messages that match {@code filter} to {@code visitor} in topic order, until it
    * returns false. Only topics that start with the filter's literal prefix are examined.
    *
@@ -263,6 +281,9 @@ public final class RetainedTable {
     Policy unlimited = new Policy(Long.MIN_VALUE, Long.MAX_VALUE);
     for (Stored stored : messagesByTopic.values()) {
       changes.add(new Update(stored, unlimited, clientKeysByOffset.get(stored.offset())));
+    }
+    if (!tombstones.isEmpty()) {
+      changes.add(tombstones.takeSnapshot());
     }
     changes.addAll(uncommittedChanges);
     return changes;
@@ -328,7 +349,13 @@ public final class RetainedTable {
     return switch (change) {
       case Update update -> applyUpdate(update);
       case Removal removal -> {
-        listTopics(removal).forEach(this::removeMessage);
+        listTopics(removal).stream()
+            .filter(messagesByTopic::containsKey)
+            .forEach(this::deleteTopic);
+        yield true;
+      }
+      case TombstoneSnapshot snapshot -> {
+        tombstones.restoreSnapshot(snapshot);
         yield true;
       }
     };
@@ -356,14 +383,16 @@ public final class RetainedTable {
   private boolean applyUpdate(Update change) {
     while (!expiringMessages.isEmpty()
         && expiringMessages.first().expiresAtMs() < change.policy().nowMs()) {
-      removeMessage(expiringMessages.first().topic());
+      deleteTopic(expiringMessages.first().topic());
     }
     Stored stored = change.stored();
     removeMessage(stored.topic());
     if (stored.encoded().length == 0) {
+      deleteTopic(stored.topic());
       return true;
     }
     if (getSizeBytes() + stored.sizeBytes() > change.policy().maxBytes()) {
+      deleteTopic(stored.topic());
       return false;
     }
     putMessage(stored, change.clientKey());
@@ -380,6 +409,14 @@ public final class RetainedTable {
       clientKeysByOffset.put(stored.offset(), clientKey);
     }
     usage.addBytes(stored.topic(), clientKey, stored.sizeBytes());
+  }
+
+  /** Removes the message of {@code topic} without a replacement. */
+  private void deleteTopic(String topic) {
+    removeMessage(topic);
+    if (!template.isCatchAll()) {
+      tombstones.addTopic(topic);
+    }
   }
 
   private void removeMessage(String topic) {

@@ -29,12 +29,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RetainedTableTest {
+  private static final TopicTemplate READINGS = TopicTemplate.parse("devices/{key}/readings/#");
   private static final RetainedTable.Policy UNLIMITED = new RetainedTable.Policy(0, Long.MAX_VALUE);
 
   private final ClusterMetadata metadata =
       new ClusterMetadataBuilder().addNodes(3).addInitialStreams(1).build();
   private final MutableMetadataView view = new MutableMetadataView();
-  private final RetainedTable table = new RetainedTable(TopicTemplate.CATCH_ALL);
+  private RetainedTable table = new RetainedTable(TopicTemplate.CATCH_ALL);
   private long endOffset;
 
   private void append(
@@ -96,15 +97,50 @@ class RetainedTableTest {
     append("a", "new");
     append("b", "");
     table.commitChanges(2);
-    RetainedTable restored = new RetainedTable(TopicTemplate.CATCH_ALL);
-    table.listChanges().stream()
-        .map(RetainedTable.Change.CODEC::encode)
-        .forEach(bytes -> restored.applyChange(RetainedTable.Change.CODEC.decode(bytes)));
+    RetainedTable restored = restoreTable(TopicTemplate.CATCH_ALL);
 
     assertThat(listPayloads(table, "#")).containsExactly("old", "deleted");
     assertThat(listPayloads(restored, "#")).containsExactly("new");
     assertThat(restored.findMessage(0)).isNull();
     assertThat(restored.findMessage(2)).isNotNull();
+  }
+
+  @Test
+  void shouldRememberRemovedTopicsAcrossSnapshot() {
+    table = new RetainedTable(READINGS);
+    append("devices/expired/readings", "value", 1, UNLIMITED);
+    append("devices/deleted/readings", "");
+    append("devices/present/readings", "value", 9, new RetainedTable.Policy(5000, Long.MAX_VALUE));
+    table.commitChanges(endOffset);
+
+    RetainedTable restored = restoreTable(READINGS);
+    assertThat(restored.getCount()).isOne();
+    assertThat(List.of("expired", "deleted", "present", "unused"))
+        .filteredOn(key -> restored.hasChangedTopic("devices/" + key + "/readings"))
+        .containsExactly("expired", "deleted", "present");
+  }
+
+  @Test
+  void shouldReportEveryRemovedTopicBeyondTombstoneLimit() {
+    table = new RetainedTable(READINGS);
+    List<String> topics = new ArrayList<>();
+    for (int index = 0; index < Tombstones.MAX_COUNT + 2; index++) {
+      topics.add("devices/" + index + "/readings");
+      append(topics.getLast(), "");
+    }
+    table.commitChanges(endOffset);
+
+    assertThat(topics).allMatch(restoreTable(READINGS)::hasChangedTopic);
+    assertThat(RetainedTable.Change.CODEC.encode(table.listChanges().getFirst()))
+        .hasSizeLessThan(16);
+  }
+
+  private RetainedTable restoreTable(TopicTemplate template) {
+    RetainedTable restored = new RetainedTable(template);
+    table.listChanges().stream()
+        .map(RetainedTable.Change.CODEC::encode)
+        .forEach(bytes -> restored.applyChange(RetainedTable.Change.CODEC.decode(bytes)));
+    return restored;
   }
 
   @Test
