@@ -7,8 +7,10 @@ import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two connections of one client id, through different gateways. */
@@ -91,6 +93,57 @@ class ConnectionOrderTest {
 
     assertThat(second.handle.arePublishesHeld()).isFalse();
     assertThat(wills).hasSize(1);
+  }
+
+  @Test
+  void shouldStopHoldingPublishesWhenOldGatewayDies() {
+    connectWithPendingPublishes();
+    second.connect(1);
+
+    cluster.getGateway(0).getProcess().crash();
+    cluster.getSimulator().runFor(Duration.ofMillis(100));
+
+    assertThat(second.handle.arePublishesHeld()).isFalse();
+    assertThat(wills).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 400", "false, 1500"})
+  void shouldNotHoldPublishesForGatewayThatIsAlreadySilent(
+      boolean hasEarlierTakeover, int pauseMs) {
+    connectWithPendingPublishes();
+    String otherId =
+        Stream.iterate("other", id -> id + "1")
+            .filter(id -> cluster.getSessionShard(id).equals(cluster.getSessionShard("d1")))
+            .findFirst()
+            .orElseThrow();
+    new Device(cluster, otherId).connect(0);
+    cluster.getGateway(0).getProcess().pause();
+    if (hasEarlierTakeover) {
+      new Device(cluster, otherId).startConnect(1);
+    }
+    cluster.getSimulator().runFor(Duration.ofMillis(pauseMs));
+
+    second.startConnect(1);
+    cluster.getSimulator().runFor(Duration.ofMillis(100));
+
+    assertThat(second.session).isNotNull();
+    assertThat(second.handle.arePublishesHeld()).isFalse();
+    assertThat(wills).hasSize(1);
+  }
+
+  @Test
+  void shouldHoldPublishesAgainOnceGatewayHasResumed() {
+    connectWithPendingPublishes();
+    cluster.getGateway(0).getProcess().pause();
+    cluster.runForSeconds(2);
+    cluster.getGateway(0).getProcess().resume();
+    cluster.settle();
+
+    second.connect(1);
+    cluster.runForSeconds(1);
+
+    assertThat(second.handle.arePublishesHeld()).isTrue();
   }
 
   @Test

@@ -109,6 +109,16 @@ class WillTest {
   }
 
   @Test
+  void shouldPublishWillBeforeConnackOfTakeoverFromSilentGateway() {
+    connectWithWill(0);
+    cluster.getGateway(0).getProcess().pause();
+    cluster.runForSeconds(2);
+    new Device(cluster, "d1").connect(1);
+
+    assertThat(wills).hasSize(1);
+  }
+
+  @Test
   void shouldPublishWillOfDeadGatewayAfterGracePeriod() {
     connectWithWill(0);
     cluster.restartGateway(0);

@@ -116,7 +116,7 @@ public final class SessionService {
           @Override
           public void onDisconnected(Endpoint peer) {
             sections.removeSections(peer);
-            leaders.values().forEach(leader -> leader.closeChannel(peer));
+            leaders.values().forEach(leader -> leader.onGatewayDisconnected(peer));
           }
         });
     environment.loop().schedulePeriodic(config.timeouts().tickInterval(), this::onTick);

@@ -101,6 +101,10 @@ final class ConnectHandler {
     drains.restartTimeout(channel, connectionId);
   }
 
+  void completeDrains(GatewayChannel channel) {
+    drains.completeDrains(channel);
+  }
+
   /** Lets the connection publish once its predecessors' publishes and wills are committed. */
   void resumeAfterPredecessors(Attachment attachment) {
     Event resume = new Event.ResumePublishes(attachment.connectionId);
@@ -189,7 +193,7 @@ final class ConnectHandler {
     if (session.isConnected()) {
       // A device that returns within the grace period of its lost gateway was never offline.
       Attachment previous = attachments.findActiveAttachment(session);
-      if (previous != null) {
+      if (previous != null && previous.channel.isResponsive()) {
         drains.startDrain(previous.channel, previous.connectionId, session.getClientId());
       }
       lifecycle.disconnectSession(session, previous != null, session.getExpirySeconds());

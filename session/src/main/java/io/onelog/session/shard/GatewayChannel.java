@@ -37,6 +37,7 @@ final class GatewayChannel {
   private long receivedBytes;
   private long bytesInNodeWindow;
   private int silentTickCount;
+  private boolean isResponsive = true;
   private boolean closed;
 
   /** Null while no section is due. */
@@ -88,6 +89,7 @@ final class GatewayChannel {
       return false;
     }
     silentTickCount = 0;
+    isResponsive = true;
     receivedBytes = section.receivedBytes();
     updateNodeWindow();
     if (section.heartbeat()) {
@@ -99,6 +101,15 @@ final class GatewayChannel {
   /** Counts a tick, and returns how many have passed since the last section. */
   int countSilentTick() {
     return ++silentTickCount;
+  }
+
+  /** Records that a drain report or a heartbeat is overdue, until the next section. */
+  void markUnresponsive() {
+    isResponsive = false;
+  }
+
+  boolean isResponsive() {
+    return isResponsive;
   }
 
   /** Ends the channel and tells the gateway. Its attachments become inactive. */

@@ -5,6 +5,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.session.protocol.Request;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * long as the gateway keeps reporting. Order does not depend on this wait, which is not replicated.
  */
 final class PublishDrains {
-  private static final Duration SILENCE_TIMEOUT = Request.Drain.MAX_INTERVAL.multipliedBy(6);
+  static final Duration SILENCE_TIMEOUT = Request.Drain.MAX_INTERVAL.multipliedBy(6);
 
   private record ConnectionKey(long gatewayId, long connectionId) {}
 
@@ -70,7 +71,13 @@ final class PublishDrains {
     Drain drain = drains.get(new ConnectionKey(channel.getGatewayId(), connectionId));
     if (drain != null) {
       cancelTimeout(drain);
-      drain.timeout = loop.schedule(SILENCE_TIMEOUT, () -> completeDrain(channel, connectionId));
+      drain.timeout =
+          loop.schedule(
+              SILENCE_TIMEOUT,
+              () -> {
+                channel.markUnresponsive();
+                completeDrain(channel, connectionId);
+              });
     }
   }
 
@@ -85,6 +92,15 @@ final class PublishDrains {
     drain.isComplete = true;
     if (drain.onComplete != null) {
       drain.onComplete.run();
+    }
+  }
+
+  /** Completes every drain of the gateway of {@code channel}. */
+  void completeDrains(GatewayChannel channel) {
+    for (ConnectionKey key : List.copyOf(drains.keySet())) {
+      if (key.gatewayId() == channel.getGatewayId()) {
+        completeDrain(channel, key.connectionId());
+      }
     }
   }
 

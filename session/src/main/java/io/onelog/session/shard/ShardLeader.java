@@ -166,8 +166,17 @@ public final class ShardLeader {
     }
   }
 
+  /** Closes the channel to {@code gateway}, and stops waiting for its pending publishes. */
+  public void onGatewayDisconnected(Endpoint gateway) {
+    GatewayChannel channel = channels.get(gateway);
+    if (channel != null) {
+      closeChannel(gateway);
+      connects.completeDrains(channel);
+    }
+  }
+
   /** Closes the channel to {@code gateway}, if any, and starts its connections' grace period. */
-  public void closeChannel(Endpoint gateway) {
+  private void closeChannel(Endpoint gateway) {
     GatewayChannel channel = channels.remove(gateway);
     if (channel != null) {
       channel.close();
@@ -192,10 +201,21 @@ public final class ShardLeader {
   public void onTick() {
     SessionConfig.Timeouts timeouts = context.config().timeouts();
     long maxSilentTicks = timeouts.requestTimeout().toNanos() / timeouts.tickInterval().toNanos();
+    long overdueTicks =
+        timeouts
+            .heartbeatInterval()
+            .plus(PublishDrains.SILENCE_TIMEOUT)
+            .dividedBy(timeouts.tickInterval());
     for (Endpoint gateway : List.copyOf(channels.keySet())) {
       GatewayChannel channel = channels.get(gateway);
-      if (channel != null && channel.countSilentTick() > maxSilentTicks) {
+      if (channel == null) {
+        continue;
+      }
+      int silentTicks = channel.countSilentTick();
+      if (silentTicks > maxSilentTicks) {
         closeChannel(gateway);
+      } else if (silentTicks > overdueTicks) {
+        channel.markUnresponsive();
       }
     }
     if (replica.isWritable()) {
