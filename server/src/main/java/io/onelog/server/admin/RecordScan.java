@@ -161,9 +161,14 @@ final class RecordScan implements ReadListener {
     if (filter != null && (topic == null || !TopicFilter.matches(filter, topic))) {
       return;
     }
-    int bodyBytes = reader.getBody().getLength();
-    returnedBytes += bodyBytes;
-    boolean isTruncated = bodyBytes > MAX_RECORD_BYTES;
+    returnedBytes += reader.getBody().getLength();
+    records.add(copyRecord(reader, shardIndex, topic));
+  }
+
+  /** Copies the current record of {@code reader}, up to the limits on size and header count. */
+  static Answer.StoredRecord copyRecord(
+      RecordReader reader, int shardIndex, @Nullable String topic) {
+    boolean isTruncated = reader.getBody().getLength() > MAX_RECORD_BYTES;
     List<Answer.StoredHeader> headers = new ArrayList<>();
     reader.rewindHeaders();
     while (!isTruncated && reader.nextHeader()) {
@@ -174,16 +179,15 @@ final class RecordScan implements ReadListener {
                 reader.getHeaderName().toString(), copyField(reader.getHeaderValue())));
       }
     }
-    records.add(
-        new Answer.StoredRecord(
-            shardIndex,
-            reader.getOffset(),
-            reader.getTimestamp(),
-            topic,
-            copyField(reader.getKey()),
-            copyField(reader.getValue()),
-            headers,
-            isTruncated));
+    return new Answer.StoredRecord(
+        shardIndex,
+        reader.getOffset(),
+        reader.getTimestamp(),
+        topic,
+        copyField(reader.getKey()),
+        copyField(reader.getValue()),
+        headers,
+        isTruncated);
   }
 
   private static byte @Nullable [] copyField(Slice field) {

@@ -20,8 +20,10 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,18 +98,29 @@ class AdminCommandsIT {
   }
 
   @Test
-  void shouldTruncateRecordWithTooManyHeaders() throws Exception {
+  void shouldShowAllAllowedHeadersAndTruncateLargeRecord() throws Exception {
     api.sendRequest("POST /v1/streams/wide", "{'shard_count': 1}").parseJson();
     ProducerRecord<String, String> record = new ProducerRecord<>("wide", "k", "v");
-    IntStream.range(0, 2000).forEach(i -> record.headers().add("h" + i, null));
-    try (var producer = new KafkaClients(CLUSTER).createProducer("zstd")) {
+    IntStream.range(0, 1024).forEach(i -> record.headers().add("h" + i, null));
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            CLUSTER.getBootstrapServers(),
+            "compression.type",
+            "zstd",
+            "max.request.size",
+            4 << 20);
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
       producer.send(record).get();
+      producer.send(new ProducerRecord<>("wide", "k", "v".repeat((2 << 20) + 1))).get();
     }
 
     JsonNode page = api.sendRequest("POST /v1/streams/wide/read", "{}").parseJson();
 
     assertThat(page.at("/records/0/headers")).hasSize(1024);
-    assertThat(page.at("/records/0/is_truncated").asBoolean()).isTrue();
+    assertThat(page.at("/records/0/is_truncated").asBoolean()).isFalse();
+    assertThat(page.at("/records/1/is_truncated").asBoolean()).isTrue();
   }
 
   @Test
