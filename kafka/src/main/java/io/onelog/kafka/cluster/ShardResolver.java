@@ -106,9 +106,8 @@ public final class ShardResolver {
   private boolean isFallbackLeader(ShardInfo shard, Replica replica) {
     int nodeId = cluster.getNodeId();
     if (!cluster.isRegistered()) {
-      // Until the replay ends, the replica does not know which records compaction has kept.
-      return replica.canServeReads()
-          && (replica.isStateCurrent() || replica.getLogStartOffset() == 0);
+      // Until the replay ends, the replica knows neither its log start nor its compacted records.
+      return replica.canServeReads() && replica.isStateCurrent();
     }
     if (cluster.isIsolated()) {
       boolean isLeaderServing =

@@ -89,10 +89,8 @@ public final class ListOffsetsHandler {
 
     void start(ShardAccess.Granted access, long timestamp) {
       Replica replica = access.replica();
-      if (timestamp == EARLIEST_TIMESTAMP
-          && !replica.isStateCurrent()
-          && replica.getLogStartOffset() > 0) {
-        // Compaction may have kept records below the log start.
+      if (timestamp == EARLIEST_TIMESTAMP && !replica.isStateCurrent()) {
+        // The replay may still raise the log start, or find compacted records below it.
         fail(Errors.LEADER_NOT_AVAILABLE);
       } else if (timestamp == EARLIEST_TIMESTAMP) {
         succeed(access.getRecords().getLogStartOffset(), -1, ShardResolver.NO_EPOCH);

@@ -21,8 +21,13 @@ import io.onelog.kafka.testing.WireClient;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -139,6 +144,34 @@ class ReadsAfterRestartTest {
     assertThat(hasReadableReplica(0)).isFalse();
     assertThat(survivor.isClosed()).isTrue();
     assertThat(getValues(fetch(cluster.connect(1), 0))).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void shouldReportNoLogStartBeforeReplayHasFoundIt() {
+    DeleteRecordsTopic topic = new DeleteRecordsTopic().setName(TOPIC);
+    topic.partitions().add(new DeleteRecordsPartition().setOffset(1));
+    cluster.connectToLeader(0).call(new DeleteRecordsRequestData().setTopics(List.of(topic)), 2);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.crashAllExcept(0);
+    cluster.crashNode(0);
+    cluster.restartNode(0);
+    var node = cluster.getNodes().getNode(0);
+    ClusterView view =
+        new ClusterView(
+            node.getEnvironment().loop(),
+            node.metadataClient(),
+            node.replication().getReadableView(),
+            Duration.ZERO);
+    ShardResolver resolver = new ShardResolver(view, node.replication());
+    Supplier<ShardAccess> access =
+        () -> resolver.resolveShard(view.findStream(TOPIC), 0, ShardResolver.NO_EPOCH);
+
+    // A request over the network would arrive after so short a replay.
+    cluster
+        .getSimulator()
+        .runUntil(() -> access.get() instanceof ShardAccess.Granted, KafkaCluster.TIMEOUT);
+
+    assertThat(((ShardAccess.Granted) access.get()).getRecords().getLogStartOffset()).isEqualTo(1);
   }
 
   private boolean hasReadableReplica(int nodeId) {
