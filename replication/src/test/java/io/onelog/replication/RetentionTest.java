@@ -14,16 +14,21 @@ import io.onelog.storage.SegmentSummary;
 import io.onelog.storage.ShardLog;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Deletion of records and streams, and full disks. */
 class RetentionTest {
   private static final Duration SEVERAL_CHECKS = Duration.ofSeconds(20);
   private static final long SHORT_RETENTION_MS = 1000;
+  private static final List<Integer> SEPARATE_VOTER_IDS = List.of(3, 4, 5);
 
   private final TestCluster cluster = new TestCluster(Options.DEFAULT);
   private final int leaderId = cluster.getLeaderId();
@@ -78,6 +83,58 @@ class RetentionTest {
     cluster.runFor(SEVERAL_CHECKS);
     assertThat(cluster.getReplica(leaderId).getLogStartOffset()).isEqualTo(1000);
     assertThat(cluster.getNode(leaderId).replication().getRetentionHolds()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCommandsThatKeepAllRecords")
+  void shouldDeleteNothingOnLeaderThatMissedAcknowledgedCommand(
+      Function<StreamConfig, Command> commandFactory) {
+    TestCluster separate = new TestCluster(Options.DEFAULT.withSeparateController());
+    int staleLeaderId = separate.getLeaderId();
+    var controller = separate.getCluster().getMetadataCluster();
+    List<Runnable> guardAnswers = new ArrayList<>();
+    separate.setRetentionGuard(
+        (shardId, offset, callback) -> guardAnswers.add(() -> callback.accept(offset)));
+    separate.writeBatches(100);
+    StreamConfig config =
+        requireNonNull(separate.getCluster().getMetadata().getStream(SHARD.streamId())).config();
+    StreamConfig expiring = config.withRetentionMs(SHORT_RETENTION_MS);
+    controller.executeCommand(
+        staleLeaderId, new Command.UpdateStreamConfig(SHARD.streamId(), config, expiring));
+    separate.runUntil(() -> !guardAnswers.isEmpty());
+
+    separate.partitionNode(staleLeaderId, SEPARATE_VOTER_IDS);
+    int followerId = separate.getFollowerIds().getFirst();
+    assertThat(controller.executeCommand(followerId, commandFactory.apply(expiring)).isOk())
+        .isTrue();
+    guardAnswers.forEach(separate.getNode(staleLeaderId).getEnvironment().loop()::execute);
+    separate.runFor(SEVERAL_CHECKS);
+
+    assertThat(separate.getReplica(followerId).getLogStartOffset()).isZero();
+  }
+
+  static List<Function<StreamConfig, Command>> listCommandsThatKeepAllRecords() {
+    return List.of(
+        _ ->
+            new Command.CommitOffsets("billing", -1, Map.of(SHARD, new CommittedOffset(0, -1, ""))),
+        config ->
+            new Command.UpdateStreamConfig(
+                SHARD.streamId(), config, config.withRetentionMs(StreamConfig.UNLIMITED)));
+  }
+
+  @Test
+  void shouldDeleteNothingIfRetentionIsRaisedWhileGuardIsAsked() {
+    List<Runnable> guardAnswers = new ArrayList<>();
+    cluster.setRetentionGuard(
+        (shardId, offset, callback) -> guardAnswers.add(() -> callback.accept(offset)));
+    cluster.writeBatches(100);
+    configureRetention(SHORT_RETENTION_MS, StreamConfig.UNLIMITED, false);
+    configureRetention(StreamConfig.UNLIMITED, StreamConfig.UNLIMITED, false);
+
+    cluster.getNode(leaderId).getEnvironment().loop().execute(guardAnswers.getLast());
+    cluster.runFor(SEVERAL_CHECKS);
+
+    assertThat(cluster.getReplica(leaderId).getLogStartOffset()).isZero();
   }
 
   @Test

@@ -31,6 +31,7 @@ public final class ReplicationContext {
   private final LogStore store;
   private final Messenger messenger;
   private final MetadataClient metadataClient;
+  private final ControllerBarrier controllerBarrier;
   private final Map<ReplicationEvent, Counter> counters = new EnumMap<>(ReplicationEvent.class);
   private final UnreadRecordTotals unreadDeletions;
   private long tickNanos;
@@ -49,6 +50,7 @@ public final class ReplicationContext {
     this.store = store;
     this.messenger = messenger;
     this.metadataClient = metadataClient;
+    this.controllerBarrier = new ControllerBarrier(metadataClient);
     for (ReplicationEvent event : ReplicationEvent.values()) {
       counters.put(event, environment.metrics().counter(event.getMeterName()));
     }
@@ -84,6 +86,10 @@ public final class ReplicationContext {
 
   public MetadataClient getMetadataClient() {
     return metadataClient;
+  }
+
+  public ControllerBarrier getControllerBarrier() {
+    return controllerBarrier;
   }
 
   public ClusterMetadata getMetadata() {

@@ -1,5 +1,6 @@
 package io.onelog.replication.leader;
 
+import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
@@ -27,6 +28,10 @@ public final class RetentionEnforcer {
 
   private record Position(String holder, long offset) {}
 
+  /** What one check derived from {@code config} and the guard. */
+  private record Limits(
+      StreamConfig config, List<Position> sessions, long forcedOffset, long expiredOffset) {}
+
   private final ReplicationContext context;
   private final Leadership leadership;
   private final ReplicaLog log;
@@ -34,6 +39,7 @@ public final class RetentionEnforcer {
   private final DelayedOffset storedOffset = new DelayedOffset();
   private List<RetentionHold> holds = List.of();
   private boolean awaitsGuard;
+  private boolean awaitsBarrier;
   private boolean holdLogged;
   private boolean advancing;
 
@@ -52,9 +58,7 @@ public final class RetentionEnforcer {
 
   /** Runs one check. Without the controller it does nothing, since it may not know every group. */
   public void enforceRetention(StreamConfig config) {
-    if (!leadership.isReady()
-        || advancing
-        || !context.getMetadataClient().isControllerReachable()) {
+    if (!canDelete()) {
       return;
     }
     long storedEndOffset =
@@ -82,8 +86,8 @@ public final class RetentionEnforcer {
                 findExpiredOffset(config.maxUnreadMs(), config.maxUnreadBytes(), storedEndOffset));
     if (awaitsGuard) {
       // The last query got no answer, so a session may need any record.
-      applyLimitsWithinBudget(
-          List.of(new Position(RetentionHold.SESSIONS, 0)), forcedOffset, expiredOffset);
+      List<Position> sessions = List.of(new Position(RetentionHold.SESSIONS, 0));
+      prepareDeletion(new Limits(config, sessions, forcedOffset, expiredOffset));
     }
     awaitsGuard = true;
     guard.limitLogStart(
@@ -91,27 +95,57 @@ public final class RetentionEnforcer {
         expiredOffset,
         offset -> {
           awaitsGuard = false;
-          applyLimitsWithinBudget(listSessionPositions(offset), forcedOffset, expiredOffset);
+          prepareDeletion(
+              new Limits(config, listSessionPositions(offset), forcedOffset, expiredOffset));
+        });
+  }
+
+  /**
+   * Another node may have acknowledged a new group, a rewind or a longer retention that this one
+   * has not received. So the groups and the settings are read again after a barrier.
+   */
+  private void prepareDeletion(Limits limits) {
+    runWithinBudget(
+        () -> {
+          if (!awaitsBarrier && updateHolds(limits) > log.getLogStartOffset()) {
+            awaitsBarrier = true;
+            context.getControllerBarrier().awaitBarrier(result -> onBarrierResult(result, limits));
+          }
+        });
+  }
+
+  private void onBarrierResult(CommandResult result, Limits limits) {
+    awaitsBarrier = false;
+    runWithinBudget(
+        () -> {
+          StreamInfo stream = context.getMetadata().getStream(log.getShardId().streamId());
+          if (result.isOk() && stream != null && stream.config().equals(limits.config())) {
+            advanceLogStart(updateHolds(limits), limits.sessions());
+          }
         });
   }
 
   /** One task may check all shards of a node, and each check visits the stream's groups. */
-  private void applyLimitsWithinBudget(
-      List<Position> sessions, long forcedOffset, long expiredOffset) {
+  private void runWithinBudget(Runnable step) {
     if (context.getLoop().getWorkBudget().isExhausted()) {
-      context
-          .getLoop()
-          .executeInNextCycle(() -> applyLimitsWithinBudget(sessions, forcedOffset, expiredOffset));
-    } else if (leadership.isReady() && !advancing) {
-      applyLimits(sessions, forcedOffset, expiredOffset);
+      context.getLoop().executeInNextCycle(() -> runWithinBudget(step));
+    } else if (canDelete()) {
+      step.run();
     }
   }
 
-  /** Reads the groups only now, because one may have moved back while the guard was asked. */
-  private void applyLimits(List<Position> sessions, long forcedOffset, long expiredOffset) {
-    long minOffset = Math.max(forcedOffset, log.getLogStartOffset());
+  private boolean canDelete() {
+    return leadership.isReady()
+        && !advancing
+        && context.getMetadataClient().isControllerReachable();
+  }
+
+  /** Returns the log start offset that {@code limits} and the groups' current offsets allow. */
+  private long updateHolds(Limits limits) {
+    long minOffset = Math.max(limits.forcedOffset(), log.getLogStartOffset());
+    long expiredOffset = limits.expiredOffset();
     holds =
-        Stream.concat(streamGroupPositions(), sessions.stream())
+        Stream.concat(streamGroupPositions(), limits.sessions().stream())
             .filter(position -> Math.max(minOffset, position.offset()) < expiredOffset)
             .sorted(Comparator.comparingLong(Position::offset))
             .limit(MAX_HOLD_COUNT)
@@ -124,7 +158,7 @@ public final class RetentionEnforcer {
       LOGGER.warn("Retention is held back: {}", holds.getFirst());
     }
     holdLogged = !holds.isEmpty();
-    advanceLogStart(holds.isEmpty() ? expiredOffset : holds.getFirst().heldOffset(), sessions);
+    return holds.isEmpty() ? expiredOffset : holds.getFirst().heldOffset();
   }
 
   private List<Position> listSessionPositions(long guardOffset) {
