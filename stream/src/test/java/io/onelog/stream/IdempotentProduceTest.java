@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.shard.ShardConfig;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IdempotentProduceTest {
   private static final long PRODUCER_ID = 9;
@@ -78,6 +81,26 @@ class IdempotentProduceTest {
     assertThat(produce(createIdempotentBatch(PRODUCER_ID, 0, 1, "value", "overlap")))
         .isEqualTo(new Result(ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1));
     assertThat(cluster.readValues()).hasSize(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "1023, true", "1100, false"})
+  void shouldExpireProducerOnlyAmongManyNewerOnes(int newerProducerCount, boolean isRemembered) {
+    Duration expiry = Duration.ofSeconds(10);
+    cluster =
+        new StreamCluster(
+            1,
+            StreamCluster.PUBLISH_CONFIG,
+            new ShardConfig(300, 1 << 20, Duration.ofHours(1), expiry, 100_000, 1000));
+    ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, "a");
+    produce(batch);
+    cluster.simulator.runFor(expiry.multipliedBy(2));
+    for (int index = 1; index <= newerProducerCount; index++) {
+      produce(createIdempotentBatch(PRODUCER_ID + index, 0, 0, "b"));
+    }
+
+    assertThat(produce(batch))
+        .isEqualTo(Result.createSuccess(isRemembered ? 0 : newerProducerCount + 1));
   }
 
   @Test

@@ -51,6 +51,7 @@ final class StreamCluster {
   final SimulatedMetadataCluster metadata;
   final ShardId shard;
   private final PublishConfig gatewayConfig;
+  private final ShardConfig shardConfig;
   private final SimulatedReplicationCluster storage;
   private final Map<Integer, StreamService> services = new TreeMap<>();
   private final Map<Integer, PublishClient> clients = new TreeMap<>();
@@ -60,7 +61,12 @@ final class StreamCluster {
   }
 
   StreamCluster(long seed, PublishConfig gatewayConfig) {
+    this(seed, gatewayConfig, ShardConfig.DEFAULT);
+  }
+
+  StreamCluster(long seed, PublishConfig gatewayConfig, ShardConfig shardConfig) {
     this.gatewayConfig = gatewayConfig;
+    this.shardConfig = shardConfig;
     simulator = new Simulator(seed);
     Options options = Options.DEFAULT.withSettings(ClusterSettings.DEFAULT.withShardCounts(1, 1));
     storage = new SimulatedReplicationCluster(simulator, options, this::startStreamService);
@@ -76,7 +82,7 @@ final class StreamCluster {
         new StreamService(
             node.getEnvironment(),
             new StreamServiceConfig(
-                ShardConfig.DEFAULT.withEntryBytes(300).withMaxRetainedBytes(1000),
+                shardConfig.withEntryBytes(300).withMaxRetainedBytes(1000),
                 PUBLISH_CONFIG,
                 CompactionConfig.DEFAULT),
             node.messenger(),

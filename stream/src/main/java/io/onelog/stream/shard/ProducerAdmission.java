@@ -14,6 +14,9 @@ final class ProducerAdmission {
   /** Bounds the state changes that one batch adds to its entry. */
   private static final int MAX_EXPIRIES_PER_BATCH = 64;
 
+  /** Bounds the producers that stay in every snapshot after their expiry time. */
+  private static final int MAX_SMALL_TABLE_COUNT = 1_024;
+
   private final ShardContext context;
   private final ShardState state;
   private final EntryAppender appender;
@@ -36,7 +39,7 @@ final class ProducerAdmission {
     int expiredCount = 0;
     for (; expiredCount < MAX_EXPIRIES_PER_BATCH; expiredCount++) {
       long idleId = producers.findProducerIdleSince(loggedTimeMs - idleMs);
-      if (idleId < 0 || idleId == producerId) {
+      if (idleId < 0 || idleId == producerId || (needsRoom ? hasRoom() : isTableSmall())) {
         break;
       }
       state.expireProducer(idleId, appender.getOpenEntry().changes());
@@ -47,6 +50,12 @@ final class ProducerAdmission {
       return false;
     }
     return true;
+  }
+
+  /** A small table takes no memory from other shards, so an expiry would gain nothing. */
+  private boolean isTableSmall() {
+    return state.getProducers().getCount() <= MAX_SMALL_TABLE_COUNT
+        && state.getProducers().getSizeBytes() <= account.getEqualPartBytes() / 2;
   }
 
   private boolean hasRoom() {
