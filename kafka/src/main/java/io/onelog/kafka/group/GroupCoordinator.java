@@ -62,7 +62,8 @@ public final class GroupCoordinator {
     new MembershipHandler(this, config, errors).registerApis(registry);
     new ConsumerGroupHandler(this, config, cluster, errors, environment.loop().getRandom())
         .registerApis(registry);
-    new OffsetCommitHandler(this, config, cluster, errors).registerApis(registry);
+    new OffsetCommitHandler(this, config, cluster, errors, environment.loop())
+        .registerApis(registry);
     new OffsetFetchHandler(this, cluster, errors).registerApis(registry);
     new GroupAdminHandler(this, cluster, errors).registerApis(registry);
   }

@@ -3,6 +3,7 @@ package io.onelog.kafka.group;
 import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.CloseReason;
@@ -12,6 +13,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommitOrigin;
 import io.onelog.metadata.CommittedOffset;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,27 +30,39 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Serves OffsetCommit. The response follows the controller's commit. */
 final class OffsetCommitHandler {
+  /** TCP may retransmit a FIN some round trips after the request that precedes it. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(500);
+
   private final GroupCoordinator coordinator;
   private final GroupConfig config;
   private final ClusterView cluster;
   private final ErrorCounter errors;
+  private final EventLoop loop;
 
   OffsetCommitHandler(
-      GroupCoordinator coordinator, GroupConfig config, ClusterView cluster, ErrorCounter errors) {
+      GroupCoordinator coordinator,
+      GroupConfig config,
+      ClusterView cluster,
+      ErrorCounter errors,
+      EventLoop loop) {
     this.coordinator = coordinator;
     this.config = config;
     this.cluster = cluster;
     this.errors = errors;
+    this.loop = loop;
   }
 
   void registerApis(ApiRegistry registry) {
-    registry.register(OffsetCommitRequestData.class, 9, ApiKeys.OFFSET_COMMIT, this::handleCommit);
+    registry.register(
+        OffsetCommitRequestData.class,
+        9,
+        ApiKeys.OFFSET_COMMIT,
+        (request, body) -> handleCommit(request, body, createOrigin(request, body)));
   }
 
-  private void handleCommit(Request request, OffsetCommitRequestData body) {
+  private void handleCommit(Request request, OffsetCommitRequestData body, CommitOrigin origin) {
     OffsetCommitResponseData response = new OffsetCommitResponseData();
     Map<ShardId, CommittedOffset> offsets = new TreeMap<>();
-    CommitOrigin origin = createOrigin(request, body.generationIdOrMemberEpoch());
     List<OffsetCommitResponsePartition> validPartitions = new ArrayList<>();
     for (OffsetCommitRequestTopic topic : body.topics()) {
       OffsetCommitResponseTopic topicResult = new OffsetCommitResponseTopic().setName(topic.name());
@@ -83,12 +97,36 @@ final class OffsetCommitHandler {
         });
   }
 
-  /** An administrator may rewind on a connection of any age, for as long as it is open. */
-  private static CommitOrigin createOrigin(Request request, int memberEpoch) {
-    CommitOrigin origin = request.getClientState().createCommitOrigin(memberEpoch);
-    return memberEpoch < 0 && !request.isAbandoned()
-        ? new CommitOrigin(origin.connectionId(), memberEpoch, Long.MAX_VALUE)
-        : origin;
+  /**
+   * From outside the group, a late commit and an administrator's rewind are the same request. Only
+   * the former is followed by the close of its connection.
+   */
+  private void handleSupersededCommit(
+      Request request, OffsetCommitRequestData body, String detail) {
+    if (body.generationIdOrMemberEpoch() >= 0) {
+      // An error would be retried on this connection. A live client retries on a new one.
+      request.closeConnection(CloseReason.SUPERSEDED_COMMIT, detail);
+      return;
+    }
+    long refusedAtVersion = cluster.getClient().getReceivedVersion();
+    loop.schedule(
+        CLOSE_TIMEOUT,
+        () -> {
+          if (request.isAbandoned()) {
+            request.closeConnection(CloseReason.SUPERSEDED_COMMIT, detail);
+          } else {
+            request.getClientState().setAcceptedAtVersion(refusedAtVersion);
+            CommitOrigin origin = createOrigin(request, body);
+            handleCommit(
+                request,
+                body,
+                new CommitOrigin(origin.connectionId(), origin.memberEpoch(), Long.MAX_VALUE));
+          }
+        });
+  }
+
+  private static CommitOrigin createOrigin(Request request, OffsetCommitRequestData body) {
+    return request.getClientState().createCommitOrigin(body.generationIdOrMemberEpoch());
   }
 
   private void commitOffsets(
@@ -113,8 +151,7 @@ final class OffsetCommitHandler {
             new Command.CommitOffsets(body.groupId(), group.getCommitGeneration(body), offsets),
             result -> {
               if (result.status() == CommandResult.Status.SUPERSEDED) {
-                // An error would be retried on this connection. A live client retries on a new one.
-                request.closeConnection(CloseReason.SUPERSEDED_COMMIT, result.message());
+                handleSupersededCommit(request, body, result.message());
               } else {
                 callback.accept(toError(result, body.groupId(), group));
               }

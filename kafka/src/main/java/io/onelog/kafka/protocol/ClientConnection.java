@@ -245,7 +245,7 @@ final class ClientConnection implements ConnectionHandler {
   }
 
   boolean isAbandoned() {
-    return socket.pollInputState() == InputState.CLOSED;
+    return closed || socket.pollInputState() == InputState.CLOSED;
   }
 
   void closeIfIdle(long nowNanos) {

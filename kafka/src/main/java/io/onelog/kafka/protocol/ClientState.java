@@ -5,7 +5,7 @@ import io.onelog.metadata.CommitOrigin;
 /** What handlers remember about a connection from one request to the next. */
 public final class ClientState {
   private final long connectionId;
-  private final long acceptedAtVersion;
+  private long acceptedAtVersion;
   private final long acceptedAtNanos;
   private long earliestFetchResponseNanos;
   private int exhaustedFetchCount;
@@ -20,6 +20,11 @@ public final class ClientState {
 
   public long getAcceptedAtNanos() {
     return acceptedAtNanos;
+  }
+
+  /** Treats the connection as accepted at {@code version}, at which its client still used it. */
+  public void setAcceptedAtVersion(long version) {
+    acceptedAtVersion = version;
   }
 
   public CommitOrigin createCommitOrigin(int memberEpoch) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -129,6 +130,20 @@ class ConsumerProtocolTest {
     assertThat(first.sendHeartbeat()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
     second.sendHeartbeat();
     assertThat(second.partitions).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void shouldFenceMemberWhoseEpochRecursInGroupThatWasCreatedAgain() {
+    first.sendHeartbeat();
+    cluster.runFor(SESSION_TIMEOUT.plusSeconds(1));
+    callCoordinator(new DeleteGroupsRequestData().setGroupsNames(List.of(GroupClient.GROUP_ID)), 2);
+
+    second.sendHeartbeat();
+
+    assertThat(second.request.memberEpoch()).isEqualTo(first.request.memberEpoch());
+    assertThat(second.partitions).containsExactly(0, 1, 2);
+    assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(first.sendHeartbeat()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
   }
 
   @Test

@@ -88,6 +88,32 @@ class OffsetRewindTest {
     assertThat(cluster.getCount(coordinatorId, "onelog.metadata.commands.refused")).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {20, 200, 450})
+  void shouldDiscardOutsideCommitsThatPrecedeTheCloseOfTheirConnection(int closeDelayMs) {
+    WireClient abandoned = cluster.connect(coordinatorId);
+    commitEachPartition(abandoned, 10);
+    commitEachPartition(client.getConnection(), 100);
+
+    abandoned.send(client.createCommit(20), 8);
+    abandoned.send(client.createCommit(30), 8);
+    cluster.runFor(Duration.ofMillis(closeDelayMs));
+    abandoned.close();
+    cluster.runFor(FAILOVER_TIME);
+
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(100);
+  }
+
+  @Test
+  void shouldRewindRepeatedlyOnConnectionThatIsOlderThanTheConsumers() {
+    WireClient administrator = cluster.connect(coordinatorId);
+    for (int offset = 10; offset <= 30; offset += 10) {
+      commitEachPartition(client.getConnection(), 100);
+
+      commitEachPartition(administrator, offset);
+    }
+  }
+
   private void commitEachPartition(WireClient connection, long offset) {
     for (int partition = 0; partition < KafkaCluster.PARTITION_COUNT; partition++) {
       OffsetCommitRequestData request = client.createCommit(offset);
