@@ -104,7 +104,9 @@ final class GroupLagMonitor {
     boolean runStep() {
       if (previous.hasNext()) {
         Map.Entry<Key, Progress> entry = previous.next();
-        if (entry.getValue().lag() > 0 && directory.getGroup(entry.getKey().groupId()) == null) {
+        if (entry.getValue().lag() > 0
+            && directory.getGroup(entry.getKey().groupId()) == null
+            && metadata.getMetadata().getStream(entry.getKey().streamId()) != null) {
           reportRemovedGroup(entry.getKey().toUnreadRecords(entry.getValue().lag()));
         }
       } else if (groups.hasNext()) {
