@@ -50,6 +50,7 @@ public final class GroupLifecycleClient implements Client {
   private int maxEpoch;
   private long producerId = RecordBatch.NO_PRODUCER_ID;
   private long progressNanos;
+  private boolean isStopped;
 
   /**
    * An unanswered request may take effect at any later time, which voids the checks of its kind.
@@ -84,7 +85,7 @@ public final class GroupLifecycleClient implements Client {
     for (int count = 0; count < BATCH_COUNT; count++) {
       addStepPerPartition(this::produceBatch);
     }
-    steps.add(() -> context.scheduleWithin(MAX_STOP_DURATION, this::completeStep));
+    steps.add(this::stopGroup);
     addStepPerPartition(this::checkLogStart);
     addStepPerPartition(partition -> commitOffset(partition, BATCH_COUNT));
     addStepPerPartition(partition -> commitOffset(partition, REWOUND_OFFSET));
@@ -101,7 +102,9 @@ public final class GroupLifecycleClient implements Client {
 
   @Override
   public @Nullable String findPendingWork(long sinceNanos) {
-    return !steps.isEmpty() && progressNanos < sinceNanos
+    // The stop is unfinished work, but no request whose latency could be too high.
+    long waitStartNanos = isStopped ? context.getNowNanos() - 1 : progressNanos;
+    return !steps.isEmpty() && waitStartNanos < sinceNanos
         ? "has stepCount=" + steps.size() + " left"
         : null;
   }
@@ -187,6 +190,16 @@ public final class GroupLifecycleClient implements Client {
                   hasUnansweredProduce = true;
                   retryStep();
                 }));
+  }
+
+  private void stopGroup() {
+    isStopped = true;
+    context.scheduleWithin(
+        MAX_STOP_DURATION,
+        () -> {
+          isStopped = false;
+          completeStep();
+        });
   }
 
   private void checkLogStart(TopicPartition partition) {
