@@ -7,7 +7,11 @@ import kafka
 
 
 def commit_with_librdkafka(brokers: str, topic: str, group: str, indexes: range) -> None:
-    consumer = confluent_kafka.Consumer({"bootstrap.servers": brokers, "group.id": group})
+    # Without a second connection, librdkafka 2.0 answers NOT_COORDINATOR by queueing its
+    # FindCoordinator on the connection that it has just closed, for socket.timeout.ms.
+    consumer = confluent_kafka.Consumer(
+        {"bootstrap.servers": brokers, "group.id": group, "enable.sparse.connections": False}
+    )
     for line in sys.stdin:
         offsets = [confluent_kafka.TopicPartition(topic, index, int(line)) for index in indexes]
         consumer.commit(offsets=offsets, asynchronous=False)

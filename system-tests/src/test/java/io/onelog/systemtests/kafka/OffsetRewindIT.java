@@ -96,9 +96,8 @@ class OffsetRewindIT {
     offsets.forEach(member::seek);
     member.commitSync();
     for (Program program : programs) {
-      // After a kill, the default timeouts of these clients can add up to a minute.
       await()
-          .atMost(LocalCluster.TIMEOUT.multipliedBy(2))
+          .atMost(LocalCluster.TIMEOUT)
           .until(() -> program.readOutput().contains(Long.toString(offset)));
     }
     for (String groupId :
