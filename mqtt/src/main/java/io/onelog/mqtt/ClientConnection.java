@@ -77,8 +77,8 @@ final class ClientConnection implements ConnectionHandler {
   private int keepAliveSeconds;
   private int incompletePacketBytes;
 
-  /** The memory of the CONNECT while it waits for CONNACK, which needs no credential. */
-  private int pendingConnectBytes;
+  /** The memory of the CONNECT, SUBSCRIBE or UNSUBSCRIBE that waits for its reply. */
+  private int pendingRequestBytes;
 
   private long arrivalNanos;
   private long lastPacketNanos;
@@ -111,8 +111,13 @@ final class ClientConnection implements ConnectionHandler {
 
   long getUnhandledInputBytes() {
     return incompletePacketBytes
-        + pendingConnectBytes
+        + pendingRequestBytes
         + (deferred == null ? 0L : deferred.getSizeBytes());
+  }
+
+  void setPendingRequestBytes(int sizeBytes) {
+    pendingRequestBytes = sizeBytes;
+    context.bufferBudget.addBytes(sizeBytes);
   }
 
   long getArrivalNanos() {
@@ -219,7 +224,7 @@ final class ClientConnection implements ConnectionHandler {
   /** Called after CONNACK has been sent. */
   void onEstablished() {
     state = State.ESTABLISHED;
-    pendingConnectBytes = 0;
+    pendingRequestBytes = 0;
     socket.markAuthenticated();
     context.rateHistory.restoreUsage(requireNonNull(clientId), rateLimiter);
     lastPacketNanos = context.loop.getMonotonicNanos();
@@ -440,8 +445,7 @@ final class ClientConnection implements ConnectionHandler {
         ConnectRequest.negotiate(
             version, packet, context.config.client(), context.loop.getRandom());
     keepAliveSeconds = queuedRequest.keepAliveSeconds();
-    pendingConnectBytes = queuedRequest.estimateMemoryBytes(packetBytes);
-    context.bufferBudget.addBytes(pendingConnectBytes);
+    setPendingRequestBytes(queuedRequest.estimateMemoryBytes(packetBytes));
     state = State.AWAITING_ADMISSION;
     suspend();
     context.connections.requestCheck(this);

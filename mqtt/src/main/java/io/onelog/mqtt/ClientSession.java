@@ -32,6 +32,9 @@ final class ClientSession implements SessionListener {
 
   private static final Duration INPUT_POLL_INTERVAL = Duration.ofMillis(5);
 
+  /** The objects of one decoded filter, without its characters. */
+  private static final int FILTER_OVERHEAD_BYTES = 80;
+
   private final GatewayContext context;
   private final ClientConnection connection;
   private final PacketOutput output;
@@ -100,9 +103,11 @@ final class ClientSession implements SessionListener {
         output.sendReply(context.encoder.encodePingResponse());
       }
       case SUBSCRIBE ->
-          subscribe(context.controlDecoder.decodeSubscribe(version, packet, packetBytes));
+          subscribe(
+              context.controlDecoder.decodeSubscribe(version, packet, packetBytes), packetBytes);
       case UNSUBSCRIBE ->
-          unsubscribe(context.controlDecoder.decodeUnsubscribe(version, packet, packetBytes));
+          unsubscribe(
+              context.controlDecoder.decodeUnsubscribe(version, packet, packetBytes), packetBytes);
       case DISCONNECT ->
           disconnect(context.controlDecoder.decodeDisconnect(version, packet, packetBytes));
       default -> throw createProtocolError(type + " is not expected from a connected client");
@@ -226,18 +231,24 @@ final class ClientSession implements SessionListener {
     }
   }
 
-  /** Suspends the connection for a call to its session, and returns false if it has lost that. */
-  private boolean tryStartCall() {
+  /**
+   * Suspends the connection for a call to its session. Returns false if it has lost that, or if the
+   * buffer budget has closed it.
+   */
+  private boolean tryStartCall(int packetBytes, int filterCount) {
     if (isTakenOver) {
       return false;
     }
     isAwaitingReply = true;
     connection.suspend();
-    return true;
+    connection.setPendingRequestBytes(packetBytes + filterCount * FILTER_OVERHEAD_BYTES);
+    context.bufferBudget.enforceLimit();
+    return !connection.isClosed();
   }
 
   private void finishCall() {
     isAwaitingReply = false;
+    connection.setPendingRequestBytes(0);
     connection.resume();
   }
 
@@ -246,8 +257,8 @@ final class ClientSession implements SessionListener {
   }
 
   /** Later publishes wait for SUBACK, so a client that does not wait still gets its responses. */
-  private void subscribe(SubscribePacket packet) {
-    if (!tryStartCall()) {
+  private void subscribe(SubscribePacket packet, int packetBytes) {
+    if (!tryStartCall(packetBytes, packet.subscriptions().size())) {
       return;
     }
     handle.subscribe(
@@ -292,8 +303,8 @@ final class ClientSession implements SessionListener {
     finishCall();
   }
 
-  private void unsubscribe(UnsubscribePacket packet) {
-    if (!tryStartCall()) {
+  private void unsubscribe(UnsubscribePacket packet, int packetBytes) {
+    if (!tryStartCall(packetBytes, packet.filters().size())) {
       return;
     }
     handle.unsubscribe(packet.filters(), results -> sendUnsubAck(packet.packetId(), results));

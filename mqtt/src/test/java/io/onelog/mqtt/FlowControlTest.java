@@ -8,7 +8,9 @@ import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttQoS;
 import io.onelog.mqtt.codec.NettyCodec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -219,6 +221,31 @@ class FlowControlTest {
 
     assertThat(client.takeEvents()).endsWith("closed");
     assertThat(limited.getCount("connections.closed", "cause", "buffer_overload")).isOne();
+  }
+
+  @Test
+  void shouldCloseLargestUnansweredSubscribeWhenTotalExceedsLimit() {
+    GatewayFixture limited = createFixtureWithSmallBufferBudget();
+    TestClient answered = limited.connect(MQTT_5);
+    answered.send(createSubscribe(800));
+    limited.getSession().completeRequest();
+    TestClient large = limited.connect(MQTT_5);
+    large.send(createSubscribe(700));
+    TestClient small = limited.connect(MQTT_5);
+
+    small.send(createSubscribe(600));
+
+    assertThat(large.takeEvents()).endsWith("closed");
+    assertThat(small.takeEvents()).isEmpty();
+    assertThat(answered.takeEvents()).doesNotContain("closed");
+  }
+
+  private static MqttMessage createSubscribe(int filterCount) {
+    MqttMessageBuilders.SubscribeBuilder builder = MqttMessageBuilders.subscribe().messageId(1);
+    for (int index = 0; index < filterCount; index++) {
+      builder.addSubscription(MqttQoS.AT_LEAST_ONCE, "f" + index);
+    }
+    return builder.build();
   }
 
   private static MqttMessage createConnectWithWill(int payloadBytes, int propertyCount) {
