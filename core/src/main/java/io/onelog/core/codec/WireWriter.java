@@ -19,7 +19,7 @@ public final class WireWriter {
    */
   private static final int MAX_IDLE_CAPACITY = 4 << 20;
 
-  private static final int MAX_SMALL_USES = 256;
+  private static final int MAX_SMALL_USES = 32;
 
   private ByteBuffer buffer;
   private int smallUseCount;

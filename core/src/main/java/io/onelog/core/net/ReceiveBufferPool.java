@@ -12,6 +12,9 @@ public final class ReceiveBufferPool {
   /** A smaller buffer is cheap to allocate, and is sized to its contents. */
   private static final int MIN_POOLED_BYTES = 16 << 10;
 
+  /** A larger buffer is for a rare record, and would stay idle in every loop that has seen one. */
+  private static final int MAX_POOLED_BYTES = 4 << 20;
+
   private static final int MAX_IDLE_COUNT = 32;
 
   private final long maxIdleBytes;
@@ -43,7 +46,8 @@ public final class ReceiveBufferPool {
 
   /** Takes back {@code buffer}, and evicts the least recently used buffers beyond the limits. */
   void releaseBuffer(ByteBuffer buffer) {
-    if (buffer.capacity() < MIN_POOLED_BYTES || buffer.capacity() > maxIdleBytes) {
+    if (buffer.capacity() < MIN_POOLED_BYTES
+        || buffer.capacity() > Math.min(maxIdleBytes, MAX_POOLED_BYTES)) {
       return;
     }
     idleBuffers.add(buffer);

@@ -41,6 +41,16 @@ class ReceiveBufferPoolTest {
             collector -> assertThat(collector.received.array()).isEqualTo(collector.sent.array()));
   }
 
+  @Test
+  void shouldNotKeepTheBufferOfARareLargeFrame() {
+    ReceiveBufferPool pool = new ReceiveBufferPool(64 << 20);
+    ByteBuffer large = pool.acquireBuffer(5 << 20);
+
+    pool.releaseBuffer(large);
+
+    assertThat(pool.acquireBuffer(5 << 20)).isNotSameAs(large);
+  }
+
   private static final class FrameCollector implements ConnectionHandler {
     final ByteBuffer sent = ByteBuffer.allocate(20 * FRAME_BYTES);
     final ByteBuffer received = ByteBuffer.allocate(sent.capacity());
