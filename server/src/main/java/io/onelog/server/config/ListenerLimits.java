@@ -12,11 +12,13 @@ public record ListenerLimits(
 
   /**
    * The MQTT limits admit a reconnect storm of a full gateway, from one load balancer. Its timeout
-   * exceeds the gateway's own timeouts for CONNECT and for the session shard's answer.
+   * exceeds the gateway's own timeouts for CONNECT and for the session shard's answer. The
+   * unauthenticated cluster connections and those of HTTP fit into the descriptors that Kafka
+   * clients leave, with 256 to spare for data files.
    */
   public static final ListenerLimits DEFAULT =
       new ListenerLimits(
-          new AcceptLimits(2_000, 1_024, 512, Duration.ofSeconds(10)),
+          new AcceptLimits(2_000, 256, 192, Duration.ofSeconds(10)),
           new AcceptLimits(20_000, 16_384, 0, Duration.ofSeconds(45)),
           new AcceptLimits(5_000, 2_048, 0, Duration.ofSeconds(30)),
           new Http(200));

@@ -23,6 +23,9 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
   /** The buffers of the loops and of the disk threads, and the least for unsent bytes. */
   private static final long MIN_SPARE_DIRECT_BYTES = 60 * MIB;
 
+  /** The largest stored record, and room for the messages around it. */
+  private static final long MIN_PEER_QUEUE_BYTES = 20 * MIB;
+
   private static final int MIN_DESCRIPTOR_COUNT = 2048;
 
   /** The descriptors that devices leave to the other listeners and to data files. */
@@ -108,7 +111,12 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
         descriptorCount
             - (hasStorageRole ? MQTT_DESCRIPTOR_RESERVE : GATEWAY_ONLY_DESCRIPTOR_RESERVE));
     maxDefaults.put("limits.kafka.max_descriptor", descriptorCount - KAFKA_DESCRIPTOR_RESERVE);
+    long peerQueueBytes = computePeerQueueBytes();
+    maxDefaults.put("tuning.transport.max_queued_bytes", peerQueueBytes);
     if (hasStorageRole) {
+      maxDefaults.put(
+          "tuning.replication.limits.peer_window_bytes",
+          Math.min(peerQueueBytes, directShareBytes) / 4);
 
       maxDefaults.put(
           "tuning.kafka.groups.max_unsaved_bytes", getShareBytes(HeapShare.GROUP_MEMBERS));
@@ -117,6 +125,15 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
       maxDefaults.put("tuning.session.routing.max_reply_bytes", deliveryBytes / READS_IN_FLIGHT);
     }
     return maxDefaults;
+  }
+
+  /** The queue is on the heap while its peer is being dialed. */
+  private long computePeerQueueBytes() {
+    return Math.max(
+        MIN_PEER_QUEUE_BYTES,
+        resources.heapBytes() == NodeDescriptor.UNKNOWN_HEAP_BYTES
+            ? HeapShare.UNLIMITED_BYTES
+            : resources.heapBytes() / 6);
   }
 
   private long getMinHeapBytes() {

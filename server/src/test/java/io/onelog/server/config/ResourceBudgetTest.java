@@ -3,6 +3,7 @@ package io.onelog.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.onelog.server.http.HttpConfig;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -36,6 +37,28 @@ class ResourceBudgetTest {
                 + config.modules().storage().maxIndexBytes())
         .isLessThan(SMALL.heapBytes() / 4);
     assertThat(config.toDescriptor().heapBytes()).isEqualTo(SMALL.heapBytes());
+  }
+
+  @Test
+  void shouldFitTheQueuesOfTwoStalledPeersIntoASmallHeap() {
+    ModuleConfigs modules = parseConfig(SMALL, "").modules();
+
+    assertThat(2L * modules.transport().maxQueuedBytes()).isLessThan(SMALL.heapBytes() / 2);
+    assertThat(modules.replication().limits().peerWindowBytes())
+        .isLessThan(modules.transport().maxQueuedBytes() / 2);
+  }
+
+  @Test
+  void shouldLeaveDescriptorsForDataFilesWhenEveryListenerIsFull() {
+    NodeConfig config = parseConfig(SMALL, "");
+    // The relay adds two descriptors to each HTTP connection.
+    int httpDescriptorCount = 3 * HttpConfig.DEFAULT.maxConnections();
+
+    assertThat(
+            config.limits().kafka().maxDescriptor()
+                + config.limits().cluster().maxUnauthenticated()
+                + httpDescriptorCount)
+        .isLessThanOrEqualTo(SMALL.descriptorCount() - 256);
   }
 
   @Test
