@@ -107,6 +107,45 @@ class SessionMemoryTest {
   }
 
   @Test
+  void shouldChargeTheRetainedScansOfARepeatedWideSubscription() {
+    Subscription wide = Subscription.of("devices/+/readings", 1);
+    Subscription own = Subscription.of("devices/d1/readings", 1);
+    Device device = new Device(cluster, "d1").connect(0);
+    assertThat(device.subscribe(wide, own)).containsOnly(SubscribeResult.GRANTED);
+    for (int index = 0; index < 20; index++) {
+      cluster.publishRetained("devices/d" + index + "/readings", 1, "retained");
+    }
+    cluster.setShareBytes(HeapShare.SESSIONS, 1);
+
+    assertThat(device.subscribe(wide, own))
+        .containsExactly(SubscribeResult.QUOTA_EXCEEDED, SubscribeResult.GRANTED);
+    cluster.publish("devices/d2/readings", 1, "live");
+    cluster.runUntil(() -> device.payloads.contains("live"));
+  }
+
+  @Test
+  void shouldPauseRoutingWhileBacklogCursorsExceedTheBudgetAndLoseNothing() {
+    SessionCluster tiny = new SessionCluster(1, SessionCluster.TINY_CONFIG);
+    int streamCount = 200;
+    for (int index = 0; index < streamCount; index++) {
+      tiny.createStream(100 + index, "s" + index, "wide/" + index + "/{key}");
+    }
+    Device device = new Device(tiny, "d1").connect(0).subscribe("wide/#", 1);
+    device.disconnect();
+    tiny.setShareBytes(HeapShare.SESSIONS, 1);
+
+    for (int index = 0; index < streamCount; index++) {
+      tiny.publish("wide/" + index + "/a", 1, "m" + index);
+      tiny.settle();
+    }
+
+    assertThat(tiny.getCount("onelog.session.inbox.overflows")).isBetween(100L, 150L);
+    device.connect(0);
+    tiny.runUntil(() -> device.payloads.size() == streamCount);
+    assertThat(device.payloads).doesNotHaveDuplicates();
+  }
+
+  @Test
   void shouldRevokeAKnownDeviceAboveTheBudget() {
     Device device = new Device(cluster, "d1").connect(0);
     cluster.setShareBytes(HeapShare.SESSIONS, 1);

@@ -36,6 +36,7 @@ final class InboxRouter implements RouteTarget {
   private final OperationLog log;
   private final StreamCursors cursors;
   private final InboxPolicy policy;
+  private final MemoryAdmission memory;
   private final AttachmentTable attachments;
   private final Dispatcher dispatcher;
   private final ShareGroups groups;
@@ -55,6 +56,7 @@ final class InboxRouter implements RouteTarget {
       OperationLog log,
       StreamCursors cursors,
       InboxPolicy policy,
+      MemoryAdmission memory,
       AttachmentTable attachments,
       Dispatcher dispatcher,
       ShareGroups groups) {
@@ -64,6 +66,7 @@ final class InboxRouter implements RouteTarget {
     this.log = log;
     this.cursors = cursors;
     this.policy = policy;
+    this.memory = memory;
     this.attachments = attachments;
     this.dispatcher = dispatcher;
     queues = new QueueWriter(context, state, log, policy, this::onRecordQueued);
@@ -71,7 +74,7 @@ final class InboxRouter implements RouteTarget {
 
   @Override
   public boolean isWritable() {
-    return replica.isWritable();
+    return replica.isWritable() && memory.admitRouting();
   }
 
   @Override

@@ -7,6 +7,8 @@ import io.onelog.session.state.Session;
 import io.onelog.session.state.ShardState;
 import io.onelog.session.state.StateSize;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a session shard has the memory for a request. The thresholds are percentages of
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * for the devices that already have a session.
  */
 final class MemoryAdmission {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MemoryAdmission.class);
+
   private static final int NEW_SESSION_PERCENT = 90;
 
   /** For sessions that end with their connection, and for credentials. */
@@ -24,14 +28,20 @@ final class MemoryAdmission {
   /** For growth without which an existing session could not continue. */
   private static final int ESSENTIAL_PERCENT = 115;
 
+  /** For the cursors of routing, which take about half of what they are charged. */
+  private static final int ROUTING_PERCENT = 200;
+
   private static final int MAX_ESSENTIAL_WILL_BYTES = 1024;
+  private static final int MIN_LIMITED_CURSOR_BYTES = 32 << 10;
   private static final int MAX_ORDINARY_SUBSCRIPTIONS = 4;
 
-  /** A session with fewer subscriptions may always repeat one of them. */
+  /** A session with fewer subscriptions may always repeat one that scans a single shard. */
   private static final int MAX_UNCHECKED_SUBSCRIPTIONS = 64;
 
   private final ShardState state;
   private final StateBudget.Account account;
+  private boolean isRoutingPaused;
+  private boolean hasReportedPause;
 
   MemoryAdmission(ShardState state, StateBudget.Account account) {
     this.state = state;
@@ -57,7 +67,9 @@ final class MemoryAdmission {
   static long estimateSubscribeBytes(Session session, String filter, boolean isNew, int scanCount) {
     long scanBytes = (long) scanCount * (StateSize.CURSOR_BYTES + StateSize.CURSOR_ITEM_BYTES);
     if (!isNew) {
-      return session.getSubscriptions().size() < MAX_UNCHECKED_SUBSCRIPTIONS ? 0 : scanBytes;
+      return scanCount <= 1 && session.getSubscriptions().size() < MAX_UNCHECKED_SUBSCRIPTIONS
+          ? 0
+          : scanBytes;
     }
     return StateSize.estimateSubscriptionBytes(filter)
         + scanBytes
@@ -73,6 +85,11 @@ final class MemoryAdmission {
             : NEW_SESSION_PERCENT);
   }
 
+  /** Decides on the retained scans of a subscription that the session already has. */
+  boolean admitRepeatedSubscription(long growthBytes) {
+    return admitGrowth(growthBytes, ESSENTIAL_PERCENT);
+  }
+
   boolean admitUsedShard(Session session, ShardId shard) {
     return session.getUsedShardCount() == 0
         || session.getUsedShards().contains(shard)
@@ -82,6 +99,38 @@ final class MemoryAdmission {
   /** Decides on the first credential of a client id. */
   boolean admitCredential(boolean isRevocation) {
     return admitGrowth(1, isRevocation ? ESSENTIAL_PERCENT : PREFERRED_PERCENT);
+  }
+
+  /**
+   * Returns whether the shard may route records, which can add backlog cursors. They have no client
+   * to refuse, so the records wait in their streams until sessions resume or end. Stored state that
+   * exceeds the budget without its cursors is still served.
+   */
+  boolean admitRouting() {
+    long cursorBytes = (long) state.getBacklogCursorCount() * StateSize.CURSOR_BYTES;
+    boolean isAdmitted =
+        2 * cursorBytes <= state.getSizeBytes()
+            || cursorBytes <= Math.max(MIN_LIMITED_CURSOR_BYTES, account.getEqualPartBytes())
+            || admitGrowth(1, ROUTING_PERCENT);
+    if (!isAdmitted && !hasReportedPause) {
+      hasReportedPause = true;
+      LOGGER.warn(
+          "Session shard {} pauses routing, because cursorCount={} exceeds its memory budget: delete"
+              + " offline sessions with a backlog, or raise -Xmx",
+          state.getShardIndex(),
+          state.getBacklogCursorCount());
+    }
+    isRoutingPaused |= !isAdmitted;
+    return isAdmitted;
+  }
+
+  /** Returns true once after each time that {@link #admitRouting} has stopped refusing. */
+  boolean tryResumeRouting() {
+    if (!isRoutingPaused) {
+      return false;
+    }
+    isRoutingPaused = false;
+    return admitRouting();
   }
 
   private boolean admitGrowth(long growthBytes, int percent) {

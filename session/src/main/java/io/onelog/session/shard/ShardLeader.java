@@ -80,7 +80,7 @@ public final class ShardLeader {
     groups = new ShareGroups(context, replica, state, log, cursors, policy);
     inboxRouter =
         new InboxRouter(
-            context, replica, state, log, cursors, policy, attachments, dispatcher, groups);
+            context, replica, state, log, cursors, policy, memory, attachments, dispatcher, groups);
     FenceClient fences =
         context.fenceClients().createFenceClient(state.getShardIndex(), leaderEpoch);
     usedShards = new UsedShardManager(state, log, fences);
@@ -225,6 +225,9 @@ public final class ShardLeader {
       dispatcher.resumeRefills();
       members.onTick();
       groups.onTick();
+      if (memory.tryResumeRouting()) {
+        context.router().restartPolls(inboxRouter);
+      }
     }
     ownership.answerRequests(replica.isWritable());
     log.requestFlush();

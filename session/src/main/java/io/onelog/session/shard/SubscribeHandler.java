@@ -162,7 +162,9 @@ final class SubscribeHandler {
       subscriptionCount += isNew ? 1 : 0;
       long growthBytes = MemoryAdmission.estimateSubscribeBytes(session, filter, isNew, scanCount);
       if (growthBytes == 0
-          || memory.admitSubscriptions(admittedBytes + growthBytes, subscriptionCount)) {
+          || (isNew
+              ? memory.admitSubscriptions(admittedBytes + growthBytes, subscriptionCount)
+              : memory.admitRepeatedSubscription(admittedBytes + growthBytes))) {
         admittedBytes += growthBytes;
       } else {
         context.metrics().refusedSubscriptions.increment();

@@ -263,16 +263,22 @@ public final class Session {
     if (backlog == null) {
       backlog = new LinkedHashMap<>();
     }
-    addBytes(
-        StateSize.estimateCursorBytes(cursor)
-            - StateSize.estimateCursorBytes(backlog.remove(cursor.source())));
+    chargeCursor(backlog.remove(cursor.source()), -1);
+    chargeCursor(cursor, 1);
     backlog.put(cursor.source(), cursor);
   }
 
   void removeBacklogCursor(ShardId source) {
     if (backlog != null) {
-      addBytes(-StateSize.estimateCursorBytes(backlog.remove(source)));
+      chargeCursor(backlog.remove(source), -1);
       backlog = backlog.isEmpty() ? null : backlog;
+    }
+  }
+
+  private void chargeCursor(@Nullable BacklogCursor cursor, int sign) {
+    if (cursor != null && shardSize != null) {
+      shardSize.addBytes(sign * StateSize.estimateCursorBytes(cursor));
+      shardSize.addCursors(sign);
     }
   }
 

@@ -86,6 +86,10 @@ public final class ShardState {
     return sessionsById.values();
   }
 
+  public int getBacklogCursorCount() {
+    return size.getCursorCount();
+  }
+
   /** Returns the estimated heap of everything except inboxes and queues. */
   public long getSizeBytes() {
     return size.getTotalBytes()
@@ -200,6 +204,7 @@ public final class ShardState {
     session.snapshotNumber = snapshotNumber;
     session.shardSize = size;
     size.addBytes(StateSize.estimateTotalBytes(session));
+    size.addCursors(session.getBacklog().size());
     sessionsByClientId.put(session.getClientId(), session);
     sessionsById.put(session.getSessionId(), session);
     session.getSubscriptions().forEach(queues::addSubscription);
@@ -260,6 +265,7 @@ public final class ShardState {
   private void endSession(Session session) {
     shares.endMemberships(session);
     size.addBytes(-StateSize.estimateTotalBytes(session));
+    size.addCursors(-session.getBacklog().size());
     session.shardSize = null;
     sessionsByClientId.remove(session.getClientId());
     sessionsById.remove(session.getSessionId());

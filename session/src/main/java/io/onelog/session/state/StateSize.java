@@ -38,6 +38,7 @@ public final class StateSize {
   private static final char MAX_LATIN_1 = 0xFF;
 
   private long totalBytes;
+  private int cursorCount;
 
   StateSize() {}
 
@@ -95,6 +96,14 @@ public final class StateSize {
 
   void addBytes(long deltaBytes) {
     totalBytes += deltaBytes;
+  }
+
+  void addCursors(int deltaCount) {
+    cursorCount += deltaCount;
+  }
+
+  int getCursorCount() {
+    return cursorCount;
   }
 
   long getTotalBytes() {
