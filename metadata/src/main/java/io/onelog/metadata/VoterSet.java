@@ -41,6 +41,11 @@ public record VoterSet(
     return nodeIds.stream().filter(condition::test).count() > nodeIds.size() / 2;
   }
 
+  /** Returns whether a majority of each list satisfies {@code condition}. */
+  public boolean isQuorum(IntPredicate condition) {
+    return isMajority(voterIds, condition) && isMajority(targetIds, condition);
+  }
+
   /** Returns these configured voters as those with which a cluster forms. */
   public VoterSet toFounders() {
     return new VoterSet(FOUNDING_VERSION, voterIds, targetIds, addresses);

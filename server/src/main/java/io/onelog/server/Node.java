@@ -21,6 +21,7 @@ import io.onelog.server.admin.QueryServer;
 import io.onelog.server.admin.StorageAccess;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.session.client.CredentialClient;
+import io.onelog.session.source.UnreadRecordGuard;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.InProcessNetwork;
 import io.onelog.transport.Messenger;
@@ -107,6 +108,9 @@ public final class Node {
             config.hasRole(NodeRole.GATEWAY) ? config.gatewayThreadCount() : 0);
     if (storage != null) {
       storage.followSavedImages(metadata.getSavedView());
+    } else if (config.hasRole(NodeRole.CONTROLLER)) {
+      UnreadRecordGuard.startOnVoter(
+          environment, config.modules().session().timeouts(), messenger, metadata.getClient());
     }
     if (hasDataDirectory()) {
       metadata

@@ -109,6 +109,76 @@ class RetentionHoldTest {
     assertThat(limitLogStart(SOURCE, 5)).isEqualTo(hasSurvivingReplica ? 2 : 0);
   }
 
+  @Test
+  void shouldHoldFirstSubscriptionMadeOnOtherSideOfPartition() {
+    String clientId = cluster.findClientIdOnNode(1);
+    cluster.runForSeconds(2);
+    cluster.getSessionShard(clientId).setAvailable(true, false);
+    cluster.isolateNode(0);
+
+    new Device(cluster, clientId).connect(0).subscribe(TOPIC, 1).disconnect();
+    produceMessages(TOPIC, 3, MessageProperties.NO_EXPIRY);
+
+    assertThat(limitLogStart(SOURCE, 3)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldHoldFirstSubscriptionThatOnlyOtherVotersSaw(boolean restartsVoters) {
+    String clientId = cluster.findClientIdOnNode(1);
+    cluster.runForSeconds(2);
+    cluster.isolateNode(0);
+    new Device(cluster, clientId).connect(0).subscribe(TOPIC, 1).disconnect();
+    produceMessages(TOPIC, 3, MessageProperties.NO_EXPIRY);
+    cluster.runForSeconds(30);
+
+    cluster.getSessionShard(clientId).setAvailable(false, false);
+    cluster.getSimulator().getNetwork().heal();
+    if (restartsVoters) {
+      cluster.restartNode(1);
+      cluster.restartNode(2);
+    }
+
+    assertThat(limitLogStart(SOURCE, 3)).isZero();
+    assertThat(limitLogStart(new ShardId(READINGS, 1), 7)).isEqualTo(restartsVoters ? 0 : 7);
+  }
+
+  @Test
+  void shouldDelayOnlyFirstSubscriptionToStreamWithoutMajorityOfVoters() {
+    Device device =
+        new Device(cluster, cluster.findClientIdOnNode(1)).connect(0).subscribe(TOPIC, 1);
+    cluster.runForSeconds(2);
+    cluster.getSimulator().getNetwork().partition(List.of("host1"), List.of("host0", "host2"));
+    assertThat(device.subscribe(Subscription.of("devices/b/commands", 1)))
+        .containsExactly(SubscribeResult.GRANTED);
+
+    List<SubscribeResult> results = new ArrayList<>();
+    device.handle.subscribe(List.of(Subscription.of("devices/a/readings", 1)), results::addAll);
+    cluster.runForSeconds(10);
+    assertThat(results).isEmpty();
+    cluster.getSimulator().getNetwork().heal();
+    cluster.runForSeconds(10);
+
+    assertThat(results).containsExactly(SubscribeResult.GRANTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"devices/a/commands, false, 7", "alarms/#, false, 0", "devices/a/commands, true, 0"})
+  void shouldHoldStreamCreatedDuringOutageOnlyIfFilterCouldMatch(
+      String filter, boolean deletesCommands, long expectedOffset) {
+    createOfflineSessions(1, filter);
+    cluster.getSessionShard("d0").setAvailable(false, false);
+    if (deletesCommands) {
+      cluster.deleteStream(COMMANDS);
+    }
+    int streamId = cluster.getMetadata().getNextStreamId();
+
+    cluster.createStream(
+        streamId, "new", deletesCommands ? "devices/{key}/commands" : "alarms/{key}");
+
+    assertThat(limitLogStart(new ShardId(streamId, 1), 7)).isEqualTo(expectedOffset);
+  }
+
   private List<Device> createOfflineSessions(int count, String filter) {
     List<Device> devices =
         IntStream.range(0, count)
@@ -134,7 +204,7 @@ class RetentionHoldTest {
     List<Long> answers = new ArrayList<>();
     for (int count = 0; count < 2; count++) {
       cluster.getRetentionGuard().limitLogStart(source, candidateOffset, answers::add);
-      cluster.runForSeconds(5);
+      cluster.runForSeconds(9);
     }
     assertThat(answers).hasSize(2);
     return answers.getLast();

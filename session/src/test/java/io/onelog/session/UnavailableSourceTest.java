@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
 import io.onelog.session.testing.Device;
+import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,6 +85,30 @@ class UnavailableSourceTest {
 
     assertThat(results).hasSize(1);
     assertThat(device.payloads).isEmpty();
+  }
+
+  @Test
+  void shouldDeliverNoEarlierMessageWhileFollowerOfShardIsReachable() {
+    int sessionNodeId = cluster.getSessionShard("d1").getLeaderId();
+    InMemoryShard source = cluster.getShard(new ShardId(COMMANDS, 0));
+    if (source.getLeaderId() == sessionNodeId) {
+      cluster.failOver(source, 0);
+    }
+    device.subscribe("devices/other/commands", 1);
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .partition(List.of("host" + sessionNodeId), List.of("host" + source.getLeaderId()));
+    produceMessage(0, "before");
+    cluster.runForSeconds(60);
+
+    subscribeAndWait(TOPIC, Duration.ofSeconds(3));
+    assertThat(results).hasSize(1);
+    produceMessage(0, "after");
+    cluster.getSimulator().getNetwork().heal();
+    cluster.runForSeconds(10);
+
+    assertThat(device.payloads).containsExactly("after");
   }
 
   private void subscribeAndWait(String filter, Duration duration) {

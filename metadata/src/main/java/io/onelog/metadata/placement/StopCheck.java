@@ -18,9 +18,7 @@ public final class StopCheck {
     IntPredicate isRemaining = id -> id != nodeId && metadata.isAlive(id);
     List<String> blockers = new ArrayList<>();
     VoterSet voters = metadata.getMembership().voters();
-    if (voters.contains(nodeId)
-        && !(VoterSet.isMajority(voters.voterIds(), isRemaining)
-            && VoterSet.isMajority(voters.targetIds(), isRemaining))) {
+    if (voters.contains(nodeId) && !voters.isQuorum(isRemaining)) {
       blockers.add(
           "the controller would lose its majority: of the voters %s only %s would be alive"
               .formatted(

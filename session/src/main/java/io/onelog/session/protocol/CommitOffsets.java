@@ -10,4 +10,10 @@ import java.util.Map;
  * a stream starts there in a shard that is unavailable.
  */
 @TypeId(430)
-public record CommitOffsets(Map<ShardId, Long> offsets) implements Message {}
+public record CommitOffsets(Map<ShardId, Position> positions) implements Message {
+  /** Unchanged offsets are repeated this rarely, for nodes that have restarted or begun to lead. */
+  public static final int ROUNDS_PER_REPETITION = 5;
+
+  /** A commit offset, and the greatest leader epoch that its replica knows. */
+  public record Position(int leaderEpoch, long offset) {}
+}

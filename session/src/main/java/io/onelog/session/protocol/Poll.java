@@ -32,11 +32,10 @@ public record Poll(
   /**
    * The part of a poll on which subscriptions wait.
    *
-   * @param sessionShardIndexes the session shards of those subscriptions
    * @param unavailableShardIndexes in ascending order, the stream shards whose last confirmation
    *     failed. Another attempt would delay the reply, so it is made only if the shard can commit.
    */
-  public record Barrier(int[] sessionShardIndexes, int[] unavailableShardIndexes) {}
+  public record Barrier(int[] unavailableShardIndexes) {}
 
   /**
    * The answer to a poll.

@@ -1,6 +1,5 @@
 package io.onelog.session.routing;
 
-import io.micrometer.core.instrument.Counter;
 import io.onelog.session.protocol.Poll;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +20,6 @@ final class BarrierQueue {
   private final int shardCount;
   private final long timeoutTickCount;
   private final IntToLongFunction announcedOffsets;
-  private final Counter incompleteBarriers;
   private final BitSet unavailableShards = new BitSet();
   private List<Consumer<long[]>> running = List.of();
   private List<Consumer<long[]>> waiting = new ArrayList<>();
@@ -33,12 +31,7 @@ final class BarrierQueue {
   /**
    * Creates a queue that takes the offset of an unavailable shard from {@code announcedOffsets}.
    */
-  BarrierQueue(
-      int shardCount,
-      long timeoutTickCount,
-      IntToLongFunction announcedOffsets,
-      Counter incompleteBarriers) {
-    this.incompleteBarriers = incompleteBarriers;
+  BarrierQueue(int shardCount, long timeoutTickCount, IntToLongFunction announcedOffsets) {
     this.shardCount = shardCount;
     this.timeoutTickCount = timeoutTickCount;
     this.announcedOffsets = announcedOffsets;
@@ -102,7 +95,6 @@ final class BarrierQueue {
     if (!running.isEmpty() && IntStream.range(0, shardCount).noneMatch(this::needsOffset)) {
       unavailableShards.stream()
           .forEach(index -> offsets[index] = announcedOffsets.applyAsLong(index));
-      incompleteBarriers.increment(unavailableShards.isEmpty() ? 0 : 1);
       completeBatch();
     }
   }

@@ -14,7 +14,6 @@ import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +24,8 @@ import java.util.function.Consumer;
 public final class Router {
   private final Map<Integer, RouteTarget> targets = new TreeMap<>();
   private final Map<Integer, StreamPoller> pollers = new TreeMap<>();
-  private final Map<ShardId, Long> announcedOffsets = new HashMap<>();
+  private final AnnouncedOffsets announcedOffsets;
+  private final ReadIntents readIntents;
   private final StreamInterests interests;
   private final StreamPoller.Context context;
 
@@ -41,6 +41,8 @@ public final class Router {
       SubscriptionIndex index) {
     EventLoop loop = environment.loop();
     interests = new StreamInterests(loop, index, config.routing().keyBucketCount());
+    announcedOffsets = new AnnouncedOffsets(loop, config.timeouts().heartbeatInterval());
+    readIntents = new ReadIntents(loop, messenger, metadataView);
     context =
         new StreamPoller.Context(
             loop,
@@ -49,15 +51,15 @@ public final class Router {
             interests,
             targets,
             announcedOffsets,
-            environment.metrics().counter("onelog.session.barriers.incomplete"),
+            environment.metrics(),
             new ChunkRouter(loop.getWorkBudget(), index, targets));
-    messenger.register(
-        CommitOffsets.class, (_, message) -> announcedOffsets.putAll(message.offsets()));
+    messenger.register(CommitOffsets.class, announcedOffsets::recordOffsets);
     messenger.register(Poll.Reply.class, this::handleReply);
     messenger.addListener(
         new PeerListener() {
           @Override
           public void onDisconnected(Endpoint peer) {
+            announcedOffsets.onDisconnected(peer);
             pollers.values().forEach(poller -> poller.onDisconnected(peer));
           }
         });
@@ -78,6 +80,15 @@ public final class Router {
   /** Stops routing to session shard {@code shardIndex}. */
   public void removeTarget(int shardIndex) {
     targets.remove(shardIndex);
+    readIntents.cancelIntents(shardIndex);
+  }
+
+  /**
+   * Runs {@code callback} once a majority of voters knows that session shard {@code shardIndex} may
+   * read the stream, or the target is removed. The shard must keep the stream pinned meanwhile.
+   */
+  public void registerReadIntent(int shardIndex, int streamId, Runnable callback) {
+    readIntents.registerIntent(shardIndex, streamId, callback);
   }
 
   /** Polls again from the positions of {@code target}, which may be behind the current polls. */
@@ -126,8 +137,18 @@ public final class Router {
     return poller != null && poller.isUnavailable(source.index());
   }
 
-  /** Repeats the polls that have timed out. */
+  /**
+   * Returns whether {@code source} is unavailable, and no reachable replica has a record at {@code
+   * offset}.
+   */
+  public boolean isUnreadable(ShardId source, long offset) {
+    return isUnavailable(source)
+        && offset >= getPoller(source.streamId()).findReadableOffset(source);
+  }
+
+  /** Repeats the polls that have timed out, and the read intents. */
   public void onTick() {
+    readIntents.onTick();
     pollers.values().forEach(StreamPoller::onTick);
   }
 
@@ -157,7 +178,7 @@ public final class Router {
     }
     closed.forEach(StreamPoller::close);
     if (streamsChanged) {
-      announcedOffsets.keySet().removeIf(source -> updated.isStreamDeleted(source.streamId()));
+      announcedOffsets.removeDeletedStreams(updated);
       for (RouteTarget target : targets.values()) {
         target.onStreamsChanged();
         restartPolls(target);

@@ -1,6 +1,6 @@
 package io.onelog.session.routing;
 
-import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.CoalescingTimer;
@@ -14,6 +14,7 @@ import io.onelog.session.protocol.SourceMessage;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,11 +41,11 @@ final class StreamPoller {
       Messenger messenger,
       StreamInterests interests,
       Map<Integer, RouteTarget> targets,
-      Map<ShardId, Long> announcedOffsets,
-      Counter incompleteBarriers,
+      AnnouncedOffsets announcedOffsets,
+      MeterRegistry metrics,
       ChunkRouter chunkRouter) {}
 
-  /** A node that leads shards of the stream. */
+  /** A node that leads shards of the stream, or has an in-sync replica of unavailable ones. */
   private static final class Source {
     final Endpoint endpoint;
     final int[] shardIndexes;
@@ -73,22 +75,20 @@ final class StreamPoller {
   /** The shards that had retained messages at their last barrier, or were routed one since. */
   private final BitSet retainedShards = new BitSet();
 
-  private int[] leaderIds = {};
+  private StreamInfo stream;
+  private Map<Integer, List<Integer>> shardIndexesByNodeId = Map.of();
   private boolean retryScheduled;
   private long nextProbeNanos;
 
   StreamPoller(Context context, StreamInfo stream) {
     this.context = context;
+    this.stream = stream;
     this.streamId = stream.id();
     barriers =
         new BarrierQueue(
             stream.getShardCount(),
             context.timeouts().requestTimeout().dividedBy(context.timeouts().tickInterval()) / 2,
-            index ->
-                context
-                    .announcedOffsets()
-                    .getOrDefault(new ShardId(streamId, index), Poll.NO_OFFSET),
-            context.incompleteBarriers());
+            this::skipUnavailableShard);
     routingJob = new BudgetedJob(context.loop(), this::routeNextReply);
     pollTimer =
         new CoalescingTimer(context.loop(), context.timeouts().batchInterval(), this::sendPolls);
@@ -115,24 +115,20 @@ final class StreamPoller {
     pollTimer.request();
   }
 
-  void updateLeaders(StreamInfo stream) {
-    int[] current = stream.shards().stream().mapToInt(ShardInfo::leaderId).toArray();
-    if (Arrays.equals(current, leaderIds)) {
-      return;
-    }
-    leaderIds = current;
-    sources.clear();
-    Arrays.stream(current)
-        .filter(nodeId -> nodeId != ShardInfo.NO_NODE)
-        .distinct()
-        .forEach(
-            nodeId -> {
-              int[] shardIndexes =
-                  IntStream.range(0, current.length).filter(i -> current[i] == nodeId).toArray();
-              Endpoint endpoint = Endpoint.ofNode(nodeId);
-              sources.put(endpoint, new Source(endpoint, shardIndexes));
-            });
-    pollTimer.request();
+  void updateLeaders(StreamInfo updated) {
+    stream = updated;
+    updateSources();
+  }
+
+  /**
+   * Returns the greatest offset up to which a polled replica can serve the unavailable {@code
+   * shard}.
+   */
+  long findReadableOffset(ShardId shard) {
+    return streamSourceNodeIds(shard.index())
+        .mapToLong(id -> context.announcedOffsets().getReadableOffset(Endpoint.ofNode(id), shard))
+        .max()
+        .orElse(Poll.NO_OFFSET);
   }
 
   /** Stops polling a stream that was deleted. */
@@ -156,6 +152,7 @@ final class StreamPoller {
       }
     }
     if (barriers.countTick()) {
+      updateSources();
       completeBarriers();
     }
     if (nowNanos >= nextProbeNanos && barriers.listUnavailableShards().length > 0) {
@@ -178,8 +175,14 @@ final class StreamPoller {
     if (!source.unroutedChunks.isEmpty()) {
       routingJob.scheduleSteps();
     }
+    boolean hasShardReturned = false;
     for (int slot = 0; slot < reply.barrierOffsets().length; slot++) {
-      barriers.setOffset(source.shardIndexes[slot], reply.barrierOffsets()[slot]);
+      long offset = reply.barrierOffsets()[slot];
+      hasShardReturned |= offset != Poll.NO_OFFSET && isUnavailable(source.shardIndexes[slot]);
+      barriers.setOffset(source.shardIndexes[slot], offset);
+    }
+    if (hasShardReturned) {
+      updateSources();
     }
     if (needsBarrier(source) && reply.chunks().isEmpty()) {
       // The node is not ready to lead one of its shards.
@@ -188,6 +191,53 @@ final class StreamPoller {
       pollTimer.request();
     }
     completeBarriers();
+  }
+
+  private void updateSources() {
+    Map<Integer, List<Integer>> current = new TreeMap<>();
+    IntStream.range(0, stream.getShardCount())
+        .forEach(
+            index ->
+                streamSourceNodeIds(index)
+                    .forEach(id -> current.computeIfAbsent(id, _ -> new ArrayList<>()).add(index)));
+    if (current.equals(shardIndexesByNodeId)) {
+      return;
+    }
+    shardIndexesByNodeId = current;
+    sources.clear();
+    current.forEach(
+        (nodeId, indexes) -> {
+          Endpoint endpoint = Endpoint.ofNode(nodeId);
+          sources.put(
+              endpoint,
+              new Source(endpoint, indexes.stream().mapToInt(Integer::intValue).toArray()));
+        });
+    pollTimer.request();
+  }
+
+  /**
+   * Followers keep the position in an unavailable shard current, since subscriptions start there.
+   */
+  private Stream<Integer> streamSourceNodeIds(int shardIndex) {
+    ShardInfo shard = stream.shards().get(shardIndex);
+    return Stream.concat(
+            shard.hasLeader() ? Stream.of(shard.leaderId()) : Stream.empty(),
+            isUnavailable(shardIndex) ? shard.isr().stream() : Stream.empty())
+        .distinct();
+  }
+
+  /** Returns the offset that a barrier uses in place of a confirmed one. */
+  private long skipUnavailableShard(int shardIndex) {
+    context
+        .metrics()
+        .counter(
+            "onelog.session.barriers.incomplete",
+            "stream",
+            stream.name(),
+            "shard",
+            Integer.toString(shardIndex))
+        .increment();
+    return context.announcedOffsets().getLatestOffset(new ShardId(streamId, shardIndex));
   }
 
   /** Takes a random source, so that one with a long backlog does not starve the others. */
@@ -283,20 +333,11 @@ final class StreamPoller {
             offsets,
             version,
             version.equals(source.acknowledgedFilterVersion) ? null : interest.getKeyFilter(),
-            barrier ? createBarrier() : null,
+            barrier ? new Poll.Barrier(barriers.listUnavailableShards()) : null,
             eager);
     source.deadlineNanos =
         context.loop().getMonotonicNanos() + context.timeouts().requestTimeout().toNanos();
     context.messenger().send(source.endpoint, source.poll);
-  }
-
-  private Poll.Barrier createBarrier() {
-    return new Poll.Barrier(
-        context.targets().entrySet().stream()
-            .filter(target -> target.getValue().isWaitingForPositions(streamId))
-            .mapToInt(Map.Entry::getKey)
-            .toArray(),
-        barriers.listUnavailableShards());
   }
 
   private boolean needsBarrier(Source source) {
@@ -310,7 +351,7 @@ final class StreamPoller {
 
   /** Returns {@link Poll#NO_OFFSET} for every shard if no writable target reads the stream. */
   private long[] findLowestPositions() {
-    long[] lowest = new long[leaderIds.length];
+    long[] lowest = new long[stream.getShardCount()];
     Arrays.fill(lowest, Poll.NO_OFFSET);
     for (RouteTarget target : context.targets().values()) {
       long[] positions = target.getPositions(streamId);

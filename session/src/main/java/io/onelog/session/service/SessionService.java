@@ -42,7 +42,7 @@ import java.util.function.Consumer;
 
 /**
  * The session module on one storage node: it creates the state machines of session shards, serves
- * gateways, routes records, and guards retention. One timer drives all of it.
+ * gateways, routes records, and guards retention.
  */
 public final class SessionService {
   private final Messenger messenger;
@@ -92,13 +92,7 @@ public final class SessionService {
     retentionGuard = new UnreadRecordGuard(environment, config.timeouts(), messenger, metadataView);
     source =
         new SourceService(
-            environment,
-            config.routing(),
-            messenger,
-            metadataView,
-            replicas,
-            retentionGuard::observePoll,
-            decompressor);
+            environment, config.routing(), messenger, metadataView, replicas, decompressor);
 
     Gauge.builder("onelog.session.stored", sessionCount::get).register(environment.metrics());
     Gauge.builder("onelog.session.credentials.stored", credentialCount::get)
@@ -183,6 +177,5 @@ public final class SessionService {
     context.logReader().onTick();
     context.deliveryWindow().onTick();
     source.onTick();
-    retentionGuard.onTick();
   }
 }

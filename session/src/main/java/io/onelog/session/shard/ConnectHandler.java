@@ -123,6 +123,13 @@ final class ConnectHandler {
       sendClosed(channel, request.connectionId(), explainLoss(request.clientId(), session));
       return;
     }
+    if (request.nextSequence() > session.getInbox().getEndSequence()) {
+      // An accepted loss has removed entries that the connection was sent.
+      context.metrics().rolledBackConnections.increment();
+      lifecycle.disconnectSession(session, true, session.getExpirySeconds());
+      sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
+      return;
+    }
     Attachment attachment =
         attachments.attachSession(
             session, channel, request.connectionId(), request.receiveMaximum());

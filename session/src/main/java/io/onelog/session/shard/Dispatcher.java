@@ -1,7 +1,5 @@
 package io.onelog.session.shard;
 
-import static io.onelog.core.Invariants.checkInvariant;
-
 import io.onelog.core.LatencySampler;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.replication.Replica;
@@ -100,11 +98,6 @@ final class Dispatcher {
   /** Continues from the position that the gateway replayed, and logs what it has completed. */
   void restorePosition(Attachment attachment, long nextSequence, long[] inFlightSequences) {
     Inbox inbox = attachment.session.getInbox();
-    checkInvariant(
-        nextSequence <= inbox.getEndSequence(),
-        "connection was sent nextSequence=%d beyond endSequence=%d",
-        nextSequence,
-        inbox.getEndSequence());
     for (long sequence = inbox.getHeadSequence(); sequence < nextSequence; sequence++) {
       if (inbox.getEntry(sequence) == null) {
         continue;

@@ -51,6 +51,7 @@ final class QueueWriter {
       return;
     }
     log.appendOperation(new Operation.Enqueue(source, message.offset(), options, filters));
+    context.metrics().queuedRecords.increment();
     context.logReader().getCache().putMessage(source, message);
     filters.forEach(this::compactQueueIfFull);
     matches.forEach(notifier::notifySubscribers);
@@ -79,6 +80,7 @@ final class QueueWriter {
     FilterQueue queue = Objects.requireNonNull(state.getQueues().getQueuesByFilter().get(filter));
     if (queue.needsCompaction(policy.getQueueCapacity())) {
       log.appendOperation(new Operation.CompactQueue(filter));
+      context.metrics().queueCompactions.increment();
       context.loop().getWorkBudget().exhaust();
     }
   }

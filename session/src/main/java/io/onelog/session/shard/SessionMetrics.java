@@ -13,9 +13,12 @@ public final class SessionMetrics {
   final Counter takeovers;
 
   final Counter lostConnections;
+  final Counter rolledBackConnections;
   final Counter refusedSubscriptions;
   final Counter deliveries;
   final Counter inboxOverflows;
+  final Counter queuedRecords;
+  final Counter queueCompactions;
   final Counter expiredMessages;
   final Counter deletedMessages;
   final Counter offlineQos0Messages;
@@ -40,9 +43,12 @@ public final class SessionMetrics {
     takeovers = registry.counter("onelog.session.takeovers");
 
     lostConnections = registry.counter("onelog.session.connections.lost");
+    rolledBackConnections = registry.counter("onelog.session.connections.rolled.back");
     refusedSubscriptions = registry.counter("onelog.session.subscriptions.refused");
     deliveries = registry.counter("onelog.session.deliveries");
     inboxOverflows = registry.counter("onelog.session.inbox.overflows");
+    queuedRecords = registry.counter("onelog.session.queue.records");
+    queueCompactions = registry.counter("onelog.session.queue.compactions");
     expiredMessages = createDropCounter(registry, "expired");
     deletedMessages = createDropCounter(registry, "deleted");
     offlineQos0Messages = createDropCounter(registry, "offline-qos0");

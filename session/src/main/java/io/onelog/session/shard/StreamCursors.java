@@ -74,14 +74,17 @@ final class StreamCursors {
 
   /**
    * Runs {@code callback} once the positions in the pinned stream are past every record that was
-   * acknowledged before this call, or the stream is deleted, or leadership has ended. It does not
-   * wait for an unavailable shard, whose position precedes every later record in any case.
+   * acknowledged before this call, or the stream is deleted, or leadership has ended. In an
+   * unavailable shard it waits only for the records that a reachable replica has.
    */
   void awaitBarrier(int streamId, Runnable callback) {
-    if (interests.findInterest(streamId) == null) {
-      callback.run();
+    if (getPositions(streamId) != null) {
+      requestBarrier(streamId, callback);
     } else {
-      context.router().requestBarrier(streamId, offsets -> addBarrier(streamId, offsets, callback));
+      context
+          .router()
+          .registerReadIntent(
+              state.getShardIndex(), streamId, () -> requestBarrier(streamId, callback));
     }
   }
 
@@ -151,6 +154,14 @@ final class StreamCursors {
     completeBarriers();
   }
 
+  private void requestBarrier(int streamId, Runnable callback) {
+    if (closed || interests.findInterest(streamId) == null) {
+      callback.run();
+    } else {
+      context.router().requestBarrier(streamId, offsets -> addBarrier(streamId, offsets, callback));
+    }
+  }
+
   private void retryBarriers() {
     List<Runnable> due = barrierRetries;
     barrierRetries = new ArrayList<>();
@@ -179,7 +190,7 @@ final class StreamCursors {
     }
     if (getPositions(streamId) == null) {
       if (Arrays.stream(offsets).anyMatch(offset -> offset == Poll.NO_OFFSET)) {
-        barrierRetries.add(() -> awaitBarrier(streamId, callback));
+        barrierRetries.add(() -> requestBarrier(streamId, callback));
         return;
       }
       startStream(streamId, offsets.clone());
@@ -203,7 +214,9 @@ final class StreamCursors {
             .allMatch(
                 index ->
                     positions[index] >= barrier.offsets()[index]
-                        || context.router().isUnavailable(new ShardId(streamId, index)));
+                        || context
+                            .router()
+                            .isUnreadable(new ShardId(streamId, index), positions[index]));
   }
 
   private boolean isUnused(int streamId) {

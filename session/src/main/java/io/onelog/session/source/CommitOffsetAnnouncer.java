@@ -18,13 +18,10 @@ import java.util.Map;
  * precision.
  */
 public final class CommitOffsetAnnouncer {
-  /** Unchanged offsets are repeated this rarely, for nodes that have restarted or begun to lead. */
-  private static final int ROUNDS_PER_REPETITION = 5;
-
   private final Messenger messenger;
   private final MetadataView metadataView;
   private final ReplicaManager replicas;
-  private final Map<ShardId, Long> announcedOffsets = new HashMap<>();
+  private final Map<ShardId, CommitOffsets.Position> announcedOffsets = new HashMap<>();
   private long roundCount;
 
   /** Creates an announcer of the stream shards in {@code replicas}. */
@@ -37,15 +34,16 @@ public final class CommitOffsetAnnouncer {
 
   /** Runs one round. */
   public void announceOffsets() {
-    if (roundCount++ % ROUNDS_PER_REPETITION == 0) {
+    if (roundCount++ % CommitOffsets.ROUNDS_PER_REPETITION == 0) {
       announcedOffsets.clear();
     }
-    Map<ShardId, Long> changed = new LinkedHashMap<>();
+    Map<ShardId, CommitOffsets.Position> changed = new LinkedHashMap<>();
     for (Replica replica : replicas.getReplicas()) {
-      Long offset = replica.getCommitOffset();
+      CommitOffsets.Position position =
+          new CommitOffsets.Position(replica.getLeaderEpoch(), replica.getCommitOffset());
       if (replica.canServeReads()
-          && !offset.equals(announcedOffsets.put(replica.getShardId(), offset))) {
-        changed.put(replica.getShardId(), offset);
+          && !position.equals(announcedOffsets.put(replica.getShardId(), position))) {
+        changed.put(replica.getShardId(), position);
       }
     }
     StreamInfo sessionStream = metadataView.getMetadata().getSessionStream();

@@ -25,7 +25,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +60,6 @@ public final class SourceService {
       Messenger messenger,
       MetadataView metadataView,
       ReplicaManager replicas,
-      Consumer<Poll> pollObserver,
       Decompressor decompressor) {
     this.loop = environment.loop();
     this.config = config;
@@ -71,12 +69,7 @@ public final class SourceService {
     retainedReader = new RetainedReader(metadataView);
     results = new FrameBatcher<>(messenger, ReadFrame.Reply::new);
     resultTimer = new CoalescingTimer(loop, Duration.ZERO, results::sendFrames);
-    messenger.register(
-        Poll.class,
-        (peer, poll) -> {
-          pollObserver.accept(poll);
-          handlePoll(peer, poll);
-        });
+    messenger.register(Poll.class, this::handlePoll);
     BudgetedJob readJob = new BudgetedJob(loop, this::handleNextRead);
     messenger.register(
         ReadFrame.class,

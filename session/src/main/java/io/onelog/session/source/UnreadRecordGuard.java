@@ -7,9 +7,10 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.VoterSet;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.session.SessionConfig;
-import io.onelog.session.protocol.Poll;
+import io.onelog.session.protocol.ReadIntent;
 import io.onelog.session.protocol.UnreadOffsetsQuery;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -18,8 +19,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -27,8 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps retention behind the session shards. One query to all of them serves every request made
- * before it was sent. If a shard's leader does not answer, its other replicas are asked, and the
- * shard holds only what {@link LastKnownOffsets} cannot rule out.
+ * before it was sent. If a shard's leader does not answer, its other replicas and the voters are
+ * asked, and the shard holds only what {@link LastKnownOffsets} cannot rule out. Every voter
+ * therefore runs a guard, with or without storage.
  */
 public final class UnreadRecordGuard implements RetentionGuard {
   /** How often the last known offsets are renewed while retention has nothing to delete. */
@@ -38,9 +42,14 @@ public final class UnreadRecordGuard implements RetentionGuard {
 
   private record Round(
       UnreadOffsetsQuery query,
+      VoterSet voters,
       BitSet unansweredShards,
       Map<ShardId, Candidate> candidates,
-      List<UnreadOffsetsQuery.Reply> replies) {}
+      List<UnreadOffsetsQuery.Reply> replies,
+      Set<UnusedStream> unusedStreams) {}
+
+  /** One stream in a voter's {@link ReadIntent.UnusedStreams}. */
+  private record UnusedStream(int voterId, int sessionShardIndex, int streamId) {}
 
   private final EventLoop loop;
   private final long timeoutTickCount;
@@ -59,7 +68,7 @@ public final class UnreadRecordGuard implements RetentionGuard {
 
   private long nextRefreshNanos;
 
-  /** Creates the guard and registers it with {@code messenger}. */
+  /** Starts the guard and registers it with {@code messenger}. */
   public UnreadRecordGuard(
       Environment environment,
       SessionConfig.Timeouts timeouts,
@@ -72,6 +81,19 @@ public final class UnreadRecordGuard implements RetentionGuard {
     limitedDeletions = environment.metrics().counter("onelog.session.retention.limited");
     queryTimeouts = environment.metrics().counter("onelog.session.retention.timeouts");
     messenger.register(UnreadOffsetsQuery.Reply.class, (_, reply) -> handleReply(reply));
+    messenger.register(ReadIntent.class, this::handleIntent);
+    messenger.register(ReadIntent.Query.class, this::handleIntentQuery);
+    messenger.register(ReadIntent.UnusedStreams.class, this::handleUnusedStreams);
+    loop.schedulePeriodic(timeouts.tickInterval(), this::onTick);
+  }
+
+  /** Starts the guard of a voter without storage, which only answers the guards of other nodes. */
+  public static void startOnVoter(
+      Environment environment,
+      SessionConfig.Timeouts timeouts,
+      Messenger messenger,
+      MetadataView metadataView) {
+    var _ = new UnreadRecordGuard(environment, timeouts, messenger, metadataView);
   }
 
   @Override
@@ -84,18 +106,33 @@ public final class UnreadRecordGuard implements RetentionGuard {
     return readersBySource.getOrDefault(shardId, List.of());
   }
 
-  /** Notes which session shards may begin to read the stream of {@code poll}. */
-  public void observePoll(Poll poll) {
-    Poll.Barrier barrier = poll.barrier();
-    if (barrier != null) {
-      for (int shardIndex : barrier.sessionShardIndexes()) {
-        getLastKnownOffsets(shardIndex).recordBarrier(poll.streamId(), roundNumber);
+  private void handleIntent(Endpoint sender, ReadIntent intent) {
+    getLastKnownOffsets(intent.sessionShardIndex()).recordIntent(intent.streamId(), roundNumber);
+    messenger.send(sender, new ReadIntent.Reply(intent, getVoters().version()));
+  }
+
+  private void handleIntentQuery(Endpoint sender, ReadIntent.Query query) {
+    for (int shardIndex : query.sessionShardIndexes()) {
+      List<Integer> streamIds =
+          getLastKnownOffsets(shardIndex)
+              .listUnusedStreamIds(metadataView.getMetadata(), query.voterSetVersion());
+      messenger.send(sender, new ReadIntent.UnusedStreams(query.queryId(), shardIndex, streamIds));
+    }
+  }
+
+  private void handleUnusedStreams(Endpoint sender, ReadIntent.UnusedStreams answer) {
+    Round current = round;
+    if (current != null && current.query().queryId() == answer.queryId()) {
+      for (int streamId : answer.streamIds()) {
+        current
+            .unusedStreams()
+            .add(new UnusedStream(sender.nodeId(), answer.sessionShardIndex(), streamId));
       }
     }
   }
 
   /** Starts a query if one is due, and runs the timeouts of the current one. */
-  public void onTick() {
+  private void onTick() {
     StreamInfo sessionStream = metadataView.getMetadata().getSessionStream();
     if (sessionStream == null) {
       return;
@@ -107,17 +144,16 @@ public final class UnreadRecordGuard implements RetentionGuard {
     } else if (++tickCount >= timeoutTickCount) {
       queryTimeouts.increment();
       finishRound(round);
-    } else if (tickCount == timeoutTickCount / 2) {
-      queryReplicas(round, sessionStream);
+    } else if (tickCount == timeoutTickCount / 2 && !round.candidates().isEmpty()) {
+      queryReplicasAndVoters(round, sessionStream);
     }
   }
 
   private boolean isQueryDue() {
-    int nextStreamId = metadataView.getMetadata().getNextStreamId();
     return !waitingCandidates.isEmpty()
         || loop.getMonotonicNanos() >= nextRefreshNanos
         || !lastKnownBySessionShard.values().stream()
-            .allMatch(known -> known.coversStreams(nextStreamId));
+            .allMatch(known -> known.isCurrent(metadataView.getMetadata()));
   }
 
   private void startRound(StreamInfo sessionStream) {
@@ -129,7 +165,14 @@ public final class UnreadRecordGuard implements RetentionGuard {
         (source, candidate) -> candidateOffsets.put(source, candidate.offset()));
     UnreadOffsetsQuery query =
         new UnreadOffsetsQuery(loop.getRandom().nextLong(), candidateOffsets, List.of());
-    round = new Round(query, unansweredShards, waitingCandidates, new ArrayList<>());
+    round =
+        new Round(
+            query,
+            getVoters(),
+            unansweredShards,
+            waitingCandidates,
+            new ArrayList<>(),
+            new HashSet<>());
     waitingCandidates = new TreeMap<>();
     roundNumber++;
     tickCount = 0;
@@ -139,13 +182,16 @@ public final class UnreadRecordGuard implements RetentionGuard {
         sessionStream.shards().stream().filter(ShardInfo::hasLeader).map(ShardInfo::leaderId));
   }
 
-  private void queryReplicas(Round current, StreamInfo sessionStream) {
+  private void queryReplicasAndVoters(Round current, StreamInfo sessionStream) {
     List<Integer> shardIndexes = current.unansweredShards().stream().boxed().toList();
     sendQuery(
         new UnreadOffsetsQuery(
             current.query().queryId(), current.query().candidateOffsets(), shardIndexes),
         shardIndexes.stream()
             .flatMap(index -> sessionStream.shards().get(index).replicas().stream()));
+    ReadIntent.Query query =
+        new ReadIntent.Query(current.query().queryId(), current.voters().version(), shardIndexes);
+    current.voters().getNodeIds().forEach(id -> messenger.send(Endpoint.ofNode(id), query));
   }
 
   private void sendQuery(UnreadOffsetsQuery query, Stream<Integer> nodeIds) {
@@ -162,7 +208,8 @@ public final class UnreadRecordGuard implements RetentionGuard {
     }
     current.replies().add(reply);
     if (reply.isConfirmed()) {
-      getLastKnownOffsets(shardIndex).recordConfirmedReply(reply, roundNumber);
+      getLastKnownOffsets(shardIndex)
+          .recordConfirmedReply(reply, roundNumber, current.voters().version());
       current.unansweredShards().clear(shardIndex);
     }
     if (current.unansweredShards().isEmpty()) {
@@ -206,13 +253,26 @@ public final class UnreadRecordGuard implements RetentionGuard {
       }
     }
     for (int shardIndex : finished.unansweredShards().stream().toArray()) {
+      boolean isUnused =
+          finished
+              .voters()
+              .isQuorum(
+                  id ->
+                      finished
+                          .unusedStreams()
+                          .contains(new UnusedStream(id, shardIndex, source.streamId())));
       offset =
           Math.min(
               offset,
               getLastKnownOffsets(shardIndex)
-                  .findLowerBound(source, replicaReplies.getOrDefault(shardIndex, List.of())));
+                  .findLowerBound(source, replicaReplies.getOrDefault(shardIndex, List.of()))
+                  .orElse(isUnused ? Long.MAX_VALUE : 0));
     }
     return offset;
+  }
+
+  private VoterSet getVoters() {
+    return metadataView.getMetadata().getMembership().voters();
   }
 
   private LastKnownOffsets getLastKnownOffsets(int sessionShardIndex) {

@@ -97,6 +97,15 @@ public final class InMemoryShard {
     logStartOffset = getEndOffset(commitIndex);
   }
 
+  /** Loses the committed entries after {@code entryCount}. A failover must follow. */
+  public void rollBackLog(int entryCount) {
+    replicas.get(leaderId).resignLeadership();
+    entries.subList(entryCount, entries.size()).clear();
+    commitIndex = 0;
+    replicas.values().forEach(replica -> replica.restoreSnapshot(null));
+    commitIndex = entryCount;
+  }
+
   long getEndOffset(int index) {
     return index == 0 ? 0 : entries.get(index - 1).getEndOffset();
   }

@@ -2,11 +2,13 @@ package io.onelog.session.testing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.access.AccessChange;
 import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -66,6 +69,10 @@ public final class SessionCluster {
     for (int nodeId = 0; nodeId < STORAGE_NODE_COUNT; nodeId++) {
       nodes.add(new StorageNode(simulator, nodeId, config, streams));
     }
+    Map<Integer, HostPort> voters = new TreeMap<>();
+    metadata.build().getNodes().forEach(node -> voters.put(node.id(), new HostPort("voter", 1)));
+    metadata.updateMembership(
+        membership -> membership.withVoters(VoterSet.createConfigured(voters).toFounders()));
     gateways.add(new Gateway(simulator, STORAGE_NODE_COUNT, config));
     gateways.add(new Gateway(simulator, STORAGE_NODE_COUNT + 1, config));
     publishMetadata();
@@ -209,6 +216,27 @@ public final class SessionCluster {
   public void failOver(InMemoryShard shard, int keptCount) {
     changeLeader(shard, keptCount);
     publishMetadata();
+  }
+
+  /** Separates one storage node from every other process. */
+  public void isolateNode(int nodeId) {
+    simulator
+        .getNetwork()
+        .partition(
+            List.of("host" + nodeId),
+            IntStream.range(0, nodes.size() + gateways.size())
+                .filter(id -> id != nodeId)
+                .mapToObj(id -> "host" + id)
+                .toList());
+  }
+
+  /** Returns a client id whose session shard {@code nodeId} leads. */
+  public String findClientIdOnNode(int nodeId) {
+    return IntStream.range(0, 100)
+        .mapToObj(index -> "client" + index)
+        .filter(clientId -> getSessionShard(clientId).leaderId == nodeId)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Crashes a storage node, moves its leaderships, and starts it again as a follower. */

@@ -1,7 +1,6 @@
 package io.onelog.simulation.check;
 
 import io.onelog.simulation.cluster.SimulatedCluster;
-import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
@@ -11,19 +10,19 @@ import io.onelog.simulation.history.Subscription;
 
 /**
  * A subscription gets no message that was acknowledged before its SUBSCRIBE, unless a node
- * proceeded without an unavailable shard between that SUBSCRIBE and its SUBACK.
+ * proceeded without the shard of that message between that SUBSCRIBE and its SUBACK.
  */
 final class SubscriptionStartChecker extends Checker {
   private final IncompleteBarriers incompleteBarriers;
-  private final SimulatedCluster cluster;
   private final Coverage coverage;
 
   SubscriptionStartChecker(History history, SimulatedCluster cluster, Coverage coverage) {
     super("subscription-start");
     incompleteBarriers = history.getIncompleteBarriers();
-    this.cluster = cluster;
     this.coverage = coverage;
-    incompleteBarriers.setCountSupplier(this::countIncompleteBarriers);
+    incompleteBarriers.setRegistrySupplier(
+        () ->
+            cluster.getNodes().stream().map(node -> node.getProcess().getEnvironment().metrics()));
   }
 
   @Override
@@ -34,21 +33,14 @@ final class SubscriptionStartChecker extends Checker {
         && message.getTransmissionCount() <= 1) {
       require(
           incompleteBarriers.hasOccurred(
-              subscription.getRequestedNanos(), subscription.getConfirmedNanos()),
+              message.getOrigin().partition()::equals,
+              subscription.getRequestedNanos(),
+              subscription.getConfirmedNanos()),
           subscription,
           " received ",
           message,
           ", which was acknowledged before SUBSCRIBE");
       coverage.increment("check.early_delivery_after_incomplete_barrier");
     }
-  }
-
-  private long countIncompleteBarriers() {
-    String name = "onelog.session.barriers.incomplete";
-    long count = coverage.getCounts().getOrDefault(name, 0L);
-    for (SimulatedNode node : cluster.getNodes()) {
-      count += (long) node.getProcess().getEnvironment().metrics().counter(name).count();
-    }
-    return count;
   }
 }

@@ -2,6 +2,7 @@ package io.onelog.simulation.client.mqtt;
 
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.client.Workload;
+import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.Draws;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -170,7 +171,10 @@ public final class MeterClients {
           && context
               .history()
               .getIncompleteBarriers()
-              .hasOccurred(connectedNanos, context.getNowNanos());
+              .hasOccurred(
+                  shard -> !ClusterShape.TOPICS.contains(shard.topic()),
+                  connectedNanos,
+                  isSubscribed() ? getSubackNanos() : context.getNowNanos());
     }
   }
 

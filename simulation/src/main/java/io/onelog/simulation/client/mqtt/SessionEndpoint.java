@@ -36,6 +36,7 @@ abstract class SessionEndpoint implements Client {
   private boolean isPublishReceived;
   private boolean isEstablished;
   private boolean isSubscribed;
+  private long subackNanos;
 
   /** Starts to connect, and subscribes to {@code filter}, if any, in each new session. */
   SessionEndpoint(ClientContext context, boolean isPersistent, @Nullable String filter) {
@@ -62,6 +63,10 @@ abstract class SessionEndpoint implements Client {
 
   final boolean isSubscribed() {
     return isSubscribed;
+  }
+
+  final long getSubackNanos() {
+    return subackNanos;
   }
 
   final boolean canPublish() {
@@ -102,7 +107,10 @@ abstract class SessionEndpoint implements Client {
   private void onPacket(DeviceConnection source, int type, int flags, ByteBuffer body) {
     switch (type) {
       case Packets.CONNACK -> onConnectAcknowledgment(source, body.get(1));
-      case Packets.SUBACK -> isSubscribed = true;
+      case Packets.SUBACK -> {
+        isSubscribed = true;
+        subackNanos = context.getNowNanos();
+      }
       case Packets.PUBLISH -> {
         String topic = Packets.readString(body);
         int packetId = Packets.readUnsignedShort(body);

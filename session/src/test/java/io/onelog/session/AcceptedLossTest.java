@@ -1,0 +1,39 @@
+package io.onelog.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.session.testing.Device;
+import io.onelog.session.testing.InMemoryShard;
+import io.onelog.session.testing.SessionCluster;
+import org.junit.jupiter.api.Test;
+
+/** After an operator has accepted a loss, a gateway can be ahead of its session shard. */
+class AcceptedLossTest {
+  private static final String TOPIC = "devices/d1/commands";
+
+  private final SessionCluster cluster = new SessionCluster();
+
+  @Test
+  void shouldEndOnlyConnectionThatWasSentLostEntries() {
+    Device device = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
+    InMemoryShard shard = cluster.getSessionShard("d1");
+    Device other = new Device(cluster, cluster.findClientIdOnNode(shard.getLeaderId())).connect(0);
+    int entryCount = shard.getEntryCount();
+    cluster.publish(TOPIC, 1, "first");
+    cluster.settle();
+
+    shard.rollBackLog(entryCount);
+    // Routing would otherwise restore the entry before the gateway attaches.
+    shard.setWritable(false);
+    cluster.failOver(shard, 0);
+    cluster.runForSeconds(1);
+    shard.setWritable(true);
+
+    assertThat(device.closeReason).isEqualTo(CloseReason.CONNECTION_LOST);
+    assertThat(other.closeReason).isNull();
+    cluster.publish(TOPIC, 1, "second");
+    device.connect(0);
+    cluster.settle();
+    assertThat(device.payloads).containsExactly("first", "first", "second");
+  }
+}
