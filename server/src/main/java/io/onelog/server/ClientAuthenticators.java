@@ -29,6 +29,7 @@ final class ClientAuthenticators {
     if (!config.authenticatesMqtt()) {
       return null;
     }
+    JwtAuthenticator.registerFailedReloads(environment);
     JwtConfig jwt = config.devices().jwt();
     return new ClientAuthenticator(
         environment,

@@ -57,6 +57,11 @@ class GroupProtectionIT {
     awaitWarning("group_removed", "group console in invoices (4 records)");
     awaitWarning("group_idle", "if nothing is deleted): group billing in invoices (3 records)");
     awaitWarning("retention_held", "group billing in invoices (3 records)");
+    for (String metric :
+        List.of("onelog_group_idle_lag_records", "onelog_retention_holder_bytes")) {
+      assertThat(CLUSTER.getNodes())
+          .anySatisfy(node -> assertThat(node.fetchMetric(metric, "billing")).isPositive());
+    }
     assertThat(cli.readOutput("health")).contains("is healthy", "warning", "group billing");
     assertThat(cli.readOutput("group", "list"))
         .containsPattern("billing +0 +3 +invoices +yes")
