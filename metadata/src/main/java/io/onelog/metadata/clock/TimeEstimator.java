@@ -3,6 +3,7 @@ package io.onelog.metadata.clock;
 import io.onelog.core.time.Calibration;
 import io.onelog.core.time.ClusterClock;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TimeEstimator {
   private static final long NO_STEP = Long.MAX_VALUE;
+  private static final Comparator<ClockSample> BY_HOST_TIME =
+      Comparator.comparingLong(sample -> sample.getHostOffset().min());
 
   private final ClusterClock clock;
   private final ClockConfig config;
@@ -27,8 +30,13 @@ final class TimeEstimator {
   private long lastUpdateMillis;
   private long stepDueMillis = NO_STEP;
 
-  /** Outlasts the samples' timeout, so that a silent peer does not leave one clock to decide. */
-  private List<ClockSample> lastPeers = List.of();
+  private boolean hasSampledPeer;
+
+  /**
+   * The earliest, the chosen and the latest clock of the unsynchronized state. They are kept,
+   * because the right one may step or fall silent, which would leave a wrong one to decide.
+   */
+  private List<ClockSample> candidates = List.of();
 
   TimeEstimator(ClusterClock clock, ClockConfig config) {
     this.clock = clock;
@@ -47,7 +55,7 @@ final class TimeEstimator {
    * @param majority the offset on which a majority of wall clocks agrees, or null
    */
   void updateClock(ClockSample own, Collection<ClockSample> peers, @Nullable OffsetRange majority) {
-    lastPeers = peers.isEmpty() ? lastPeers : List.copyOf(peers);
+    hasSampledPeer |= !peers.isEmpty();
     ClockState previousState = state;
     long previousOffsetMillis = offsetMillis;
     if (state == ClockState.UNSYNCHRONIZED) {
@@ -71,13 +79,14 @@ final class TimeEstimator {
                       .filter(peer -> peer.getState() != ClockState.UNSYNCHRONIZED)
                       .map(ClockSample::getClusterOffset));
           case UNSYNCHRONIZED ->
-              followPlausibleClock(Stream.concat(Stream.of(own), lastPeers.stream()).toList());
+              followPlausibleClock(
+                  Stream.of(List.of(own), peers, candidates).flatMap(Collection::stream).toList());
         };
     bounds.accept(offsetMillis);
     boolean isStep = Math.abs(offsetMillis - previousOffsetMillis) > maxSkewMillis;
     publishCalibration(
         bounds,
-        state != ClockState.UNSYNCHRONIZED || !lastPeers.isEmpty(),
+        state != ClockState.UNSYNCHRONIZED || hasSampledPeer,
         isStep,
         !isStep && previousState == ClockState.AGREED && state == ClockState.AGREED);
   }
@@ -127,11 +136,15 @@ final class TimeEstimator {
         samples.stream().mapToLong(sample -> sample.response().savedMillis()).max().orElseThrow();
     List<ClockSample> plausible =
         preferSamples(samples, response -> response.hostMillis() >= savedMillis - maxSkewMillis);
-    List<ClockSample> preferred = preferSamples(plausible, ClockResponse::isContinuous);
-    LongSummaryStatistics offsets =
-        summarizeOffsets(plausible.stream().map(ClockSample::getHostOffset));
-    offsetMillis = summarizeOffsets(preferred.stream().map(ClockSample::getHostOffset)).getMax();
-    return offsets;
+    ClockSample chosen =
+        Collections.max(preferSamples(plausible, ClockResponse::isContinuous), BY_HOST_TIME);
+    candidates =
+        List.of(
+            Collections.min(plausible, BY_HOST_TIME),
+            chosen,
+            Collections.max(plausible, BY_HOST_TIME));
+    offsetMillis = chosen.getHostOffset().clampOffset(offsetMillis);
+    return summarizeOffsets(candidates.stream().map(ClockSample::getHostOffset));
   }
 
   /** Returns the samples that meet {@code condition}, or all of them if none does. */

@@ -185,6 +185,23 @@ class ClockSynchronizerTest {
     assertThat(getClock(0).getAgreedMillis()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"PT1H", "-PT1H"})
+  void shouldKeepTrueTimeWithinBoundsWhenRightClockStepsBeforeAgreement(Duration step) {
+    NODE_IDS.forEach(id -> getHost(id).losePower());
+    simulator.runFor(Duration.ofDays(1));
+    getHost(1).adjustClock(step);
+    List.of(0, 1).forEach(this::startNode);
+    simulator.runFor(Duration.ofSeconds(2));
+    stopNode(1);
+    getHost(0).adjustClock(step.multipliedBy(2));
+    simulator.runFor(Duration.ofSeconds(1));
+
+    long trueMillis = getHost(0).getTrueTimeMillis();
+    assertThat(getClock(0).getEarliestMillis()).isLessThan(trueMillis + MAX_ERROR_MILLIS);
+    assertThat(getClock(0).getTimeMillis()).isGreaterThan(trueMillis - MAX_ERROR_MILLIS);
+  }
+
   @Test
   void shouldNotLetSingleVoterDecideBeforeStorageNodesAreKnown() {
     NODE_IDS.forEach(this::stopNode);

@@ -8,8 +8,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes clocks wrong. Most seeds have one wrong clock at a time, by any amount or rate, which must
- * change nothing. The others step any number of clocks by a little, which must not break
+ * Makes clocks wrong. Half of the seeds have one wrong clock at a time, by any amount or rate,
+ * which must change nothing. The others step any number of clocks by a little, which must not break
  * replication. No repair corrects a clock, so it stays wrong through restarts and recovery.
  */
 final class ClockFaults {
@@ -22,7 +22,7 @@ final class ClockFaults {
 
   ClockFaults(RandomGenerator random) {
     this.random = random;
-    stepsManyClocks = Draws.drawChance(random, 25);
+    stepsManyClocks = Draws.drawChance(random, 50);
   }
 
   /** Changes the clock of {@code host}, and returns a description. */
