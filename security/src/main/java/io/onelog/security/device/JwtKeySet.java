@@ -10,6 +10,7 @@ import com.nimbusds.jose.crypto.MACVerifier;
 import com.nimbusds.jose.crypto.RSASSAVerifier;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.KeyOperation;
 import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.OctetSequenceKey;
 import com.nimbusds.jose.jwk.RSAKey;
@@ -18,6 +19,7 @@ import java.text.ParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +60,7 @@ record JwtKeySet(List<Key> keys, List<String> warnings) {
       String name = "key " + (index + 1);
       try {
         JWK webKey = parseEntry(entries.get(index), name);
-        if (!KeyUse.ENCRYPTION.equals(webKey.getKeyUse())) {
+        if (isSignatureKey(webKey)) {
           keys.add(createKey(webKey, name));
         }
       } catch (IllegalArgumentException e) {
@@ -66,6 +68,13 @@ record JwtKeySet(List<Key> keys, List<String> warnings) {
       }
     }
     return new JwtKeySet(keys, warnings);
+  }
+
+  private static boolean isSignatureKey(JWK webKey) {
+    Set<KeyOperation> operations = webKey.getKeyOperations();
+    return operations == null
+        ? !KeyUse.ENCRYPTION.equals(webKey.getKeyUse())
+        : operations.contains(KeyOperation.VERIFY) || operations.contains(KeyOperation.SIGN);
   }
 
   boolean containsKey(String thumbprint) {

@@ -16,6 +16,7 @@ import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyOperation;
 import com.nimbusds.jose.jwk.OctetSequenceKey;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
@@ -34,6 +35,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -182,6 +184,14 @@ class JwtTest {
 
     assertThat(authenticateAfterReload(() -> json, rsaKey)).isEqualTo(Refused.UNKNOWN_KEY);
     assertThat(authenticateAfterReload(() -> json, ecKey)).isInstanceOf(JwtResult.Accepted.class);
+  }
+
+  @Test
+  void shouldRemoveKeyWhoseOperationsExcludeSignatures() throws JOSEException {
+    JWK key = new RSAKey.Builder(rsaKey).keyOperations(Set.of(KeyOperation.ENCRYPT)).build();
+
+    assertThat(authenticateAfterReload(() -> formatKeys(key), rsaKey))
+        .isEqualTo(Refused.UNKNOWN_KEY);
   }
 
   @Test
