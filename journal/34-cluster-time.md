@@ -75,3 +75,35 @@ and all 48,356 disconnected sessions resumed.
 Each node sends 2 requests a second to each source: 600 a second for 100 gateways (reasoned). A node with a disk syncs 16 bytes
 once a minute. No write, connect or delivery waits for agreement, except that a JWT login gets a retriable refusal until
 its node has heard from one other node. A cluster whose voters' clocks are all more than 2 s apart now stops retention by age, with an alarm.
+
+## Independent review
+
+Three real nodes ran under libfaketime. In each row, six offline sessions had 12 commands from `mosquitto_pub` and kcat, and six
+readings were checked for their timestamps. Sessions and commands expired after 90 s.
+
+| Variation | Before the review | After |
+|---|---|---|
+| One clock alternates between +40 and -40 days every second, then stays at +6 hours for 10 s | 12 of 12, true timestamps | The same |
+| One clock at +6 hours and another at -6 hours | 12 of 12, true timestamps, both alarms | The same |
+| One node killed and another at +40 days | 12 of 12, true timestamps, both alarms | The same |
+| All killed for 100 s; two restart, one with the time at which it stopped; then the third | **0 of 12**, timestamps 99 s early | 12 of 12, true timestamps |
+
+The last row is a host without a battery that restores its saved clock, and the preference for a short outage chose exactly that clock.
+
+- The nodes now prefer a *continuous* clock: one that equals the saved agreed time plus the monotonic time since then. The monotonic
+  clock outlasts a process, so this decides every restart without a reboot. Otherwise they take the later clock, which loses nothing. The price is the
+  delayed retention described above, after reboots only. A rebooted clock that is behind by exactly its previous uptime passes as continuous;
+  a new test met that by accident, because the simulator starts at an uptime of one hour.
+- Logging each shard's offsets with unverified timestamps, to age them from the next agreement, was written and dropped untested. It needed a new
+  stored record and protected only retention, not message expiry.
+- Until its first agreement a node keeps its earliest and latest clock readings. Before, a silent peer left it to its own wrong clock after 3 s, and
+  two clocks that were wrong one after the other left the true time outside its bounds. Seeds 6001688, 6003210, 6004580 and 6004770 of
+  0c098d5 showed the second, and pass with this change applied to that commit.
+- Under a clock that is ahead, a delayed will was stamped by one clock and judged by the other, so it was late by their difference. It now uses the
+  earliest time for both, and `DisconnectTimes` logs the true time of each disconnect at the first agreement.
+
+Eight new cases of `ClockSynchronizerTest` and three of `UnsynchronizedClockTest` failed before these changes. A simulated power loss now resets the
+monotonic clock. Half of the seeds, up from a quarter, step several clocks, since only they make cluster time itself step; the other half is
+needed because `TimeChecker` assumes one wrong clock. Nothing was added per reading.
+
+A producer's old timestamp still ages its record. It cannot be told from a backfill, Kafka treats it alike, and 0.1.0 documents it.

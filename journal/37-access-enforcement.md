@@ -70,3 +70,24 @@ The second column comes from a script with stock clients, run against both build
 Nothing is added per reading. Each loop checks its connections that have a certificate every 2 s, within its work
 budget. A revocation compares the client id with each connection of each gateway once. An HTTPS request with a client
 certificate verifies its chain again.
+
+## Independent review
+
+| Variation, on a secured cluster with stock clients | Result |
+|---|---|
+| The JWKS keeps only an Ed25519 key, reuses the `kid` for another secret, or marks the key `use: enc` | Refused within 2.5 s |
+| The JWKS is truncated to 0 bytes | Refused retriably |
+| The key gets `key_ops: ["encrypt"]` | **Still accepted.** It is now skipped. |
+| `device revoke` with a frozen gateway | Exit code 3, and the node is named |
+| The same with a killed gateway or storage node | Succeeds |
+| `user delete` with a killed storage node, which then restarts alone | **Succeeded, and kcat read a record as that user.** It now reports `pending`. |
+| `user delete` succeeds, all nodes are killed, and one restarts | Refused |
+| A generated certificate with a Base64 line that starts with `//` | **The node did not start**, because the line was removed as a comment. Fixed; see `PemTest`. |
+
+A node that restarts alone cannot tell a common power loss from a deletion that it missed. So either it authenticates nobody, which ends reads after a
+restart for every secured cluster, or the deletion stays pending while it is down. The second costs only an exit code: the running nodes enforce the
+change at once. A storage node also confirms only after it has saved the image; it used to confirm up to 200 ms earlier, or with a failing disk.
+Both have a case in `AccessEnforcementTest` that failed first. A change of quotas alone withdraws nothing, and no longer waits.
+
+The changed tests are as strict as before. An empty key set is the only way to remove the last key, and is tested to accept nothing. The tests of
+the delayed password refusal assert the same codes, and also that none arrives early.

@@ -186,7 +186,7 @@ class ClockSynchronizerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"PT1H", "-PT1H"})
+  @ValueSource(strings = {"PT3H", "-PT3H"})
   void shouldKeepTrueTimeWithinBoundsWhenRightClockStepsBeforeAgreement(Duration step) {
     NODE_IDS.forEach(id -> getHost(id).losePower());
     simulator.runFor(Duration.ofDays(1));
