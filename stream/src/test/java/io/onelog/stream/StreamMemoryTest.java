@@ -46,6 +46,16 @@ class StreamMemoryTest {
   }
 
   @Test
+  void shouldSlowALoopOfShortLivedProducersAndRefuseNone() {
+    shrinkFollower(HeapShare.PRODUCERS.computeRequiredHeapBytes(2 * 300 * 400));
+
+    for (int producerId = 1; producerId <= 400; producerId++) {
+      assertThat(produce(createIdempotentBatch(producerId, 0, 0, "a")))
+          .isEqualTo(ProduceError.NONE);
+    }
+  }
+
+  @Test
   void shouldRefuseOnlyTheRetainedMessagesThatNeedMoreMemory() {
     assertThat(produce(createRetainedBatch("a", 10))).isEqualTo(ProduceError.NONE);
     assertThat(produce(createRetainedBatch("b", 10))).isEqualTo(ProduceError.NONE);

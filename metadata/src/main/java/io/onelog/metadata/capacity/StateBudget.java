@@ -110,6 +110,12 @@ public final class StateBudget {
       return hasRoom(growthBytes, 50) || usedBytes + growthBytes <= getEqualPartBytes() / 2;
     }
 
+    /** Returns the used fraction of the room of {@link #hasSharedOrReservedRoom}. */
+    public double getSharedOrReservedRatio() {
+      double reservedRatio = 2.0 * usedBytes / Math.max(1, getEqualPartBytes());
+      return Math.min(reservedRatio, 2.0 * pool.usedBytes / Math.max(1, pool.limitBytes));
+    }
+
     /** Returns the shard's part of the limit if all shards of its pool had the same size. */
     public long getEqualPartBytes() {
       updatePools();

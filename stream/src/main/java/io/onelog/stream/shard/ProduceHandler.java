@@ -13,6 +13,7 @@ import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.retained.RetainedQuota;
 import io.onelog.stream.shard.EntryBufferPool.EntryBuffer;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -183,6 +184,12 @@ final class ProduceHandler {
     }
   }
 
+  private ProduceCallback delayCallback(ProduceCallback callback, Duration delay) {
+    return delay.isZero()
+        ? callback
+        : result -> context.loop().schedule(delay, () -> callback.onComplete(result));
+  }
+
   private void appendBatch(ByteBuffer source, long maxTimestamp, ProduceCallback callback) {
     long ledMs = context.loop().getClock().getAgreedUptimeMillis() - epochStartUptimeMs;
     long loggedTimeMs = epochStartLoggedTimeMs + ledMs;
@@ -213,9 +220,11 @@ final class ProduceHandler {
       appender.markRetainedRecord();
     }
     entry.batches().appendBatch(source, maxTimestamp);
+    Duration replyDelay = Duration.ZERO;
     if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID) {
 
       if (!state.getProducers().hasProducer(batch.getProducerId())) {
+        replyDelay = producerAdmission.computeFirstReplyDelay(loggedTimeMs);
         firstSequences.removeProducer(batch.getProducerId());
         if (batch.getBaseSequence() != 0) {
           state.adoptProducer(batch.getProducerId(), entry.changes());
@@ -233,7 +242,10 @@ final class ProduceHandler {
           entry.changes());
     }
     appender.awaitCommit(
-        new Reply(context, callback, ProduceResult.createSuccess(baseOffset, appendTimeMillis)));
+        new Reply(
+            context,
+            delayCallback(callback, replyDelay),
+            ProduceResult.createSuccess(baseOffset, appendTimeMillis)));
     if (appender.isFull()) {
       appender.flush();
     }

@@ -5,7 +5,8 @@ import java.time.Duration;
 
 /**
  * Bounds the producers that a shard remembers. A producer that may still retry is never expired to
- * make room, because its retry would be appended again. A new producer is refused instead.
+ * make room, because its retry would be appended again. A new producer is slowed down instead, and
+ * finally refused.
  */
 final class ProducerAdmission {
   /** The default delivery timeout of librdkafka. That of the Java client is 2 minutes. */
@@ -16,6 +17,12 @@ final class ProducerAdmission {
 
   /** Bounds the producers that stay in every snapshot after their expiry time. */
   private static final int MAX_SMALL_TABLE_COUNT = 1_024;
+
+  /** The used fraction of the room from which idle producers make room, and new ones are slowed. */
+  private static final double CROWDED_RATIO = 0.5;
+
+  /** Below the request timeouts of clients, of which the shortest default is 10 s. */
+  private static final long MAX_REPLY_DELAY_MS = 8_000;
 
   private final ShardContext context;
   private final ShardState state;
@@ -33,23 +40,45 @@ final class ProducerAdmission {
   /** Expires the producers that are due, and returns whether {@code producerId} may append. */
   boolean admitProducer(long producerId, long loggedTimeMs) {
     ProducerTable producers = state.getProducers();
-    boolean needsRoom = !producers.hasProducer(producerId) && !hasRoom();
+    boolean needsRoom = !producers.hasProducer(producerId) && isCrowded();
     long expiryMs = context.config().producerExpiry().toMillis();
     long idleMs = needsRoom ? Math.min(expiryMs, MIN_IDLE_TIME.toMillis()) : expiryMs;
     int expiredCount = 0;
     for (; expiredCount < MAX_EXPIRIES_PER_BATCH; expiredCount++) {
       long idleId = producers.findProducerIdleSince(loggedTimeMs - idleMs);
-      if (idleId < 0 || idleId == producerId || (needsRoom ? hasRoom() : isTableSmall())) {
+      if (idleId < 0 || idleId == producerId || (needsRoom ? !isCrowded() : isTableSmall())) {
         break;
       }
       state.expireProducer(idleId, appender.getOpenEntry().changes());
       context.metrics().expiredProducers.increment();
     }
-    if (needsRoom && expiredCount == 0) {
+    if (needsRoom && expiredCount == 0 && !hasRoom()) {
       account.countRefusal();
       return false;
     }
     return true;
+  }
+
+  /**
+   * Returns the time between the commit of a new producer's first batch and its reply. That slows a
+   * loop of short-lived producers to the rate at which they expire, so that others still find room.
+   */
+  Duration computeFirstReplyDelay(long loggedTimeMs) {
+    if (state.getProducers().findProducerIdleSince(loggedTimeMs - MIN_IDLE_TIME.toMillis()) >= 0) {
+      return Duration.ZERO;
+    }
+    double excess = Math.clamp((getUsedRatio() - CROWDED_RATIO) / (1 - CROWDED_RATIO), 0, 1);
+    return Duration.ofMillis((long) (excess * excess * MAX_REPLY_DELAY_MS));
+  }
+
+  private boolean isCrowded() {
+    return !hasRoom() || getUsedRatio() > CROWDED_RATIO;
+  }
+
+  private double getUsedRatio() {
+    return Math.max(
+        (double) state.getProducers().getCount() / context.config().maxProducerCount(),
+        account.getSharedOrReservedRatio());
   }
 
   /** A small table takes no memory from other shards, so an expiry would gain nothing. */
