@@ -7,6 +7,8 @@ import io.onelog.session.testing.SessionCluster;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LargeMessageTest {
   private static List<Device> createSubscribers(SessionCluster cluster) {
@@ -35,6 +37,42 @@ class LargeMessageTest {
     cluster.getGateway(0).getProcess().resume();
     cluster.getGateway(1).getProcess().resume();
     waitForDeliveries(cluster, subscribers);
+  }
+
+  @Test
+  void shouldDeliverEachOfSeveralSharedPayloadsAcrossARestart() {
+    SessionCluster cluster = new SessionCluster(1, SessionCluster.TINY_CONFIG);
+    List<Device> subscribers = createSubscribers(cluster);
+    List<String> payloads = List.of("a".repeat(1000), "b".repeat(1000), "b".repeat(1000));
+
+    cluster.publish("large", 1, payloads.get(0));
+    cluster.publish("large", 1, payloads.get(1));
+    cluster.runUntil(() -> subscribers.stream().allMatch(device -> device.payloads.size() == 2));
+    assertThat(cluster.getCount("onelog.session.channel.resets")).isZero();
+    cluster.restartNode(0);
+    cluster.publish("large", 1, payloads.get(2));
+
+    cluster.runUntil(
+        () -> subscribers.stream().allMatch(device -> device.payloads.equals(payloads)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 600000", "60, 500000"})
+  void shouldReadTheContentThatExceedsAPollOrItsWindow(int streamCount, int payloadBytes) {
+    SessionCluster cluster = new SessionCluster();
+    for (int index = 0; index < streamCount; index++) {
+      cluster.createStream(100 + index, "s" + index, "wide/" + index + "/{key}");
+    }
+    Device subscriber = new Device(cluster, "d1").connect(0).subscribe("wide/#", 1);
+    String payload = "x".repeat(payloadBytes);
+
+    for (int index = 0; index < streamCount; index++) {
+      cluster.publish("wide/" + index + "/a", index % 2, payload);
+    }
+    cluster.runUntil(() -> subscriber.payloads.size() == streamCount);
+
+    assertThat(subscriber.payloads).allMatch(payload::equals);
+    assertThat(cluster.getCount("onelog.session.polls.omitted.payloads")).isPositive();
   }
 
   @Test

@@ -18,6 +18,7 @@ import io.onelog.session.SessionListener;
 import io.onelog.session.protocol.ClientIdPartitioner;
 import io.onelog.session.protocol.FrameBatcher;
 import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.session.protocol.LargeDeliveryFrame;
 import io.onelog.session.protocol.ShardFrame;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -37,6 +38,7 @@ public final class GatewaySessionClient implements SessionClient {
   private final FrameBatcher<GatewayFrame.Section> batcher;
   private final CoalescingTimer flushTimer;
   private final SortedMap<Integer, ClientChannel> channels = new TreeMap<>();
+  private final LargePayloadCache largePayloads;
   private final Counter refusedConnects;
   private final Counter channelResets;
   private final Counter staleConnects;
@@ -59,6 +61,8 @@ public final class GatewaySessionClient implements SessionClient {
     refusedConnects = environment.metrics().counter("onelog.session.connects.busy");
     staleConnects = environment.metrics().counter("onelog.session.connects.stale");
     channelResets = environment.metrics().counter("onelog.session.channel.resets");
+    largePayloads = new LargePayloadCache(loop);
+    messenger.register(LargeDeliveryFrame.class, this::handleLargeDelivery);
     messenger.register(ShardFrame.class, (_, frame) -> handleFrame(frame));
     messenger.addListener(
         new PeerListener() {
@@ -150,6 +154,14 @@ public final class GatewaySessionClient implements SessionClient {
     }
   }
 
+  private void handleLargeDelivery(Endpoint node, LargeDeliveryFrame frame) {
+    ShardFrame.Section section = largePayloads.resolveSection(node, frame);
+    ClientChannel channel = channels.get(frame.section().shardIndex());
+    if (channel != null && (section == null || !channel.handleSection(section))) {
+      resetChannel(channel);
+    }
+  }
+
   private void resetChannel(ClientChannel channel) {
     if (channel.isOpen()) {
       channelResets.increment();
@@ -168,6 +180,7 @@ public final class GatewaySessionClient implements SessionClient {
 
   /** Counts heartbeats and not time, so that a pause of this process resets no channel. */
   private void sendHeartbeats() {
+    largePayloads.removeIdlePayloads();
     SessionConfig.Timeouts timeouts = config.timeouts();
     long maxUnanswered = timeouts.requestTimeout().dividedBy(timeouts.heartbeatInterval());
     for (ClientChannel channel : channels.values()) {

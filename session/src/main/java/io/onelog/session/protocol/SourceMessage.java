@@ -4,8 +4,14 @@ import io.onelog.metadata.StreamConfig;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 
-/** A committed record of a stream shard, in its MQTT view. */
-public record SourceMessage(long offset, long timestampMs, MqttMessage message) {
+/**
+ * A committed record of a stream shard, in its MQTT view.
+ *
+ * @param hasContent false if {@code message} holds only what routing needs, and must be read from
+ *     the log again for its delivery
+ */
+public record SourceMessage(
+    long offset, long timestampMs, MqttMessage message, boolean hasContent) {
   /** Gives {@code message} the default expiry of its {@code stream}, unless it has its own. */
   public static SourceMessage of(
       StreamConfig stream, long offset, long timestampMs, MqttMessage message) {
@@ -18,7 +24,21 @@ public record SourceMessage(long offset, long timestampMs, MqttMessage message) 
         timestampMs,
         takesDefault
             ? message.withProperties(properties.withExpirySeconds(stream.messageExpirySeconds()))
-            : message);
+            : message,
+        true);
+  }
+
+  /** Returns a copy without the payload and the properties of variable size. */
+  public SourceMessage withoutContent() {
+    MessageProperties properties =
+        MessageProperties.NONE
+            .withExpirySeconds(message.properties().expirySeconds())
+            .withPublisherId(message.properties().publisherId());
+    return new SourceMessage(
+        offset,
+        timestampMs,
+        new MqttMessage(message.topic(), message.qos(), message.retain(), new byte[0], properties),
+        false);
   }
 
   /** Returns whether the message has an expiry interval that has passed at {@code nowMs}. */

@@ -59,7 +59,9 @@ public final class ReadCache {
 
   /** Keeps {@code message}, which is a record of {@code source}. */
   public void putMessage(ShardId source, SourceMessage message) {
-    putValue(Key.ofRecord(source, message.offset()), List.of(message), message.offset() + 1);
+    if (message.hasContent()) {
+      putValue(Key.ofRecord(source, message.offset()), List.of(message), message.offset() + 1);
+    }
   }
 
   /** Returns the beginning of {@code selection}, or null. A search may exceed its message limit. */

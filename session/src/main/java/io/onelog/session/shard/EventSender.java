@@ -14,11 +14,13 @@ import java.util.List;
 public final class EventSender {
   private final FrameBatcher<ShardFrame.Section> batcher;
   private final CoalescingTimer timer;
+  private final LargeDeliverySender largeDeliveries;
   private final List<GatewayChannel> channelsToFlush = new ArrayList<>();
 
   /** Creates a sender that writes to {@code messenger}. */
   public EventSender(EventLoop loop, Messenger messenger) {
     batcher = new FrameBatcher<>(messenger, ShardFrame::new);
+    largeDeliveries = new LargeDeliverySender(loop, messenger);
     timer = new CoalescingTimer(loop, Duration.ZERO, this::sendFrames);
   }
 
@@ -36,6 +38,17 @@ public final class EventSender {
 
   void sendSection(Endpoint gateway, ShardFrame.Section section, long sizeBytes) {
     batcher.addItem(gateway, section, sizeBytes);
+  }
+
+  /** Sends {@code section}, whose only event delivers {@code payload}, behind the queued ones. */
+  void sendLargeSection(Endpoint gateway, ShardFrame.Section section, byte[] payload) {
+    batcher.sendFrames();
+    largeDeliveries.sendSection(gateway, section, payload);
+  }
+
+  /** A gateway also opens a channel when it lacks a payload that a frame has omitted. */
+  void onChannelOpened(Endpoint gateway) {
+    largeDeliveries.forgetGateway(gateway);
   }
 
   private void sendFrames() {

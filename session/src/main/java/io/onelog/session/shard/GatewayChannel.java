@@ -61,6 +61,7 @@ final class GatewayChannel {
     this.sender = sender;
     this.nodeWindow = nodeWindow;
     this.state = state;
+    sender.onChannelOpened(gateway);
   }
 
   Endpoint getGateway() {
@@ -188,11 +189,20 @@ final class GatewayChannel {
   }
 
   void sendDelivery(Event.Deliver deliver) {
+    byte[] payload = deliver.delivery().message().payload();
+    boolean isLarge = payload.length >= windowBytes;
+    if (isLarge) {
+      flushSection();
+    }
     int sizeBytes = MessageSizes.estimateBytes(deliver.delivery().message());
     sentBytes += sizeBytes;
     updateNodeWindow();
-    eventBytes += sizeBytes;
-    sendEvent(deliver);
+    if (!isLarge) {
+      eventBytes += sizeBytes;
+      sendEvent(deliver);
+    } else if (!closed) {
+      sender.sendLargeSection(gateway, createSection(List.of(deliver)), payload);
+    }
   }
 
   /** Queues {@code event}, unless the channel is closed. */
@@ -209,19 +219,20 @@ final class GatewayChannel {
 
   void flushSection() {
     if (events != null) {
-      sender.sendSection(
-          gateway,
-          new ShardFrame.Section(
-              shardIndex,
-              channelId,
-              nextSendSequence++,
-              sentBytes,
-              state.getNextConnectionEpoch(),
-              events),
-          eventBytes);
+      sender.sendSection(gateway, createSection(events), eventBytes);
       events = null;
       eventBytes = 0;
     }
+  }
+
+  private ShardFrame.Section createSection(List<Event> sectionEvents) {
+    return new ShardFrame.Section(
+        shardIndex,
+        channelId,
+        nextSendSequence++,
+        sentBytes,
+        state.getNextConnectionEpoch(),
+        sectionEvents);
   }
 
   private List<Event> startSection() {

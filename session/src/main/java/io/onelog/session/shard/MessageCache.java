@@ -35,7 +35,8 @@ public final class MessageCache {
 
   /** Keeps {@code message} for the entry at {@code sequence}, if there is room. */
   void offerMessage(Attachment attachment, long sequence, SourceMessage message) {
-    if (MessageSizes.estimateBytes(message.message())
+    if (message.hasContent()
+        && MessageSizes.estimateBytes(message.message())
             <= (capacity.maxBytes - capacity.usedBytes) / 2
         && (hasFreeCapacity() || (attachment.messages == null && attachment.canSend()))) {
       putMessage(attachment, sequence, message);

@@ -29,15 +29,25 @@ import org.jspecify.annotations.Nullable;
 /** Picks the records of a {@link Selection} out of a replica's log. Only those are decoded. */
 final class LogScanner {
   /** The bytes of messages that one reply may still take, shared by all of its scans. */
-  static final class Budget {
+  static class Budget {
     private long remainingBytes;
 
-    private Budget(long remainingBytes) {
+    Budget(long remainingBytes) {
       this.remainingBytes = remainingBytes;
     }
 
     void chargeMessage(MqttMessage message) {
-      remainingBytes -= MessageSizes.estimateBytes(message);
+      chargeBytes(MessageSizes.estimateBytes(message));
+    }
+
+    void chargeBytes(long sizeBytes) {
+      remainingBytes -= sizeBytes;
+    }
+
+    /** Charges {@code message}, and returns it as the reply is to carry it. */
+    SourceMessage admitMessage(SourceMessage message) {
+      chargeMessage(message.message());
+      return message;
     }
 
     boolean isSpent() {
@@ -174,8 +184,9 @@ final class LogScanner {
         unmappableRecords.increment();
         return;
       }
-      budget.chargeMessage(message);
-      messages.add(SourceMessage.of(config, records.getOffset(), records.getTimestamp(), message));
+      messages.add(
+          budget.admitMessage(
+              SourceMessage.of(config, records.getOffset(), records.getTimestamp(), message)));
     }
   }
 }

@@ -8,6 +8,7 @@ import io.onelog.session.protocol.KeyFilter;
 import io.onelog.session.protocol.Poll;
 import io.onelog.session.protocol.Selection;
 import io.onelog.session.protocol.SourceMessage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  * records that fail the filter only advance its positions.
  */
 final class PendingPoll {
+  /**
+   * A peer that has not polled again this long after the deadline has stopped reading the stream.
+   */
+  private static final long RESERVATION_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final Poll poll;
   private final KeyFilter filter;
   private final ReplicaManager replicas;
@@ -31,7 +37,7 @@ final class PendingPoll {
   private final long[] barrierOffsets;
   private final BitSet retainedSlots = new BitSet();
   private final List<List<SourceMessage>> messagesByShard = new ArrayList<>();
-  private final LogScanner.Budget budget;
+  private final PollWindow.Reservation budget;
 
   /** No round starts before the confirmations have finished or timed out. */
   private final BitSet confirmingSlots = new BitSet();
@@ -47,6 +53,7 @@ final class PendingPoll {
       KeyFilter filter,
       ReplicaManager replicas,
       LogScanner scanner,
+      PollWindow.Reservation budget,
       long deadlineNanos,
       Consumer<Poll.Reply> replySender) {
     this.poll = poll;
@@ -61,7 +68,7 @@ final class PendingPoll {
     for (int slot = 0; slot < positions.length; slot++) {
       messagesByShard.add(List.of());
     }
-    budget = scanner.createBudget();
+    this.budget = budget;
   }
 
   void start() {
@@ -71,12 +78,17 @@ final class PendingPoll {
     scanShards();
   }
 
+  /** Ends the poll. A peer's next poll also means that it has routed the reply to this one. */
   void cancel() {
     closed = true;
+    budget.release();
   }
 
   /** Answers with the positions reached, if the poll has waited long enough. */
   void checkDeadline(long nowNanos) {
+    if (closed && nowNanos - deadlineNanos >= RESERVATION_TIMEOUT_NANOS) {
+      budget.release();
+    }
     if (closed || outstandingCount > 0 || nowNanos < deadlineNanos) {
       return;
     }

@@ -4,6 +4,7 @@ import io.onelog.core.Environment;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
@@ -43,6 +44,7 @@ public final class SourceService {
   private final Messenger messenger;
   private final ReplicaManager replicas;
   private final LogScanner scanner;
+  private final PollWindow pollWindow;
   private final RetainedReader retainedReader;
   private final FrameBatcher<ReadFrame.Result> results;
   private final CoalescingTimer resultTimer;
@@ -66,6 +68,7 @@ public final class SourceService {
     this.messenger = messenger;
     this.replicas = replicas;
     scanner = new LogScanner(environment.metrics(), config, metadataView, decompressor);
+    pollWindow = new PollWindow(config, environment.metrics());
     retainedReader = new RetainedReader(metadataView);
     results = new FrameBatcher<>(messenger, ReadFrame.Reply::new);
     resultTimer = new CoalescingTimer(loop, Duration.ZERO, results::sendFrames);
@@ -78,8 +81,7 @@ public final class SourceService {
           readJob.runSteps();
         });
     replicas.addCommitListener(this::scanCommittedRecords);
-    metadataView.addListener(
-        metadata -> readersByStreamId.keySet().removeIfInt(metadata::isStreamDeleted));
+    metadataView.addListener(this::removeDeletedStreams);
   }
 
   /** Answers the polls that have waited for {@code maxPollWait}. */
@@ -88,6 +90,16 @@ public final class SourceService {
     for (Map<Endpoint, Reader> readers : readersByStreamId.values()) {
       readers.values().forEach(reader -> reader.poll().checkDeadline(nowNanos));
     }
+  }
+
+  private void removeDeletedStreams(ClusterMetadata metadata) {
+    readersByStreamId.forEachInt(
+        (streamId, readers) -> {
+          if (metadata.isStreamDeleted(streamId)) {
+            readers.values().forEach(reader -> reader.poll().cancel());
+          }
+        });
+    readersByStreamId.keySet().removeIfInt(metadata::isStreamDeleted);
   }
 
   private void handlePoll(Endpoint peer, Poll poll) {
@@ -111,7 +123,13 @@ public final class SourceService {
     long deadlineNanos = loop.getMonotonicNanos() + config.maxPollWait().toNanos();
     PendingPoll pending =
         new PendingPoll(
-            poll, filter, replicas, scanner, deadlineNanos, reply -> messenger.send(peer, reply));
+            poll,
+            filter,
+            replicas,
+            scanner,
+            pollWindow.openReservation(),
+            deadlineNanos,
+            reply -> messenger.send(peer, reply));
     readers.put(peer, new Reader(poll.filterVersion(), filter, pending));
     pending.start();
   }

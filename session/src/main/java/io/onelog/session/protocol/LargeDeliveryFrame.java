@@ -1,0 +1,52 @@
+package io.onelog.session.protocol;
+
+import io.onelog.core.codec.TypeId;
+import io.onelog.session.Delivery;
+import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.transport.Message;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A section whose only event is a large {@link Event.Deliver}. A gateway keeps the latest such
+ * payload of each node, so that the deliveries to further subscribers need not carry it.
+ *
+ * @param omitsPayload whether the payload is that of an earlier frame with {@code payloadId}
+ */
+@TypeId(402)
+public record LargeDeliveryFrame(long payloadId, boolean omitsPayload, ShardFrame.Section section)
+    implements Message {
+  /** A node omits a payload for this long after its last use. A gateway keeps it twice as long. */
+  public static final Duration REUSE_TIMEOUT = Duration.ofSeconds(5);
+
+  public byte[] getPayload() {
+    return getDeliver().delivery().message().payload();
+  }
+
+  /** Returns a copy of the section whose delivery has {@code payload}. */
+  public ShardFrame.Section replacePayload(byte[] payload) {
+    Event.Deliver deliver = getDeliver();
+    Delivery delivery = deliver.delivery();
+    MqttMessage message = delivery.message();
+    Delivery replaced =
+        new Delivery(
+            delivery.packetId(),
+            delivery.qos(),
+            delivery.duplicate(),
+            delivery.retain(),
+            delivery.subscriptionIds(),
+            new MqttMessage(
+                message.topic(), message.qos(), message.retain(), payload, message.properties()));
+    return new ShardFrame.Section(
+        section.shardIndex(),
+        section.channelId(),
+        section.sequence(),
+        section.sentBytes(),
+        section.nextConnectionEpoch(),
+        List.of(new Event.Deliver(deliver.connectionId(), deliver.sequence(), replaced)));
+  }
+
+  private Event.Deliver getDeliver() {
+    return (Event.Deliver) section.events().getFirst();
+  }
+}
