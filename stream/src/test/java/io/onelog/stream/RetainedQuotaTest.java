@@ -16,6 +16,7 @@ import io.onelog.stream.record.Compression;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.retained.RetainedRemover;
 import io.onelog.stream.retained.RetainedSource;
+import io.onelog.stream.shard.ShardConfig;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +67,21 @@ class RetainedQuotaTest {
     removeMessages(9, null);
     assertThat(getRetainedCount()).isOne();
     assertThat(publish("c", 1, NO_PACKET_ID)).isEqualTo(COMMITTED);
+  }
+
+  @Test
+  void shouldReserveQuarterOfQuotaForSmallKeys() {
+    cluster =
+        new StreamCluster(
+            1, StreamCluster.PUBLISH_CONFIG, ShardConfig.DEFAULT.withMaxRetainedBytes(20_000));
+    for (int index = 0; index < 4; index++) {
+      assertThat(publish("large" + index, 4_700, NO_PACKET_ID))
+          .isEqualTo(index < 3 ? COMMITTED : RETAINED_QUOTA_EXCEEDED);
+    }
+
+    assertThat(publish("small", 1, NO_PACKET_ID)).isEqualTo(COMMITTED);
+    assertThat(publish("small", 4_700, NO_PACKET_ID)).isEqualTo(RETAINED_QUOTA_EXCEEDED);
+    assertThat(publish("other", 3_000, NO_PACKET_ID)).isEqualTo(COMMITTED);
   }
 
   @Test

@@ -61,7 +61,7 @@ final class StreamCluster {
   }
 
   StreamCluster(long seed, PublishConfig gatewayConfig) {
-    this(seed, gatewayConfig, ShardConfig.DEFAULT);
+    this(seed, gatewayConfig, ShardConfig.DEFAULT.withMaxRetainedBytes(1000));
   }
 
   StreamCluster(long seed, PublishConfig gatewayConfig, ShardConfig shardConfig) {
@@ -82,9 +82,7 @@ final class StreamCluster {
         new StreamService(
             node.getEnvironment(),
             new StreamServiceConfig(
-                shardConfig.withEntryBytes(300).withMaxRetainedBytes(1000),
-                PUBLISH_CONFIG,
-                CompactionConfig.DEFAULT),
+                shardConfig.withEntryBytes(300), PUBLISH_CONFIG, CompactionConfig.DEFAULT),
             node.messenger(),
             node.metadataClient(),
             node.replication(),

@@ -30,11 +30,14 @@ import java.util.Queue;
  * replacements 90%. The rest is for wills.
  *
  * <p>One key may have 1/16 of {@code maxBytes}, and one MQTT client half, with the same headroom
- * for replacements. Each may always have one message. These two limits hold for wills too.
+ * for replacements. Each may always have one message. Many large owners together must not exclude
+ * the others either, so a key or client above {@link #MAX_SMALL_OWNER_BYTES} grows only within
+ * three quarters of the shard's limit and of the budget's. These limits hold for wills too.
  */
 public final class RetainedQuota {
   private static final int KEY_LIMIT_DIVISOR = 16;
   private static final int CLIENT_LIMIT_DIVISOR = 2;
+  private static final int MAX_SMALL_OWNER_BYTES = 4 << 10;
   private static final int NEW_TOPIC_PERCENT = 80;
   private static final int REPLACEMENT_PERCENT = 90;
 
@@ -100,7 +103,7 @@ public final class RetainedQuota {
       if (newBytes > oldBytes
           && !account.hasRoom(
               usedBytes - getUsedBytes() - table.getExpiredUsage(nowMs).getTotalBytes(),
-              oldBytes == 0 ? NEW_TOPIC_PERCENT : REPLACEMENT_PERCENT)) {
+              getBudgetPercent(oldBytes))) {
         account.countRefusal();
         return false;
       }
@@ -169,8 +172,28 @@ public final class RetainedQuota {
       clientBytes += usage.getClientBytes(clientKey);
     }
     long oldClientBytes = getLatestClientKey(topic) == clientKey ? oldBytes : 0;
+    long otherOwnedBytes = Math.max(0, Math.max(keyBytes - oldBytes, clientBytes - oldClientBytes));
+    long addedBytes =
+        batchUsage.getTotalBytes() + newBytes - oldBytes - expiredUsage.getTotalBytes();
+    if (newBytes > oldBytes
+        && otherOwnedBytes + newBytes > MAX_SMALL_OWNER_BYTES
+        && !fitsOutsideReserve(addedBytes, oldBytes, newBytes)) {
+      return false;
+    }
     return fitsLimit(maxBytes / KEY_LIMIT_DIVISOR, keyBytes, oldBytes, newBytes)
         && fitsLimit(maxBytes / CLIENT_LIMIT_DIVISOR, clientBytes, oldClientBytes, newBytes);
+  }
+
+  private boolean fitsOutsideReserve(long addedBytes, long oldBytes, long newBytes) {
+    if (!account.hasRoom(addedBytes, getBudgetPercent(oldBytes) * 3 / 4)) {
+      account.countRefusal();
+      return false;
+    }
+    return getUsedBytes() + addedBytes <= getLimitBytes(maxBytes, oldBytes, newBytes) * 3 / 4;
+  }
+
+  private static int getBudgetPercent(long oldBytes) {
+    return oldBytes == 0 ? NEW_TOPIC_PERCENT : REPLACEMENT_PERCENT;
   }
 
   private static boolean fitsLimit(long maxBytes, long usedBytes, long oldBytes, long newBytes) {
