@@ -55,7 +55,7 @@ final class PatternMatches {
         budget.charge(pattern.programSize());
       }
       budget.charge((long) pattern.programSize() * stream.name().length() / STEPS_PER_WORK_UNIT);
-      if (pattern.matches(stream.name())) {
+      if (matchesName(pattern, stream.name())) {
         streamIds.add(stream.id());
         hasNewMatches = true;
       }
@@ -64,6 +64,15 @@ final class PatternMatches {
 
   PatternMatches(EventLoop loop) {
     this.loop = loop;
+  }
+
+  /** The matcher recurses, and version 0.1.0 saved patterns above the present limit. */
+  static boolean matchesName(Pattern pattern, String name) {
+    try {
+      return pattern.matches(name);
+    } catch (StackOverflowError _) {
+      return false;
+    }
   }
 
   static Set<String> listRegexes(Collection<ConsumerMember> members) {
