@@ -70,7 +70,8 @@ public final class KafkaService {
         .registerApis(registry);
     new FetchHandler(environment, config.fetch(), cluster, shards, replicas, errors)
         .registerApis(registry);
-    new ListOffsetsHandler(cluster, shards, new KafkaDecompressor(), errors).registerApis(registry);
+    new ListOffsetsHandler(loop, cluster, shards, new KafkaDecompressor(), errors)
+        .registerApis(registry);
     new LeaderEpochHandler(cluster, shards, errors).registerApis(registry);
     new TopicHandler(cluster, config.topics(), errors).registerApis(registry);
     new ConfigHandler(cluster, errors).registerApis(registry);

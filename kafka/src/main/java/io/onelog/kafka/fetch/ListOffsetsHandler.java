@@ -1,6 +1,7 @@
 package io.onelog.kafka.fetch;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardResolver;
@@ -14,6 +15,7 @@ import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.RecordReader;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -37,13 +39,19 @@ public final class ListOffsetsHandler {
   private final ClusterView cluster;
   private final ShardResolver shards;
   private final RecordReader reader;
+  private final SearchQueue searches;
   private final ErrorCounter errors;
 
   public ListOffsetsHandler(
-      ClusterView cluster, ShardResolver shards, Decompressor decompressor, ErrorCounter errors) {
+      EventLoop loop,
+      ClusterView cluster,
+      ShardResolver shards,
+      Decompressor decompressor,
+      ErrorCounter errors) {
     this.cluster = cluster;
     this.shards = shards;
     this.reader = new RecordReader(decompressor);
+    this.searches = new SearchQueue(loop);
     this.errors = errors;
   }
 
@@ -103,15 +111,37 @@ public final class ListOffsetsHandler {
             access,
             () ->
                 new MaxTimestampSearch(
-                        access.getRecords(), reader, found -> completeSearch(access, found))
+                        (millis, callback) -> findRecord(access, millis, callback),
+                        found -> completeSearch(access, found))
                     .start());
       } else if (timestamp < 0) {
         fail(Errors.UNSUPPORTED_VERSION);
       } else {
-        new TimestampSearch(
-                access.getRecords(), reader, timestamp, found -> completeSearch(access, found))
-            .start();
+        findRecord(access, timestamp, found -> completeSearch(access, found));
       }
+    }
+
+    private void findRecord(
+        ShardAccess.Granted access, long timestamp, Consumer<TimestampSearch.Result> callback) {
+      searches.addSearch(
+          onEnd -> {
+            if (request.isAbandoned()) {
+              onEnd.run();
+            } else if (!isStillGranted(access)) {
+              callback.accept(new TimestampSearch.Unavailable());
+              onEnd.run();
+            } else {
+              new TimestampSearch(
+                      access.getRecords(), reader, timestamp, callback.andThen(_ -> onEnd.run()))
+                  .start();
+            }
+          });
+    }
+
+    private boolean isStillGranted(ShardAccess.Granted access) {
+      ShardId shardId = access.replica().getShardId();
+      StreamInfo stream = cluster.getMetadata().getStream(shardId.streamId());
+      return access.equals(shards.resolveShard(stream, shardId.index(), ShardResolver.NO_EPOCH));
     }
 
     private void completeSearch(ShardAccess.Granted access, TimestampSearch.Result searchResult) {

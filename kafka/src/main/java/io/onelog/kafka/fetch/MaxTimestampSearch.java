@@ -1,7 +1,5 @@
 package io.onelog.kafka.fetch;
 
-import io.onelog.replication.RecordSource;
-import io.onelog.stream.record.RecordReader;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  * takes at most 2n searches.
  */
 final class MaxTimestampSearch {
-  private final RecordSource source;
-  private final RecordReader reader;
+  private final Finder finder;
   private final Consumer<TimestampSearch.Result> callback;
   private TimestampSearch.@Nullable Found best;
   private long stepMillis = 1;
@@ -20,10 +17,13 @@ final class MaxTimestampSearch {
   /** No record had this timestamp or a greater one. */
   private long upperBoundMillis = Long.MAX_VALUE;
 
-  MaxTimestampSearch(
-      RecordSource source, RecordReader reader, Consumer<TimestampSearch.Result> callback) {
-    this.source = source;
-    this.reader = reader;
+  /** Runs one {@link TimestampSearch}. */
+  interface Finder {
+    void findRecord(long timestampMillis, Consumer<TimestampSearch.Result> callback);
+  }
+
+  MaxTimestampSearch(Finder finder, Consumer<TimestampSearch.Result> callback) {
+    this.finder = finder;
     this.callback = callback;
   }
 
@@ -32,9 +32,7 @@ final class MaxTimestampSearch {
   }
 
   private void searchFrom(long timestampMillis) {
-    new TimestampSearch(
-            source, reader, timestampMillis, result -> handleResult(timestampMillis, result))
-        .start();
+    finder.findRecord(timestampMillis, result -> handleResult(timestampMillis, result));
   }
 
   private void handleResult(long searchedMillis, TimestampSearch.Result result) {
