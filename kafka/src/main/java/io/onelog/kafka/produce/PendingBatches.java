@@ -68,7 +68,8 @@ final class PendingBatches {
 
   private void dispatchBatch(Batch batch) {
     long initialUnits = scheduler.getBudget().getUsedUnits();
+    int sentBytes = batch.bytes().remaining();
     dispatcher.dispatchBatch(batch.shardId(), batch.bytes(), batch.callback());
-    scheduler.recordWork(scheduler.getBudget().getUsedUnits() - initialUnits);
+    scheduler.recordWork(scheduler.getBudget().getUsedUnits() - initialUnits, sentBytes);
   }
 }

@@ -21,10 +21,16 @@ public final class RequestScheduler {
   public static final int MIN_EXPENSIVE_UNITS = (2 << 20) / WorkBudget.BYTES_PER_UNIT;
 
   /** Leaves time for the other readers of a batch as well, each of which repeats the work. */
-  private static final long PAUSE_NANOS_PER_UNIT = 8_000;
+  private static final long PAUSE_NANOS_PER_UNIT = 16_000;
+
+  /** The pause for the ordinary part of a batch, which leaves the loop about half of its time. */
+  private static final long PAUSE_NANOS_PER_ORDINARY_UNIT = 1_000;
+
+  /** Up to this ratio, a batch's work is in proportion to the bytes that its producer has sent. */
+  private static final long MAX_ORDINARY_COMPRESSION_RATIO = 16;
 
   /** A longer time is a pause of the process, and not the cost of the work. */
-  private static final long MAX_MEASURED_UNITS = 500_000;
+  private static final long MAX_MEASURED_UNITS = 250_000;
 
   private final EventLoop loop;
   private final WorkBudget budget;
@@ -53,11 +59,21 @@ public final class RequestScheduler {
    * Reports the {@code units} of one request, response or batch; returns whether it was expensive.
    */
   public boolean recordWork(long units) {
+    return recordWork(units, 0);
+  }
+
+  /** The same for a batch that arrived as {@code sentBytes}. */
+  public boolean recordWork(long units, int sentBytes) {
     if (units < MIN_EXPENSIVE_UNITS) {
       return false;
     }
     expensiveOperations.increment();
-    expensiveConnections.extendPause(Duration.ofNanos(units * PAUSE_NANOS_PER_UNIT));
+    long ordinaryUnits =
+        Math.min(units, sentBytes * MAX_ORDINARY_COMPRESSION_RATIO / WorkBudget.BYTES_PER_UNIT);
+    expensiveConnections.extendPause(
+        Duration.ofNanos(
+            ordinaryUnits * PAUSE_NANOS_PER_ORDINARY_UNIT
+                + (units - ordinaryUnits) * PAUSE_NANOS_PER_UNIT));
     return true;
   }
 

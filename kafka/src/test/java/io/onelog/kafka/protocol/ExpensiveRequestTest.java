@@ -12,8 +12,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.WireClient;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -93,6 +95,30 @@ class ExpensiveRequestTest {
     assertThat(calls.stream().map(call -> getResult(call.awaitResponse()).baseOffset()))
         .containsAll(
             LongStream.range(1, EXPENSIVE_COUNT).map(index -> 3 * index + 1).boxed().toList());
+  }
+
+  /** At the pause of {@link #EXPENSIVE_BATCH}, these would take two seconds of simulated time. */
+  @Test
+  void shouldPauseOnlyBrieflyAfterLargeBatchWithOrdinaryCompressionRatio() {
+    byte[] randomBytes = new byte[40_000];
+    Random random = new Random(1);
+    SimpleRecord[] records = new SimpleRecord[3];
+    for (int index = 0; index < records.length; index++) {
+      random.nextBytes(randomBytes);
+      records[index] = new SimpleRecord(Arrays.copyOf(randomBytes, 1 << 20));
+    }
+    MemoryRecords batch = MemoryRecords.withRecords(Compression.zstd().build(), records);
+
+    var calls =
+        connectClients().stream()
+            .map(
+                client ->
+                    client.<ProduceResponseData>send(createProduce(0, batch), PRODUCE_VERSION))
+            .toList();
+    cluster.runFor(Duration.ofMillis(1_200));
+
+    assertThat(calls)
+        .allMatch(call -> call.isDone() && getResult(call.awaitResponse()).errorCode() == 0);
   }
 
   @Test
