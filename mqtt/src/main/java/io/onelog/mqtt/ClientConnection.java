@@ -226,7 +226,7 @@ final class ClientConnection implements ConnectionHandler {
     state = State.ESTABLISHED;
     pendingRequestBytes = 0;
     socket.markAuthenticated();
-    context.rateHistory.restoreUsage(requireNonNull(clientId), rateLimiter);
+    context.clientHistory.restoreUsage(requireNonNull(clientId), rateLimiter);
     lastPacketNanos = context.loop.getMonotonicNanos();
     context.metrics.establishedConnections.increment();
     finishConnect();
@@ -235,9 +235,14 @@ final class ClientConnection implements ConnectionHandler {
     resume();
   }
 
+  /** No commit paces a refused publish, so each KiB of it counts as a control packet. */
+  void countRefusedPublish(int sizeKib) {
+    rateLimiter.countControlPackets(sizeKib);
+  }
+
   /** Passes the use of the rate limits on to the client's next connection. */
   void saveRateUsage() {
-    context.rateHistory.saveUsage(requireNonNull(clientId), rateLimiter);
+    context.clientHistory.saveUsage(requireNonNull(clientId), rateLimiter);
   }
 
   /** Defers later packets until {@link #resume}, for at most the hold timeout. */

@@ -39,6 +39,7 @@ final class ClientSession implements SessionListener {
   private final ClientConnection connection;
   private final PacketOutput output;
   private final SessionHandle handle;
+  private final String clientId;
   private final boolean endsWithConnection;
 
   /** Set until CONNACK is sent. */
@@ -46,6 +47,9 @@ final class ClientSession implements SessionListener {
 
   /** Set once CONNACK is sent. */
   private @Nullable InboundPublisher publisher;
+
+  /** Set once a delivery needs it. */
+  private @Nullable DeliveryFallback fallback;
 
   private boolean isWritable = true;
   private boolean isFinishing;
@@ -66,6 +70,7 @@ final class ClientSession implements SessionListener {
     this.connection = connection;
     this.output = output;
     this.request = request;
+    this.clientId = request.clientId();
     this.endsWithConnection = request.packet().sessionExpirySeconds() == 0;
     this.handle = context.sessionClient.connect(request.toSessionOptions(login), this);
   }
@@ -92,15 +97,18 @@ final class ClientSession implements SessionListener {
       case PUBREL -> {
         return Objects.requireNonNull(publisher).tryRelease(decodePacketId(packet, packetBytes));
       }
-      case PUBACK -> handle.acknowledge(decodePacketId(packet, packetBytes));
+      case PUBACK -> handle.acknowledge(decodeReceipt(packet, packetBytes));
       case PUBREC -> {
-        int packetId = decodePacketId(packet, packetBytes);
+        int packetId = decodeReceipt(packet, packetBytes);
         handle.markReceived(packetId, context.controlDecoder.isAcknowledgmentPositive());
       }
       case PUBCOMP -> handle.complete(decodePacketId(packet, packetBytes));
       case PINGREQ -> {
         context.controlDecoder.decodePingRequest(packet, packetBytes);
         output.sendReply(context.encoder.encodePingResponse());
+        if (fallback != null) {
+          fallback.onPing();
+        }
       }
       case SUBSCRIBE ->
           subscribe(
@@ -166,7 +174,7 @@ final class ClientSession implements SessionListener {
 
   @Override
   public void onDeliver(Delivery delivery) {
-    if (!output.sendPublish(delivery) && delivery.qos() > 0) {
+    if (!output.sendPublish(adaptDelivery(delivery)) && delivery.qos() > 0) {
       if (delivery.qos() == 2 && delivery.duplicate()) {
         // The device may hold the packet id from an earlier connection, and only PUBREL frees it.
         handle.markReceived(delivery.packetId(), true);
@@ -252,6 +260,25 @@ final class ClientSession implements SessionListener {
     connection.resume();
   }
 
+  private Delivery adaptDelivery(Delivery delivery) {
+    if (!DeliveryFallback.appliesTo(output.getVersion(), delivery.message())) {
+      return delivery;
+    }
+    if (fallback == null) {
+      fallback = new DeliveryFallback(context.clientHistory, clientId);
+    }
+    return fallback.adaptDelivery(output.getVersion(), delivery);
+  }
+
+  /** Returns the packet id of a PUBACK or PUBREC. */
+  private int decodeReceipt(ByteBuffer packet, int packetBytes) {
+    int packetId = decodePacketId(packet, packetBytes);
+    if (fallback != null) {
+      fallback.onAcknowledgment(packetId);
+    }
+    return packetId;
+  }
+
   private int decodePacketId(ByteBuffer packet, int packetBytes) {
     return context.controlDecoder.decodeAcknowledgment(output.getVersion(), packet, packetBytes);
   }
@@ -324,6 +351,9 @@ final class ClientSession implements SessionListener {
       throw createProtocolError("DISCONNECT sets a session expiry interval, but CONNECT had none");
     }
     hasReceivedDisconnect = true;
+    if (fallback != null) {
+      fallback.onDisconnect();
+    }
     handle.disconnect(packet.publishWill(), packet.sessionExpirySeconds());
     connection.close(CloseCause.CLIENT_DISCONNECT);
   }

@@ -35,7 +35,7 @@ final class GatewayContext {
   /** The connections that have used up a task's work budget, and wait for their turn to read. */
   final PacedQueue busyConnections;
 
-  final RateHistory rateHistory = new RateHistory();
+  final ClientHistory clientHistory;
   final RateLimiter.Shared rateLimiting;
   final RateLimiter.Shared deviceRateLimiting;
 
@@ -49,7 +49,9 @@ final class GatewayContext {
       PublishClient publishClient,
       SessionClient sessionClient,
       @Nullable ClientAuthenticator authenticator,
+      ClientHistory clientHistory,
       Runnable onPause) {
+    this.clientHistory = clientHistory;
     this.authenticator = authenticator;
     this.loop = environment.loop();
     this.config = config;

@@ -429,6 +429,7 @@ final class InboundPublisher implements PublishListener {
   /** The fault is permanent, so MQTT 5 gets a negative acknowledgment, which ends the retries. */
   private void refuseOversizedRecord(int qos, int packetId) {
     context.metrics.refusedPublishes.increment();
+    connection.countRefusedPublish(currentSlotCount);
     if (qos == 0 || !isVersion5()) {
       throw new ProtocolViolationException(
           ReasonCode.PACKET_TOO_LARGE,

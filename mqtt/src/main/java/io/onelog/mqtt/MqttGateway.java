@@ -47,10 +47,17 @@ public final class MqttGateway {
       MetadataView metadataView,
       PublishClient publishClient,
       SessionClient sessionClient,
-      @Nullable ClientAuthenticator authenticator) {
+      @Nullable ClientAuthenticator authenticator,
+      ClientHistory clientHistory) {
     this.context =
         new GatewayContext(
-            environment, config, publishClient, sessionClient, authenticator, this::handlePause);
+            environment,
+            config,
+            publishClient,
+            sessionClient,
+            authenticator,
+            clientHistory,
+            this::handlePause);
     this.environment = environment;
     this.nodeId = nodeId;
     this.isNodeAlive = metadataView.getMetadata().isAlive(nodeId);

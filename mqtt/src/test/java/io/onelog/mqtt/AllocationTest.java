@@ -81,6 +81,7 @@ class AllocationTest {
               return sessions.getFirst();
             },
             authenticates ? GatewayFixture.createAuthenticator(environment, metadata, null) : null,
+            new ClientHistory(),
             () -> {});
     ClientConnection connection = new ClientConnection(context, socket);
     context.connections.add(connection);

@@ -7,10 +7,12 @@ import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
+import io.onelog.mqtt.codec.ProtocolVersion;
 import io.onelog.session.Delivery;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.UserProperty;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +75,70 @@ class DisallowedCharacterTest {
     fixture.getSession().completeRequest();
 
     assertThat(client.takeEvents()).containsExactly("SUBACK [143, 1]");
+  }
+
+  /** Each connection sends {@code replyHex} after the delivery, and closes. */
+  @ParameterizedTest
+  @CsvSource({
+    "MQTT_3_1_1, 1, c000, true",
+    "MQTT_3_1_1, 0, c000, true",
+    "MQTT_3_1_1, 1, e000, true",
+    "MQTT_3_1_1, 1, 40020002, true",
+    "MQTT_3_1_1, 1, 40020001, false",
+    "MQTT_3_1_1, 2, 50020001, false",
+    "MQTT_3_1_1, 0, c000c000, false",
+    "MQTT_3_1_1, 0, e000, false",
+    "MQTT_5, 1, c000, false"
+  })
+  void shouldEscapeEmojiOnlyAfterTwoConnectionsFailedToReadIt(
+      ProtocolVersion version, int qos, String replyHex, boolean expectedEscaped) {
+    String topic = "é" + Character.toString(0x1F600);
+    var message = new MqttMessage(topic, qos, false, new byte[1], MessageProperties.NONE);
+    List<String> receivedTopics = new ArrayList<>();
+
+    for (int index = 0; index < 4; index++) {
+      TestClient subscriber = fixture.connect(version);
+      fixture
+          .getSession()
+          .listener
+          .onDeliver(new Delivery(1, qos, false, false, List.of(), message));
+      fixture.settleNetwork();
+      receivedTopics.add(
+          ((MqttPublishVariableHeader) subscriber.packets.getLast().variableHeader()).topicName());
+      subscriber.sendHex(replyHex);
+      subscriber.closeSocket();
+    }
+
+    assertThat(receivedTopics)
+        .containsExactly(topic, topic, expectedEscaped ? "é%F0%9F%98%80" : topic, topic);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"32767, true", "32768, false"})
+  void shouldOmitLongCorrelationDataOnlyAfterTwoConnectionsFailedToReadIt(
+      int sizeBytes, boolean expectedKept) {
+    var properties =
+        new MessageProperties(
+            false,
+            MessageProperties.NO_EXPIRY,
+            null,
+            null,
+            new byte[sizeBytes],
+            List.of(),
+            MessageProperties.NO_PUBLISHER);
+    var message = new MqttMessage("a", 1, false, new byte[1], properties);
+    List<Boolean> keptFlags = new ArrayList<>();
+
+    for (int index = 0; index < 3; index++) {
+      TestClient subscriber = fixture.connect(MQTT_5);
+      fixture.getSession().listener.onDeliver(new Delivery(1, 1, false, false, List.of(), message));
+      fixture.advanceSeconds(1);
+      var header = (MqttPublishVariableHeader) subscriber.packets.getLast().variableHeader();
+      keptFlags.add(header.properties().getProperty(MqttProperties.CORRELATION_DATA) != null);
+      subscriber.closeSocket();
+    }
+
+    assertThat(keptFlags).containsExactly(true, true, expectedKept);
   }
 
   private MqttPublishVariableHeader deliverText(String text) {

@@ -87,7 +87,8 @@ final class GatewayFixture {
               sessions.add(new FakeSession(options, listener));
               return sessions.getLast();
             },
-            authenticates ? createAuthenticator(process.getEnvironment(), metadata, jwt) : null);
+            authenticates ? createAuthenticator(process.getEnvironment(), metadata, jwt) : null,
+            new ClientHistory());
     startListening();
   }
 

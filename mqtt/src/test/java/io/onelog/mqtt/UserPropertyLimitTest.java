@@ -24,6 +24,22 @@ class UserPropertyLimitTest {
   }
 
   @Test
+  void shouldThrottleClientThatRepeatsRefusedPublish() {
+    TestClient client = fixture.connect(MQTT_5);
+    var publish = TestClient.createPublish("a", 1, 1).properties(createProperties(200_000));
+    fixture.simulator.getNetwork().setWindowBytes(1 << 20);
+
+    for (int index = 0; index < 12; index++) {
+      client.send(publish.build());
+    }
+    fixture.advanceSeconds(2);
+
+    assertThat(client.packets).hasSizeLessThan(11);
+    fixture.advanceSeconds(5);
+    assertThat(client.takeEvents()).hasSize(12).containsOnly("PUBACK 1 0x97");
+  }
+
+  @Test
   void shouldRefuseWillAboveLimit() {
     TestClient client = fixture.openSocket(MQTT_5);
 

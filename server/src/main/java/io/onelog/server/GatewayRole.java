@@ -76,7 +76,8 @@ public final class GatewayRole implements DeviceRelease.Gateway {
             metadata,
             PublishClient.create(environment, modules.publish(), messenger, metadata),
             new GatewaySessionClient(environment, modules.session(), messenger, metadata),
-            ClientAuthenticators.create(environment, security, metadata));
+            ClientAuthenticators.create(environment, security, metadata),
+            node.getClientHistory());
     resumeAccepting();
     node.addGateway(environment.loop(), this);
   }

@@ -15,6 +15,7 @@ import io.onelog.metadata.clock.ClockReport;
 import io.onelog.metadata.clock.ClockSynchronizer;
 import io.onelog.metadata.consensus.ConsensusLog;
 import io.onelog.metadata.service.MetadataService;
+import io.onelog.mqtt.ClientHistory;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.server.admin.QueryClient;
 import io.onelog.server.admin.QueryServer;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * The state machines on a node's main loop. Production and the simulator both assemble a node here.
  */
 public final class Node {
+  private final ClientHistory clientHistory = new ClientHistory();
   private final NodeConfig config;
   private final Environment environment;
   private final NetworkMessenger messenger;
@@ -234,6 +236,10 @@ public final class Node {
 
   NodeConfig getConfig() {
     return config;
+  }
+
+  ClientHistory getClientHistory() {
+    return clientHistory;
   }
 
   private boolean hasDataDirectory() {

@@ -67,6 +67,10 @@ public final class RateLimiter {
     }
   }
 
+  public void countControlPackets(int packetCount) {
+    controlCount += packetCount;
+  }
+
   /** Returns whether the connection must not read, and starts a delay if one is due. */
   public boolean checkThrottled() {
     RateLimit limit = shared.limit();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HexFormat;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /**
  * The control characters and noncharacters of MQTT 5, section 1.5.4. A receiver may close its
@@ -12,6 +13,7 @@ import java.util.function.IntFunction;
  */
 public final class DisallowedCharacters {
   private static final int MAX_STRING_BYTES = 65_535;
+  private static final int MIN_HIGH_CODE_POINT = 0xFDD0;
   private static final HexFormat PERCENT_ENCODING = HexFormat.of().withPrefix("%").withUpperCase();
 
   private DisallowedCharacters() {}
@@ -32,22 +34,47 @@ public final class DisallowedCharacters {
    * {@code ?} if the string would otherwise be too long. Paho Java would reject U+FFFD as well.
    */
   static byte[] encodeEscaped(String text) {
-    if (!containsAny(text)) {
-      return text.getBytes(UTF_8);
+    return containsAny(text)
+        ? escapeCharacters(text, DisallowedCharacters::isDisallowed)
+        : text.getBytes(UTF_8);
+  }
+
+  /** Returns whether {@code text} holds a character from U+FDD0 up, which Paho Java 3 rejects. */
+  public static boolean containsHighCharacter(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.codePointAt(index) >= MIN_HIGH_CODE_POINT) {
+        return true;
+      }
     }
+    return false;
+  }
+
+  /** Escapes the characters from U+FDD0 up as well as the disallowed ones. */
+  public static String escapeHighCharacters(String text) {
+    return new String(
+        escapeCharacters(
+            text, codePoint -> codePoint >= MIN_HIGH_CODE_POINT || isDisallowed(codePoint)),
+        UTF_8);
+  }
+
+  private static byte[] escapeCharacters(String text, IntPredicate isSelected) {
     byte[] escaped =
         replaceCharacters(
             text,
+            isSelected,
             codePoint -> PERCENT_ENCODING.formatHex(Character.toString(codePoint).getBytes(UTF_8)));
-    return escaped.length <= MAX_STRING_BYTES ? escaped : replaceCharacters(text, _ -> "?");
+    return escaped.length <= MAX_STRING_BYTES
+        ? escaped
+        : replaceCharacters(text, isSelected, _ -> "?");
   }
 
-  private static byte[] replaceCharacters(String text, IntFunction<String> getReplacement) {
+  private static byte[] replaceCharacters(
+      String text, IntPredicate isSelected, IntFunction<String> getReplacement) {
     StringBuilder result = new StringBuilder();
     text.codePoints()
         .forEach(
             codePoint -> {
-              if (isDisallowed(codePoint)) {
+              if (isSelected.test(codePoint)) {
                 result.append(getReplacement.apply(codePoint));
               } else {
                 result.appendCodePoint(codePoint);

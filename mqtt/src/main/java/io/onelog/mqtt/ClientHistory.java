@@ -1,0 +1,47 @@
+package io.onelog.mqtt;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.onelog.core.net.RateLimiter;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * Carries state over to a client's next connection. All gateway threads of a node share one,
+ * because any of them may accept that connection.
+ */
+public final class ClientHistory {
+  /** A client that reconnects often enough to matter is among the latest that were saved. */
+  private static final int MAX_CLIENT_COUNT = 4096;
+
+  private final SequencedMap<String, RateLimiter.Usage> usageByClientId = new LinkedHashMap<>();
+  private final SequencedMap<String, Integer> deliveryFailuresByClientId = new LinkedHashMap<>();
+
+  synchronized void saveUsage(String clientId, RateLimiter limiter) {
+    putBounded(usageByClientId, clientId, limiter.getUsage());
+  }
+
+  synchronized void restoreUsage(String clientId, RateLimiter limiter) {
+    RateLimiter.Usage usage = usageByClientId.remove(clientId);
+    if (usage != null) {
+      limiter.addEarlierUsage(usage);
+    }
+  }
+
+  /** Saves the count of consecutive failed connections for {@link DeliveryFallback}. */
+  synchronized void saveDeliveryFailures(String clientId, int failureCount) {
+    putBounded(deliveryFailuresByClientId, clientId, failureCount);
+  }
+
+  /** Returns the removed count, or 0. */
+  synchronized int removeDeliveryFailures(String clientId) {
+    return requireNonNullElse(deliveryFailuresByClientId.remove(clientId), 0);
+  }
+
+  private static <T> void putBounded(SequencedMap<String, T> values, String clientId, T value) {
+    values.putLast(clientId, value);
+    if (values.size() > MAX_CLIENT_COUNT) {
+      values.pollFirstEntry();
+    }
+  }
+}
