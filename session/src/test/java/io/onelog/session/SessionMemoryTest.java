@@ -9,6 +9,7 @@ import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SessionMemoryTest {
@@ -34,6 +35,14 @@ class SessionMemoryTest {
   private static void endSession(Device device) {
     device.expirySeconds = 0;
     device.connect(0).disconnect();
+  }
+
+  private static SessionCluster createClusterWithStreams(int streamCount) {
+    SessionCluster tiny = new SessionCluster(1, SessionCluster.TINY_CONFIG);
+    for (int index = 0; index < streamCount; index++) {
+      tiny.createStream(100 + index, "s" + index, "wide/" + index + "/{key}");
+    }
+    return tiny;
   }
 
   private static Will createWill(int payloadBytes) {
@@ -125,11 +134,8 @@ class SessionMemoryTest {
 
   @Test
   void shouldPauseRoutingWhileBacklogCursorsExceedTheBudgetAndLoseNothing() {
-    SessionCluster tiny = new SessionCluster(1, SessionCluster.TINY_CONFIG);
     int streamCount = 200;
-    for (int index = 0; index < streamCount; index++) {
-      tiny.createStream(100 + index, "s" + index, "wide/" + index + "/{key}");
-    }
+    SessionCluster tiny = createClusterWithStreams(streamCount);
     Device device = new Device(tiny, "d1").connect(0).subscribe("wide/#", 1);
     device.disconnect();
     tiny.setShareBytes(HeapShare.SESSIONS, 1);
@@ -143,6 +149,44 @@ class SessionMemoryTest {
     device.connect(0);
     tiny.runUntil(() -> device.payloads.size() == streamCount);
     assertThat(device.payloads).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void shouldDelayABroadcastBacklogButNoCommandWhileCursorsExceedTheBudget() {
+    int streamCount = 300;
+    SessionCluster tiny = createClusterWithStreams(streamCount);
+    List<Device> devices =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "d" + index)
+            .filter(id -> tiny.getSessionShard(id).equals(tiny.getSessionShard("d0")))
+            .limit(2)
+            .map(id -> new Device(tiny, id).connect(0).subscribe("wide/#", 1))
+            .toList();
+    Device stalled = devices.getFirst();
+    Device waiting = devices.getLast().subscribe("devices/c/commands", 1);
+    devices.forEach(Device::disconnect);
+    for (int index = 0; index < 8 * streamCount; index++) {
+      tiny.publish("wide/" + index % streamCount + "/a", 1, "m" + index);
+    }
+    tiny.runForSeconds(2);
+    tiny.setShareBytes(HeapShare.SESSIONS, 52_000);
+    stalled.acknowledging = false;
+    // A new subscription gives the session a cursor in each source that has queued records.
+    assertThat(stalled.connect(0).subscribe(Subscription.of("other", 1)))
+        .containsExactly(SubscribeResult.QUOTA_EXCEEDED);
+    tiny.setShareBytes(HeapShare.SESSIONS, 1 << 20);
+    stalled.subscribe("other", 1);
+    tiny.setShareBytes(HeapShare.SESSIONS, 52_000);
+    tiny.runForSeconds(1);
+
+    waiting.connect(0);
+    tiny.publish("devices/c/commands", 1, "stop");
+    tiny.runForSeconds(1);
+
+    assertThat(waiting.payloads).containsExactly("stop");
+    stalled.dropConnection();
+    endSession(stalled);
+    tiny.runUntil(() -> waiting.payloads.size() == 8 * streamCount + 1);
   }
 
   @Test

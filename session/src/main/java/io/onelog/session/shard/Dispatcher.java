@@ -93,6 +93,7 @@ final class Dispatcher {
   /** Starts the refills that were scheduled. The shard must be writable. */
   void resumeRefills() {
     backlogs.resumeRefills();
+    queues.retryWaitingConnections();
   }
 
   /** Continues from the position that the gateway replayed, and logs what it has completed. */

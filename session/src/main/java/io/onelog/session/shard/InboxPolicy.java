@@ -2,6 +2,7 @@ package io.onelog.session.shard;
 
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.session.SessionConfig;
+import io.onelog.session.state.FilterQueues;
 import io.onelog.session.state.Session;
 import io.onelog.session.state.ShardState;
 
@@ -13,8 +14,11 @@ final class InboxPolicy {
   /** The capacity of a filter's queue, as a multiple of that of an inbox. */
   private static final int INBOXES_PER_QUEUE = 4;
 
-  /** The capacity of an offline inbox while the shard holds twice that many. */
-  private static final int MIN_OFFLINE_CAPACITY = 2;
+  /**
+   * The capacity of an offline inbox while the shard holds twice that many, and of a connected one
+   * at nine times.
+   */
+  private static final int MIN_CAPACITY = 2;
 
   /** The heap cost of an inbox entry or of a queued record. */
   static final int REFERENCE_BYTES = 64;
@@ -22,8 +26,11 @@ final class InboxPolicy {
   private final StateBudget.Account account;
   private final SessionConfig.Limits limits;
   private final ShardState state;
+  private final MemoryAdmission memory;
 
-  InboxPolicy(ShardContext context, ShardState state, StateBudget.Account account) {
+  InboxPolicy(
+      ShardContext context, ShardState state, StateBudget.Account account, MemoryAdmission memory) {
+    this.memory = memory;
     this.account = account;
     this.limits = context.config().limits();
     this.state = state;
@@ -51,6 +58,11 @@ final class InboxPolicy {
         && session.getInbox().getSpan() <= getCapacity(session) / 2;
   }
 
+  /** Returns whether the shard has memory for the cursors that a dequeue may add. */
+  boolean hasRoomForQueuedRanges(Session session) {
+    return memory.admitQueuedRanges() || !FilterQueues.needsNewCursor(session);
+  }
+
   /** Returns how many more references the inbox takes, which may be negative. */
   int getFreeCount(Session session) {
     return getCapacity(session) - session.getInbox().getSpan();
@@ -63,8 +75,8 @@ final class InboxPolicy {
 
   private int getCapacity(Session session) {
     long maxCount = getMaxReferenceCount();
-    if (!session.isConnected() && state.getReferenceCount() >= 2 * maxCount) {
-      return Math.min(limits.inboxCapacity(), MIN_OFFLINE_CAPACITY);
+    if (state.getReferenceCount() >= (session.isConnected() ? 9 : 2) * maxCount) {
+      return Math.min(limits.inboxCapacity(), MIN_CAPACITY);
     }
     return state.getReferenceCount() < maxCount
         ? limits.inboxCapacity()

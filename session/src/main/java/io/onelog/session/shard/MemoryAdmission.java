@@ -28,6 +28,9 @@ final class MemoryAdmission {
   /** For growth without which an existing session could not continue. */
   private static final int ESSENTIAL_PERCENT = 115;
 
+  /** A broadcast's backlog waits first, so that routing continues. */
+  private static final int QUEUED_RANGE_PERCENT = 150;
+
   /** For the cursors of routing, which take about half of what they are charged. */
   private static final int ROUTING_PERCENT = 200;
 
@@ -63,8 +66,10 @@ final class MemoryAdmission {
 
   /**
    * Returns the growth of {@code session} by a subscription with {@code scanCount} retained scans.
+   * A new one also adds a cursor in each of {@code queuedSourceCount} shards.
    */
-  static long estimateSubscribeBytes(Session session, String filter, boolean isNew, int scanCount) {
+  static long estimateSubscribeBytes(
+      Session session, String filter, boolean isNew, int scanCount, long queuedSourceCount) {
     long scanBytes = (long) scanCount * (StateSize.CURSOR_BYTES + StateSize.CURSOR_ITEM_BYTES);
     if (!isNew) {
       return scanCount <= 1 && session.getSubscriptions().size() < MAX_UNCHECKED_SUBSCRIPTIONS
@@ -73,6 +78,7 @@ final class MemoryAdmission {
     }
     return StateSize.estimateSubscriptionBytes(filter)
         + scanBytes
+        + queuedSourceCount * (StateSize.CURSOR_BYTES + StateSize.CURSOR_ITEM_BYTES)
         + (long) session.getBacklog().size() * StateSize.CURSOR_ITEM_BYTES;
   }
 
@@ -107,11 +113,7 @@ final class MemoryAdmission {
    * exceeds the budget without its cursors is still served.
    */
   boolean admitRouting() {
-    long cursorBytes = (long) state.getBacklogCursorCount() * StateSize.CURSOR_BYTES;
-    boolean isAdmitted =
-        2 * cursorBytes <= state.getSizeBytes()
-            || cursorBytes <= Math.max(MIN_LIMITED_CURSOR_BYTES, account.getEqualPartBytes())
-            || admitGrowth(1, ROUTING_PERCENT);
+    boolean isAdmitted = admitCursors(ROUTING_PERCENT);
     if (!isAdmitted && !hasReportedPause) {
       hasReportedPause = true;
       LOGGER.warn(
@@ -131,6 +133,20 @@ final class MemoryAdmission {
     }
     isRoutingPaused = false;
     return admitRouting();
+  }
+
+  /** Returns whether a session may turn the ranges of a filter's queue into its own cursors. */
+  boolean admitQueuedRanges() {
+    return admitCursors(QUEUED_RANGE_PERCENT);
+  }
+
+  private boolean admitCursors(int percent) {
+    long cursorBytes = (long) state.getBacklogCursorCount() * StateSize.CURSOR_BYTES;
+    return cursorBytes <= state.getSizeBytes() * (percent - 100) / percent
+        || cursorBytes
+            <= Math.max(
+                MIN_LIMITED_CURSOR_BYTES, account.getEqualPartBytes() * (percent - 100) / 100)
+        || admitGrowth(1, percent);
   }
 
   private boolean admitGrowth(long growthBytes, int percent) {

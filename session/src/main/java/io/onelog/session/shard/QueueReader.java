@@ -37,6 +37,8 @@ final class QueueReader {
   /** The channels that may have a waiting connection and room for its records. */
   private final SequencedSet<GatewayChannel> readyChannels = new LinkedHashSet<>();
 
+  private final SequencedSet<Attachment> waitingForMemory = new LinkedHashSet<>();
+
   private int uncommittedCount;
 
   QueueReader(
@@ -73,6 +75,13 @@ final class QueueReader {
     }
   }
 
+  /** Gives some of the connections that lacked memory for their cursors another turn. */
+  void retryWaitingConnections() {
+    for (int count = 0; count < SLICE_RECORDS && !waitingForMemory.isEmpty(); count++) {
+      requestTurn(waitingForMemory.removeFirst());
+    }
+  }
+
   private boolean canTakeRecords(Attachment attachment) {
     return FilterQueues.hasQueuedRecords(attachment.session)
         && attachment.isActive()
@@ -100,6 +109,11 @@ final class QueueReader {
 
   private void takeRecords(Attachment attachment, int maxCount) {
     Session session = attachment.session;
+    if (!policy.hasRoomForQueuedRanges(session)) {
+      context.loop().getWorkBudget().charge(TURN_RECORDS);
+      waitingForMemory.add(attachment);
+      return;
+    }
     Inbox inbox = session.getInbox();
     long firstSequence = inbox.getEndSequence();
     log.appendOperation(

@@ -105,13 +105,10 @@ public final class SessionShard implements ShardStateMachine {
 
   @Override
   public void onLeadershipAcquired() {
+    MemoryAdmission memory = new MemoryAdmission(state, sessionAccount);
     leader =
         new ShardLeader(
-            context,
-            replica,
-            state,
-            new MemoryAdmission(state, sessionAccount),
-            new InboxPolicy(context, state, inboxAccount));
+            context, replica, state, memory, new InboxPolicy(context, state, inboxAccount, memory));
     leaders.put(shardIndex, leader);
     leader.start();
   }

@@ -10,6 +10,7 @@ import io.onelog.session.protocol.Event;
 import io.onelog.session.protocol.Request;
 import io.onelog.session.routing.StreamInterest;
 import io.onelog.session.state.ActiveSubscription;
+import io.onelog.session.state.FilterQueues;
 import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
 import io.onelog.session.state.ShardState;
@@ -154,13 +155,16 @@ final class SubscribeHandler {
     Set<String> refusedFilters = new HashSet<>();
     int subscriptionCount =
         session.getSubscriptions().size() + state.getShares().getMemberships(session).size();
+    long queuedSourceCount = FilterQueues.countQueuedSourcesWithoutCursor(session);
     long admittedBytes = 0;
     for (String filter : filters) {
       int scanCount =
           listRetainedSources(filter, streamsByFilter.getOrDefault(filter, List.of())).size();
       boolean isNew = !hasSubscription(session, filter);
       subscriptionCount += isNew ? 1 : 0;
-      long growthBytes = MemoryAdmission.estimateSubscribeBytes(session, filter, isNew, scanCount);
+      long growthBytes =
+          MemoryAdmission.estimateSubscribeBytes(
+              session, filter, isNew, scanCount, queuedSourceCount);
       if (growthBytes == 0
           || (isNew
               ? memory.admitSubscriptions(admittedBytes + growthBytes, subscriptionCount)

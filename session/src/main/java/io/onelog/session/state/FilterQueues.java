@@ -193,6 +193,21 @@ public final class FilterQueues {
     }
   }
 
+  /** Returns an upper bound of the cursors that {@link #addCursorsInQueuedSources} would add. */
+  public static long countQueuedSourcesWithoutCursor(Session session) {
+    return hasQueuedRecords(session)
+        ? listRuns(session).stream()
+            .filter(run -> session.findBacklogCursor(run.source()) == null)
+            .count()
+        : 0;
+  }
+
+  /** Returns whether taking the queued records of {@code session} would add a backlog cursor. */
+  public static boolean needsNewCursor(Session session) {
+    return listRuns(session).stream()
+        .anyMatch(run -> run.first().isRange() && session.findBacklogCursor(run.source()) == null);
+  }
+
   private static Queue<Run> listRuns(Session session) {
     Queue<Run> runs = new PriorityQueue<>(Comparator.comparingLong(Run::getSequence));
     for (ActiveSubscription subscription : session.getSubscriptions()) {
