@@ -7,6 +7,7 @@ import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
+import io.onelog.mqtt.codec.DisallowedCharacters;
 import io.onelog.mqtt.codec.ProtocolVersion;
 import io.onelog.session.Delivery;
 import io.onelog.stream.mapping.MessageProperties;
@@ -38,6 +39,8 @@ class DisallowedCharacterTest {
     "0x10FFFE, %F4%8F%BF%BE"
   })
   void shouldEscapeCodePointInEveryStringOfDelivery(int codePoint, String escape) {
+    // It is always escaped, so its acknowledgment must confirm nothing to DeliveryFallback.
+    assertThat(DisallowedCharacters.containsHighCharacter(Character.toString(codePoint))).isFalse();
     String expected = "a" + escape + "é";
 
     MqttPublishVariableHeader header = deliverText("a" + Character.toString(codePoint) + "é");

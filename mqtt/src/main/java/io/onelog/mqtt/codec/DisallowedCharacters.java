@@ -39,10 +39,14 @@ public final class DisallowedCharacters {
         : text.getBytes(UTF_8);
   }
 
-  /** Returns whether {@code text} holds a character from U+FDD0 up, which Paho Java 3 rejects. */
+  /**
+   * Returns whether {@code text} holds an allowed character from U+FDD0 up, which Paho Java 3
+   * rejects.
+   */
   public static boolean containsHighCharacter(String text) {
     for (int index = 0; index < text.length(); index++) {
-      if (text.codePointAt(index) >= MIN_HIGH_CODE_POINT) {
+      int codePoint = text.codePointAt(index);
+      if (codePoint >= MIN_HIGH_CODE_POINT && !isDisallowed(codePoint)) {
         return true;
       }
     }
