@@ -5,6 +5,7 @@ import io.onelog.core.Environment;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.PacedQueue;
 import io.onelog.core.loop.WorkBudget;
+import io.onelog.stream.record.BatchCost;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -27,7 +28,7 @@ public final class RequestScheduler {
   private static final long PAUSE_NANOS_PER_ORDINARY_UNIT = 1_000;
 
   /** Up to this ratio, a batch's work is in proportion to the bytes that its producer has sent. */
-  private static final long MAX_ORDINARY_COMPRESSION_RATIO = 16;
+  private static final long MAX_ORDINARY_COMPRESSION_RATIO = 32;
 
   /** A longer time is a pause of the process, and not the cost of the work. */
   private static final long MAX_MEASURED_UNITS = 250_000;
@@ -68,8 +69,10 @@ public final class RequestScheduler {
       return false;
     }
     expensiveOperations.increment();
+    long creditUnits = sentBytes * MAX_ORDINARY_COMPRESSION_RATIO / WorkBudget.BYTES_PER_UNIT;
+    // At their cap, the charged units may be only half of the work.
     long ordinaryUnits =
-        Math.min(units, sentBytes * MAX_ORDINARY_COMPRESSION_RATIO / WorkBudget.BYTES_PER_UNIT);
+        Math.min(units, units < BatchCost.MAX_UNITS ? creditUnits : creditUnits / 2);
     expensiveConnections.extendPause(
         Duration.ofNanos(
             ordinaryUnits * PAUSE_NANOS_PER_ORDINARY_UNIT
@@ -77,14 +80,14 @@ public final class RequestScheduler {
     return true;
   }
 
-  /** Runs {@code work}, and also records the time by which a slow CPU exceeds its charged units. */
+  /**
+   * Runs {@code work}, and also records the time by which a slow CPU exceeds the largest charge.
+   */
   public void runMeasured(Runnable work) {
     long startNanos = loop.getMonotonicNanos();
-    long initialUnits = budget.getUsedUnits();
     work.run();
     long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(loop.getMonotonicNanos() - startNanos);
-    recordWork(
-        Math.min(elapsedMicros, MAX_MEASURED_UNITS) - (budget.getUsedUnits() - initialUnits));
+    recordWork(Math.min(elapsedMicros, MAX_MEASURED_UNITS) - BatchCost.MAX_UNITS);
   }
 
   void awaitTurn(boolean isExpensive, Runnable task) {

@@ -13,7 +13,7 @@ public final class BatchCost {
   private static final int ELEMENTS_PER_UNIT = 32;
 
   /** A batch cannot be interrupted, and has its own limits, so it must fit in one task. */
-  private static final int MAX_UNITS = 20 * WorkBudget.DEFAULT_LIMIT;
+  public static final int MAX_UNITS = 20 * WorkBudget.DEFAULT_LIMIT;
 
   private static final int READ_BUFFER_BYTES = 16 << 10;
 
