@@ -6,7 +6,12 @@ import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.fault.DiskRollback;
 import io.onelog.simulation.fault.Fault;
 import io.onelog.simulation.fault.FaultInjector;
+import io.onelog.storage.log.OfflineStore;
 import io.onelog.testkit.SimulatedDisk;
+import io.onelog.testkit.SimulatedHost;
+import io.onelog.testkit.Simulator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,7 +32,7 @@ final class RollbackPhase {
   private static final Duration MIN_COPY_DELAY = Duration.ofSeconds(1);
 
   /** A loss of only younger writes is indistinguishable from a torn write. */
-  private static final Duration MIN_WRITE_AGE = Duration.ofMillis(300);
+  private static final Duration TORN_WRITE_WINDOW = Duration.ofMillis(200);
 
   private static final Duration MAX_GAP = Duration.ofSeconds(3);
   private static final Duration MAX_OUTAGE = Duration.ofSeconds(9);
@@ -57,15 +62,20 @@ final class RollbackPhase {
     runLoad(MIN_COPY_DELAY, MAX_GAP);
     SimulatedDisk disk = target.getHost().getDisk();
     SimulatedDisk.Image copy = disk.copyImage();
-    runLoad(MIN_WRITE_AGE, MAX_GAP);
-    DiskRollback rollback = Draws.drawElement(random, List.of(DiskRollback.values()));
-    if (rollback == DiskRollback.WAL_TAIL) {
-      // A checkpoint may have left only the youngest commits in the write-ahead log.
-      faults.injectFault(Fault.NODE_ISOLATION, target);
-      simulation.getSimulator().runFor(MIN_WRITE_AGE);
-    }
+    runLoad(Duration.ofMillis(100), MAX_GAP);
+    long agedPosition = readDurablePosition(target);
+    simulation.getSimulator().runFor(TORN_WRITE_WINDOW);
     faults.injectFault(Draws.drawElement(random, STOPS), target);
+    SimulatedDisk.Image intactImage = disk.copyImage();
+    DiskRollback rollback = Draws.drawElement(random, List.of(DiskRollback.values()));
     rollback.applyTo(disk, copy);
+    if (rollback == DiskRollback.WAL_TAIL
+        && target.hasRole(NodeRole.STORAGE)
+        && readDurablePosition(target) >= agedPosition) {
+      // A checkpoint has confined the loss to TORN_WRITE_WINDOW, which the model exempts.
+      simulation.getCoverage().increment("phase.rollback_within_torn_write_window");
+      disk.restoreImage(intactImage);
+    }
     target.recordDataLoss();
 
     simulation.getSimulator().getNetwork().heal();
@@ -73,6 +83,19 @@ final class RollbackPhase {
     faults.runNode(target);
     laggingNodes.forEach(faults::runNode);
     runLoad(MAX_GAP, MAX_OUTAGE);
+  }
+
+  private static long readDurablePosition(SimulatedNode node) {
+    if (!node.hasRole(NodeRole.STORAGE)) {
+      return 0;
+    }
+    SimulatedHost host = new Simulator(0).getHost("inspection");
+    host.getDisk().restoreImage(node.getHost().getDisk().copyImage());
+    try {
+      return OfflineStore.load(host.startProcess().getFileSystem()).getDurablePosition();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private void removeNode(SimulatedNode node) {

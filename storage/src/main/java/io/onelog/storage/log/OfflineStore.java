@@ -50,6 +50,7 @@ public final class OfflineStore {
   private final FileSystem fileSystem;
   private final StoreState state;
   private final @Nullable WalBuffer walBuffer;
+  private final long durablePosition;
   private final List<String> storeProblems = new ArrayList<>();
   private final SegmentReader reader;
 
@@ -58,6 +59,7 @@ public final class OfflineStore {
     StorageConfig config = StorageConfig.DEFAULT;
     reader = new SegmentReader(fileSystem, config.ioBufferBytes());
     WalFile wal = loadWal(manifest);
+    durablePosition = wal == null ? 0 : wal.getRecoveredEnd();
     int generation = wal == null ? 0 : wal.getNextGeneration();
     state = new StoreState(new SegmentFiles(generation, 0, _ -> {}, _ -> {}), config, _ -> {});
     state.restoreManifest(manifest);
@@ -77,6 +79,11 @@ public final class OfflineStore {
               : DataPaths.MANIFEST + " is missing; is this the data_dir of a storage node?");
     }
     return new OfflineStore(fileSystem, manifest);
+  }
+
+  /** Returns the position at which the intact write-ahead log ends, or 0 without one. */
+  public long getDurablePosition() {
+    return durablePosition;
   }
 
   /** Returns the damage that concerns all logs. */

@@ -90,6 +90,11 @@ public final class WalFile {
     return nextGeneration;
   }
 
+  /** Returns the position at which the recovered frames end. */
+  public long getRecoveredEnd() {
+    return recoveredEnd;
+  }
+
   public void close() throws IOException {
     file.close();
   }
@@ -102,10 +107,6 @@ public final class WalFile {
     List<FrameHeader> frames = List.copyOf(recoveredFrames);
     recoveredFrames.clear();
     return frames;
-  }
-
-  long getRecoveredEnd() {
-    return recoveredEnd;
   }
 
   ByteBuffer getRing() {
