@@ -14,19 +14,20 @@
 #define VOUCHER_REQUIRED 2 /* Without a voucher, a node waits for every absent node. */
 #define VOUCHER_SUFFICES 3 /* With a voucher, it does not wait. */
 #define VOUCHED_MAJORITY 4 /* The voucher must be running, or be vouched for itself. */
-#define PAUSED_WITNESS 5   /* A witness that was paused must first hear the absent node again. */
+#define PAUSED_WITNESS 5   /* A witness that was paused must first hear another node again. */
 #define RELAYED_VERSIONS 6 /* Nodes pass on the generations that they have witnessed. */
 #define WAL_POSITION 7     /* The identity file records how far the log was durable. */
 #define FORK_ISOLATION 8   /* Nodes with conflicting histories exchange nothing. */
 #define PLANNED_STOP 9     /* After a graceful stop, only a running node can vouch. */
-#define CRASH_EXEMPTION 10 /* No rule of the code: the assertions exempt IS_CRASH_EQUIVALENT. */
+#define DELAYED_WITNESS 10 /* An announcement that echoes an old generation counts as a pause. */
+#define CRASH_EXEMPTION 11 /* No rule of the code: the assertions exempt IS_CRASH_EQUIVALENT. */
 
-/* Bounds, from models/checks.txt: MAX_TICKS, MAX_COMMITS, MAX_STOPS, and WINDOW in generations. */
+/* Bounds, from models/checks.txt: MAX_TICKS, MAX_COMMITS, MAX_STOPS, MAX_DELAYS, and WINDOW in generations. */
 #define ALL_NODES 7
 #define SUSPECT 1
+#define RECEIVER 2 /* of delayed announcements; node 0 is symmetric */
 #define SIZE(set) (CONTAINS(set, 0) + CONTAINS(set, 1) + CONTAINS(set, 2))
 #define IS_SUBSET(set, superset) (((set) & ~(superset)) == 0)
-#define THIRD(a, b) (3 - (a) - (b))
 #define WITNESSED(witness, node) witnessed[3 * (witness) + (node)]
 #define GENERATION(node) WITNESSED(node, node)
 #define STOPPED (ALL_NODES & ~(running | paused | diverged))
@@ -34,12 +35,12 @@
 /* VouchingRule.isOlderCopy and isVouched, for a single answer. */
 #define IS_OLDER(node, witness) (WITNESSED(witness, node) > GENERATION(node))
 #define IS_RECENT(node, witness) (WITNESSED(witness, node) + WINDOW >= GENERATION(node))
-#define IS_INTERRUPTED(node, witness) CONTAINS(interrupted[witness], THIRD(node, witness))
 #define IS_REFUTED(node, witness) (HAS_RULE(OLDER_GENERATION) && IS_OLDER(node, witness))
 #define IS_VOUCHED(node, witness) \
   (IS_RECENT(node, witness) && !IS_REFUTED(node, witness) && \
    !(HAS_RULE(PLANNED_STOP) && CONTAINS(planned, node) && !CONTAINS(running, witness)) && \
-   !(HAS_RULE(PAUSED_WITNESS) && IS_INTERRUPTED(node, witness)))
+   !(HAS_RULE(PAUSED_WITNESS) && CONTAINS(interrupted, witness)) && \
+   !(HAS_RULE(DELAYED_WITNESS) && CONTAINS(saw_old_echo, witness)))
 /* IdentityVerifier.decideRestart, while the third node is absent. */
 #define MAY_START(node, witness) \
   (!HAS_RULE(VOUCHER_REQUIRED) || \
@@ -54,7 +55,7 @@
  */
 #define IS_CRASH_EQUIVALENT(witness) \
   (!CONTAINS(informed, witness) && IS_RECENT(SUSPECT, witness) && \
-   (CONTAINS(running, witness) -> !IS_INTERRUPTED(SUSPECT, witness) \
+   (CONTAINS(running, witness) -> !CONTAINS((interrupted | learned_late), witness) \
     : IS_RECENT(witness, SUSPECT) && !(planned & (BIT(witness) | BIT(SUSPECT)))))
 
 byte running = ALL_NODES;
@@ -64,9 +65,13 @@ byte diverged;
 byte voting = ALL_NODES;
 byte connected = ALL_NODES; /* the nodes that exchanged announcements in the last interval */
 byte witnessed[9];
-byte interrupted[3];
+byte interrupted;  /* the nodes that have heard no other since a pause */
+byte saw_old_echo; /* the same, since an announcement that they recognized as delayed */
 byte logs[3];
 byte recorded_log; /* the suspect's log when it last wrote its identity */
+
+bool is_queued;
+byte queued_witnessed[3];
 
 bool has_copy;
 byte copy_witnessed[3];
@@ -81,8 +86,11 @@ byte committed;
 byte informed; /* the nodes that a generation after the copy has reached, by any path */
 byte branch;   /* the nodes that a generation after an undetected rollback has reached */
 byte in_contact = ALL_NODES; /* as connected, but a stop does not remove a node */
+byte learned_late; /* as saw_old_echo, but by the true age of the announcement */
+byte queued_age;
+bool is_queued_informed;
 bool is_exempt;
-byte tick_count, commit_count, stop_count;
+byte tick_count, commit_count, stop_count, delay_count;
 
 hidden byte i, j, merged;
 
@@ -106,11 +114,48 @@ inline run_interval(group) {
       FOR_EACH(i, 3, WITNESSED(i, j) = (CONTAINS(group, i) && i != j
                                         -> MAX(merged, WITNESSED(i, j)) : WITNESSED(i, j)))
     };
-    FOR_EACH(i, 3, interrupted[i] = (CONTAINS(group, i) -> interrupted[i] & ~group : interrupted[i]));
+    interrupted = interrupted & ~group;
+    saw_old_echo = saw_old_echo & ~group;
+    learned_late = learned_late & ~group;
+    queued_age = queued_age + (is_queued && CONTAINS(running, RECEIVER));
     informed = (group & informed -> informed | group : informed);
     branch = (group & branch -> branch | group : branch);
     connected = group;
     in_contact = group
+  }
+}
+
+inline queue_announcement(sender) {
+  d_step {
+    delay_count < MAX_DELAYS && !is_queued && suspect_disk == INTACT &&
+    CONTAINS(running, sender) && CONTAINS((running | paused), RECEIVER) ->
+    printf("an announcement of node %d is delayed\n", sender);
+    delay_count++;
+    is_queued = true;
+    is_queued_informed = CONTAINS(informed, sender);
+    FOR_EACH(i, 3, queued_witnessed[i] = WITNESSED(sender, i))
+  }
+}
+
+inline clear_queue() {
+  is_queued = false;
+  is_queued_informed = false;
+  queued_age = 0;
+  FOR_EACH(i, 3, queued_witnessed[i] = 0)
+}
+
+/* DiskWitness.mergeVersions. The announcements that followed this one are lost. */
+inline deliver_announcement() {
+  d_step {
+    is_queued && suspect_disk != RESTARTED && CONTAINS(running, RECEIVER) ->
+    printf("the delayed announcement arrives\n");
+    saw_old_echo = saw_old_echo |
+      (queued_witnessed[RECEIVER] + WINDOW < GENERATION(RECEIVER)) << RECEIVER;
+    learned_late = learned_late |
+      (queued_age > WINDOW && queued_witnessed[SUSPECT] > WITNESSED(RECEIVER, SUSPECT)) << RECEIVER;
+    informed = informed | is_queued_informed << RECEIVER;
+    FOR_EACH(i, 3, WITNESSED(RECEIVER, i) = MAX(WITNESSED(RECEIVER, i), queued_witnessed[i]));
+    clear_queue()
   }
 }
 
@@ -185,7 +230,7 @@ inline boot_with_one(node, witness) {
     :: else ->
       printf("node %d waits in spite of the answer of node %d\n", node, witness);
       /* Availability: two nodes after a common power loss, and a node that joins a survivor. */
-      assert(suspect_disk != INTACT || interrupted[witness] ||
+      assert(suspect_disk != INTACT || CONTAINS((interrupted | saw_old_echo), witness) ||
              (!CONTAINS(running, witness) && planned & (BIT(node) | BIT(witness))) ||
              !IS_SUBSET(BIT(node) | BIT(witness), in_contact))
     fi
@@ -211,7 +256,11 @@ inline stop_node(node, is_planned) {
     running = running & ~BIT(node);
     paused = paused & ~BIT(node);
     connected = connected & ~BIT(node);
-    interrupted[node] = 0
+    interrupted = interrupted & ~BIT(node);
+    if
+    :: node == RECEIVER -> saw_old_echo = 0; learned_late = 0; clear_queue()
+    :: else
+    fi
   }
 }
 
@@ -221,7 +270,7 @@ inline pause_node(node) {
     stop_count < MAX_STOPS && CONTAINS(running, node) ->
     printf("node %d is paused\n", node);
     stop_count++;
-    interrupted[node] = interrupted[node] | (CONTAINS(connected, node) -> in_contact & ~BIT(node) : 0);
+    interrupted = interrupted | BIT(node);
     running = running & ~BIT(node);
     paused = paused | BIT(node);
     connected = connected & ~BIT(node)
@@ -251,6 +300,7 @@ end:
   NODE_STEPS(2, 0, 1)
   :: run_interval(ALL_NODES)
   :: run_interval(0)
+  :: queue_announcement(0) :: queue_announcement(SUSPECT) :: deliver_announcement()
   :: d_step {
       !has_copy ->
       printf("the suspect's directory is copied\n");
