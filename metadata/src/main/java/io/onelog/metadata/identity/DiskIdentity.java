@@ -41,7 +41,8 @@ public record DiskIdentity(
    * @param minVouchingGeneration a node vouches for this directory if it has witnessed at least
    *     this generation
    * @param walPosition a position up to which the write-ahead log was durable
-   * @param witnessedVersions the latest known version of each other node's directory
+   * @param witnessedVersions the latest known version of each other node's directory, and of this
+   *     node's while the directory is a known older copy
    * @param voters the newest voter set that the node knew
    * @param isrPeers the nodes with which this one shared an ISR, with their addresses
    * @param isStopPlanned whether the process was stopping gracefully
@@ -93,15 +94,37 @@ public record DiskIdentity(
   }
 
   /** Returns the identity of a boot that continues from {@code baseGeneration}. */
-  DiskIdentity withNewRun(long baseGeneration, RandomGenerator random) {
-    DiskVersion.Run run = new DiskVersion.Run(random.nextInt(), baseGeneration);
-    return withDisk(diskId, version.withRun(run), consensusIndex);
+  DiskIdentity withNewRun(long baseGeneration, boolean isConfirmed, RandomGenerator random) {
+    return withVersion(version.withRun(random.nextInt(), baseGeneration, isConfirmed));
   }
 
-  DiskIdentity withNewDisk(long witnessedGeneration, RandomGenerator random) {
-    long newGeneration = witnessedGeneration + REPLACEMENT_GENERATION_STEP;
+  DiskIdentity withVersion(DiskVersion newVersion) {
+    return withDisk(diskId, newVersion, consensusIndex);
+  }
+
+  /**
+   * Returns the same generation, with the record that a witness knows the later {@code witnessed}.
+   */
+  DiskIdentity withRefutation(DiskVersion witnessed) {
+    Map<Integer, DiskVersion> versions = new TreeMap<>(evidence.witnessedVersions());
+    versions.put(nodeId, witnessed);
+    Evidence newEvidence =
+        new Evidence(
+            evidence.minVouchingGeneration(),
+            evidence.walPosition(),
+            versions,
+            evidence.voters(),
+            evidence.isrPeers(),
+            evidence.isStopPlanned(),
+            evidence.isDiverged());
+    return new DiskIdentity(
+        nodeId, clusterId, founders, diskId, version, consensusIndex, newEvidence);
+  }
+
+  DiskIdentity withNewDisk(DiskVersion witnessed, RandomGenerator random) {
+    long newGeneration = witnessed.generation() + REPLACEMENT_GENERATION_STEP;
     return withDisk(
-        createId(random), new DiskVersion(createId(random), newGeneration, List.of()), 0);
+        createId(random), new DiskVersion(createId(random), newGeneration, witnessed.runs()), 0);
   }
 
   /**
@@ -110,11 +133,11 @@ public record DiskIdentity(
    */
   DiskIdentity withAcceptedRollback(DiskVersion witnessed, RandomGenerator random) {
     return withDisk(createId(random), witnessed, consensusIndex)
-        .withNewRun(witnessed.generation(), random);
+        .withNewRun(witnessed.generation(), false, random);
   }
 
   DiskIdentity withNewVoter(RandomGenerator random) {
-    return withDisk(diskId, new DiskVersion(createId(random), generation(), List.of()), 0);
+    return withDisk(diskId, new DiskVersion(createId(random), generation(), version.runs()), 0);
   }
 
   /**

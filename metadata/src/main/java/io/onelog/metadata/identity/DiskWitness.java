@@ -22,17 +22,23 @@ final class DiskWitness {
   private final Map<Integer, DiskVersion> versions;
   private final Map<Integer, Contact> contacts = new TreeMap<>();
   private final Set<Integer> excludedNodeIds = new TreeSet<>();
-  private final Set<Integer> interruptedNodeIds = new TreeSet<>();
-  private long lastActiveNanos;
 
-  /** A node that has witnessed a later generation of this one was running after the last pause. */
-  private long pausedGeneration;
+  /** This node's generation as each other node last announced it. */
+  private final Map<Integer, Long> echoedGenerations = new TreeMap<>();
+
+  /** This node's generation at the latest pause or delay that may have hidden each other node. */
+  private final Map<Integer, Long> interruptionGenerations = new TreeMap<>();
+
+  private final long bootGeneration;
+  private long lastActiveNanos;
 
   DiskWitness(EventLoop loop, MetadataConfig config, Supplier<DiskIdentity> durableIdentity) {
     this.loop = loop;
     this.timeoutNanos = config.failureTimeout().toNanos();
     this.durableIdentity = durableIdentity;
     this.versions = new TreeMap<>(durableIdentity.get().evidence().witnessedVersions());
+    this.versions.remove(durableIdentity.get().nodeId());
+    this.bootGeneration = durableIdentity.get().generation();
     this.lastActiveNanos = loop.getMonotonicNanos();
     loop.schedulePeriodic(config.heartbeatInterval(), this::detectOwnPause);
   }
@@ -64,20 +70,17 @@ final class DiskWitness {
    * must not be adopted, or it would vouch for itself through this one.
    */
   void mergeVersions(int senderId, Map<Integer, DiskVersion> announced) {
-    int localNodeId = durableIdentity.get().nodeId();
-    long minRecentGeneration = durableIdentity.get().evidence().minVouchingGeneration();
+    DiskIdentity identity = durableIdentity.get();
     announced.forEach(
         (nodeId, version) -> {
-          if (nodeId != localNodeId) {
-            versions.merge(
-                nodeId,
-                version,
-                (known, other) -> other.generation() > known.generation() ? other : known);
-          } else if (version.generation() < minRecentGeneration) {
+          if (nodeId != identity.nodeId()) {
+            adoptVersion(nodeId, version);
+            return;
+          }
+          echoedGenerations.merge(senderId, version.generation(), Math::max);
+          if (version.generation() < identity.evidence().minVouchingGeneration()) {
             // The announcement is delayed, so those that followed it may never arrive.
-            interruptedNodeIds.add(senderId);
-          } else if (version.generation() > pausedGeneration) {
-            interruptedNodeIds.remove(senderId);
+            interruptionGenerations.put(senderId, identity.generation());
           }
         });
   }
@@ -96,9 +99,17 @@ final class DiskWitness {
     return List.copyOf(excludedNodeIds);
   }
 
-  /** Returns the nodes that may have committed unnoticed, during a pause or a delay. */
-  List<Integer> listInterruptedNodeIds() {
-    return List.copyOf(interruptedNodeIds);
+  /**
+   * Returns the nodes with which {@code subjectId} may have committed unnoticed: a pause or a delay
+   * has hidden one of the two, and neither has been heard since.
+   */
+  List<Integer> listInterruptedNodeIds(int subjectId) {
+    return versions.keySet().stream()
+        .filter(
+            id ->
+                isUnheardSinceInterruption(id, subjectId)
+                    || isUnheardSinceInterruption(subjectId, id))
+        .toList();
   }
 
   List<Integer> listResponsiveNodeIds() {
@@ -106,8 +117,7 @@ final class DiskWitness {
   }
 
   boolean isResponsive(int nodeId) {
-    Contact contact = contacts.get(nodeId);
-    return contact != null && loop.getMonotonicNanos() - contact.receivedNanos() < timeoutNanos;
+    return wasResponsiveAt(nodeId, loop.getMonotonicNanos());
   }
 
   /** Returns whether a process of {@code nodeId} runs, and may still register with its votes. */
@@ -138,6 +148,31 @@ final class DiskWitness {
         : List.of();
   }
 
+  /**
+   * A relayed version may stem from an interrupted witness. It counts as an interruption, which any
+   * announcement of {@code nodeId} within the vouching window has already ended.
+   */
+  private void adoptVersion(int nodeId, DiskVersion version) {
+    DiskVersion known = versions.get(nodeId);
+    if (known == null || version.generation() > known.generation()) {
+      versions.put(nodeId, version);
+      interruptionGenerations.merge(
+          nodeId, durableIdentity.get().evidence().minVouchingGeneration() - 1, Math::max);
+    }
+  }
+
+  private boolean wasResponsiveAt(int nodeId, long timeNanos) {
+    Contact contact = contacts.get(nodeId);
+    return contact != null && timeNanos - contact.receivedNanos() < timeoutNanos;
+  }
+
+  private boolean isUnheardSinceInterruption(int interruptedId, int relayId) {
+    Long generation = interruptionGenerations.get(interruptedId);
+    return generation != null
+        && echoedGenerations.getOrDefault(interruptedId, generation) <= generation
+        && echoedGenerations.getOrDefault(relayId, generation) <= generation;
+  }
+
   private void recordContact(int nodeId, DiskState state, List<Integer> awaitedNodeIds) {
     detectOwnPause();
     contacts.put(nodeId, new Contact(state, awaitedNodeIds, lastActiveNanos));
@@ -155,16 +190,22 @@ final class DiskWitness {
     return false;
   }
 
+  /**
+   * A pause hides the nodes that were responsive, and a long one also those that had stopped, since
+   * they may have restarted together. A pause before verification equals a later boot.
+   */
   private void detectOwnPause() {
     long nowNanos = loop.getMonotonicNanos();
-    if (nowNanos - lastActiveNanos > timeoutNanos) {
-      pausedGeneration = durableIdentity.get().generation();
-      contacts.forEach(
-          (nodeId, contact) -> {
-            if (lastActiveNanos - contact.receivedNanos() < timeoutNanos) {
-              interruptedNodeIds.add(nodeId);
-            }
-          });
+    long pauseNanos = nowNanos - lastActiveNanos;
+    long generation = durableIdentity.get().generation();
+    if (pauseNanos > timeoutNanos && generation > bootGeneration) {
+      boolean coversColdStart =
+          pauseNanos > IdentityVerifier.COLD_START_TIMEOUT_COUNT * timeoutNanos;
+      for (int nodeId : versions.keySet()) {
+        if (coversColdStart || wasResponsiveAt(nodeId, lastActiveNanos)) {
+          interruptionGenerations.put(nodeId, generation);
+        }
+      }
     }
     lastActiveNanos = nowNanos;
   }

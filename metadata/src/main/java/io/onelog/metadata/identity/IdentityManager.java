@@ -13,6 +13,7 @@ import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.NodeDescriptor;
+import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRefusedException;
 import io.onelog.metadata.protocol.DiskAnnouncement;
 import io.onelog.metadata.protocol.DiskState;
@@ -264,7 +265,7 @@ public final class IdentityManager {
             createAnnouncement(),
             getDurableIdentity().founders(),
             voterTracker.getVoters(),
-            witness.listInterruptedNodeIds(),
+            witness.listInterruptedNodeIds(sender.nodeId()),
             loop.getMonotonicNanos() < acceptedLossEndNanos ? acceptedLossNodeIds : List.of(),
             isrPeers.findPeers(requireNonNull(client), sender.nodeId())));
   }
@@ -349,19 +350,28 @@ public final class IdentityManager {
   }
 
   private DiskIdentity createNextGeneration(DiskIdentity identity) {
-    return identity.withNextGeneration(
-        incarnation,
-        appliedIndex,
-        new DiskIdentity.Evidence(
-            writer.computeMinVouchingGeneration(),
-            walPosition.getAsLong(),
-            witness.copyVersions(),
-            voterTracker.getVoters(),
-            requireNonNullElse(
-                isrPeers.findPeers(requireNonNull(client), node.id()),
-                identity.evidence().isrPeers()),
-            isStopPlanned,
-            isDiverged()));
+    DiskVersion version =
+        isEveryNodeAlive() ? identity.version().withoutOldRuns() : identity.version();
+    return identity
+        .withVersion(version)
+        .withNextGeneration(
+            incarnation,
+            appliedIndex,
+            new DiskIdentity.Evidence(
+                writer.computeMinVouchingGeneration(),
+                walPosition.getAsLong(),
+                witness.copyVersions(),
+                voterTracker.getVoters(),
+                requireNonNullElse(
+                    isrPeers.findPeers(requireNonNull(client), node.id()),
+                    identity.evidence().isrPeers()),
+                isStopPlanned,
+                isDiverged()));
+  }
+
+  private boolean isEveryNodeAlive() {
+    return requireNonNull(client).isControllerReachable()
+        && client.getMetadata().getNodes().stream().allMatch(NodeInfo::alive);
   }
 
   private void announceVersions() {

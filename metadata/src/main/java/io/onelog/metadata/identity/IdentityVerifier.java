@@ -27,11 +27,11 @@ final class IdentityVerifier {
    * The failure timeouts for which restarted voters that vouch for each other wait for the absent
    * nodes. Those may be booting too, with better evidence.
    */
-  private static final int COLD_START_TIMEOUT_COUNT = 5;
+  static final int COLD_START_TIMEOUT_COUNT = 5;
 
   private final EventLoop loop;
   private final long timeoutNanos;
-  private final DiskIdentity stored;
+  private final IdentityWriter writer;
   private final long maxAnnouncedGeneration;
   private final VoterTracker voterTracker;
   private final IntPredicate isExcluded;
@@ -43,8 +43,10 @@ final class IdentityVerifier {
    */
   private final Map<Integer, IdentityResponse> responses = new TreeMap<>();
 
+  private final Map<Integer, Long> responseNanos = new TreeMap<>();
   private final Set<Integer> stoppedNodeIds = new TreeSet<>();
   private final Set<Integer> acceptedLossNodeIds = new TreeSet<>();
+  private DiskIdentity stored;
   private Set<Integer> isrPeerIds = Set.of();
 
   /** The last time at which no majority of the voters was vouched for. */
@@ -59,6 +61,7 @@ final class IdentityVerifier {
       IntPredicate isExcluded) {
     this.loop = loop;
     this.timeoutNanos = config.failureTimeout().toNanos();
+    this.writer = writer;
     this.stored = writer.getDurableIdentity();
     this.maxAnnouncedGeneration = writer.getMaxAnnouncedGeneration();
     this.voterTracker = voterTracker;
@@ -70,6 +73,7 @@ final class IdentityVerifier {
 
   void addResponse(int nodeId, IdentityResponse response) {
     responses.put(nodeId, response);
+    responseNanos.put(nodeId, loop.getMonotonicNanos());
     if (response.getClusterId() == stored.clusterId()) {
       acceptLoss(response.acceptedLossNodeIds());
       Map<Integer, HostPort> currentPeers = response.isrPeers();
@@ -124,6 +128,12 @@ final class IdentityVerifier {
    * @throws NodeRefusedException if a majority of the voters belongs to another cluster
    */
   @Nullable DiskIdentity decideIdentity() {
+    if (stored.clusterId() != 0 && isOlderCopy()) {
+      storeRefutation();
+      // A node that has stopped since its answer cannot help to admit a new voter id.
+      long minNanos = loop.getMonotonicNanos() - timeoutNanos;
+      responses.keySet().removeIf(id -> requireNonNull(responseNanos.get(id)) < minNanos);
+    }
     if (!isOverdue()
         && collectWitnessIds().stream()
             .anyMatch(id -> isAbsent(id) && !stoppedNodeIds.contains(id))) {
@@ -166,7 +176,9 @@ final class IdentityVerifier {
       return null;
     }
     DiskIdentity joined = stored.withCluster(first.getClusterId(), first.founders());
-    return rule.isOlderCopy() ? replaceDisk(joined, rule.findWitnessedVersion()) : joined;
+    return rule.isOlderCopy()
+        ? joined.withNewDisk(rule.findWitnessedVersion(), loop.getRandom())
+        : joined;
   }
 
   private @Nullable DiskIdentity decideRestart(VouchingRule rule) {
@@ -191,8 +203,10 @@ final class IdentityVerifier {
             && (isMajorityWithSelf(rule::isVerified)
                 || loop.getMonotonicNanos() - lastMinorityNanos
                     > COLD_START_TIMEOUT_COUNT * timeoutNanos);
-    return mayRunWithoutHolders || rule.findPossibleHolders().isEmpty()
-        ? stored.withNewRun(maxAnnouncedGeneration, loop.getRandom())
+    boolean hasNoHolder = rule.findPossibleHolders().isEmpty();
+    boolean isConfirmed = hasNoHolder && acceptedLossNodeIds.isEmpty();
+    return mayRunWithoutHolders || hasNoHolder
+        ? stored.withNewRun(maxAnnouncedGeneration, isConfirmed, loop.getRandom())
         : null;
   }
 
@@ -205,7 +219,7 @@ final class IdentityVerifier {
     if (!getVoters().contains(stored.nodeId())
         || witnessed.voterId() != stored.voterId()
         || isMajority(responses::containsKey)) {
-      return replaceDisk(stored, witnessed);
+      return stored.withNewDisk(witnessed, loop.getRandom());
     }
     if (!listAbsentVoters().isEmpty()) {
       return null;
@@ -214,11 +228,17 @@ final class IdentityVerifier {
         "nodeId={} votes with an older copy of its data directory, as the loss of nodes {} is accepted",
         stored.nodeId(),
         acceptedLossNodeIds);
-    return stored.withAcceptedRollback(witnessed, loop.getRandom());
+    return stored.withAcceptedRollback(
+        stored.version().selectLater(rule.findAnsweredVersion()), loop.getRandom());
   }
 
-  private DiskIdentity replaceDisk(DiskIdentity identity, DiskVersion witnessed) {
-    return identity.withNewDisk(witnessed.generation(), loop.getRandom());
+  /** The witness that knows the later version may be absent at the next boot. */
+  private void storeRefutation() {
+    DiskIdentity refuted = stored.withRefutation(createRule().findWitnessedVersion());
+    if (!refuted.equals(stored)) {
+      stored = refuted;
+      writer.rewriteGeneration(refuted);
+    }
   }
 
   private VouchingRule createRule() {

@@ -112,6 +112,24 @@ final class IdentityWriter {
     runAfterNextWrite(() -> onDurable.accept(durable));
   }
 
+  /**
+   * Stores {@code identity} before {@link #start}, without a new generation. It goes into both
+   * files, because a boot cannot order two files of one generation.
+   */
+  void rewriteGeneration(DiskIdentity identity) {
+    if (isWriting) {
+      return;
+    }
+    isWriting = true;
+    executor.submit(
+        () -> {
+          file.write(identity);
+          return file.write(identity);
+        },
+        _ -> isWriting = false,
+        this::onWriteFailed);
+  }
+
   /** Runs {@code callback} once a generation that is computed after this call is durable. */
   void runAfterNextWrite(Runnable callback) {
     writeCallbacks.add(callback);

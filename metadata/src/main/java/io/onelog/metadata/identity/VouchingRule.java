@@ -7,7 +7,6 @@ import io.onelog.metadata.protocol.DiskState;
 import io.onelog.metadata.protocol.DiskVersion;
 import io.onelog.metadata.protocol.IdentityResponse;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,12 +34,18 @@ record VouchingRule(
         || VoterSet.isMajority(voters.targetIds(), condition);
   }
 
-  /** Returns the latest version of the directory that any witness knows. */
+  /** Returns the latest version of the directory that a witness knows or has ever reported. */
   DiskVersion findWitnessedVersion() {
+    return findAnsweredVersion()
+        .selectLater(
+            stored.evidence().witnessedVersions().getOrDefault(stored.nodeId(), NO_VERSION));
+  }
+
+  /** Returns the latest version of the directory in {@code witnesses}. */
+  DiskVersion findAnsweredVersion() {
     return witnesses.values().stream()
         .map(this::getWitnessedVersion)
-        .max(Comparator.comparingLong(DiskVersion::generation))
-        .orElse(NO_VERSION);
+        .reduce(NO_VERSION, DiskVersion::selectLater);
   }
 
   boolean isOlderCopy() {
@@ -88,7 +93,6 @@ record VouchingRule(
   private boolean isVoucher(int nodeId, Set<Integer> holderIds) {
     IdentityResponse witness = requireNonNull(witnesses.get(nodeId));
     return getWitnessedVersion(witness).generation() >= stored.evidence().minVouchingGeneration()
-        && !witness.interruptedNodeIds().contains(stored.nodeId())
         && Collections.disjoint(witness.interruptedNodeIds(), holderIds)
         && (!stored.evidence().isStopPlanned() || isVerified(nodeId));
   }

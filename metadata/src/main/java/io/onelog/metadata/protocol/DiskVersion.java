@@ -8,40 +8,64 @@ import java.util.stream.Stream;
  *
  * @param voterId changes when the disk is replaced, and when the consensus log alone is
  * @param generation increases with each write of the identity file, across all disks of the node
- * @param runs the latest verified boots, oldest first
+ * @param runs the latest verified boots, oldest first, including those under earlier voter ids
  */
 public record DiskVersion(long voterId, long generation, List<Run> runs) {
-  private static final int MAX_RUN_COUNT = 16;
+  /** Bounds the announcements of a node that restarts repeatedly while another is absent. */
+  private static final int MAX_RUN_COUNT = 1_000;
 
-  /** A boot with a random {@code id} that continued the directory from {@code baseGeneration}. */
-  public record Run(int id, long baseGeneration) {}
+  /** The runs that remain once no node is absent. */
+  private static final int TRIMMED_RUN_COUNT = 8;
 
-  /** Returns the version at which {@code run} starts. */
-  public DiskVersion withRun(Run run) {
+  /**
+   * A boot with a random {@code id} that continued the directory from {@code baseGeneration}.
+   *
+   * @param isConfirmed whether every possible holder had answered, which proves that nothing was
+   *     committed in any generations that the directory lacked
+   */
+  public record Run(int id, long voterId, long baseGeneration, boolean isConfirmed) {}
+
+  /** Returns the version at which the run {@code runId} continues from {@code baseGeneration}. */
+  public DiskVersion withRun(int runId, long baseGeneration, boolean isConfirmed) {
+    Run run = new Run(runId, voterId, baseGeneration, isConfirmed);
     return new DiskVersion(
         voterId,
-        run.baseGeneration(),
-        Stream.concat(runs.stream().skip(runs.size() < MAX_RUN_COUNT ? 0 : 1), Stream.of(run))
-            .toList());
+        baseGeneration,
+        Stream.concat(streamLatestRuns(MAX_RUN_COUNT - 1), Stream.of(run)).toList());
+  }
+
+  /** Returns this version without the runs that only a long absent node could conflict with. */
+  public DiskVersion withoutOldRuns() {
+    return new DiskVersion(voterId, generation, streamLatestRuns(TRIMMED_RUN_COUNT).toList());
+  }
+
+  /** Returns {@code other} if its generation is greater, and otherwise this version. */
+  public DiskVersion selectLater(DiskVersion other) {
+    return other.generation > generation ? other : this;
   }
 
   /**
    * Returns whether neither version precedes the other, which means that the directory was rolled
-   * back and then ran with its old vote.
+   * back and then ran with its old vote while a possible holder was absent.
    */
   public boolean conflictsWith(DiskVersion other) {
-    return voterId == other.voterId
+    return !runs.equals(other.runs)
         && (hasRunBranchingFrom(other) || other.hasRunBranchingFrom(this));
+  }
+
+  private Stream<Run> streamLatestRuns(int maxCount) {
+    return runs.stream().skip(Math.max(0, runs.size() - maxCount));
   }
 
   private boolean hasRunBranchingFrom(DiskVersion other) {
     // The other version may have dropped the runs that precede its oldest one.
     long oldestGeneration = other.runs.isEmpty() ? 0 : other.runs.getFirst().baseGeneration();
     for (Run run : runs) {
-      if (run.baseGeneration() >= oldestGeneration
+      if (run.voterId() == other.voterId
+          && run.baseGeneration() >= oldestGeneration
           && run.baseGeneration() < other.generation
           && !other.runs.contains(run)) {
-        return true;
+        return !run.isConfirmed();
       }
     }
     return false;

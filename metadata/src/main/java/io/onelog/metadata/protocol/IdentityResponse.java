@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param founders the voter ids, by node id, with which the cluster formed
  * @param voters the newest set that the answering node knows; it may itself have left it
- * @param interruptedNodeIds the nodes whose latest announcement was delayed, or directly preceded a
- *     pause of the answering process
+ * @param interruptedNodeIds the nodes with which the asking node may have committed while the
+ *     answering process was paused or received only delayed announcements
  * @param acceptedLossNodeIds the nodes of a recent {@link LossAcceptance}
  * @param isrPeers the nodes that share an ISR with the asking node, with their addresses; null
  *     unless the answering node reaches the controller

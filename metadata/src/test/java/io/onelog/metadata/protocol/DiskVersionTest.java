@@ -14,6 +14,7 @@ class DiskVersionTest {
     List<DiskVersion> history = new ArrayList<>(List.of(FIRST));
     for (int runId = 0; runId < 40; runId++) {
       history.add(runFrom(history.getLast(), runId));
+      history.add(history.getLast().withoutOldRuns());
     }
 
     assertThat(history).allMatch(version -> history.stream().noneMatch(version::conflictsWith));
@@ -34,7 +35,7 @@ class DiskVersionTest {
   }
 
   private static DiskVersion runFrom(DiskVersion base, int runId) {
-    DiskVersion started = base.withRun(new DiskVersion.Run(runId, base.generation()));
+    DiskVersion started = base.withRun(runId, base.generation(), false);
     return new DiskVersion(base.voterId(), base.generation() + 5, started.runs());
   }
 }

@@ -183,6 +183,141 @@ class DiskVouchingTest extends ClusterTestBase {
     assertThat(getShards()).allMatch(shard -> shard.damaged().equals(List.of(1)));
   }
 
+  /** Nodes 0 and 1 are already silent when node 2 is paused, and restart together. */
+  @Test
+  void shouldNotTrustSurvivorThatWasPausedDuringRestartOfBothOthers() {
+    List.of(0, 1).forEach(this::losePower);
+    SimulatedDisk.Image copy = copyDiskAndRun(1);
+    cluster.getNode(2).process().pause();
+    isolateNode(2);
+    startAndRun(0, 1);
+    assertControllerCommits(1);
+    List.of(0, 1).forEach(this::losePower);
+    getDisk(1).restoreImage(copy);
+    cluster.getNode(2).process().resume();
+    simulator.runFor(TIMEOUT);
+    simulator.getNetwork().heal();
+
+    startAndRun(1);
+
+    assertThat(getStatus(1).awaitedNodeIds()).containsEntry(1, List.of(0));
+  }
+
+  @Test
+  void shouldJoinSurvivorThatWasPausedTooBrieflyToMissRestart() {
+    crashInOrder(2, 1);
+    cluster.getNode(0).process().pause();
+    resumeAfter(0, GAP);
+
+    startAndRegister(1);
+
+    assertControllerCommits(1);
+  }
+
+  @Test
+  void shouldJoinSurvivorThatHeardReturningNodeAfterItsPause() {
+    cluster.getNode(0).process().pause();
+    crashNode(2);
+    resumeAfter(0, TIMEOUT);
+    crashInOrder(1);
+
+    startAndRegister(1);
+
+    assertControllerCommits(1);
+  }
+
+  @Test
+  void shouldRecoverFromCommonPowerLossDespitePauseDuringVerification() {
+    ALL_NODE_IDS.forEach(this::losePower);
+    List.of(1, 2).forEach(cluster::startNode);
+    simulator.runFor(GAP);
+    cluster.getNode(2).process().pause();
+    resumeAfter(2, GAP);
+    simulator.runFor(TIMEOUT);
+
+    assertThat(getStatus(1).awaitedNodeIds()).isEmpty();
+    assertControllerCommits(1);
+  }
+
+  @Test
+  void shouldRememberAcrossRestartThatDirectoryIsOlderCopy() {
+    restoreCopyFromCommonPowerLoss();
+    cluster.getNode(0).process().resume();
+    startAndRun(1);
+    List.of(0, 1).forEach(this::losePower);
+
+    startAndRun(1, 2);
+
+    assertThat(getStatus(2).awaitedNodeIds()).containsEntry(1, List.of(0));
+    assertThat(cluster.getNode(1).service().getIdentityManager().getUnrefutedDiskId()).isZero();
+    cluster.startNode(0);
+    cluster.waitUntilReady();
+    assertThat(getShards()).allMatch(shard -> shard.damaged().equals(List.of(1)));
+  }
+
+  /** With a new voter id for node 1, node 2 would be the only voter left. */
+  @Test
+  void shouldKeepVoterIdOfOlderCopyWhenHolderStopsAfterAnswering() {
+    crashInOrder(2);
+    SimulatedDisk.Image copy = copyDiskAndRun(1);
+    crashNode(1);
+    getDisk(1).restoreImage(copy);
+    startAndRun(1);
+    crashInOrder(0);
+    startAndRun(2);
+
+    cluster.getNode(2).getClient().stopWaitingFor(List.of(0));
+
+    cluster.waitUntilReady();
+    startAndRun(0);
+    assertThat(getStatus(0).divergedNodeIds()).containsExactly(0);
+  }
+
+  @Test
+  void shouldIsolateHolderAfterManyRestartsOfRestoredNode() {
+    restoreCopyFromCommonPowerLoss();
+    crashNode(0);
+    startAndRun(1, 2);
+    for (int restartCount = 0; restartCount < 20; restartCount++) {
+      crashNode(1);
+      startAndRun(1);
+    }
+
+    startAndRun(0);
+
+    assertThat(ALL_NODE_IDS).allMatch(id -> getStatus(id).divergedNodeIds().equals(List.of(0)));
+  }
+
+  @Test
+  void shouldIsolateHolderAfterDiskOfRestoredNodeIsReplaced() {
+    restoreCopyFromCommonPowerLoss();
+    crashNode(0);
+    startAndRun(1, 2);
+    crashNode(1);
+    getDisk(1).erase();
+    startAndRun(1);
+
+    startAndRun(0);
+
+    assertThat(ALL_NODE_IDS).allMatch(id -> getStatus(id).divergedNodeIds().equals(List.of(0)));
+  }
+
+  @Test
+  void shouldDropOldRunsOnceAbsentNodeHasRejoined() {
+    crashInOrder(0);
+    for (int restartCount = 0; restartCount < 20; restartCount++) {
+      crashNode(1);
+      startAndRun(1);
+    }
+
+    startAndRun(0);
+
+    assertControllerCommits(0);
+    assertThat(
+            cluster.getNode(1).service().getIdentityManager().getDurableIdentity().version().runs())
+        .hasSize(8);
+  }
+
   @Test
   void shouldMakeStorageNodeWaitForIsrPeerWithWhichItWasCutOff() {
     addStorageNodes();
@@ -201,6 +336,50 @@ class DiskVouchingTest extends ClusterTestBase {
     cluster.waitUntilReady();
     assertThat(getShards())
         .allMatch(shard -> shard.damaged().contains(3) == shard.isr().contains(3));
+  }
+
+  /** Without a quorum, nothing was committed in the generations that only nodes 3 and 4 heard. */
+  @Test
+  void shouldIsolateNobodyWhenEveryPossibleHolderAnswersOlderCopy() {
+    List.of(3, 4).forEach(nodeId -> startWithRole(nodeId, NodeRole.CONTROLLER));
+    cluster.waitUntilReady();
+    crashInOrder(0, 2);
+    SimulatedDisk.Image copy = copyDiskAndRun(1);
+    crashNode(1);
+    getDisk(1).restoreImage(copy);
+    List.of(3, 4).forEach(this::crashNode);
+    startAndRun(0, 1, 2);
+
+    List.of(3, 4).forEach(nodeId -> startWithRole(nodeId, NodeRole.CONTROLLER));
+    simulator.runFor(TIMEOUT);
+
+    assertThat(getStatus(0).divergedNodeIds()).isEmpty();
+    assertControllerCommits(3);
+  }
+
+  @Test
+  void shouldNotTrustGenerationThatPausedWitnessHasRelayed() {
+    addStorageNodes();
+    crashInOrder(3);
+    cluster.getNode(2).process().pause();
+    List.of(0, 1, 4).forEach(this::losePower);
+    resumeAfter(2, GAP);
+    startWithRole(3, NodeRole.STORAGE);
+
+    startAndRun(1);
+
+    assertThat(getStatus(1).awaitedNodeIds()).containsEntry(1, List.of(0, 4));
+  }
+
+  @Test
+  void shouldJoinSurvivorThatLearnedLastGenerationFromAbsentNode() {
+    crashInOrder(2, 1);
+    startAndRun(2);
+    crashInOrder(0);
+
+    startAndRegister(1);
+
+    assertControllerCommits(1);
   }
 
   @Test
@@ -257,12 +436,7 @@ class DiskVouchingTest extends ClusterTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void shouldIsolateHolderAfterIndistinguishableRollback(boolean isHolderPaused) {
-    ALL_NODE_IDS.forEach(this::losePower);
-    SimulatedDisk.Image copy = getDisk(1).copyImage();
-    startAndRun(0, 1);
-    cluster.getNode(0).process().pause();
-    crashNode(1);
-    getDisk(1).restoreImage(copy);
+    restoreCopyFromCommonPowerLoss();
     startAndRun(1, 2);
 
     if (isHolderPaused) {
@@ -284,6 +458,22 @@ class DiskVouchingTest extends ClusterTestBase {
     getDisk(0).erase();
     startAndRegister(0);
     assertThat(getStatus(1).divergedNodeIds()).isEmpty();
+  }
+
+  /** Leaves node 0 paused, as the only holder of a run of node 1. The others are stopped. */
+  private void restoreCopyFromCommonPowerLoss() {
+    ALL_NODE_IDS.forEach(this::losePower);
+    SimulatedDisk.Image copy = getDisk(1).copyImage();
+    startAndRun(0, 1);
+    cluster.getNode(0).process().pause();
+    crashNode(1);
+    getDisk(1).restoreImage(copy);
+  }
+
+  private void resumeAfter(int nodeId, Duration pauseDuration) {
+    simulator.runFor(pauseDuration);
+    cluster.getNode(nodeId).process().resume();
+    simulator.runFor(GAP);
   }
 
   private void addStorageNodes() {
