@@ -94,3 +94,42 @@ Java consumer. Half of the simulator's quorum loss phases restart the survivor, 
 
 A change of the metadata costs each storage node one file write and two syncs, on a thread of its own. A boot that needs more than 2 s to
 register replays its stream logs twice. Both are reasoned, not measured.
+
+## Independent review
+
+The review found three wrong answers, and replaced the rule of "No false end of the log" above.
+
+1. **A survivor that never restarted reported its commit offset as the end.** A former follower may know less than was committed, and
+   a former leader cannot rule out a later epoch.
+2. **A leader that was cut off did the same** while the majority acknowledged new records.
+3. **A restarted survivor answered "earliest" before its replay had found the log start.** The next Fetch was then out of range
+   (simulator seed 6000340 at 0c098d5). It now serves a shard only after the replay. The price is that a shard whose replay
+   needs a damaged entry is not served at all until a peer returns (reasoned).
+
+| Rule for reporting a high watermark | Result |
+|---|---|
+| Not as a fallback leader | Fixes the first only |
+| Nor while the controller is silent | An idle leader keeps its followers "in sync" until the connections time out, and a former controller leader hears itself. All 3 cases of the test still failed. |
+| A confirmation for every Fetch | Not built: idle shards would send messages for every long poll. |
+| One confirmation since the connection was accepted (chosen) | An end is never below what was committed when the consumer connected. It costs one round trip per connection and shard, and keeps state per replica only. |
+
+An older connection to a leader that has just been cut off can still see a high watermark that lags by the seconds that the leader needs to notice.
+If the confirmation fails, the Fetch gets its records without a high watermark, and later ones do not wait.
+`hasOnlySavedCommitIndex` is gone. The cost in availability is that `kcat -e` on a survivor no longer exits before the quorum returns.
+
+`ReadsWithoutQuorumTest` failed in 7 cases before the change, and `shouldReportNoLogStartBeforeReplayHasFoundIt` covers the third answer. Two of its older tests
+expected no error at the end of a survivor's log, and now expect the retriable one. `KafkaWithoutQuorumIT` expected kcat to exit. It now requires the same
+records, no exit without a quorum, and an exit with one. The simulator rejects a high watermark from every survivor.
+
+| Variation, on three processes with `kcat -C -e` | Result |
+|---|---|
+| Two nodes killed; the survivor keeps running | 20 of 20 records, and no end |
+| The survivor is killed and restarted | 20 of 20, no end and no latest offset |
+| It is then stopped with SIGTERM and restarted again | 20 of 20, and no end |
+| One other node returns during the read | 20 of 20, and no end: both [wait for the third](32-disk-verification.md) |
+| Both return during the read | 20 of 20, and then the end |
+| A stream created just before all nodes are killed | 20 of 20, and no end |
+| 16 bytes of `metadata-image` are zeroed | Nothing is served; the cluster is healthy when the others return |
+| The survivor was paused while 20 more records were committed | 23 of 40, and no end |
+
+`strace` on a voter during an election showed a sync of `current/` after the renames of `raft-meta`, `raft-meta.conf` and the open segment.

@@ -62,3 +62,36 @@ restores a snapshot decides as the others do.
 
 Each of these is bounded by the limits above, but does not yield: applying one command of up to 2 MiB, the expiry of groups, the deletion of a stream's offsets, rebuilding the index of all
 streams after a change, and an update's changed shards, users and rules. An entry must be applied whole before the next one, so slicing these needs a state machine that can pause.
+
+## Independent review
+
+Three processes with 2 GiB heaps, one run each. The load average from other work was above 100 before the changes and about 25 after them,
+so the cycle times of the two columns are not comparable with each other.
+
+| Input | Before | After |
+|---|---|---|
+| 9,000 joins of new groups with 250 kB subscriptions, never synced | `OutOfMemoryError` | Refused at 10 MiB; no election |
+| 33,000 first joins of new groups with a 30-minute session | A stopped group with offsets could not rejoin | It rejoins |
+| Members with distinct patterns of a million instructions, then a new stream | With 54 members, cycles of 10 and 14 s, and three nodes declared dead | Refused; 32 of the largest valid patterns cause no election |
+| One LeaveGroup for 1,000 members of the consumer protocol | A cycle of 1.5 s, and a node declared dead | 16 ms, with one assignment and one save |
+| One OffsetFetch for all groups of 360 offsets | A cycle of 490 ms | The Java admin client gets 700 groups in 1.5 s, by its own retries |
+| 9,900 groups on 360 shards, through the Java admin client | | 728 served, and the rest refused |
+| 4,096 characters of metadata on each of 360 offsets, in 50 groups | 1 served, 49 refused, no election | Unchanged |
+| Deleting that stream at the limit of groups | No election | No election |
+| A stream of 10,001 shards, and one of 10,000 | Both refused with the reason | Unchanged |
+| Streams, 100 per request, until the replicas are refused | No election at 5,563 streams, with cycles of 180 ms. At 7,400 streams under the higher load, cycles of 1 s and a node declared dead. | Refused beyond about 7,750 streams. No election at a load of about 50, but cycles of up to 640 ms and 24 timeouts. This remains open. |
+
+`MemberBudget` charges only what a coordinator holds beyond the saved state. Charging everything would let a failover push a node
+above its limit, and exclude established groups. The total is counted again at each timeout check, so no removal can forget to release its bytes.
+Patterns are now matched once per stream and yield by the work budget. A new coordinator answers `COORDINATOR_LOAD_IN_PROGRESS` until it has
+matched them, because a partial result would revoke partitions.
+
+In a profile at 5,000 streams, creating streams took half of the loop's samples, and over a quarter of that was splitting templates into levels.
+Templates with different prefixes are no longer split, and a batch holds 8 such commands instead of 16. Each still scans all streams.
+
+The estimate of 48 bytes per offset is what a table with all its columns takes, so about 725 groups of 360 offsets is an honest figure for this share.
+Kafka has no field for the reason of a refused commit; the node's log gives it with the remedy.
+
+The limit of groups does not slow a failover. From killing the controller's leader until kcat saw a live leader for every shard of a stream
+took 318, 421 and 292 ms without groups, and 280, 239 and 390 ms at the limit. The cycle of 440 ms above remains unattributed, but under the higher
+load a cluster that had only just started showed 330 to 400 ms.

@@ -148,6 +148,9 @@ class ReadsAfterRestartTest {
 
   @Test
   void shouldReportNoLogStartBeforeReplayHasFoundIt() {
+    for (int count = 0; count < 50; count++) {
+      appendValues(cluster.connectToLeader(0), "x".repeat(40_000));
+    }
     DeleteRecordsTopic topic = new DeleteRecordsTopic().setName(TOPIC);
     topic.partitions().add(new DeleteRecordsPartition().setOffset(1));
     cluster.connectToLeader(0).call(new DeleteRecordsRequestData().setTopics(List.of(topic)), 2);
