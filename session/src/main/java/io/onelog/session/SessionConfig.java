@@ -98,6 +98,8 @@ public record SessionConfig(Limits limits, Timeouts timeouts, Routing routing) {
    * @param keyBucketCount the size in bits of the key filter that a source applies
    * @param maxReplyBytes the bytes of messages, or of log scanned per shard, that end a reply
    * @param maxReadsInFlight payload and refill reads that one node has outstanding
+   * @param maxDirectSubscriptions the most subscriptions of a session shard for which a record goes
+   *     straight into inboxes, and not into queues
    * @param maxPollWait how long a source holds a poll that matches nothing
    * @param cursorCheckpointInterval how often cursors that passed no match are logged
    */
@@ -105,9 +107,10 @@ public record SessionConfig(Limits limits, Timeouts timeouts, Routing routing) {
       int keyBucketCount,
       int maxReplyBytes,
       int maxReadsInFlight,
+      int maxDirectSubscriptions,
       Duration maxPollWait,
       Duration cursorCheckpointInterval) {
     public static final Routing DEFAULT =
-        new Routing(65_536, 512 << 10, 64, Duration.ofSeconds(1), Duration.ofSeconds(1));
+        new Routing(65_536, 512 << 10, 64, 16, Duration.ofSeconds(1), Duration.ofSeconds(1));
   }
 }

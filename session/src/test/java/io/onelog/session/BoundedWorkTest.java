@@ -3,9 +3,11 @@ package io.onelog.session;
 import static io.onelog.session.testing.SessionCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.ShardId;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -58,6 +60,31 @@ class BoundedWorkTest {
 
     assertThat(devices.subList(1, devices.size()))
         .allMatch(device -> device.payloads.equals(List.of("during", "after")));
+  }
+
+  @Test
+  void shouldRemoveBacklogCursorsOfDeletedStreamAcrossFailover() {
+    cluster.createStream(4, "alarms", "alarms/{key}");
+    cluster.runForSeconds(2);
+    IntStream.range(0, SessionCluster.SHARD_COUNT)
+        .forEach(index -> cluster.getShard(new ShardId(4, index)).setAvailable(false, false));
+    // Each subscription gets a cursor per unavailable shard, for its retained messages.
+    List<Device> devices = connectDevices(IntStream.range(0, 3000));
+    devices.forEach(
+        device -> device.handle.subscribe(List.of(Subscription.of("alarms/+", 1)), _ -> {}));
+    cluster.runForSeconds(5);
+
+    cluster.deleteStream(4);
+    cluster.getSimulator().runFor(Duration.ofMillis(1));
+    cluster.failOver(cluster.getSessionShard("d0"), 0);
+    cluster.runForSeconds(3);
+
+    List<Long> offsets = new ArrayList<>();
+    cluster.getRetentionGuard().limitLogStart(new ShardId(4, 0), 7, offsets::add);
+    cluster.publish("alarms/a", 1, "after");
+    cluster.runForSeconds(3);
+    assertThat(offsets).containsExactly(7L);
+    assertThat(devices).allMatch(device -> device.payloads.equals(List.of("after")));
   }
 
   @Test

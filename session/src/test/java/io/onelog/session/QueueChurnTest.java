@@ -52,24 +52,35 @@ class QueueChurnTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void shouldDeliverExactlyTheSubscribedMessagesInShardOrder(long seed) {
-    runScenario(seed, SessionCluster.TINY_CONFIG, 4);
+    startScenario(seed, SessionCluster.TINY_CONFIG, 16);
+    runRandomSteps();
   }
 
   @Test
   void shouldDeliverQueuesAboveDefaultCapacity() {
-    runScenario(0, SessionConfig.DEFAULT, 1000);
+    startScenario(0, SessionConfig.DEFAULT, 5);
+    subscribers.forEach(subscriber -> subscriber.device().dropConnection());
+    for (int count = 0; count < 20; count++) {
+      publishMessages(1000);
+    }
+    cluster.runForSeconds(1);
+
+    runRandomSteps();
 
     assertThat(cluster.getCount("onelog.session.queue.compactions")).isPositive();
   }
 
-  private void runScenario(long seed, SessionConfig config, int maxBurstCount) {
+  private void startScenario(long seed, SessionConfig config, int subscriberCount) {
     cluster = new SessionCluster(seed, config);
     random = new SplittableRandom(seed);
-    for (int index = 0; index < 16; index++) {
+    for (int index = 0; index < subscriberCount; index++) {
       subscribers.add(
           new Subscriber(new Device(cluster, "s" + index), new TreeMap<>(), new BitSet()));
       changeSubscription(subscribers.getLast(), WILDCARD_FILTER);
     }
+  }
+
+  private void runRandomSteps() {
     for (int step = 0; step < 300; step++) {
       // The last subscribers are rarely chosen, so their queues grow long.
       Subscriber subscriber =
@@ -83,7 +94,7 @@ class QueueChurnTest {
         case 3, 4, 5 -> changeSubscription(subscriber, drawTopic());
         case 6, 7 -> connectDevice(subscriber.device(), true);
         case 8 -> subscriber.device().dropConnection();
-        default -> publishMessages(1 + random.nextInt(maxBurstCount));
+        default -> publishMessages(1 + random.nextInt(4));
       }
       cluster.getSimulator().runFor(Duration.ofMillis(random.nextInt(3, 20)));
     }

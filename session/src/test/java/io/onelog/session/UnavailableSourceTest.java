@@ -111,6 +111,24 @@ class UnavailableSourceTest {
     assertThat(device.payloads).containsExactly("after");
   }
 
+  @Test
+  void shouldNotRepeatMessageOfEarlierSubscription() {
+    device.subscribe(TOPIC, 1);
+    cluster.runForSeconds(2);
+    produceMessage(0, "command");
+    cluster.runUntil(() -> !device.payloads.isEmpty());
+    setAvailable(0, false);
+    device.handle.unsubscribe(List.of(TOPIC), _ -> {});
+    cluster.runForSeconds(5);
+
+    subscribeAndWait(TOPIC, Duration.ofSeconds(3));
+    assertThat(results).hasSize(1);
+    setAvailable(0, true);
+    cluster.runForSeconds(3);
+
+    assertThat(device.payloads).containsExactly("command");
+  }
+
   private void subscribeAndWait(String filter, Duration duration) {
     device.handle.subscribe(List.of(Subscription.of(filter, 1)), results::addAll);
     cluster.getSimulator().runFor(duration);

@@ -11,7 +11,7 @@ import java.util.Map;
  */
 @TypeId(430)
 public record CommitOffsets(Map<ShardId, Position> positions) implements Message {
-  /** Unchanged offsets are repeated this rarely, for nodes that have restarted or begun to lead. */
+  /** Unchanged offsets are repeated this rarely, for nodes that have restarted or joined. */
   public static final int ROUNDS_PER_REPETITION = 5;
 
   /** A commit offset, and the greatest leader epoch that its replica knows. */

@@ -39,9 +39,13 @@ final class AnnouncedOffsets {
         .positions()
         .forEach(
             (source, position) -> {
-              latestPositions.merge(source, position, BinaryOperator.maxBy(BY_RECENCY));
+              recordPosition(source, position);
               announcements.put(source, new Announcement(position.offset(), expiryNanos));
             });
+  }
+
+  void recordPosition(ShardId source, CommitOffsets.Position position) {
+    latestPositions.merge(source, position, BinaryOperator.maxBy(BY_RECENCY));
   }
 
   /** Returns the latest known commit offset of {@code source}, or {@link Poll#NO_OFFSET}. */

@@ -146,6 +146,18 @@ public final class Router {
         && offset >= getPoller(source.streamId()).findReadableOffset(source);
   }
 
+  /**
+   * Takes the last positions of a target in a stream, so that no later subscription precedes them.
+   */
+  public void recordCommitOffsets(int streamId, long[] offsets) {
+    StreamInfo stream = metadata.getStream(streamId);
+    for (int index = 0; stream != null && index < offsets.length; index++) {
+      announcedOffsets.recordPosition(
+          new ShardId(streamId, index),
+          new CommitOffsets.Position(stream.shards().get(index).leaderEpoch(), offsets[index]));
+    }
+  }
+
   /** Repeats the polls that have timed out, and the read intents. */
   public void onTick() {
     readIntents.onTick();

@@ -24,12 +24,10 @@ import org.jspecify.annotations.Nullable;
  * few sessions, or else in the queues of the matching filters.
  */
 final class InboxRouter implements RouteTarget {
-  /** The most subscriptions of a shard for which a record goes straight into inboxes. */
-  private static final int MAX_DIRECT_SUBSCRIPTIONS = 16;
-
   private static final Comparator<ActiveSubscription> BY_SESSION =
       Comparator.comparingLong(subscription -> subscription.getSession().getSessionId());
 
+  private final int maxDirectSubscriptions;
   private final QueueWriter queues;
   private final SessionMetrics metrics;
   private final Replica replica;
@@ -69,6 +67,7 @@ final class InboxRouter implements RouteTarget {
     this.memory = memory;
     this.attachments = attachments;
     this.dispatcher = dispatcher;
+    maxDirectSubscriptions = context.config().routing().maxDirectSubscriptions();
     queues = new QueueWriter(context, state, log, policy, this::onRecordQueued);
   }
 
@@ -114,7 +113,7 @@ final class InboxRouter implements RouteTarget {
     for (IndexEntry entry : entries) {
       if (entry instanceof SubscriberSet set) {
         if (set.getOffline().getSize() > 1
-            || matches.size() + set.getSize() > MAX_DIRECT_SUBSCRIPTIONS) {
+            || matches.size() + set.getSize() > maxDirectSubscriptions) {
           return false;
         }
         addMatches(set.getConnected());
@@ -122,6 +121,9 @@ final class InboxRouter implements RouteTarget {
       } else {
         matches.add((ActiveSubscription) entry);
       }
+    }
+    if (matches.size() > maxDirectSubscriptions) {
+      return false;
     }
     matches.sort(BY_SESSION);
     Session previous = null;

@@ -38,6 +38,7 @@ final class StreamCursors {
 
   private final Int2IntCounterMap pinCountsByStreamId = new Int2IntCounterMap(0);
   private final BudgetedJob barrierJob;
+  private final BacklogRemover backlogRemover;
 
   /** Repeats the barriers that found no offset at which to start reading some shard. */
   private List<Runnable> barrierRetries = new ArrayList<>();
@@ -51,6 +52,7 @@ final class StreamCursors {
     this.state = state;
     this.log = log;
     barrierJob = new BudgetedJob(context.loop(), this::completeNextBarrier);
+    backlogRemover = new BacklogRemover(context.loop(), state, log, this::isUnused);
     state.getCursors().forEach((id, offsets) -> positionsByStreamId.put(id, offsets.clone()));
   }
 
@@ -124,8 +126,13 @@ final class StreamCursors {
       }
     }
     for (int streamId : List.copyOf(positionsByStreamId.keySet())) {
-      if (isUnused(streamId)) {
-        positionsByStreamId.remove(streamId);
+      if (isUnused(streamId) && state.hasBacklogCursors(streamId)) {
+        backlogRemover.startPass();
+      } else if (isUnused(streamId)) {
+        context
+            .router()
+            .recordCommitOffsets(
+                streamId, Objects.requireNonNull(positionsByStreamId.remove(streamId)));
         log.appendOperation(new Operation.DropCursors(streamId));
         completeBarriers();
       }
@@ -150,6 +157,7 @@ final class StreamCursors {
 
   void close() {
     closed = true;
+    backlogRemover.close();
     retryBarriers();
     completeBarriers();
   }

@@ -2,7 +2,6 @@ package io.onelog.session.source;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.MetadataView;
-import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
@@ -14,7 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Sends {@link CommitOffsets} to the leaders of session shards. A lost message costs only
+ * Sends {@link CommitOffsets} to the nodes that may lead a session shard. A lost message costs only
  * precision.
  */
 public final class CommitOffsetAnnouncer {
@@ -49,8 +48,7 @@ public final class CommitOffsetAnnouncer {
     StreamInfo sessionStream = metadataView.getMetadata().getSessionStream();
     if (sessionStream != null && !changed.isEmpty()) {
       sessionStream.shards().stream()
-          .filter(ShardInfo::hasLeader)
-          .map(ShardInfo::leaderId)
+          .flatMap(shard -> shard.replicas().stream())
           .distinct()
           .forEach(nodeId -> messenger.send(Endpoint.ofNode(nodeId), new CommitOffsets(changed)));
     }

@@ -160,6 +160,10 @@ public sealed interface Operation {
   @TypeId(25)
   record ReleaseQueued(String filter, ShardId source, long nextOffset) implements Operation {}
 
+  /** Removes a session's own cursors in a stream, ahead of {@link DropCursors}. */
+  @TypeId(27)
+  record DropBacklog(long sessionId, int streamId) implements Operation {}
+
   /** Consumes a connection epoch, which is later than every connection that has ended so far. */
   @TypeId(40)
   record SkipEpoch() implements Operation {}

@@ -278,7 +278,7 @@ public final class Session {
   private void chargeCursor(@Nullable BacklogCursor cursor, int sign) {
     if (cursor != null && shardSize != null) {
       shardSize.addBytes(sign * StateSize.estimateCursorBytes(cursor));
-      shardSize.addCursors(sign);
+      shardSize.addCursors(cursor.source().streamId(), sign);
     }
   }
 

@@ -82,6 +82,11 @@ public final class ShardState {
     return sessionsWithUnreadMessages.values();
   }
 
+  /** Returns whether some session has its own cursor in the stream. */
+  public boolean hasBacklogCursors(int streamId) {
+    return size.hasCursors(streamId);
+  }
+
   public Collection<Session> getSessions() {
     return sessionsById.values();
   }
@@ -154,6 +159,7 @@ public final class ShardState {
       case Operation.DiscardWill discard -> getSession(discard.sessionId()).clearWill();
       case Operation.Barrier _ -> {}
       case Operation.SkipEpoch _ -> consumeId(getNextConnectionEpoch());
+      case Operation.DropBacklog drop -> dropBacklog(getSession(drop.sessionId()), drop.streamId());
       case Operation.DropCursors drop -> dropCursors(drop.streamId());
     }
   }
@@ -204,7 +210,7 @@ public final class ShardState {
     session.snapshotNumber = snapshotNumber;
     session.shardSize = size;
     size.addBytes(StateSize.estimateTotalBytes(session));
-    size.addCursors(session.getBacklog().size());
+    session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), 1));
     sessionsByClientId.put(session.getClientId(), session);
     sessionsById.put(session.getSessionId(), session);
     session.getSubscriptions().forEach(queues::addSubscription);
@@ -265,7 +271,7 @@ public final class ShardState {
   private void endSession(Session session) {
     shares.endMemberships(session);
     size.addBytes(-StateSize.estimateTotalBytes(session));
-    size.addCursors(-session.getBacklog().size());
+    session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), -1));
     session.shardSize = null;
     sessionsByClientId.remove(session.getClientId());
     sessionsById.remove(session.getSessionId());
@@ -344,19 +350,20 @@ public final class ShardState {
 
   private void dropCursors(int streamId) {
     cursorsByStreamId.remove(streamId);
-    List<Session> affected =
-        sessionsWithUnreadMessages.values().stream()
-            .filter(session -> !session.getBacklog().isEmpty())
-            .toList();
-    for (Session session : affected) {
-      prepareChange(session);
-      for (BacklogCursor cursor : List.copyOf(session.getBacklog())) {
-        if (cursor.source().streamId() == streamId) {
-          session.removeBacklogCursor(cursor.source());
-        }
-      }
-      trackUnreadMessages(session, session.getInbox().getSpan());
+    // Only a log of 0.1.0 lacks the preceding DropBacklog operations.
+    if (hasBacklogCursors(streamId)) {
+      List.copyOf(getSessionsWithUnreadMessages())
+          .forEach(session -> dropBacklog(prepareChange(session), streamId));
     }
+  }
+
+  private void dropBacklog(Session session, int streamId) {
+    for (BacklogCursor cursor : List.copyOf(session.getBacklog())) {
+      if (cursor.source().streamId() == streamId) {
+        session.removeBacklogCursor(cursor.source());
+      }
+    }
+    trackUnreadMessages(session, session.getInbox().getSpan());
   }
 
   private void applyEnqueue(Operation.Enqueue enqueue) {

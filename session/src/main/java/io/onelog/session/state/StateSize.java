@@ -4,6 +4,7 @@ import io.onelog.session.SharedFilter;
 import io.onelog.session.Will;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.stream.mapping.MqttMessage;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class StateSize {
   private static final int FILTER_SHAPE_BYTES = 350;
   private static final char MAX_LATIN_1 = 0xFF;
 
+  private final Int2IntCounterMap cursorCountsByStreamId = new Int2IntCounterMap(0);
   private long totalBytes;
   private int cursorCount;
 
@@ -98,7 +100,12 @@ public final class StateSize {
     totalBytes += deltaBytes;
   }
 
-  void addCursors(int deltaCount) {
+  boolean hasCursors(int streamId) {
+    return cursorCountsByStreamId.get(streamId) > 0;
+  }
+
+  void addCursors(int streamId, int deltaCount) {
+    cursorCountsByStreamId.addAndGet(streamId, deltaCount);
     cursorCount += deltaCount;
   }
 

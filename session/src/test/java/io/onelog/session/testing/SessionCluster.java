@@ -47,7 +47,7 @@ public final class SessionCluster {
       new SessionConfig(
           new SessionConfig.Limits(4, 1000, 4, 2, 100, 256, 512, 512, 2),
           SessionConfig.Timeouts.DEFAULT,
-          new SessionConfig.Routing(64, 300, 2, Duration.ofSeconds(1), Duration.ofSeconds(1)));
+          new SessionConfig.Routing(64, 300, 2, 16, Duration.ofSeconds(1), Duration.ofSeconds(1)));
 
   private final Simulator simulator;
   private final SessionConfig config;

@@ -63,6 +63,7 @@ final class Tuning {
           new Choice("session.routing.key_bucket_count", "1024", "64"),
           new Choice("session.routing.max_reply_bytes", "32KiB", "512"),
           new Choice("session.routing.max_reads_in_flight", "64", "1"),
+          new Choice("session.routing.max_direct_subscriptions", "16", "1", "0"),
           new Choice("mqtt.client.receive_maximum", "1024", "4"),
           new Choice("mqtt.capacity.max_queued_output_bytes", "256KiB", "512"),
           new Choice("mqtt.capacity.max_buffered_bytes", "" + SimulatedLimits.BUFFERED_BYTES),
