@@ -64,10 +64,9 @@ class QueueChurnTest {
       publishMessages(1000);
     }
     cluster.runForSeconds(1);
+    assertThat(cluster.getCount("onelog.session.queue.compactions")).isPositive();
 
     runRandomSteps();
-
-    assertThat(cluster.getCount("onelog.session.queue.compactions")).isPositive();
   }
 
   private void startScenario(long seed, SessionConfig config, int subscriberCount) {

@@ -110,6 +110,19 @@ class RetentionHoldTest {
   }
 
   @Test
+  void shouldLearnStreamsOfSessionShardThatWasAvailableForOneSecond() {
+    cluster.getSessionShard("d0").setAvailable(false, false);
+    IntStream.range(0, SessionCluster.STORAGE_NODE_COUNT).forEach(cluster::restartNode);
+    cluster.runForSeconds(1);
+    cluster.getSessionShard("d0").setAvailable(true, true);
+    cluster.runForSeconds(1);
+
+    cluster.getSessionShard("d0").setAvailable(false, false);
+
+    assertThat(limitLogStart(SOURCE, 7)).isEqualTo(7);
+  }
+
+  @Test
   void shouldHoldFirstSubscriptionMadeOnOtherSideOfPartition() {
     String clientId = cluster.findClientIdOnNode(1);
     cluster.runForSeconds(2);

@@ -11,12 +11,14 @@ import java.util.Map;
  * Asks a node what session shards have yet to read, on behalf of retention.
  *
  * @param candidateOffsets by stream shard, the offset below which retention would delete
- * @param unansweredShardIndexes if empty, the node's leaders answer; otherwise its replicas of
- *     these session shards do, in any role
+ * @param needsConfirmation whether only leaders answer; otherwise replicas in any role do
  */
 @TypeId(414)
 public record UnreadOffsetsQuery(
-    long queryId, Map<ShardId, Long> candidateOffsets, List<Integer> unansweredShardIndexes)
+    long queryId,
+    Map<ShardId, Long> candidateOffsets,
+    List<Integer> sessionShardIndexes,
+    boolean needsConfirmation)
     implements Message {
   /**
    * The answer of one session shard.

@@ -36,6 +36,7 @@ import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -142,10 +143,14 @@ public final class SessionService {
 
   private void handleQuery(Endpoint peer, UnreadOffsetsQuery query) {
     Consumer<UnreadOffsetsQuery.Reply> replySender = reply -> messenger.send(peer, reply);
-    if (query.unansweredShardIndexes().isEmpty()) {
-      leaders.values().forEach(leader -> leader.reportUnreadOffsets(query, replySender));
+    if (query.needsConfirmation()) {
+      query.sessionShardIndexes().stream()
+          .map(leaders::get)
+          .filter(Objects::nonNull)
+          .forEach(leader -> leader.reportUnreadOffsets(query, replySender));
+      return;
     }
-    for (int shardIndex : query.unansweredShardIndexes()) {
+    for (int shardIndex : query.sessionShardIndexes()) {
       Replica replica = replicas.getReplica(new ShardId(StreamInfo.SESSION_STREAM_ID, shardIndex));
       if (replica != null && replica.getStateMachine() instanceof SessionShard shard) {
         shard.reportUnconfirmedOffsets(query, replySender);

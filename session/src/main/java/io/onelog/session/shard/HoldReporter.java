@@ -105,7 +105,7 @@ final class HoldReporter {
     return new UnreadOffsetsQuery.Reply(
         query.queryId(),
         state.getShardIndex(),
-        query.unansweredShardIndexes().isEmpty(),
+        query.needsConfirmation(),
         batch.nextStreamId(),
         batch.pendingStreamIds(),
         batch.scan().getUnreadOffsets(),

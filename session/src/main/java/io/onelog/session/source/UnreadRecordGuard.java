@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +39,12 @@ public final class UnreadRecordGuard implements RetentionGuard {
   /** How often the last known offsets are renewed while retention has nothing to delete. */
   private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(1);
 
+  private static final int TICKS_PER_RETRY = 3;
+
   private record Candidate(long offset, LongConsumer callback) {}
 
   private record Round(
-      UnreadOffsetsQuery query,
+      long queryId,
       VoterSet voters,
       BitSet unansweredShards,
       Map<ShardId, Candidate> candidates,
@@ -122,7 +125,7 @@ public final class UnreadRecordGuard implements RetentionGuard {
 
   private void handleUnusedStreams(Endpoint sender, ReadIntent.UnusedStreams answer) {
     Round current = round;
-    if (current != null && current.query().queryId() == answer.queryId()) {
+    if (current != null && current.queryId() == answer.queryId()) {
       for (int streamId : answer.streamIds()) {
         current
             .unusedStreams()
@@ -146,6 +149,12 @@ public final class UnreadRecordGuard implements RetentionGuard {
       finishRound(round);
     } else if (tickCount == timeoutTickCount / 2 && !round.candidates().isEmpty()) {
       queryReplicasAndVoters(round, sessionStream);
+    } else if (tickCount % TICKS_PER_RETRY == 0) {
+      // A shard that fails before its first answer holds every stream, so that answer is urgent.
+      queryLeaders(
+          round,
+          sessionStream,
+          index -> !getLastKnownOffsets(index).isCurrent(metadataView.getMetadata()));
     }
   }
 
@@ -160,14 +169,9 @@ public final class UnreadRecordGuard implements RetentionGuard {
     BitSet unansweredShards = new BitSet();
     unansweredShards.set(0, sessionStream.getShardCount());
     unansweredShards.stream().forEach(this::getLastKnownOffsets);
-    Map<ShardId, Long> candidateOffsets = new TreeMap<>();
-    waitingCandidates.forEach(
-        (source, candidate) -> candidateOffsets.put(source, candidate.offset()));
-    UnreadOffsetsQuery query =
-        new UnreadOffsetsQuery(loop.getRandom().nextLong(), candidateOffsets, List.of());
     round =
         new Round(
-            query,
+            loop.getRandom().nextLong(),
             getVoters(),
             unansweredShards,
             waitingCandidates,
@@ -177,20 +181,35 @@ public final class UnreadRecordGuard implements RetentionGuard {
     roundNumber++;
     tickCount = 0;
     nextRefreshNanos = loop.getMonotonicNanos() + REFRESH_INTERVAL.toNanos();
+    queryLeaders(round, sessionStream, _ -> true);
+  }
+
+  private void queryLeaders(Round current, StreamInfo sessionStream, IntPredicate isSelected) {
+    List<Integer> shardIndexes =
+        current.unansweredShards().stream().filter(isSelected).boxed().toList();
     sendQuery(
-        query,
-        sessionStream.shards().stream().filter(ShardInfo::hasLeader).map(ShardInfo::leaderId));
+        createQuery(current, shardIndexes, true),
+        shardIndexes.stream()
+            .map(sessionStream.shards()::get)
+            .filter(ShardInfo::hasLeader)
+            .map(ShardInfo::leaderId));
+  }
+
+  private static UnreadOffsetsQuery createQuery(
+      Round current, List<Integer> shardIndexes, boolean needsConfirmation) {
+    Map<ShardId, Long> offsets = new TreeMap<>();
+    current.candidates().forEach((source, candidate) -> offsets.put(source, candidate.offset()));
+    return new UnreadOffsetsQuery(current.queryId(), offsets, shardIndexes, needsConfirmation);
   }
 
   private void queryReplicasAndVoters(Round current, StreamInfo sessionStream) {
     List<Integer> shardIndexes = current.unansweredShards().stream().boxed().toList();
     sendQuery(
-        new UnreadOffsetsQuery(
-            current.query().queryId(), current.query().candidateOffsets(), shardIndexes),
+        createQuery(current, shardIndexes, false),
         shardIndexes.stream()
             .flatMap(index -> sessionStream.shards().get(index).replicas().stream()));
     ReadIntent.Query query =
-        new ReadIntent.Query(current.query().queryId(), current.voters().version(), shardIndexes);
+        new ReadIntent.Query(current.queryId(), current.voters().version(), shardIndexes);
     current.voters().getNodeIds().forEach(id -> messenger.send(Endpoint.ofNode(id), query));
   }
 
@@ -202,7 +221,7 @@ public final class UnreadRecordGuard implements RetentionGuard {
     Round current = round;
     int shardIndex = reply.sessionShardIndex();
     if (current == null
-        || current.query().queryId() != reply.queryId()
+        || current.queryId() != reply.queryId()
         || !current.unansweredShards().get(shardIndex)) {
       return;
     }
