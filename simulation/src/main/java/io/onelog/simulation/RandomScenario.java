@@ -74,7 +74,7 @@ final class RandomScenario {
     for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
       switch (random.nextInt(15)) {
         case 0, 1 -> runNodeLoss();
-        case 2, 3 -> runQuorumLoss();
+        case 2, 3 -> runQuorumLoss(random.nextBoolean());
         case 4 -> runRollingRestart();
         case 13, 14 -> new RollbackPhase(simulation, random).run();
         default -> runOverlappingFaults();
@@ -178,7 +178,7 @@ final class RandomScenario {
   }
 
   /** Stops all storage nodes but one, reads from it, and restarts it or one of the others. */
-  void runQuorumLoss() {
+  void runQuorumLoss(boolean restartsSurvivor) {
     simulation.getCoverage().increment("phase.quorum_loss");
     simulation.waitForPendingEffects();
     List<SimulatedNode> targets = new ArrayList<>(cluster.getNodes(NodeRole.STORAGE));
@@ -202,7 +202,7 @@ final class RandomScenario {
     workload.startBurst();
     simulator.runFor(Duration.ofSeconds(1));
     readFromSurvivor(endOffsets);
-    if (random.nextBoolean()) {
+    if (restartsSurvivor) {
       restartSurvivor(survivor, endOffsets);
     } else if (targets.size() == 2) {
       history.recordEvent(new Event.FaultsRepaired());

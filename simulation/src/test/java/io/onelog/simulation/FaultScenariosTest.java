@@ -59,7 +59,7 @@ class FaultScenariosTest {
     scenario.runLoad(ONE_SECOND);
     scenario.simulation.getWorkload().setLoadEnabled(true);
 
-    new RandomScenario(scenario.simulation).runQuorumLoss();
+    new RandomScenario(scenario.simulation).runQuorumLoss(false);
 
     scenario.finishExactlyOnce();
     assertThat(scenario.getCount("check.read_without_quorum")).isEqualTo(2);
@@ -78,7 +78,7 @@ class FaultScenariosTest {
     scenario.runLoad(ONE_SECOND);
     scenario.simulation.getWorkload().setLoadEnabled(true);
 
-    new RandomScenario(scenario.simulation).runQuorumLoss();
+    new RandomScenario(scenario.simulation).runQuorumLoss(false);
 
     assertThat(scenario.cluster.getNodes()).filteredOn(SimulatedNode::isRunning).hasSize(2);
     scenario.finishExactlyOnce();
