@@ -35,6 +35,7 @@ public final class AbandoningClient implements Client {
   private final List<DeviceConnection> connections = new ArrayList<>();
   private @Nullable DeviceConnection connection;
   private int lastReceivedRank;
+  private long subscribedAtNanos;
 
   public AbandoningClient(ClientContext context) {
     this.context = context;
@@ -139,6 +140,7 @@ public final class AbandoningClient implements Client {
         RESPONSE_TIMEOUT,
         observer -> {
           opened.add(observer);
+          subscribedAtNanos = context.history().getNowNanos();
           observer.sendPacket(
               Packets.encodePacket(Packets.CONNECT, 0, startConnect("", CLEAN_START_FLAG, 0)));
           observer.sendPacket(Packets.encodeSubscribe(true, TOPIC, 0, 1));
@@ -148,6 +150,17 @@ public final class AbandoningClient implements Client {
 
   private void onObserverPacket(
       DeviceConnection unusedSource, int type, int unusedFlags, ByteBuffer body) {
+    // A subscription may start early in a shard that is unavailable, and so repeat messages.
+    if (type == Packets.SUBACK
+        && context
+            .history()
+            .getIncompleteBarriers()
+            .hasOccurred(
+                shard -> shard.topic().equals("mqtt"),
+                subscribedAtNanos,
+                context.history().getNowNanos())) {
+      lastReceivedRank = 0;
+    }
     if (type != Packets.PUBLISH) {
       return;
     }
