@@ -139,12 +139,17 @@ final class StreamCluster {
 
   /** Returns the id of the shard's leader, once it runs and is writable. */
   int waitForLeader() {
+    waitForLeaderReplica(shard);
+    return metadata.getLatestMetadata().getLeaderId(shard);
+  }
+
+  Replica waitForLeaderReplica(ShardId shardId) {
     waitUntil(
         () -> {
-          Replica replica = storage.findLeader(shard);
+          Replica replica = storage.findLeader(shardId);
           return replica != null && replica.isWritable();
         });
-    return metadata.getLatestMetadata().getLeaderId(shard);
+    return requireNonNull(storage.findLeader(shardId));
   }
 
   /** Cuts the power of every storage node at once, and restarts them. */

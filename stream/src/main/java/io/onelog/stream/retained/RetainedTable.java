@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -25,6 +26,7 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +97,28 @@ public final class RetainedTable {
     }
   }
 
+  /**
+   * The stream {@code streamId} has taken over the topics of {@code template}, on which this shard
+   * has messages below {@code endOffset}.
+   */
+  @TypeId(4)
+  public record Transfer(long endOffset, int streamId, TopicTemplate template) implements Change {
+    @Override
+    public long getOffset() {
+      return endOffset - 1;
+    }
+  }
+
+  /** Removes the messages of the {@link Transfer} to {@code streamId}, which has been deleted. */
+  @TypeId(5)
+  public record TransferRemoval(long endOffset, int streamId) implements Change {
+    @Override
+    public long getOffset() {
+      return endOffset - 1;
+    }
+  }
+
+  private final NavigableMap<Integer, Transfer> transfersByStreamId = new TreeMap<>();
   private final Tombstones tombstones = new Tombstones();
   private final NavigableMap<String, Stored> messagesByTopic = new TreeMap<>();
   private final Long2ObjectHashMap<Stored> messagesByOffset = new Long2ObjectHashMap<>();
@@ -202,8 +226,31 @@ public final class RetainedTable {
     }
   }
 
-  public void addRemoval(Removal removal) {
-    uncommittedChanges.add(removal);
+  public void addChange(Change change) {
+    uncommittedChanges.add(change);
+  }
+
+  public List<Integer> listTransferStreamIds() {
+    return List.copyOf(transfersByStreamId.keySet());
+  }
+
+  /** Returns whether a message or an uncommitted record has a topic of {@code otherTemplate}. */
+  public boolean hasTopicOf(TopicTemplate otherTemplate) {
+    return findMessages(otherTemplate).findAny().isPresent()
+        || uncommittedChanges.stream()
+            .anyMatch(
+                change ->
+                    change instanceof Update update
+                        && otherTemplate.matches(update.stored().topic()));
+  }
+
+  private Stream<Stored> findMessages(TopicTemplate otherTemplate) {
+    return Stream.iterate(
+            messagesByTopic.ceilingEntry(otherTemplate.beforeKey()),
+            entry -> entry != null && entry.getKey().startsWith(otherTemplate.beforeKey()),
+            entry -> messagesByTopic.higherEntry(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .filter(stored -> otherTemplate.matches(stored.topic()));
   }
 
   /** Applies the changes below {@code commitOffset}, and returns how many of them did not fit. */
@@ -285,6 +332,7 @@ public final class RetainedTable {
     if (!tombstones.isEmpty()) {
       changes.add(tombstones.takeSnapshot());
     }
+    changes.addAll(transfersByStreamId.values());
     changes.addAll(uncommittedChanges);
     return changes;
   }
@@ -354,11 +402,29 @@ public final class RetainedTable {
             .forEach(this::deleteTopic);
         yield true;
       }
+      case Transfer transfer -> {
+        transfersByStreamId.putIfAbsent(transfer.streamId(), transfer);
+        yield true;
+      }
+      case TransferRemoval removal -> {
+        removeTransferredMessages(removal.streamId());
+        yield true;
+      }
       case TombstoneSnapshot snapshot -> {
         tombstones.restoreSnapshot(snapshot);
         yield true;
       }
     };
+  }
+
+  private void removeTransferredMessages(int streamId) {
+    Transfer transfer = transfersByStreamId.remove(streamId);
+    if (transfer != null) {
+      findMessages(transfer.template())
+          .filter(stored -> stored.offset() < transfer.endOffset())
+          .toList()
+          .forEach(stored -> removeMessage(stored.topic()));
+    }
   }
 
   private List<String> listTopics(Removal removal) {

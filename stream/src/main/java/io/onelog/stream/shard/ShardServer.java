@@ -74,6 +74,7 @@ public final class ShardServer {
 
     this.replicas = replicas;
     view.addListener(_ -> releaseObsoleteSections());
+    view.addListener(_ -> updateRetainedTransfers());
     messenger.register(WriteRequest.class, this::onRequest);
     replicas.addCommitListener(_ -> responses.sendAll());
   }
@@ -122,6 +123,14 @@ public final class ShardServer {
   private boolean mayBecomeLeader(ShardId shard) {
     ShardInfo info = view.getMetadata().getShard(shard);
     return info != null && (info.leaderId() == nodeId || !info.hasLeader());
+  }
+
+  private void updateRetainedTransfers() {
+    for (Replica replica : replicas.getReplicas()) {
+      if (replica.isLeader() && replica.getStateMachine() instanceof StreamShard streamShard) {
+        streamShard.updateRetainedTransfers();
+      }
+    }
   }
 
   private void releaseObsoleteSections() {

@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  * 40 RETAINED_PUBLISHER offset, int64 clientKey (of a retained record of the entry)
  * 41 RETAINED_REMOVAL   0, then a RetainedTable.Removal
  * 42 RETAINED_CHANGE    0, then a RetainedTable.Change (only in snapshots)
+ * 45 RETAINED_TRANSFER  0, then a RetainedTable.Change that starts or removes a transfer
  * </pre>
  */
 final class ShardState {
@@ -71,6 +72,7 @@ final class ShardState {
   private static final byte RETAINED_PUBLISHER = 40;
   private static final byte RETAINED_REMOVAL = 41;
   private static final byte RETAINED_CHANGE = 42;
+  private static final byte RETAINED_TRANSFER = 45;
 
   private static final RecordCodec<RetainedTable.Removal> REMOVAL_CODEC =
       RecordCodec.of(RetainedTable.Removal.class);
@@ -132,8 +134,13 @@ final class ShardState {
     }
   }
 
+  void changeRetainedTransfer(RetainedTable.Change change, WireWriter log) {
+    retained.addChange(change);
+    RetainedTable.Change.CODEC.write(startChange(RETAINED_TRANSFER, 0, log), change);
+  }
+
   void removeRetainedMessages(RetainedTable.Removal removal, WireWriter log) {
-    retained.addRemoval(removal);
+    retained.addChange(removal);
     REMOVAL_CODEC.write(startChange(RETAINED_REMOVAL, 0, log), removal);
   }
 
@@ -312,7 +319,8 @@ final class ShardState {
             new RetainedTable.Policy(input.readUnsignedVarint(), input.readUnsignedVarint());
       }
       case RETAINED_PUBLISHER -> putPublisher(id, input.readLong());
-      case RETAINED_REMOVAL -> retained.addRemoval(REMOVAL_CODEC.read(input));
+      case RETAINED_REMOVAL -> retained.addChange(REMOVAL_CODEC.read(input));
+      case RETAINED_TRANSFER -> retained.addChange(RetainedTable.Change.CODEC.read(input));
       case RETAINED_CHANGE -> retained.applyChange(RetainedTable.Change.CODEC.read(input));
       case RETAINED_TABLE -> retained.readSnapshot(input);
       case CHUNK -> input.skip((int) id);

@@ -44,7 +44,8 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
       EntryAppender appender,
       SectionHandler sections,
       ProduceHandler batches,
-      RetainedQuota retainedQuota) {}
+      RetainedQuota retainedQuota,
+      RetainedTransfers retainedTransfers) {}
 
   private record RemovalWaiter(Consumer<Boolean> callback) implements CommitWaiter {
     @Override
@@ -73,6 +74,12 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
 
   @Nullable Leadership getLeadership() {
     return leadership;
+  }
+
+  void updateRetainedTransfers() {
+    if (template.isCatchAll() && leadership != null && replica.isWritable()) {
+      leadership.retainedTransfers().logStreamChanges(context.view().getMetadata());
+    }
   }
 
   @Override
@@ -162,7 +169,9 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
                 recordCheck,
                 quota,
                 new ProducerAdmission(context, state, appender, accounts.producers())),
-            quota);
+            quota,
+            new RetainedTransfers(state, appender));
+    updateRetainedTransfers();
     leadershipListener.run();
   }
 
@@ -181,6 +190,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
     if (leadership != null) {
       leadership.appender().onCommit(commitIndex);
     }
+    updateRetainedTransfers();
   }
 
   @Override
