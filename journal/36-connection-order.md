@@ -99,3 +99,63 @@ With the client fences switched off, it reports a wrong order in 7 of the first 
 
 The fault tests had only persistent stock clients and long freezes. They now have `AbandoningProbe`, `FREEZE_BRIEFLY` and two rules.
 `connection-order.pml` verifies the design with four connections, and each of its 14 mutations gives a counterexample.
+
+## Independent review
+
+Three combined nodes and two gateways ran on a busy machine. Raw MQTT clients had retained wills, and `kcat` read the log.
+
+| Variation | Result |
+|---|---|
+| 3,000 devices at once send three QoS 0 messages and reconnect elsewhere, with and without closing first | All 9,000 are stored, and "online" follows every will. |
+| Pauses of 0.1 and 0.7 s, with QoS 2, QoS 0 and DISCONNECT in the old socket | 0 of 10 out of order |
+| The same pauses, with a Clean Start CONNECT and then a reset, a half-close, or PINGREQ and a close | 0 of 10 displaced |
+| The same pauses, with CONNECT, PUBLISH and a close, and a successor that publishes and leaves | 0 of 10 out of order at 0.7 s, but **10 of 10 at 0.1 s** |
+| 100 connections of one client that never wait for CONNACK, through three gateways in turn | All are stored: in order with gaps of 5 ms, and with 33 inversions without gaps. |
+
+The last two rows are the window described above. Narrowing it needs the kernel's arrival time and the age of the conflicting connection,
+and turns those reorderings into dropped messages. `CONNECT_ARRIVES` shows that it cannot be closed. We left it, and also the hole behind a floor.
+
+### The successor's wait
+
+A dead gateway did not cost nothing: a takeover that began before its link closed waited the full 300 ms. So did every takeover until a frozen
+gateway's channel timed out. These are milliseconds from CONNACK to the first PUBACK, one figure per run:
+
+| Old gateway | Before | After |
+|---|---|---|
+| Killed just now | 305 | 44, 80 |
+| Frozen just now | 304 | 306 |
+| Frozen 1 s ago, with no earlier takeover | 305 | 307 |
+| Frozen or cut off 1.4 s ago | 300 (reasoned) | 2, 1, 2 |
+| Healthy, the slowest of 3,000 devices | 134 | 259, 192 |
+| Killed, the same | 106 | 109 |
+| Frozen, the same | 265 | 158 |
+| Cut off, the same | 185 | 307, 167 |
+
+The single-threaded client dominates the rows with 3,000 devices. A third run of the last row timed out while the packet filter could
+also match the clients' ports; it did not recur once they were exempt. The first 300 ms remain, because a frozen gateway then looks like one that
+still has QoS 0 messages to send. We first gave all of a gateway's takeovers one shared deadline, and dropped that before measuring: a slow but
+healthy gateway would have had only the rest of it for the later takeovers of a storm.
+
+### Retained messages of a topic that a new stream takes over
+
+The catch-all stream served its message for ever, beside the replacement and after a deletion (`RetainedTest` failed on that).
+
+| Option | Verdict (reasoned) |
+|---|---|
+| Hide or remove the message at the stream's creation | It loses a retained message that is still current. |
+| Refuse the creation | It races with publishes, and breaks scripts that work today. |
+| The new stream removes the old message before it acknowledges | Its writes would depend on another shard's availability. |
+| **A scan that meets such a topic asks the new stream's shard** | Chosen. Only these scans pay, with a round trip per shard. |
+
+The shard needs tombstones for that. They are limited to 4,096 hashes; above that it supersedes every inherited message, so it
+may withhold a current one but never serves a stale one. The first version let the old messages return when the new stream was deleted, as a run
+with `mosquitto_sub` showed. They are now removed with it, up to the offset at which the catch-all leader learned of the stream.
+
+### Changed tests
+
+`WillTest` may let a takeover's will follow CONNACK: the promise is that "offline" precedes "online", the gateway holds "online" until the will
+is committed, and the model's `WILL_WAIT` covers it. A new case checks that CONNACK itself waits where there is no drain. `ConnectTest` still
+asserts an exact bound, 4 × (100 + 2), now that channels open early. `AllocationTest` runs the loop only in its set-up.
+
+Seeds 6003196, 6004692 and 6100807 were errors of the checker. In the first two, traces showed that its observer had subscribed again during an outage, and so received
+earlier messages again, as P3 allows. It now restarts its comparison only after such a subscription, and all three pass.
