@@ -138,6 +138,19 @@ class RetentionTest {
   }
 
   @Test
+  void shouldHoldShardInWhichGroupHasNoOffset() {
+    cluster.writeBatches(100);
+    ShardId otherShard = new ShardId(SHARD.streamId(), 1);
+    executeCommand(
+        new Command.CommitOffsets(
+            "billing", -1, Map.of(otherShard, new CommittedOffset(0, -1, ""))));
+
+    configureRetention(SHORT_RETENTION_MS, StreamConfig.UNLIMITED, false);
+
+    assertThat(cluster.getReplica(leaderId).getLogStartOffset()).isZero();
+  }
+
+  @Test
   void shouldStopAtGuardAndDeleteNothingWithoutItsAnswer() {
     cluster.writeBatches(100);
     cluster.setRetentionGuard((shardId, offset, callback) -> {});

@@ -43,6 +43,8 @@ class StreamMemoryTest {
 
     cluster.simulator.runFor(Duration.ofMinutes(6));
     assertThat(produce(createIdempotentBatch(3, 0, 0, "e"))).isEqualTo(ProduceError.NONE);
+    assertThat(produce(createIdempotentBatch(2, 0, 1, "d"))).isEqualTo(ProduceError.NONE);
+    assertThat(cluster.getReplica(cluster.waitForLeader()).getEndOffset()).isEqualTo(4);
   }
 
   @Test

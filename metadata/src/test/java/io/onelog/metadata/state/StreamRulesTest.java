@@ -58,6 +58,24 @@ class StreamRulesTest extends StateMachineTestBase {
   }
 
   @Test
+  void shouldStartRecreatedStreamAboveEarlierLeaderEpochs() {
+    StreamInfo first = createOrders();
+    executeCommand(0, new Command.DeleteStream(first.id()));
+
+    assertThat(createOrders().shards().getFirst().leaderEpoch())
+        .isGreaterThan(first.shards().getFirst().leaderEpoch());
+  }
+
+  @Test
+  void shouldLetRecreatedStreamInheritEarlierProducers() {
+    StreamInfo first = createOrders();
+    long firstProducerId = executeCommand(0, new Command.AllocateProducerIds(10)).value();
+    executeCommand(0, new Command.DeleteStream(first.id()));
+
+    assertThat(createOrders().inheritedProducerIdLimit()).isEqualTo(firstProducerId + 10);
+  }
+
+  @Test
   void shouldRefuseToDeleteSessionAndCatchAllStreams() {
     assertThat(executeCommand(0, new Command.DeleteStream(0)).status()).isEqualTo(Status.NOT_FOUND);
     assertThat(executeCommand(0, new Command.DeleteStream(3)).status())
