@@ -82,7 +82,9 @@ class ShardStateTest {
     WireWriter output = new WireWriter();
 
     SlicedTask snapshot = state.beginSnapshot(output);
-    for (int sliceCount = 1; !snapshot.runSlice(sliceBytes); sliceCount++) {
+    boolean isEncoded = false;
+    for (int sliceCount = 1; !isEncoded; sliceCount++) {
+      isEncoded = snapshot.runSlice(sliceBytes);
       assertThat(output.getSize()).isLessThan(sliceCount * (sliceBytes + 32));
     }
     ShardState restored = new ShardState(TopicTemplate.NONE);
