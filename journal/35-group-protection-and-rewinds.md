@@ -102,3 +102,78 @@ These are reasoned, not measured. Readings take no new path. A member's offset g
 costs one system call. Each node scans its groups' shards every 5 s, as before, now including those without a commit. A producer pays one
 retry per partition after a re-creation or an expiry. In availability, a stopped established group now ends in refused writes instead of lost records,
 unless an operator releases it or the stream has a limit.
+
+## Independent review
+
+### A leader deleted with a stale image
+
+Seed 6001507 lost three unread records. Their leader was cut off from the controller at 70.17 s but kept a follower, so it went on
+accepting writes. Another node acknowledged a new group's first commit. At 71.03 s, still within the failure timeout, the leader advanced
+the log start; a log line added for the replay showed that its image lacked the group. "The controller is reachable" only means that it
+answered recently. A rewind or a longer retention could be missed in the same way.
+
+| Option | Verdict |
+|---|---|
+| A shorter failure timeout for retention | It only narrows the window. |
+| One barrier before each round of checks | If its answer is delayed, the check deletes records that were written after it. |
+| A barrier between the choice of an offset and its deletion | Chosen. The groups and the settings are read again after it. |
+
+The shards of a node share one barrier at a time, and only a check that would delete asks for one. Retention now needs a controller that can commit.
+Three cases of `RetentionTest` deleted 1,000 of 1,000 records before the fix. A rewind that is acknowledged after the barrier is concurrent with the deletion, and may still lose to it.
+
+Seed 6002577 was an error of the checker. It counted the group's deliberate stop of up to 8 s as a request slower than 1 s, so the cluster never looked healthy for long enough.
+The same build passes the seed once the stop is exempt. Every request keeps its limit.
+
+### The 60 s stall
+
+Fifteen clients rewound after each of four kills, and librdkafka 2.0.2 took 60.1 to 60.2 s in 3 of 20 calls. Its debug log shows why. The group had moved back to a restarted node,
+and the kill had taken the client's only other connection. On `NOT_COORDINATOR` it queues FindCoordinator on the coordinator connection, whose address it has just cleared,
+and waits for `socket.timeout.ms`. No server receives that request. With `enable.sparse.connections=false`, 0 of 25 calls took over 2 s. The test's client now has that setting, and
+the test has its original timeout again.
+
+### Late commits from outside a group
+
+TCP can retransmit a FIN a round trip after the data, so a single check for the close comes too early. A commit from outside that `CommitOrder` refuses now waits 0.5 s for the close.
+If none comes, it is a rewind, and the connection counts as new, so a rewind of 12 partitions waits once (0.8 s in all). A close that is later still goes unnoticed, where 0.1.0 closed the connection.
+Comparing client ids or leader epochs was rejected by reasoning: librdkafka's administrator can send the same ones as its consumer, and it does not retry after a close.
+
+### Forgotten producers
+
+A producer that was idle and one that retries send the same request, and the sequence that tells them apart is what was forgotten. These verdicts are reasoned.
+
+| Option | Verdict |
+|---|---|
+| `UNKNOWN_PRODUCER_ID` | The Java client starts a new epoch and writes the duplicate anyway. |
+| A final error | It fails the first new batch of every producer that was idle, which loses data in programs that ignore the result. |
+| A final error if the batch's timestamp is old | It refuses producers that write event times. |
+| Forget only when the memory is needed | Chosen. A shard keeps up to 1,024 producers at any age, and under pressure expires only as many as it must, where it expired 64. |
+
+### The ownership checker
+
+With the first commit removed and the members silenced for 11 to 16 s, one of 60 seeds gave the report of two owners. The group had expired at 19.8 s, and at 20.3 s a member in
+epoch 1 got the partition of an expelled one that remembered epoch 5. The checker took the new member for the stale one. With a temporary checker that instead required the silent member to be fenced,
+200 seeds passed, of which one had that overlap. `ConsumerProtocolTest` now shows that such a member can neither commit nor stay, even when its epoch recurs.
+
+### Tests on the old behaviour
+
+On 678c74c, 8 of the 11 cases of `OffsetRewindTest` fail. Without the protection, 3 cases of `GroupProtectionRulesTest` fail. The group, retention, topic and produce tests noticed neither the removal of the hold on shards without a commit
+nor that of the inherited epochs and producers, so each now has a module test that does. `GroupProtectionIT` failed once because the controller's time advances in steps, and kcat's only run fell within one. It now runs kcat until the group is established.
+That time also stands still while the clocks do not agree, so activity in such a period does not count toward the protection age.
+
+### Variations on real processes
+
+Group expiry was 10 s, the protection age 6 s and retention 2 s. The clients were librdkafka, kafka-python and mosquitto.
+
+| Variation | Result |
+|---|---|
+| A group reads one of four partitions, and stops for 30 s | It then reads 100 of 100. |
+| Partitions are added after the group has stopped | They are held. |
+| A pattern subscription includes a topic that was never read; that topic is then released | Held; then deleted and reported, while the other topic stays held |
+| A consumer outside a group repeats offset 0 for 9 s | Established and held |
+| One commit, with and without `group protect` | Held; expired and reported with 20 records |
+| An offline MQTT session | It is named, and the cluster is healthy. |
+| Three rewinds, one partition per request, on a connection older than the consumer's | 12 of 12 each time |
+| An idempotent producer while its topic is created with 3, 1 and 5 partitions; again with one record per batch | 200 of 200 in order each time |
+| A librdkafka group at offset 50 while its topic is created again with 20 records | It reads 20. |
+
+The seeds also showed `group_removed` counting the unread records of a stream that had been deleted. It no longer does.
