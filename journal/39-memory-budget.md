@@ -44,7 +44,7 @@ Three nodes have one pool. The price is that a leader sees the other shards of i
 in them it admits too much, and larger clusters cannot lend between pools.
 
 The shares are fixed percentages (`HeapShare`), so a flood of one kind never refuses another kind. They add up to 89% of the heap above
-48 MiB. An idle node has 15 MB live. No run has filled all shares at once.
+48 MiB. An idle node has 15 MB live.
 
 A follower is charged for what a leader would hold. That wastes about a fifth of the session share, and means that a failover needs no
 decision.
@@ -150,10 +150,45 @@ The three figures above 200 ms need a repetition on a quiet machine. Without a b
 The CPU cost is reasoned, not measured: a QoS 1 reading has no new work, a QoS 2 reading has a few comparisons, and an entry updates four counters. The cost in
 availability is that the smallest node limits its pools even while it is down, and that a flood can use up the room for *new* devices until an operator ends it.
 
-These are not bounded by a share:
+## Independent review
 
-- Backlog cursors that routing creates are counted, and stop further admission, but cannot be refused. A session can have one per source shard.
-- The replication windows, and the unsent bytes to each peer, keep their fixed limits.
-- Requests that wait on a storage node are limited per gateway and shard, and not in bytes per node.
-- Each poll of a stream may return one large record.
-- The cluster and HTTP listeners may together take the descriptors that are kept for data files, whose opening is then retried.
+The first version left five structures outside the shares. Three of them, and one that nobody had listed, could still end nodes with
+`OutOfMemoryError`. Each row is one run of three combined nodes with 160 MiB heaps, unless it says otherwise. The machine was
+shared, so no latency was taken.
+
+| Input | Before | After |
+|---|---|---|
+| 400 SUBSCRIBE packets of 900 kB while two nodes are frozen | **The gateway exited.** | The largest are closed; 23 MB live. |
+| One 2 MB gzip record in each of 150 streams, for six subscribers | **Two nodes exited.** One node had been frozen shortly before. | Without that freeze, all 900 were delivered; 41 MB live. |
+| 20,000 sessions repeat `devices/+/commands` after 2,000 retained messages, and acknowledge nothing | **All three exited.** | All resume, 16,938 repeats are refused; 72 MB live. |
+| One 900 kB publish in each of 450 shards | **Two nodes exited** after 153. | All are served, and so are 200 from `kcat`; 40 MB live. |
+| 40,000 offline sessions, each with its own filter and 100 messages over 48 shards | 84,396 cursors after 6% of the messages; not run to the end | Routing pauses at 201% of the share, all 3,996,000 publishes are acknowledged; 77 MB live. |
+| 15 MB for 36 subscribers, 2 GiB | 258 MB live after the run | 93 MB, 15 s after the run |
+| Four loops of short-lived KafkaJS producers on one shard, and then a new producer | Reasoned: `POLICY_VIOLATION` for every new producer after 2,900 | The loops are slowed to 1,754 in 15 s, and none is refused. |
+| 2,048 descriptors, and a flood of each of the four ports | Reasoned: 2,540 wanted | 552, 752, 1,008 and 1,608 are open after each port, and a publish commits. |
+| 3,000 retained messages stored by 0.1.0, at 593% of the share | | All are delivered and can be replaced; 100 new topics are refused. |
+| Wills of 60 kB; 1,500 further shards | | 731 are served and the rest refused; refused. |
+| Streams, retained messages, packet ids and sessions at their bounds, with 2,400 subscribers that do not read, a byte flood and a frozen node | | No exit, and the restart succeeds. But 147 MB were live, which led to the fourth row. The run was not repeated after that fix. |
+| Heaps of 8, 100 and 256 MiB; 1 MiB of direct memory; a `noexec`, read-only or full temporary directory; a full data directory; two of them through `onelog local` | Each names its cause. | |
+
+### What changed
+
+- **Unanswered SUBSCRIBE and UNSUBSCRIBE packets** are charged like a CONNECT.
+- **Polls** had one reply per stream and peer, each with a record of any size. `PollWindow` now sends a message that does not fit without its payload, which routing never needed.
+- **Views that outlive their use.** Each shard's reusable `Operation` and `RecordBatch` kept the receive buffer of its last request alive, up to 4 MiB per shard. A heap dump showed it; no budget could have.
+- **The 280 MB** were the two loopback queues (56 MiB), idle receive buffers (24 MiB per loop), in-process connections (14 MiB each), two decompression buffers (32 MiB) and the read cache. The first three are now freed.
+- **A large payload** was encoded, copied and decoded for each subscriber, on the loop that sends heartbeats. On a slow machine with 8 cores, 2,000 subscribers caused 130 elections.
+  It now travels once to each gateway thread (`LargeDeliveryFrame`). A gateway that lacks it resets the channel, after which it is sent again.
+- **Producers.** Forgetting a producer early risks duplicates. A watermark of batch timestamps would tell a retry from a new batch, but not for a client that stamps each attempt anew.
+  Compact tombstones would gain a factor of about 8, and need a new stored record. Delaying the first acknowledgment needs neither, and the command itself is not delayed.
+  By arithmetic, 2 GiB heaps then refuse nobody below about 1,600 concurrent loops on one shard each, or 34 on all 48.
+- **Backlog cursors** came from four places, of which one was charged. Repeated and added subscriptions are now refused, and the ranges of a broadcast wait at 150%.
+  With only the first of these, the third row left 115 MB live.
+- **Peer queues and replication windows** follow the heap, and the cluster port admits 256 unauthenticated connections instead of 1,024. Both are reasoned; neither had failed in a run.
+
+### What remains
+
+- Routing's own cursors can only wait, which stops that session shard's deliveries. That replaces an exit of all replicas, but is no cure. A cursor takes about 90 bytes, and a packed offset would take 8;
+  the cure is one position per stream, which changes the stored format. Charging 48 cursors to each wide filter in advance would cost a fleet 18 times its memory.
+- A storage node holds the unanswered requests of all gateways, so their bound is the sum of the gateways' budgets and not its own share.
+- The shares of client fences, device passwords and storage caches were not exceeded on real processes.

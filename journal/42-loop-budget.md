@@ -79,3 +79,15 @@ Java reports `errno` only as `strerror`'s text. With `LANGUAGE=de`, `LocalFileSy
 Speicherplatz mehr verfügbar", which stopped the node; running out of descriptors had the same flaw. Unsetting variables
 in the launcher would miss anyone who starts the JVM differently, and comparing with the translated text depends on two
 character sets. One `setlocale(LC_MESSAGES, "C")` when the data directory opens removes the translation itself.
+
+## Independent review of readiness and full disks
+
+| Variation, on three real nodes | Result |
+|---|---|
+| `LANGUAGE=de`, a tmpfs of 1,400 MiB per node, and an offline subscriber to `devices/+/readings` | Publishes stopped at 507 MiB free. No node exited, the probed gateway stayed ready, and health named the client and its 2,430 records. |
+| Another program then took the last block of every disk | `delete-session` succeeded, and a publish committed 11 s later. |
+| One node frozen, or killed | The others stayed ready, and the `preStop` script waited. It returned once the node was back in sync. |
+| Two nodes frozen | The third was not ready, and was ready again after they continued. |
+
+By the script's logic, the last two brokers of a release that is uninstalled or scaled to 0 wait for each other until the grace period ends.
+The installation guide now says how to stop them.
