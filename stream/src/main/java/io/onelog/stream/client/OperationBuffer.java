@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class OperationBuffer {
   private static final int INITIAL_SLOT_COUNT = 4;
 
+  /** There is a buffer for each shard, and no budget counts an empty one. */
+  private static final int MAX_IDLE_BYTES = 64 << 10;
+
   private WireWriter bytes = new WireWriter(0);
   private long basePosition;
   private long firstPosition;
@@ -53,6 +56,9 @@ final class OperationBuffer {
     firstPosition = endPositions[slot];
     PublishListener listener = requireNonNull(listeners[slot]);
     listeners[slot] = null;
+    if (isEmpty() && bytes.reserve(0).capacity() > MAX_IDLE_BYTES) {
+      shrink();
+    }
     listener.onComplete(tokens[slot], outcome);
   }
 

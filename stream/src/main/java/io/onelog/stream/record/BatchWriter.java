@@ -106,4 +106,8 @@ public final class BatchWriter {
   public long getMaxTimestamp() {
     return maxTimestamp;
   }
+
+  public int getCapacityBytes() {
+    return output.reserve(0).capacity();
+  }
 }

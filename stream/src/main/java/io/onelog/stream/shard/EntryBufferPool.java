@@ -10,8 +10,10 @@ import java.util.ArrayDeque;
  */
 final class EntryBufferPool {
   private static final int MAX_IDLE_COUNT = 64;
+  private static final int MAX_IDLE_BYTES = 8 << 20;
 
   private final ArrayDeque<EntryBuffer> idleBuffers = new ArrayDeque<>();
+  private long idleBytes;
 
   /** The two parts of an entry under construction. */
   record EntryBuffer(WireWriter changes, BatchWriter batches) {}
@@ -20,6 +22,8 @@ final class EntryBufferPool {
     EntryBuffer buffer = idleBuffers.pollLast();
     if (buffer == null) {
       buffer = new EntryBuffer(new WireWriter(), new BatchWriter());
+    } else {
+      idleBytes -= buffer.batches().getCapacityBytes();
     }
     buffer.changes().clear();
     buffer.batches().reset(baseOffset, leaderEpoch);
@@ -27,7 +31,8 @@ final class EntryBufferPool {
   }
 
   void release(EntryBuffer buffer) {
-    if (idleBuffers.size() < MAX_IDLE_COUNT) {
+    if (idleBuffers.size() < MAX_IDLE_COUNT && idleBytes < MAX_IDLE_BYTES) {
+      idleBytes += buffer.batches().getCapacityBytes();
       idleBuffers.addLast(buffer);
     }
   }

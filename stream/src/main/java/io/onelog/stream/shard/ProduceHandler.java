@@ -31,9 +31,10 @@ final class ProduceHandler {
   private final RetainedQuota retainedQuota;
   private final ProducerAdmission producerAdmission;
   private final FirstSequenceGate firstSequences = new FirstSequenceGate();
-  private final RecordBatch batch = new RecordBatch();
   private final long epochStartLoggedTimeMs;
   private final long epochStartUptimeMs;
+
+  private RecordBatch batch = new RecordBatch();
 
   private record Reply(ShardContext context, ProduceCallback callback, ProduceResult result)
       implements CommitWaiter {
@@ -72,6 +73,12 @@ final class ProduceHandler {
   }
 
   void produce(ByteBuffer source, ProduceCallback callback) {
+    handleBatch(source, callback);
+    // Otherwise each idle shard would keep its last request alive.
+    batch = new RecordBatch();
+  }
+
+  private void handleBatch(ByteBuffer source, ProduceCallback callback) {
     StreamConfig stream = config.get();
     long nowMillis = context.loop().getClock().getTimeMillis();
     long maxTimestamp;

@@ -115,6 +115,8 @@ final class SectionHandler {
         appender.flush();
       }
     } while (input.hasRemaining());
+    // Otherwise each idle shard would keep the whole frame of its last publish alive.
+    operation.getBody().setNull();
   }
 
   private static SequenceList drainSequences(LongArrayList added, SequenceList known) {

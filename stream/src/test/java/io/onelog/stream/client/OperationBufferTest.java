@@ -1,5 +1,6 @@
 package io.onelog.stream.client;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.codec.WireWriter;
@@ -10,6 +11,17 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class OperationBufferTest {
+  @Test
+  void shouldFreeALargeBufferOnceItIsEmpty() {
+    OperationBuffer buffer = new OperationBuffer();
+    buffer.startOperation().writeRaw(new byte[900_000]);
+    buffer.finishOperation((_, _) -> {}, 0);
+
+    buffer.completeFirst(PublishOutcome.COMMITTED);
+
+    assertThat(buffer.startOperation().reserve(0).capacity()).isZero();
+  }
+
   @Property(seed = "1", tries = 50)
   void shouldKeepBytesAndTokensThroughGrowthAndCompaction(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
