@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.systemtests.client.Device;
 import io.onelog.systemtests.client.MqttLibrary;
+import io.onelog.systemtests.client.Program;
 import io.onelog.systemtests.client.RawClient;
 import io.onelog.systemtests.cluster.ClusterNode;
 import io.onelog.systemtests.cluster.LocalCluster;
@@ -63,6 +64,20 @@ class MqttLimitsIT {
         client.close();
       }
     }
+  }
+
+  @Test
+  void shouldNotKeepTheLastLargePublishOfEachShard() throws Exception {
+    Program.run(
+        "%s stream create wide --shards 360 --template wide/{key} --server %s"
+            .formatted(System.getProperty("onelog.launcher"), CLUSTER.getNode(0).getHttpAddress()));
+    String payload = "x".repeat(900_000);
+
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      bystander.publish("wide/" + index, 1, payload);
+    }
+
+    assertThat(CLUSTER.getNode(0).fetchMetric("onelog_cluster_nodes_dead")).isZero();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.onelog.stream.client;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.codec.WireWriter;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class OperationBufferTest {
   @Test

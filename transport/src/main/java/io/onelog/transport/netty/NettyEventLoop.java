@@ -59,7 +59,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       Consumer<Throwable> failureHandler) {
     if (!Epoll.isAvailable()) {
       throw new UncheckedIOException(
-          "cannot load the native transport for Linux on x86-64 or AArch64: " + Epoll.unavailabilityCause(),
+          "cannot load the native transport for Linux on x86-64 or AArch64: "
+              + Epoll.unavailabilityCause(),
           new IOException(Epoll.unavailabilityCause()));
     }
     this.threadName = threadName;
