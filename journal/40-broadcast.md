@@ -98,7 +98,8 @@ command, which never expires. So the session leader reads the held records, but 
 For a session shard without a leader, any older state is a safe bound in the streams that it read. The risk is a stream
 that it began to read later, and the barrier polls reveal that. One case remains, and it follows from keeping both sides of
 a partition available: a first subscription on one side, and retention on the other. Registering each session shard's
-streams with the controller would close it, but a first SUBSCRIBE would then need the controller.
+streams with the controller would close it, but a first SUBSCRIBE would then need the controller. The
+[review](#independent-review) closed it.
 
 ## Why the tests missed these
 
@@ -115,3 +116,69 @@ the module's tests:
 | `UnavailableSourceTest` | No SUBACK in any case |
 | `RetentionHoldTest.shouldHoldOnlyFromFirstUnexpiredMessage` | Offset 0 stayed held. |
 | `RetentionHoldTest.shouldHoldOnlyWhatUnavailableSessionShardCouldNeed` | The guard never answered. |
+
+## Independent review
+
+| Variation | Result before the review | Test |
+|---|---|---|
+| A first subscription across a partition from retention | Retention was allowed to delete all 3 unread messages. | `RetentionHoldTest.shouldHoldFirstSubscriptionMadeOnOtherSideOfPartition` |
+| The deleting node missed the barrier, and the session shard failed later | The same, with the network healed | `shouldHoldFirstSubscriptionThatOnlyOtherVotersSaw` |
+| A stream is created while all replicas of a session shard are down | Its retention stopped. | `shouldHoldStreamCreatedDuringOutageOnlyIfFilterCouldMatch` |
+| Only the link to a stream shard's leader is cut | A new subscription got a command from 60 s earlier. | `UnavailableSourceTest.shouldDeliverNoEarlierMessageWhileFollowerOfShardIsReachable` |
+| A gateway is ahead of a session shard whose log was rolled back | An invariant failed on the leader. | `AcceptedLossTest` |
+| Overlapping QoS 2 filters change amid full inboxes, ranges, failovers and snapshots; 150 seeds | Nothing was lost, repeated or reordered. | `QueueChurnTest` |
+
+After the changes below, these ran on six real nodes with mosquitto's clients and kcat:
+
+| Variation | Result |
+|---|---|
+| Three nodes killed, 6 of 12 command shards down, first subscriptions to `devices/+/commands` | The 3 clients that could connect got SUBACK, none of 12 earlier commands, and all 12 later ones. |
+| Retention of 1 s in that outage, in a stream from before it and one created during it | Every writable shard deleted its records. |
+| 20,000 QoS 2 tariffs for 60 offline sessions with two overlapping filters, then a node killed | The queues were compacted. 8 sessions resumed while changing filters, and each got exactly the 20,000, in order. |
+
+### Retention and the first subscription
+
+A node cannot tell a session shard that has crashed from one that is cut off and accepts a subscription. So either retention
+or that subscription must wait, unless both consult sets of nodes that intersect. The options were compared by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Hold every stream from the time of the last answer | Retention stops everywhere again, one retention period later. |
+| A lease for first subscriptions | A subscription within the lease is still unknown to the deleting node. |
+| Store the intent in each stream shard | No first subscription succeeds while a stream shard is down. |
+| Store it in the controller's log | It survives restarts, but needs a new stored format, a fenced removal and a current read. |
+| **Keep it in the memory of a majority of voters** | Chosen. Retention and MQTT connects need that majority anyway. |
+
+A first subscription costs one more round trip per session shard and stream. A voter that restarts during the outage rules out
+nothing, so without a majority that kept running, retention waits as in 0.1.0. A surviving replica cannot stand in for it, because
+with a commit quorum of two it may lack the last subscription. The protocol has tests and simulator runs, but no Spin model.
+
+### Where a subscription starts
+
+"Usually a second or less" did not hold. The cursor stood still for as long as the leader was unreachable. A lagging replica's
+announcement replaced a later one, and a node that led no session shard kept its announcements for any length of time.
+Now followers are polled, the greatest epoch and offset is kept, offsets that the node has routed count too, and every node with a
+session replica gets announcements.
+
+An early start remains possible for the last second before contact with a shard was lost, and for what it commits while a partition
+hides all of its replicas. Removing that needs a broker's append time in every entry, which the stored format lacks.
+
+`SubscriptionStartChecker` excused any early message if any node had left out any shard. It now requires that the message's own
+shard was left out. `MeterClients` no longer accepts a shard of `readings` or `commands`, or a barrier after SUBACK. One of 900 seeds
+used the exception of `SubscriptionStartChecker`.
+
+### The simulator's reach
+
+| | Seeds with a queued record | Records | Seeds with a compaction |
+|---|---|---|---|
+| Six broadcast subscribers in a quarter of the seeds | 9 of 300 | 278 | 3 |
+| Also `max_direct_subscriptions` of 16, 1 or 0 | 240 of 400 | 128,887 | 108 |
+
+A gateway that is ahead of its session shard now loses the connection. `DurabilityChecker` fails a seed in which that happens,
+so the simulator is as strict as with the invariant.
+
+### Linear tasks
+
+`BacklogRemover` drops a stream's backlog cursors with one operation per session, within the work budget. Copying a session table
+takes a median of 0.8 ms for 42,000 entries and 8.7 ms for 420,000 in a microbenchmark, and stays. Closing a channel visits only
+one gateway loop's connections in one shard, and stays too.

@@ -46,6 +46,7 @@ final class DurabilityChecker extends Checker {
 
   @Override
   public void checkHistory() {
+    checkNoGatewayWasAhead();
     for (Message message : history.getMessages()) {
       require(
           !message.isAcknowledged() || !message.getOffsets().isEmpty(),
@@ -79,5 +80,18 @@ final class DurabilityChecker extends Checker {
         message,
         " is synced only on nodes ",
         holderIds);
+  }
+
+  /** No simulated operator accepts a loss, so every inbox entry that was sent stays committed. */
+  private void checkNoGatewayWasAhead() {
+    String name = "onelog.session.connections.rolled.back";
+    long count = coverage.getCounts().getOrDefault(name, 0L);
+    for (SimulatedNode node : cluster.getNodes()) {
+      count += (long) node.getProcess().getEnvironment().metrics().counter(name).count();
+    }
+    require(
+        count == 0,
+        count,
+        " connections were sent inbox entries that their session shard has lost");
   }
 }
