@@ -53,7 +53,7 @@ The chosen rule needed five additions. Each is a rule of `disk-verification.pml`
   frames and would outgrow the evidence in a few restarts. Positions used to restart at 0 when the WAL was resized, which would have
   flagged every node at once; they now continue.
 
-Seed 710002 then found a sixth, which the model cannot, because its messages arrive at once or never. C was partitioned, and
+Seed 710002 then found a sixth, which the model could not, because its messages arrived at once or never. C was partitioned, and
 after the partition healed it received a prefix of the announcements that had been queued. The prefix ended near the copy, so C
 vouched. An announcement carries the receiver's own generation as the sender knew it, so C can see that it is stale, and now treats
 its sender as it does after a pause (`shouldNotTrustWitnessThatHeardOnlyDelayedAnnouncements`).
@@ -104,3 +104,50 @@ healthy cluster. The node stays out until an operator has exported it.
 - **Availability.** Two nodes start 5 s later after a common power loss. After stops in sequence, a planned stop of all, or a restart
   of the last survivor, they wait for the third node or the operator. So does a node that was cut off before it stopped, or whose
   survivor was paused while the third node left.
+
+## Independent review
+
+These variations ran once each on three real processes with kcat, on a machine with 32 cores and a load average of 15 to 100.
+
+| Variation | Before the review | After |
+|---|---|---|
+| The copy recipe; B is killed and restarted while it waits, then B and C are | Not run | Waits, then 1,000 records |
+| The WAL recipe; B is killed and restarted while it waits | Waits, then 1,000 records | The same |
+| A and B are killed, B is copied, C is paused, A and B commit, B is restored, and C resumes | **C vouches: 0 of 1,000 records** | Waits, then 1,000 records |
+| A copy from a common kill boots, A refutes it, both are killed, and B starts with C | **B has forgotten: 0 of 1,000 records** | Waits, then 1,000 records |
+| A pauses for 1.8 s while C dies; 6 s later B restarts with its own disk | **Waits for C** | Joins |
+| A refutes the copy and dies, C starts, and the operator accepts the loss | **No quorum: B gave up its voter id on A's stale answer** | Continues; A is isolated on its return |
+| `kill -9` of B, A and C, 0, 0.1, 0.2 and 0.3 s apart; B and C start | All four recover | The same |
+| The WAL recipe; A resumes 2, 3, 4 and 6 s after B and C start | Not run | No exit, and all 4,000 records |
+| SIGTERM to all three; B and C start | Not run | Waits for A |
+| B is erased, A is lost, and the operator accepts the loss | No quorum | Not changed: two of three voters' disks are lost |
+
+The simulator, with every phase forced to be `RollbackPhase`, failed 6 of 400 seeds, all with more than three nodes.
+
+- **All voters answered an older copy, and none knew better.** Nothing had been committed, but the storage nodes had heard later
+  generations, so up to all of them were isolated as diverged. A run now records that every possible holder answered, and then
+  conflicts with nothing.
+- **A paused witness relayed its stale generation to a booting node, which vouched.** Accepting only first-hand generations would
+  stop a node from joining a survivor that was down when it stopped. A relayed generation now counts as an interruption.
+
+Pauses, delays and relays now share one rule: the witness must have heard the booting node, or each possible holder, since. The
+model had missed the paused survivor because its exemption was defined by the same variable as the rule. It now marks every pause,
+and has a delayed announcement whose exemption depends on its true age. Removing `DELAYED_WITNESS` gives a counterexample of 9
+steps. The price is that a lone survivor that is paused for over 5 s no longer vouches.
+
+Three more faults were found by reading. A pause during verification ended the recovery from a power loss, and a holder was
+readmitted after 16 boots of B, or after B's disk was replaced. `DiskVouchingTest` has a test for each of the nine faults, which
+fails without its fix.
+
+**The zeroed tail.** The inference about the lost seed holds. Without the 0.3 s stop, and with a 64 KiB WAL and only that fault, 2 of
+600 seeds broke a session guarantee. In both the recovered log reached the position of 0.2 s before the stop, and both pass with that
+fault withdrawn. `RollbackPhase` now lets the node commit until it stops, and withdraws the fault only in that case.
+
+**SIGTERM to all.** The wait stays. A cold backup of B, restored after A and B have run again, leaves B and C with exactly these
+disks, and the recorded graceful stop distinguishes that history from a power loss.
+
+**The identity file.** On an idle node its thread used 78 ms of CPU and wrote 90 blocks of 4 KiB in 10 s. A disk with 20 IOPS was
+not measured. By reasoning, only one write is outstanding, so it takes up to half of the syncs that it shares with the WAL.
+
+**The paused node that exited** in an earlier reproduction was gone before the script resumed it, and its log was not kept. Seven
+resumptions in these recipes did not repeat that.
