@@ -37,6 +37,14 @@ class GroupProtectionIT {
     cli.readOutput("stream", "create", TOPIC, "--shards=2", "--max-unread-time=30d");
     Program.run(kcat + " -P -p 0 -t " + TOPIC, "read");
     Program.run(kcat + " -G billing -X auto.offset.reset=earliest -c 1 " + TOPIC);
+    // The controller's time advances once per clock poll, so one short run may span no time.
+    await()
+        .atMost(LocalCluster.TIMEOUT)
+        .untilAsserted(
+            () -> {
+              Program.run(kcat + " -G billing -e " + TOPIC);
+              assertThat(cli.readOutput("group", "list")).containsPattern("invoices +yes");
+            });
     Program.run(kcat + " -P -p 0 -t " + TOPIC, "a");
     Program.run(kcat + " -P -p 1 -t " + TOPIC, "b", "c");
     try (Admin admin = new KafkaClients(CLUSTER).createAdmin()) {
