@@ -63,6 +63,10 @@ public final class CompactedTableClient implements Client {
   private long acknowledgedEndOffset;
   private boolean isCreated;
   private boolean isScanning;
+
+  /** False after a response without a high watermark, whose node could not confirm the end. */
+  private boolean isScanEndKnown;
+
   private long scanProgressNanos;
 
   public CompactedTableClient(ClientContext context) {
@@ -220,7 +224,7 @@ public final class CompactedTableClient implements Client {
   }
 
   private void continueScan() {
-    if (scanOffset >= scanEndOffset) {
+    if (scanOffset >= scanEndOffset && (isScanEndKnown || unseenKeys.isEmpty())) {
       isScanning = false;
       if (!unseenKeys.isEmpty()) {
         context.reportInvalidResponse("a scan of the compacted topic missed " + unseenKeys);
@@ -256,6 +260,7 @@ public final class CompactedTableClient implements Client {
     }
     // A record may have been removed in favor of any later committed one.
     scanEndOffset = Math.max(scanEndOffset, result.highWatermark());
+    isScanEndKnown = result.highWatermark() >= 0;
     for (Record record : ((MemoryRecords) result.records()).records()) {
       checkValue(record.offset(), Utils.utf8(record.value()));
       unseenKeys.computeIfPresent(
