@@ -107,3 +107,54 @@ The first task is still linear, also in the producers' batches and the retained 
 
 These tasks are bounded by a limit and not sliced: a leader's handling of one frame of publishes, the removal or expiry of a
 shard's retained messages, a timestamp search through one batch, and the matching of a group's patterns against all streams.
+
+## Independent review
+
+The review ran three local nodes with 2 GiB heaps, at load averages of 25 to 75. Each figure is one run. It supersedes what the
+sections above say about Paho, the pause after a batch, and sixteen devices.
+
+| Variation | Result before the review | Change |
+|---|---|---|
+| 1,000, 1,001 and 200,000 user properties at each QoS; up to 20,000 in a will | Served, then 0x97 | See below |
+| Headers of a record; records, headers and retained records of a batch; levels of `mqtt.topic`; repeated names | Served at the limit, and the documented error at one more | |
+| 9,000 and 10,001 names in Metadata | Served, then closed | |
+| 2,000 filters; 100 of 4,096 characters; 128 wildcard arrangements | 1,024, 64 and 64 granted | |
+| 8,000 PINGREQ packets; 300 retained messages of 10 KB under one key | Answered in 3 s; 102 accepted | |
+| 436,000 small retained messages in full frames, which then all expire | Longest cycle 136 ms, no election | Still not sliced |
+| One heartbeat with the pattern `((a?){1000}){50}` | **All three nodes exited** with `StackOverflowError` | The lower limit on patterns refuses it. A saved one matches nothing. |
+| 60 clients search 16 batches of 15 MB by timestamp | **Node declared dead, 80 elections** | Two searches at a time: no election, and the same 6 s in all |
+| 200 devices retain all they can | **They filled the node's budget**, and every later message was refused | A quarter is reserved for owners of up to 4 KiB: 300 of 300 other devices served |
+| Paho Java 3, a topic with a character from U+FDD0 up | **Stopped for good** | `DeliveryFallback` |
+| Paho Java 5, 65,535 bytes of correlation data | **Stopped** with `NegativeArraySizeException` | `DeliveryFallback` |
+| libmosquitto, 3.1.1 and 5: 171 accepted messages with unusual strings in every field, from MQTT, Kafka and wills | All received | |
+
+| Workload | 0.1.0 | Before the review | After |
+|---|---|---|---|
+| JSON to one shard, zstd, `batch.size` 1 MB | 316, 408 MB/s | **59, 51** | 214, 304 |
+| The same with 64 KiB | 433 MB/s | 550 | 417 |
+| Replay of those records | 1.6 million/s | 2.2 | 1.8 |
+| One concentrator, 400 bytes, QoS 1 | 76,000, 110,000/s | 89,000, 136,000 | |
+| The same at QoS 0 | 201,000, 486,000/s | 131,000, 182,000 | |
+| `dense`, 6,000 devices at 50,000/s, readings per CPU-second | 9,565 | | 9,447 |
+| `stream` at 200,000/s, readings per CPU-second | 87,635 | | 75,952 |
+
+The last two had 10 s of warm-up and 6 s of measurement, and counted no throttled connection and no expensive operation. The
+difference in `stream` was not traced. The second walk of a request with 16 partitions takes 1.2 µs for Produce and 1.6 µs for Fetch.
+
+**Paho.** Decoding code points from every plane showed that its MQTT 5 client accepts emoji, and that its 3.1.1 client rejects
+everything from U+FDD0, which includes the full-width forms of ordinary Japanese and Chinese text. Always escaping them would change
+other clients' topics, and escaping at every redelivery would do so after any lost connection. So a node changes a message only for a
+client id that has failed twice. Paho's receiving thread dies without closing the socket, so each failure takes two keep-alive intervals.
+The first version failed three times: an escaped noncharacter was acknowledged, which counted as proof that the client reads emoji.
+The history is shared by a node's gateway threads. The rate history had been per thread, so a reconnect could renew an allowance.
+
+**The pause** is now 1 µs per unit up to a compression ratio of 32, and 16 µs for the rest. `compressed-batches` at scale 10 went from a
+command p99 of 185 ms to 122 ms. One such batch is still a single task, which took up to 150 ms here.
+
+**A refused publish** waited for no commit, so nothing paced it. Each KiB now counts as a control packet. `user-properties` at scale 10
+got 222 packets through in place of 5,163. Its command p99 was 31 ms before and 41 ms after, since this machine had cores to spare.
+
+**Tests.** With each fix undone, the retained, publish-window and repeated-name tests failed, as did the new ones for the reserve, the
+pause, the search queue, the fallback and refused publishes. The snapshot test passed without slicing, because it did not check the
+last slice; now it fails. The simulated socket matches the real one, which does not register `EPOLLRDHUP`. `AllocationTest` resets the
+budget as the loop does before each socket event, and its limit is unchanged.

@@ -91,3 +91,11 @@ character sets. One `setlocale(LC_MESSAGES, "C")` when the data directory opens 
 
 By the script's logic, the last two brokers of a release that is uninstalled or scaled to 0 wait for each other until the grace period ends.
 The installation guide now says how to stop them.
+
+## Independent review of the budget
+
+The inputs are in [journal 41](41-client-limits.md#independent-review). One of them got a loop that made progress declared dead:
+960 timestamp searches, each a task of about 7 ms. Netty checks its task quantum only after every 64 tasks, which gave a cycle of 675 ms,
+and it appends a due timer to the same queue as other tasks, so a heartbeat waits for all of them. `ClientSocketScheduler` does not
+see such tasks. Code that starts reads for clients must therefore limit how many are in flight, as `SearchQueue` now does.
+The simulator does not check that.
