@@ -55,11 +55,12 @@ final class OperationBuffer {
     int slot = getSlot(firstSequence++);
     firstPosition = endPositions[slot];
     PublishListener listener = requireNonNull(listeners[slot]);
+    int token = tokens[slot];
     listeners[slot] = null;
     if (isEmpty() && bytes.reserve(0).capacity() > MAX_IDLE_BYTES) {
       shrink();
     }
-    listener.onComplete(tokens[slot], outcome);
+    listener.onComplete(token, outcome);
   }
 
   boolean isEmpty() {

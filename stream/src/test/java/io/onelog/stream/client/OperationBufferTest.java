@@ -14,11 +14,16 @@ class OperationBufferTest {
   @Test
   void shouldFreeALargeBufferOnceItIsEmpty() {
     OperationBuffer buffer = new OperationBuffer();
-    buffer.startOperation().writeRaw(new byte[900_000]);
-    buffer.finishOperation((_, _) -> {}, 0);
+    List<Integer> tokens = List.of(1, 2, 3, 4, 5, 6);
+    List<Integer> completedTokens = new ArrayList<>();
+    for (int token : tokens) {
+      buffer.startOperation().writeRaw(new byte[100_000]);
+      buffer.finishOperation((completed, _) -> completedTokens.add(completed), token);
+    }
 
-    buffer.completeFirst(PublishOutcome.COMMITTED);
+    tokens.forEach(_ -> buffer.completeFirst(PublishOutcome.COMMITTED));
 
+    assertThat(completedTokens).isEqualTo(tokens);
     assertThat(buffer.startOperation().reserve(0).capacity()).isZero();
   }
 
