@@ -1,6 +1,6 @@
 # 00: The baseline
 
-The first commit on which the main job ran end to end is tagged `baseline`:
+The baseline is the first commit on which the main job ran end to end:
 `6708dc7da965f74b551a1aaa1877c17ddfdb5e79`. Later commits are timed against it with
 
 ```sh

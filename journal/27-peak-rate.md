@@ -107,7 +107,7 @@ and those at 50,000/s from c2508a3. They gave 2.7 (2.7) times the peer, and 1.17
 | 100,000 | Onelog | 19,209; 19,931; 21,094 | 5.2, 5.0, 4.7 | 12.2, 12.4, 11.5 | 16.3, 17.8, 16.1 | 0.1, 0.0, 0.0 | 3 |
 | | HiveMQ with Kafka | 7,205; 7,322; 7,450 | 13.9, 13.7, 13.4 | 66, 49, 54 | 134, 91, 99 | 5.3, 0.9, 0.7 | 1 |
 | 50,000 | Onelog | 13,355; 12,544; 13,396 | 3.7, 4.0, 3.7 | 11.4, 11.8, 11.0 | 16.2, 17.2, 15.7 | 0.0 | 3 |
-| | at the tag `baseline` | 11,460; 11,177; 11,261 | 4.4, 4.5, 4.4 | 7.2, 7.4, 10.2 | 13.3, 14.5, 19.5 | 0.0 | 3 |
+| | at the baseline, commit 6708dc7 | 11,460; 11,177; 11,261 | 4.4, 4.5, 4.4 | 7.2, 7.4, 10.2 | 13.3, 14.5, 19.5 | 0.0 | 3 |
 
 ## Not done
 

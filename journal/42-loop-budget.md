@@ -7,7 +7,7 @@ filter, 1,000 small messages kept that loop busy for so long that other devices'
 ran over 300 elections. Nothing measured a cycle, and the simulator could not see the problem at all: a task takes no
 simulated time, however much it does.
 
-Two more reports had the same shape, in that a local fault disabled something global. One leaderless shard failed the
+Two more failures had the same shape, in that a local fault disabled something global. One leaderless shard failed the
 readiness probe of every gateway. A full disk made `delete-session` fail, although that command is the remedy.
 
 ## Counting work
