@@ -168,7 +168,7 @@ shared, so no latency was taken.
 | 2,048 descriptors, and a flood of each of the four ports | Reasoned: 2,540 wanted | 552, 752, 1,008 and 1,608 are open after each port, and a publish commits. |
 | 3,000 retained messages stored by 0.1.0, at 593% of the share | | All are delivered and can be replaced; 100 new topics are refused. |
 | Wills of 60 kB; 1,500 further shards | | 731 are served and the rest refused; refused. |
-| Streams, retained messages, packet ids and sessions at their bounds, with 2,400 subscribers that do not read, a byte flood and a frozen node | | No exit, and the restart succeeds. But 147 MB were live, which led to the fourth row. The run was not repeated after that fix. |
+| Streams, retained messages, packet ids and sessions at their bounds, with 2,400 subscribers that do not read, a byte flood and a frozen node | No exit, but 147 MB were live, which led to the fourth row. | 82 MB live without the earlier run's inbox traffic, and the restart succeeds. |
 | Heaps of 8, 100 and 256 MiB; 1 MiB of direct memory; a `noexec`, read-only or full temporary directory; a full data directory; two of them through `onelog local` | Each names its cause. | |
 
 ### What changed
@@ -184,6 +184,8 @@ shared, so no latency was taken.
   By arithmetic, 2 GiB heaps then refuse nobody below about 1,600 concurrent loops on one shard each, or 34 on all 48.
 - **Backlog cursors** came from four places, of which one was charged. Repeated and added subscriptions are now refused, and the ranges of a broadcast wait at 150%.
   With only the first of these, the third row left 115 MB live.
+- **Two mistakes.** The first version of freeing an empty `OperationBuffer` read the token after the rings had shrunk, which ended two gateways in the combined run; its test had only one operation.
+  And due wills seemed able to accumulate in a reconnect loop. They cannot, because a CONNECT waits for its client's previous will. A due will is only charged twice, beside its session's reserve.
 - **Peer queues and replication windows** follow the heap, and the cluster port admits 256 unauthenticated connections instead of 1,024. Both are reasoned; neither had failed in a run.
 
 ### What remains
