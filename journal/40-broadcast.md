@@ -177,6 +177,9 @@ used the exception of `SubscriptionStartChecker`.
 A gateway that is ahead of its session shard now loses the connection. `DurabilityChecker` fails a seed in which that happens,
 so the simulator is as strict as with the invariant.
 
+Seed 609 then refused an ordinary device's new session. The refusal was right: a flooding session's 128 kB will was due, which took
+the state above 90% of its budget. `SessionFloodClient` assumed that this never happens, so its wills now have a delay.
+
 ### Linear tasks
 
 `BacklogRemover` drops a stream's backlog cursors with one operation per session, within the work budget. Copying a session table
