@@ -3,7 +3,12 @@ package io.onelog.metadata;
 /**
  * How a stream stores its record batches.
  *
- * @param useLogAppendTime whether the leader's clock replaces the timestamp of each record
+ * @param compression the codec to which the leader converts each batch, which saves disk space and
+ *     network bandwidth. Conversion is off by default, because it runs on the main loop, where gzip
+ *     limits a node to about 30 MB/s. Choose LZ4 or ZSTD if compressible records arrive
+ *     uncompressed, as MQTT publishes do, and disks or links are the bottleneck
+ *     (journal/29-compatibility.md).
+ * @param useLogAppendTime whether the leader's cluster time replaces the timestamp of each record
  * @param maxBatchBytes the largest batch from a Kafka producer, as sent and as stored
  */
 public record BatchConfig(

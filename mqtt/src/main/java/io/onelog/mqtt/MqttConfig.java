@@ -129,7 +129,11 @@ public record MqttConfig(
    * @param websocket whether the port also serves MQTT over WebSocket. It is off by default,
    *     because any web page can open a WebSocket to an address that its browser reaches
    *     (journal/15-mqtt-completeness.md).
-   * @param proxyProtocol whether every connection must start with a PROXY protocol header
+   * @param proxyProtocol whether every connection must start with a PROXY protocol header, which
+   *     puts the device's address in the log instead of the load balancer's. It is off by default,
+   *     because it refuses direct clients, and any peer of the port could forge an address. Turn it
+   *     on behind a load balancer that sends the header and is the port's only peer
+   *     (journal/15-mqtt-completeness.md).
    * @param refusedFilters the topic filters that no client may subscribe to, compared literally
    */
   public record Features(boolean websocket, boolean proxyProtocol, List<String> refusedFilters) {

@@ -35,8 +35,9 @@ public record TransportConfig(
 
   /**
    * Returns the poll interval of a gateway-only node in a cluster of {@code gatewayCount} gateways.
-   * Each poll sends a frame to every storage node, so the interval grows with the count and keeps
-   * the frame rate of a storage node constant. See journal/18-fleet-scale.md.
+   * Each poll sends a frame to every storage node, so the interval grows with the count, up to
+   * {@code maxGatewayPollInterval}. Beyond that limit, the frame rate of a storage node rises with
+   * the count. See journal/18-fleet-scale.md.
    */
   public Duration computeGatewayPollInterval(int gatewayCount) {
     Duration scaled =
