@@ -61,12 +61,7 @@ final class DeliveryFallback {
         version == ProtocolVersion.MQTT_5
             ? message.topic()
             : DisallowedCharacters.escapeHighCharacters(message.topic());
-    return new Delivery(
-        delivery.packetId(),
-        delivery.qos(),
-        delivery.duplicate(),
-        delivery.retain(),
-        delivery.subscriptionIds(),
+    return delivery.withMessage(
         new MqttMessage(
             topic,
             message.qos(),

@@ -19,4 +19,8 @@ public record Delivery(
     boolean duplicate,
     boolean retain,
     List<Integer> subscriptionIds,
-    MqttMessage message) {}
+    MqttMessage message) {
+  public Delivery withMessage(MqttMessage newMessage) {
+    return new Delivery(packetId, qos, duplicate, retain, subscriptionIds, newMessage);
+  }
+}

@@ -8,15 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.JWSHeader;
-import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
-import com.nimbusds.jwt.JWTClaimsSet;
-import com.nimbusds.jwt.SignedJWT;
 import io.onelog.core.HostPort;
+import io.onelog.systemtests.client.DeviceTokens;
 import io.onelog.systemtests.client.LoginClient;
 import io.onelog.systemtests.client.Program;
 import io.onelog.systemtests.cluster.ClusterNode;
@@ -25,7 +22,6 @@ import io.onelog.transport.tls.JdkTls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -219,13 +215,13 @@ class DeviceSecurityIT {
   @Test
   void shouldAcceptTokenOfReloadedKeyUntilRevoked() throws Exception {
     ECKey key = new ECKeyGenerator(Curve.P_256).algorithm(JWSAlgorithm.ES256).generate();
-    String token = signToken(key, 600);
+    String token = DeviceTokens.signToken(key, "t1", 600);
     assertThat(logIn("t1", token)).isEqualTo(BAD_PASSWORD);
 
     Files.writeString(CLUSTER.getDirectory().resolve("jwt-keys.json"), new JWKSet(key).toString());
     await().atMost(TIMEOUT).until(() -> logIn("t1", token) == 0);
     assertThat(logIn("t2", token)).isEqualTo(BAD_PASSWORD);
-    assertThat(logIn("t1", signToken(key, -120))).isEqualTo(BAD_PASSWORD);
+    assertThat(logIn("t1", DeviceTokens.signToken(key, "t1", -120))).isEqualTo(BAD_PASSWORD);
 
     LoginClient device = createClient("t1");
     assertThat(device.connect("t1", token, null)).isZero();
@@ -360,19 +356,5 @@ class DeviceSecurityIT {
                     directory.resolve(certificateName + ".key")))
             .getSocketFactory());
     return options;
-  }
-
-  private static String signToken(ECKey key, long lifetimeSeconds) throws Exception {
-    SignedJWT token =
-        new SignedJWT(
-            new JWSHeader(JWSAlgorithm.ES256),
-            new JWTClaimsSet.Builder()
-                .issuer("onelog-local")
-                .audience("onelog-local")
-                .subject("t1")
-                .claim("exp", Instant.now().getEpochSecond() + lifetimeSeconds)
-                .build());
-    token.sign(new ECDSASigner(key));
-    return token.serialize();
   }
 }

@@ -9,16 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.JWSHeader;
-import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
-import com.nimbusds.jwt.JWTClaimsSet;
-import com.nimbusds.jwt.SignedJWT;
 import io.onelog.core.HostPort;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.systemtests.client.DeviceTokens;
 import io.onelog.systemtests.client.Program;
 import io.onelog.systemtests.cluster.ClusterCredentials;
 import io.onelog.systemtests.cluster.LocalCluster;
@@ -30,7 +27,6 @@ import java.io.InputStreamReader;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,17 +66,7 @@ class PipelinedPublishIT {
     ClusterCredentials credentials = CLUSTER.getCredentials();
     ECKey key = new ECKeyGenerator(Curve.P_256).algorithm(JWSAlgorithm.ES256).generate();
     Files.writeString(CLUSTER.getDirectory().resolve("jwt-keys.json"), new JWKSet(key).toString());
-    SignedJWT token =
-        new SignedJWT(
-            new JWSHeader(JWSAlgorithm.ES256),
-            new JWTClaimsSet.Builder()
-                .issuer("onelog-local")
-                .audience("onelog-local")
-                .subject("token")
-                .claim("exp", Instant.now().getEpochSecond() + 600)
-                .build());
-    token.sign(new ECDSASigner(key));
-    PASSWORDS.put("token", token.serialize());
+    PASSWORDS.put("token", DeviceTokens.signToken(key, "token", 600));
     PASSWORDS.put("admin", credentials.adminPassword());
     String launcher = System.getProperty("onelog.launcher");
     Program.run(

@@ -29,12 +29,7 @@ public record LargeDeliveryFrame(long payloadId, boolean omitsPayload, ShardFram
     Delivery delivery = deliver.delivery();
     MqttMessage message = delivery.message();
     Delivery replaced =
-        new Delivery(
-            delivery.packetId(),
-            delivery.qos(),
-            delivery.duplicate(),
-            delivery.retain(),
-            delivery.subscriptionIds(),
+        delivery.withMessage(
             new MqttMessage(
                 message.topic(), message.qos(), message.retain(), payload, message.properties()));
     return new ShardFrame.Section(
