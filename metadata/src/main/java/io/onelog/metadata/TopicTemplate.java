@@ -134,8 +134,9 @@ public record TopicTemplate(
     if (isCatchAll || other.isCatchAll) {
       return isCatchAll && other.isCatchAll;
     }
-    // Creating a stream compares it with every other, so the usual case splits no levels.
-    if (!beforeKey.startsWith(other.beforeKey) && !other.beforeKey.startsWith(beforeKey)) {
+    // A new template may be compared with thousands of others, so the usual cases split no levels.
+    if (hasMismatch(beforeKey, other.beforeKey)
+        || (beforeKey.equals(other.beforeKey) && hasMismatch(afterKey, other.afterKey))) {
       return false;
     }
     List<String> levels = getLevels();
@@ -158,6 +159,10 @@ public record TopicTemplate(
       return NONE_TEXT;
     }
     return isCatchAll ? "#" : formatTopic(KEY, "#");
+  }
+
+  private static boolean hasMismatch(String first, String second) {
+    return !first.startsWith(second) && !second.startsWith(first);
   }
 
   private int findKeyEnd(String topic) {

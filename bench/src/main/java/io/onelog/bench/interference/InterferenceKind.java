@@ -6,6 +6,7 @@ import java.util.Locale;
 public enum InterferenceKind {
   NEW_SESSIONS,
   NEW_GROUPS,
+  NEW_STREAMS,
   RETAINED_TOPICS,
   LARGE_RECORD,
   BROADCAST,
@@ -22,6 +23,7 @@ public enum InterferenceKind {
     return switch (this) {
       case NEW_SESSIONS -> new NewSessionsInterference();
       case NEW_GROUPS -> new NewGroupsInterference();
+      case NEW_STREAMS -> new NewStreamsInterference();
       case RETAINED_TOPICS -> new RetainedTopicsInterference();
       case LARGE_RECORD -> new LargeRecordInterference();
       case BROADCAST -> new BroadcastInterference();

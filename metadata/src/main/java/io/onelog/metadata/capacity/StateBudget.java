@@ -40,6 +40,9 @@ public final class StateBudget {
   /** For the shards that the image does not list. It admits nothing. */
   private final Pool unlistedPool = new Pool();
 
+  /** Has each order of a pool's replicas, so that finding a shard's pool builds no set. */
+  private final Map<List<Integer>, Pool> poolsByReplicaList = new HashMap<>();
+
   private ClusterMetadata pooledImage = ClusterMetadata.EMPTY;
   private volatile Map<Set<Integer>, Pool> poolsByReplicas = Map.of();
 
@@ -151,13 +154,20 @@ public final class StateBudget {
   private Map<Set<Integer>, Pool> createPools(ClusterMetadata image) {
     Map<Set<Integer>, Pool> pools = new HashMap<>();
     Int2IntCounterMap shardCountsByNode = new Int2IntCounterMap(0);
+    poolsByReplicaList.clear();
     List<StreamInfo> streams = image.getStreams().stream().filter(streamFilter).toList();
     for (StreamInfo stream : streams) {
       for (ShardInfo shard : stream.shards()) {
-        pools.computeIfAbsent(Set.copyOf(shard.getTargetReplicas()), _ -> new Pool()).shardCount++;
-        shard.getTargetReplicas().forEach(shardCountsByNode::incrementAndGet);
+        Pool pool =
+            poolsByReplicaList.computeIfAbsent(
+                shard.getTargetReplicas(),
+                nodeIds -> pools.computeIfAbsent(Set.copyOf(nodeIds), _ -> new Pool()));
+        pool.shardCount++;
       }
     }
+    pools.forEach(
+        (nodeIds, pool) ->
+            nodeIds.forEach(nodeId -> shardCountsByNode.addAndGet(nodeId, pool.shardCount)));
     pools.forEach(
         (nodeIds, pool) -> {
           pool.limitBytes = HeapShare.UNLIMITED_BYTES;
@@ -177,7 +187,7 @@ public final class StateBudget {
     ShardInfo shard = pooledImage.getShard(shardId);
     return shard == null
         ? unlistedPool
-        : poolsByReplicas.getOrDefault(Set.copyOf(shard.getTargetReplicas()), unlistedPool);
+        : poolsByReplicaList.getOrDefault(shard.getTargetReplicas(), unlistedPool);
   }
 
   /** Other threads call it, and may get a stale value. */

@@ -166,8 +166,7 @@ public final class ControllerClient implements MetadataClient {
 
   @Override
   public void reportLogEnds(List<LogEnd> logEnds) {
-    voteReporter.addVotes(logEnds);
-    voteReporter.removeObsoleteVotes(received);
+    voteReporter.addVotes(logEnds, received);
   }
 
   @Override

@@ -26,31 +26,28 @@ final class VoteReporter {
     this.sendTimer = new CoalescingTimer(loop, Duration.ZERO, this::sendVotes);
   }
 
-  void addVotes(List<LogEnd> logEnds) {
+  /** Adds those of {@code logEnds} whose elections are running in {@code metadata}. */
+  void addVotes(List<LogEnd> logEnds, ClusterMetadata metadata) {
     for (LogEnd logEnd : logEnds) {
-      votes.merge(
-          logEnd.shardId(),
-          logEnd,
-          (old, added) -> added.leaderEpoch() >= old.leaderEpoch() ? added : old);
+      if (!isObsolete(logEnd, metadata)) {
+        votes.put(logEnd.shardId(), logEnd);
+      }
     }
     sendTimer.request();
   }
 
   void removeObsoleteVotes(ClusterMetadata metadata) {
-    votes
-        .values()
-        .removeIf(
-            vote -> {
-              ShardInfo shard = metadata.getShard(vote.shardId());
-              return shard == null
-                  || shard.hasLeader()
-                  || shard.leaderEpoch() != vote.leaderEpoch();
-            });
+    votes.values().removeIf(vote -> isObsolete(vote, metadata));
   }
 
   void sendVotes() {
     if (!votes.isEmpty()) {
       sender.accept(new LogEndReport(List.copyOf(votes.values())));
     }
+  }
+
+  private static boolean isObsolete(LogEnd vote, ClusterMetadata metadata) {
+    ShardInfo shard = metadata.getShard(vote.shardId());
+    return shard == null || shard.hasLeader() || shard.leaderEpoch() != vote.leaderEpoch();
   }
 }

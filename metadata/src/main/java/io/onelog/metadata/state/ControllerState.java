@@ -15,9 +15,9 @@ import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.access.AccessControl;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -51,7 +51,7 @@ final class ControllerState {
   final SortedMap<Integer, NodeSession> sessions = new TreeMap<>();
 
   private final SortedMap<Integer, NodeInfo> nodes = new TreeMap<>();
-  private final SortedMap<Integer, StreamInfo> streams = new TreeMap<>();
+  private final StreamTable streams = new StreamTable();
   private final SortedMap<String, GroupInfo> groups = new TreeMap<>();
   private ClusterMembership membership = ClusterMembership.EMPTY;
   private int nextStreamId;
@@ -59,6 +59,7 @@ final class ControllerState {
   private long metadataVersion;
   private long brokersVersion;
   private @Nullable ClusterMetadata metadataImage;
+  private @Nullable ClusterMetadata imageWithoutStreams;
   private @Nullable GroupDirectory groupImage;
 
   /** The sum of {@link #measureGroup}, or null after a change of the streams that it depends on. */
@@ -120,7 +121,7 @@ final class ControllerState {
             membership,
             new TreeMap<>(sessions),
             List.copyOf(nodes.values()),
-            List.copyOf(streams.values()),
+            streams.listStreams(),
             List.copyOf(groups.values()),
             retiredLeaderEpoch,
             retiredProducerIdLimit);
@@ -136,19 +137,17 @@ final class ControllerState {
 
   ClusterMetadata getMetadata() {
     if (metadataImage == null) {
-      metadataImage =
-          new ClusterMetadata(
-              metadataVersion,
-              Long.toHexString(clusterId),
-              ShardInfo.NO_NODE,
-              settings.commitQuorum(),
-              nextStreamId,
-              accessControl,
-              membership,
-              nodes.values(),
-              streams.values());
+      metadataImage = createImage(streams.listStreams());
     }
     return metadataImage;
+  }
+
+  /** Returns an image for reading nodes, users and rules, whose cost no stream adds to. */
+  ClusterMetadata getMetadataWithoutStreams() {
+    if (imageWithoutStreams == null) {
+      imageWithoutStreams = createImage(List.of());
+    }
+    return imageWithoutStreams;
   }
 
   GroupDirectory getGroups() {
@@ -192,8 +191,28 @@ final class ControllerState {
     invalidateMetadata();
   }
 
+  int getNextStreamId() {
+    return nextStreamId;
+  }
+
+  StreamTotals getStreamTotals() {
+    return streams.getTotals();
+  }
+
+  @Nullable StreamInfo getStream(int streamId) {
+    return streams.getStream(streamId);
+  }
+
+  @Nullable StreamInfo getStreamByName(String name) {
+    return streams.getStreamByName(name);
+  }
+
+  @Nullable StreamInfo findOverlappingStream(TopicTemplate template) {
+    return streams.findOverlappingStream(template);
+  }
+
   void putStream(StreamInfo stream) {
-    StreamInfo previous = streams.put(stream.id(), stream);
+    StreamInfo previous = streams.putStream(stream);
     if (previous == null || previous.getShardCount() != stream.getShardCount()) {
       totalGroupSize = null;
     }
@@ -202,26 +221,23 @@ final class ControllerState {
   }
 
   void removeStream(int streamId) {
-    streams.remove(streamId);
+    streams.removeStream(streamId);
     totalGroupSize = null;
     invalidateMetadata();
   }
 
   @Nullable ShardInfo getShard(ShardId shardId) {
-    StreamInfo stream = streams.get(shardId.streamId());
-    return stream == null ? null : stream.getShard(shardId.index());
+    return streams.getShard(shardId);
   }
 
   void putShard(ShardId shardId, ShardInfo shard) {
-    StreamInfo stream = requireNonNull(streams.get(shardId.streamId()));
-    List<ShardInfo> shards = new ArrayList<>(stream.shards());
-    shards.set(shardId.index(), shard);
-    putStream(stream.withShards(shards));
+    streams.putShard(shardId, shard);
+    invalidateMetadata();
   }
 
   /** Replaces each shard that has a replica on {@code nodeId} by the result of {@code update}. */
   void updateShardsOf(int nodeId, UnaryOperator<ShardInfo> update) {
-    for (StreamInfo stream : List.copyOf(streams.values())) {
+    for (StreamInfo stream : streams.listStreams()) {
       List<ShardInfo> shards =
           stream.shards().stream()
               .map(shard -> shard.replicas().contains(nodeId) ? update.apply(shard) : shard)
@@ -272,7 +288,21 @@ final class ControllerState {
     }
   }
 
+  private ClusterMetadata createImage(List<StreamInfo> includedStreams) {
+    return new ClusterMetadata(
+        metadataVersion,
+        Long.toHexString(clusterId),
+        ShardInfo.NO_NODE,
+        settings.commitQuorum(),
+        nextStreamId,
+        accessControl,
+        membership,
+        nodes.values(),
+        includedStreams);
+  }
+
   private void invalidateMetadata() {
+    imageWithoutStreams = null;
     metadataImage = null;
     metadataVersion = version;
   }

@@ -169,7 +169,8 @@ public final class ControllerStateMachine {
   private CommandResult changeAccess(AccessChange change) {
     List<AccessControl> accepted = new ArrayList<>();
     CommandResult result =
-        AccessEditor.applyChange(state.getMetadata().getAccessControl(), change, accepted::add);
+        AccessEditor.applyChange(
+            state.getMetadataWithoutStreams().getAccessControl(), change, accepted::add);
     if (!result.isOk()) {
       return result;
     }

@@ -1,6 +1,5 @@
 package io.onelog.metadata.state;
 
-import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.ShardInfo;
@@ -17,14 +16,15 @@ final class ReplicaCapacity {
 
   private ReplicaCapacity() {}
 
-  static CommandResult checkNewShards(ClusterMetadata metadata, List<ShardInfo> newShards) {
-    for (NodeInfo node : metadata.getNodes()) {
+  static CommandResult checkNewShards(ControllerState state, List<ShardInfo> newShards) {
+    for (NodeInfo node : state.getMetadataWithoutStreams().getNodes()) {
       long addedCount =
           newShards.stream().filter(shard -> shard.replicas().contains(node.id())).count();
       long maxCount =
           BASE_REPLICA_COUNT
               + HeapShare.SHARD_REPLICAS.computeBytes(node.descriptor()) / REPLICA_BYTES;
-      if (addedCount > 0 && metadata.countReplicasOn(node.id()) + addedCount > maxCount) {
+      if (addedCount > 0
+          && state.getStreamTotals().getReplicaCount(node.id()) + addedCount > maxCount) {
         return CommandResult.createFailure(
             CommandResult.Status.LIMIT_EXCEEDED,
             "nodeId=%d has no memory for %d more replicas: heapBytes=%d allows %d in all"

@@ -25,11 +25,13 @@ final class ReplicaPlacement {
     final NodeInfo node;
     int streamLeaderCount;
     int streamReplicaCount;
-    int otherLeaderCount;
-    int otherReplicaCount;
+    final int otherLeaderCount;
+    final int otherReplicaCount;
 
-    Load(NodeInfo node) {
+    Load(NodeInfo node, StreamTotals totals) {
       this.node = node;
+      otherLeaderCount = totals.getPreferredLeaderCount(node.id());
+      otherReplicaCount = totals.getTargetReplicaCount(node.id());
     }
 
     boolean sharesRack(Load other) {
@@ -45,20 +47,14 @@ final class ReplicaPlacement {
 
   /** Requires {@link #isPossible}. All logs start empty, so each shard has its leader at once. */
   static List<ShardInfo> placeShards(
-      ClusterMetadata metadata, int replicationFactor, int shardCount, int leaderEpoch) {
+      ClusterMetadata metadata,
+      StreamTotals totals,
+      int replicationFactor,
+      int shardCount,
+      int leaderEpoch) {
     SortedMap<Integer, Load> loads = new TreeMap<>();
     getCandidates(metadata, replicationFactor)
-        .forEach(node -> loads.put(node.id(), new Load(node)));
-    metadata.forEachShard(
-        (_, shard) -> {
-          for (int nodeId : shard.getTargetReplicas()) {
-            Load load = loads.get(nodeId);
-            if (load != null) {
-              load.otherReplicaCount++;
-              load.otherLeaderCount += nodeId == shard.getPreferredLeaderId() ? 1 : 0;
-            }
-          }
-        });
+        .forEach(node -> loads.put(node.id(), new Load(node, totals)));
     List<ShardInfo> shards = new ArrayList<>();
     for (int index = 0; index < shardCount; index++) {
       shards.add(

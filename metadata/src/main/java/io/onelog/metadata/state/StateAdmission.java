@@ -69,7 +69,7 @@ final class StateAdmission {
       if (addedBytes <= 0) {
         return CommandResult.OK;
       }
-      long limitBytes = computeLimitBytes(state.getMetadata()) * limitPercent / 100;
+      long limitBytes = computeLimitBytes(state.getMetadataWithoutStreams()) * limitPercent / 100;
       return usedBytes + addedBytes <= limitBytes
           ? CommandResult.OK
           : CommandResult.createFailure(
@@ -112,7 +112,8 @@ final class StateAdmission {
   }
 
   static CommandResult admitAccessControl(ControllerState state, AccessControl changed) {
-    long usedBytes = ControllerSizes.measureAccessControl(state.getMetadata().getAccessControl());
+    long usedBytes =
+        ControllerSizes.measureAccessControl(state.getMetadataWithoutStreams().getAccessControl());
     return Account.ACCESS.admitGrowth(
         state, usedBytes, ControllerSizes.measureAccessControl(changed) - usedBytes, 100);
   }
@@ -120,8 +121,7 @@ final class StateAdmission {
   /** {@code offsetCount} is the number of offsets that existing groups may commit in the shards. */
   private static CommandResult admitShards(
       ControllerState state, long addedBytes, long offsetCount) {
-    long usedBytes =
-        state.getMetadata().getStreams().stream().mapToLong(ControllerSizes::measureStream).sum();
+    long usedBytes = state.getStreamTotals().getSizeBytes();
     CommandResult result = Account.STREAMS.admitGrowth(state, usedBytes, addedBytes, 100);
     return result.isOk() && offsetCount > 0
         ? Account.GROUPS.admitGrowth(

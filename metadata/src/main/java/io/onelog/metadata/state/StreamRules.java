@@ -24,7 +24,7 @@ final class StreamRules {
   /** Creates the built-in streams, once, when enough storage nodes have registered. */
   static void createInitialStreams(ControllerState state) {
     ClusterSettings settings = state.settings;
-    ClusterMetadata metadata = state.getMetadata();
+    ClusterMetadata metadata = state.getMetadataWithoutStreams();
     if (metadata.getNextStreamId() > 0
         || metadata.getNodes().stream().filter(node -> node.hasRole(NodeRole.STORAGE)).count()
             < settings.initialNodeCount()
@@ -46,7 +46,7 @@ final class StreamRules {
   }
 
   static CommandResult createStream(ControllerState state, Command.CreateStream command) {
-    CommandResult validation = validateCreation(state.getMetadata(), state.settings, command);
+    CommandResult validation = validateCreation(state, command);
     if (validation.isOk()) {
       validation = validateReplicas(state, command.shardCount(), command.replicas());
     }
@@ -57,7 +57,7 @@ final class StreamRules {
       return validation;
     }
     List<ShardInfo> shards = placeShards(state, command.shardCount(), command.replicas());
-    validation = ReplicaCapacity.checkNewShards(state.getMetadata(), shards);
+    validation = ReplicaCapacity.checkNewShards(state, shards);
     return !validation.isOk() || command.validateOnly()
         ? validation
         : CommandResult.createSuccess(
@@ -69,7 +69,7 @@ final class StreamRules {
   }
 
   static CommandResult deleteStream(ControllerState state, Command.DeleteStream command) {
-    StreamInfo stream = state.getMetadata().getStream(command.streamId());
+    StreamInfo stream = state.getStream(command.streamId());
     if (stream == null || stream.isInternal()) {
       return createNotFound(command.streamId());
     }
@@ -90,7 +90,7 @@ final class StreamRules {
   }
 
   static CommandResult updateConfig(ControllerState state, Command.UpdateStreamConfig command) {
-    StreamInfo stream = state.getMetadata().getStream(command.streamId());
+    StreamInfo stream = state.getStream(command.streamId());
     if (stream == null || stream.isInternal()) {
       return createNotFound(command.streamId());
     }
@@ -115,8 +115,7 @@ final class StreamRules {
   }
 
   static CommandResult addShards(ControllerState state, Command.AddShards command) {
-    ClusterMetadata metadata = state.getMetadata();
-    StreamInfo stream = metadata.getStreamByName(command.name());
+    StreamInfo stream = state.getStreamByName(command.name());
     if (stream == null) {
       return CommandResult.createFailure(
           Status.NOT_FOUND, "stream '" + command.name() + "' does not exist");
@@ -127,7 +126,7 @@ final class StreamRules {
           "only a stream with the MQTT template 'none' can get more shards: keys would move, and a retransmitted QoS 2 message could be stored twice");
     }
     CommandResult validation =
-        validateShardCount(metadata, state.settings, stream.getShardCount(), command.shardCount());
+        validateShardCount(state, stream.getShardCount(), command.shardCount());
     int addedCount = command.shardCount() - stream.getShardCount();
     if (validation.isOk()) {
       validation = validateReplicas(state, addedCount, command.replicas());
@@ -139,7 +138,7 @@ final class StreamRules {
       return validation;
     }
     List<ShardInfo> addedShards = placeShards(state, addedCount, command.replicas());
-    validation = ReplicaCapacity.checkNewShards(metadata, addedShards);
+    validation = ReplicaCapacity.checkNewShards(state, addedShards);
     if (validation.isOk() && !command.validateOnly()) {
       List<ShardInfo> shards = new ArrayList<>(stream.shards());
       shards.addAll(addedShards);
@@ -160,11 +159,15 @@ final class StreamRules {
    */
   private static List<ShardInfo> placeShards(
       ControllerState state, int shardCount, List<List<Integer>> replicas) {
-    ClusterMetadata metadata = state.getMetadata();
+    ClusterMetadata metadata = state.getMetadataWithoutStreams();
     int leaderEpoch = state.retiredLeaderEpoch + 1;
     return replicas.isEmpty()
         ? ReplicaPlacement.placeShards(
-            metadata, state.settings.replicationFactor(), shardCount, leaderEpoch)
+            metadata,
+            state.getStreamTotals(),
+            state.settings.replicationFactor(),
+            shardCount,
+            leaderEpoch)
         : replicas.stream()
             .map(nodeIds -> ReplicaPlacement.createShard(metadata, nodeIds, leaderEpoch))
             .toList();
@@ -187,14 +190,17 @@ final class StreamRules {
   }
 
   private static CommandResult validateShardCount(
-      ClusterMetadata metadata, ClusterSettings settings, int currentCount, int shardCount) {
+      ControllerState state, int currentCount, int shardCount) {
     if (shardCount <= currentCount || shardCount > ClusterSettings.MAX_SHARDS_PER_STREAM) {
       return CommandResult.createFailure(
           Status.INVALID_SHARD_COUNT,
           "expected shardCount from %d to %d, got %d"
               .formatted(currentCount + 1, ClusterSettings.MAX_SHARDS_PER_STREAM, shardCount));
     }
-    if (metadata.getSessionStream() == null || metadata.getLiveNodes(NodeRole.STORAGE).isEmpty()) {
+    ClusterSettings settings = state.settings;
+    ClusterMetadata metadata = state.getMetadataWithoutStreams();
+    if (state.getStream(StreamInfo.SESSION_STREAM_ID) == null
+        || metadata.getLiveNodes(NodeRole.STORAGE).isEmpty()) {
       return CommandResult.createFailure(
           Status.OVERLOADED, "the cluster is waiting for its storage nodes");
     }
@@ -203,10 +209,7 @@ final class StreamRules {
           Status.NOT_ENOUGH_NODES,
           "too few storage nodes for replicationFactor=" + settings.replicationFactor());
     }
-    int totalShardCount =
-        shardCount
-            - currentCount
-            + metadata.getStreams().stream().mapToInt(StreamInfo::getShardCount).sum();
+    int totalShardCount = shardCount - currentCount + state.getStreamTotals().getShardCount();
     return totalShardCount <= MAX_TOTAL_SHARDS
         ? CommandResult.OK
         : CommandResult.createFailure(
@@ -215,31 +218,28 @@ final class StreamRules {
   }
 
   private static CommandResult validateCreation(
-      ClusterMetadata metadata, ClusterSettings settings, Command.CreateStream command) {
+      ControllerState state, Command.CreateStream command) {
     if (!StreamInfo.isValidName(command.name())) {
       return CommandResult.createFailure(
           Status.INVALID_NAME,
           "a stream name has 1 to 249 ASCII letters, digits, '.', '_' or '-', and is not '.' or '..'");
     }
-    if (metadata.getStreamByName(command.name()) != null) {
+    if (state.getStreamByName(command.name()) != null) {
       return CommandResult.createFailure(
           Status.ALREADY_EXISTS, "stream '" + command.name() + "' already exists");
     }
-    CommandResult validation = validateShardCount(metadata, settings, 0, command.shardCount());
+    CommandResult validation = validateShardCount(state, 0, command.shardCount());
     if (!validation.isOk()) {
       return validation;
     }
     TopicTemplate template = command.config().template();
-    for (StreamInfo stream : metadata.getStreams()) {
-
-      if (!stream.isInternal() && template.overlaps(stream.config().template())) {
-        return CommandResult.createFailure(
-            Status.INVALID_CONFIG,
-            "template '%s' overlaps '%s' of stream '%s'"
-                .formatted(template, stream.config().template(), stream.name()));
-      }
+    StreamInfo stream = state.findOverlappingStream(template);
+    if (stream != null) {
+      return CommandResult.createFailure(
+          Status.INVALID_CONFIG,
+          "template '%s' overlaps '%s' of stream '%s'"
+              .formatted(template, stream.config().template(), stream.name()));
     }
-
     return validateRetention(command.config());
   }
 
@@ -287,7 +287,7 @@ final class StreamRules {
 
   private static int addStream(
       ControllerState state, String name, List<ShardInfo> shards, StreamConfig config) {
-    int streamId = state.getMetadata().getNextStreamId();
+    int streamId = state.getNextStreamId();
     state.putStream(
         new StreamInfo(
             streamId,

@@ -3,6 +3,7 @@ package io.onelog.metadata.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.HostPort;
+import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
@@ -48,7 +49,7 @@ class ReplicaPlacementTest {
               1,
               true));
     }
-    List<ShardInfo> shards = ReplicaPlacement.placeShards(builder.build(), 3, shardCount, 1);
+    List<ShardInfo> shards = placeShards(builder.build(), shardCount);
 
     assertThat(shards)
         .allSatisfy(shard -> assertThat(shard.replicas()).hasSize(3).doesNotHaveDuplicates());
@@ -68,7 +69,7 @@ class ReplicaPlacementTest {
     ClusterMetadataBuilder builder = new ClusterMetadataBuilder().addNodes(6);
     List<Integer> leaderIds = new ArrayList<>();
     for (int streamId = 0; streamId < 12; streamId++) {
-      List<ShardInfo> shards = ReplicaPlacement.placeShards(builder.build(), 3, 1, 1);
+      List<ShardInfo> shards = placeShards(builder.build(), 1);
       builder.putStream(
           new StreamInfo(
               streamId,
@@ -87,5 +88,11 @@ class ReplicaPlacementTest {
     assertThat(Collections.max(counts) - Collections.min(counts))
         .as("counts=%s", counts)
         .isLessThanOrEqualTo(1);
+  }
+
+  private static List<ShardInfo> placeShards(ClusterMetadata metadata, int shardCount) {
+    StreamTotals totals = new StreamTotals();
+    metadata.getStreams().forEach(stream -> totals.countStream(stream, 1));
+    return ReplicaPlacement.placeShards(metadata, totals, 3, shardCount, 1);
   }
 }

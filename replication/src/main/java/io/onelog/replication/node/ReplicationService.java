@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ public final class ReplicationService implements ReadableReplicas {
   private final ReadOnlyReplicas readOnlyReplicas;
   private long retentionCheckedAtNanos;
   private long sampledAtNanos;
+  private ClusterMetadata appliedImage = ClusterMetadata.EMPTY;
   private @Nullable NodeServices services;
 
   public ReplicationService(
@@ -86,9 +88,9 @@ public final class ReplicationService implements ReadableReplicas {
             retentionGuard,
             router::isConnected);
     context.getStore().setListener(new StoreListener());
-    context.getMetadataClient().addListener(this::applyMetadata);
+    context.getMetadataClient().addListener(image -> applyMetadata(image, appliedImage));
     context.getLoop().schedulePeriodic(context.getTimeouts().tickInterval(), this::onTick);
-    applyMetadata(context.getMetadata());
+    applyMetadata(context.getMetadata(), ClusterMetadata.EMPTY);
   }
 
   @Override
@@ -161,13 +163,23 @@ public final class ReplicationService implements ReadableReplicas {
     }
   }
 
-  private void applyMetadata(ClusterMetadata metadata) {
+  /**
+   * Skips the streams that equal those of {@code base}, unless a node or the controller differs.
+   */
+  private void applyMetadata(ClusterMetadata metadata, ClusterMetadata base) {
     if (metadata.getIncarnation(context.getNodeId()) == 0) {
       return;
     }
     readOnlyReplicas.onCurrentImage(metadata);
     removeObsoleteReplicas(metadata);
+    appliedImage = metadata;
+    boolean areNodesUnchanged =
+        metadata.getControllerId() == base.getControllerId()
+            && metadata.getNodes().equals(base.getNodes());
     for (StreamInfo stream : metadata.getStreams()) {
+      if (areNodesUnchanged && Objects.equals(stream, base.getStream(stream.id()))) {
+        continue;
+      }
       for (int index = 0; index < stream.getShardCount(); index++) {
         ShardInfo shard = stream.shards().get(index);
         ShardId shardId = new ShardId(stream.id(), index);
@@ -217,7 +229,7 @@ public final class ReplicationService implements ReadableReplicas {
     }
     ackSender.sendFrames();
     scrubber.onTick();
-    remover.startBarrier(() -> applyMetadata(context.getMetadata()));
+    remover.startBarrier(() -> applyMetadata(context.getMetadata(), ClusterMetadata.EMPTY));
     if (context.hasElapsed(retentionCheckedAtNanos, context.getTimeouts().retentionInterval())) {
       retentionCheckedAtNanos = context.getTickNanos();
       enforceRetention();

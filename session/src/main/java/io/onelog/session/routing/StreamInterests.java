@@ -85,8 +85,12 @@ public final class StreamInterests {
     nextStreamId = metadata.getNextStreamId();
     List<StreamInterest> added = new ArrayList<>();
     for (StreamInfo stream : metadata.getStreams()) {
-      StreamMatcher matcher = new StreamMatcher(stream, metadata);
+      // Only the catch-all stream's matcher depends on other streams.
       StreamInterest known = interests.get(stream.id());
+      if (known != null && !known.isCatchAll()) {
+        continue;
+      }
+      StreamMatcher matcher = new StreamMatcher(stream, metadata);
       if (!stream.isInternal() && (known == null || !known.getMatcher().isEquivalentTo(matcher))) {
         // A random first version cannot be mistaken for one that a source remembers.
         added.add(

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Answers retention's queries about one shard's state. One scan serves all that arrived before it.
  */
 final class HoldReporter {
+  private static final int STREAMS_PER_WORK_UNIT = 16;
+
   private record Waiter(UnreadOffsetsQuery query, Consumer<UnreadOffsetsQuery.Reply> replySender) {}
 
   private record Batch(
@@ -72,6 +74,7 @@ final class HoldReporter {
     Map<ShardId, Long> candidateOffsets = new TreeMap<>();
     waiters.forEach(waiter -> candidateOffsets.putAll(waiter.query().candidateOffsets()));
     StreamInterests interests = context.router().getInterests();
+    context.loop().getWorkBudget().charge(interests.getInterests().size() / STREAMS_PER_WORK_UNIT);
     List<Integer> pendingStreamIds =
         interests.getInterests().stream()
             .filter(

@@ -19,10 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class TopicResolver {
   private final MetadataView view;
   private final Slice level = new Slice();
-  private Node root = new Node();
+  private final Node root = new Node();
   private @Nullable Target catchAll;
-  private int indexedNextStreamId = -1;
-  private int indexedStreamCount;
+  private ClusterMetadata indexedImage = ClusterMetadata.EMPTY;
 
   private static final class Node {
     final TreeMap<Slice, Node> literalChildren = new TreeMap<>(Slice::compareContent);
@@ -83,9 +82,9 @@ public final class TopicResolver {
   private @Nullable Target findTarget(Slice topic) {
     // Ids are never reused, and the templates and shard counts of MQTT topics never change.
     ClusterMetadata metadata = view.getMetadata();
-    if (metadata.getNextStreamId() != indexedNextStreamId
-        || metadata.getStreams().size() != indexedStreamCount) {
-      rebuildIndex(metadata);
+    if (metadata.getNextStreamId() != indexedImage.getNextStreamId()
+        || metadata.getStreams().size() != indexedImage.getStreams().size()) {
+      updateIndex(metadata);
     }
     return search(root, topic, 0);
   }
@@ -102,13 +101,22 @@ public final class TopicResolver {
         : search(node.keyChild, topic, levelEnd + 1);
   }
 
-  private void rebuildIndex(ClusterMetadata metadata) {
-    indexedNextStreamId = metadata.getNextStreamId();
-    indexedStreamCount = metadata.getStreams().size();
-    root = new Node();
-    catchAll = null;
+  private void updateIndex(ClusterMetadata metadata) {
+    ClusterMetadata previous = indexedImage;
+    indexedImage = metadata;
+    for (StreamInfo stream : previous.getStreams()) {
+      if (stream.isInternal() || metadata.getStream(stream.id()) != null) {
+        continue;
+      }
+      if (stream.config().template().isCatchAll()) {
+        catchAll = null;
+      } else {
+        TopicTemplate template = stream.config().template();
+        removeLevels(root, template.getLevels(), template.getKeyLevelIndex());
+      }
+    }
     for (StreamInfo stream : metadata.getStreams()) {
-      if (stream.isInternal()) {
+      if (stream.isInternal() || previous.getStream(stream.id()) != null) {
         continue;
       }
       if (stream.config().template().isCatchAll()) {
@@ -135,6 +143,23 @@ public final class TopicResolver {
       }
     }
     return node;
+  }
+
+  /** Removes the target at {@code levels} below {@code node}; returns whether the node is empty. */
+  private static boolean removeLevels(Node node, List<String> levels, int keyLevelIndex) {
+    if (levels.isEmpty()) {
+      node.target = null;
+    } else {
+      List<String> remaining = levels.subList(1, levels.size());
+      if (keyLevelIndex != 0) {
+        node.literalChildren.computeIfPresent(
+            new Slice().wrap(levels.getFirst().getBytes(UTF_8)),
+            (_, child) -> removeLevels(child, remaining, keyLevelIndex - 1) ? null : child);
+      } else if (node.keyChild != null && removeLevels(node.keyChild, remaining, -1)) {
+        node.keyChild = null;
+      }
+    }
+    return node.target == null && node.keyChild == null && node.literalChildren.isEmpty();
   }
 
   private static Target createTarget(StreamInfo stream) {

@@ -1,0 +1,44 @@
+package io.onelog.stream.mapping;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TopicResolverTest {
+  private static final int CATCH_ALL_ID = 3;
+
+  private final MutableMetadataView view = new MutableMetadataView();
+  private final TopicResolver resolver = new TopicResolver(view);
+
+  @Test
+  void shouldFollowDeletionAndReplacementOfTemplatesWithCommonLevels() {
+    ClusterMetadataBuilder metadata =
+        new ClusterMetadataBuilder()
+            .addNodes(3)
+            .addInitialStreams(1)
+            .addStream(4, "short", "a/{key}", 1)
+            .addStream(5, "long", "a/{key}/b", 1);
+    assertThat(resolveTopics(metadata)).containsExactly(4, 5);
+    assertThat(resolveTopics(metadata.removeStream(4))).containsExactly(CATCH_ALL_ID, 5);
+    assertThat(resolveTopics(metadata.addStream(6, "short", "a/{key}", 1))).containsExactly(6, 5);
+    assertThat(resolveTopics(metadata.removeStream(5))).containsExactly(6, CATCH_ALL_ID);
+    assertThat(resolveTopics(metadata.removeStream(6).addStream(7, "both", "a/{key}/#", 1)))
+        .containsExactly(7, 7);
+    assertThat(resolveTopics(metadata.removeStream(7))).containsExactly(CATCH_ALL_ID, CATCH_ALL_ID);
+  }
+
+  private List<Integer> resolveTopics(ClusterMetadataBuilder metadata) {
+    view.publish(metadata.build());
+    return Stream.of("a/k", "a/k/b")
+        .map(topic -> new MqttMessage(topic, 1, false, new byte[0], MessageProperties.NONE))
+        .map(
+            message ->
+                requireNonNull(resolver.resolve(new Publication().setMessage(message))).streamId())
+        .toList();
+  }
+}
