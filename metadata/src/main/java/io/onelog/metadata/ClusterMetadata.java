@@ -2,11 +2,13 @@ package io.onelog.metadata;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.access.AccessControl;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -207,6 +209,31 @@ public final class ClusterMetadata {
         .flatMap(stream -> stream.shards().stream())
         .filter(shard -> shard.replicas().contains(nodeId))
         .count();
+  }
+
+  /**
+   * Returns the ascending ids of the streams that were created, changed or deleted since {@code
+   * base}. A stream that both images share costs one comparison of references.
+   */
+  public List<Integer> listChangedStreamIds(ClusterMetadata base) {
+    List<Integer> streamIds = new ArrayList<>();
+    int index = 0;
+    for (StreamInfo previous : base.streams) {
+      if (index < streams.size() && Objects.equals(streams.get(index), previous)) {
+        index++;
+        continue;
+      }
+      for (; index < streams.size() && streams.get(index).id() < previous.id(); index++) {
+        streamIds.add(streams.get(index).id());
+      }
+      StreamInfo current = getStream(previous.id());
+      index += current == null ? 0 : 1;
+      if (!previous.equals(current)) {
+        streamIds.add(previous.id());
+      }
+    }
+    streams.subList(index, streams.size()).forEach(stream -> streamIds.add(stream.id()));
+    return streamIds;
   }
 
   /** Visits every shard by ascending stream id and index. */

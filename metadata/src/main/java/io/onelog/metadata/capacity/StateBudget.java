@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Accounts for one kind of replicated state on a node, so that a leader admits only what every
@@ -35,7 +36,7 @@ public final class StateBudget {
   private final Predicate<StreamInfo> streamFilter;
   private final MetadataView view;
   private final Counter refusals;
-  private final Set<Account> accounts = new LinkedHashSet<>();
+  private final Map<Integer, Set<Account>> accountsByStreamId = new HashMap<>();
 
   /** For the shards that the image does not list. It admits nothing. */
   private final Pool unlistedPool = new Pool();
@@ -71,7 +72,7 @@ public final class StateBudget {
   public Account openAccount(ShardId shardId) {
     updatePools();
     Account account = new Account(shardId);
-    accounts.add(account);
+    accountsByStreamId.computeIfAbsent(shardId.streamId(), _ -> new LinkedHashSet<>()).add(account);
     return account;
   }
 
@@ -80,6 +81,7 @@ public final class StateBudget {
     private final ShardId shardId;
     private Pool pool;
     private long usedBytes;
+    private boolean isClosed;
 
     private Account(ShardId shardId) {
       this.shardId = shardId;
@@ -89,8 +91,10 @@ public final class StateBudget {
     /** Records the replica's size, which may exceed the limit. Followers call it too. */
     public void setUsedBytes(long bytes) {
       checkInvariant(bytes >= 0, "usedBytes=%d is negative", bytes);
-      pool.usedBytes += bytes - usedBytes;
-      usedBytes = bytes;
+      if (!isClosed) {
+        pool.usedBytes += bytes - usedBytes;
+        usedBytes = bytes;
+      }
     }
 
     /** Returns the bytes by which the shard may grow, which is negative above the limit. */
@@ -132,7 +136,13 @@ public final class StateBudget {
     @Override
     public void close() {
       setUsedBytes(0);
-      accounts.remove(this);
+      isClosed = true;
+      accountsByStreamId.computeIfPresent(
+          shardId.streamId(),
+          (_, accounts) -> {
+            accounts.remove(this);
+            return accounts.isEmpty() ? null : accounts;
+          });
     }
   }
 
@@ -142,29 +152,39 @@ public final class StateBudget {
     if (image.equals(pooledImage)) {
       return;
     }
+    ClusterMetadata previous = pooledImage;
     pooledImage = image;
-    poolsByReplicas = createPools(image);
-    unlistedPool.usedBytes = 0;
-    for (Account account : accounts) {
-      account.pool = findPool(account.shardId);
-      account.pool.usedBytes += account.usedBytes;
+    Map<Set<Integer>, Pool> pools = new HashMap<>(poolsByReplicas);
+    for (int streamId : image.listChangedStreamIds(previous)) {
+      countShards(pools, previous.getStream(streamId), -1);
+      countShards(pools, image.getStream(streamId), 1);
+      for (Account account : accountsByStreamId.getOrDefault(streamId, Set.of())) {
+        account.pool.usedBytes -= account.usedBytes;
+        account.pool = findPool(account.shardId);
+        account.pool.usedBytes += account.usedBytes;
+      }
     }
+    pools.values().removeIf(pool -> pool.shardCount == 0);
+    poolsByReplicaList.values().removeIf(pool -> pool.shardCount == 0);
+    updateLimits(pools, image);
+    poolsByReplicas = pools;
   }
 
-  private Map<Set<Integer>, Pool> createPools(ClusterMetadata image) {
-    Map<Set<Integer>, Pool> pools = new HashMap<>();
-    Int2IntCounterMap shardCountsByNode = new Int2IntCounterMap(0);
-    poolsByReplicaList.clear();
-    List<StreamInfo> streams = image.getStreams().stream().filter(streamFilter).toList();
-    for (StreamInfo stream : streams) {
+  /** Adds {@code delta} to the shard count of a pool for each of its shards in {@code stream}. */
+  private void countShards(Map<Set<Integer>, Pool> pools, @Nullable StreamInfo stream, int delta) {
+    if (stream != null && streamFilter.test(stream)) {
       for (ShardInfo shard : stream.shards()) {
         Pool pool =
             poolsByReplicaList.computeIfAbsent(
                 shard.getTargetReplicas(),
                 nodeIds -> pools.computeIfAbsent(Set.copyOf(nodeIds), _ -> new Pool()));
-        pool.shardCount++;
+        pool.shardCount += delta;
       }
     }
+  }
+
+  private void updateLimits(Map<Set<Integer>, Pool> pools, ClusterMetadata image) {
+    Int2IntCounterMap shardCountsByNode = new Int2IntCounterMap(0);
     pools.forEach(
         (nodeIds, pool) ->
             nodeIds.forEach(nodeId -> shardCountsByNode.addAndGet(nodeId, pool.shardCount)));
@@ -180,7 +200,6 @@ public final class StateBudget {
             }
           }
         });
-    return pools;
   }
 
   private Pool findPool(ShardId shardId) {

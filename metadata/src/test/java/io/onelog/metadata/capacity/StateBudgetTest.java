@@ -7,6 +7,10 @@ import io.onelog.core.ShardId;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +71,42 @@ class StateBudgetTest {
     }
 
     assertThat(limitBytesByNode).containsExactly(4000, 3000, 4000, 5000, 5000);
+  }
+
+  @Test
+  void shouldAgreeWithANewBudgetAfterStreamsAreCreatedMovedAndDeleted() {
+    createCluster(1, 90_000, 30_000, 90_000, 60_000);
+    Random random = new Random(1);
+    StateBudget updated = createStreamBudget();
+    Map<Integer, StateBudget.Account> accounts = new TreeMap<>();
+    for (int step = 0; step < 500; step++) {
+      int streamId = random.nextInt(4, 12);
+      ShardId shardId = new ShardId(streamId, 0);
+      if (!accounts.containsKey(streamId)) {
+        accounts.put(streamId, updated.openAccount(shardId));
+        accounts.get(streamId).setUsedBytes(streamId);
+        metadata.addStream(streamId, "s" + streamId, "none", 2);
+      } else if (random.nextBoolean()) {
+        List<Integer> target = random.ints(0, 4).distinct().limit(3).boxed().toList();
+        metadata.updateShard(shardId, shard -> shard.withTarget(target));
+      } else {
+        accounts.remove(streamId).close();
+        metadata.removeStream(streamId);
+      }
+      view.publish(metadata.build());
+      if (random.nextBoolean()) {
+        StateBudget expected = createStreamBudget();
+        accounts.keySet().forEach(id -> expected.openAccount(new ShardId(id, 0)).setUsedBytes(id));
+        accounts.forEach(
+            (id, account) ->
+                assertThat(account.getFreeBytes())
+                    .isEqualTo(expected.openAccount(new ShardId(id, 0)).getFreeBytes()));
+      }
+    }
+  }
+
+  private StateBudget createStreamBudget() {
+    return new StateBudget(HeapShare.SESSIONS, _ -> true, view, new SimpleMeterRegistry());
   }
 
   @Test

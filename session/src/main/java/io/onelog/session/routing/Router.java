@@ -177,6 +177,9 @@ public final class Router {
   }
 
   private void updateMetadata(ClusterMetadata updated) {
+    if (updated.listChangedStreamIds(metadata).stream().anyMatch(updated::isStreamDeleted)) {
+      announcedOffsets.removeDeletedStreams(updated);
+    }
     metadata = updated;
     boolean streamsChanged = interests.updateStreams(updated);
     List<StreamPoller> closed = new ArrayList<>();
@@ -190,7 +193,6 @@ public final class Router {
     }
     closed.forEach(StreamPoller::close);
     if (streamsChanged) {
-      announcedOffsets.removeDeletedStreams(updated);
       for (RouteTarget target : targets.values()) {
         target.onStreamsChanged();
         restartPolls(target);
