@@ -1,5 +1,7 @@
 package io.onelog.simulation.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.onelog.core.HostPort;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.capacity.HeapShare;
@@ -19,6 +21,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * The nodes and settings of a cluster.
@@ -98,6 +101,12 @@ public record ClusterShape(
         .filter(id -> nodeRoles.get(id).contains(role))
         .boxed()
         .toList();
+  }
+
+  /** Returns the partition of {@code topic} to which an MQTT publish with {@code key} goes. */
+  public TopicPartition computePartition(String topic, String key) {
+    return new TopicPartition(
+        topic, Utils.toPositive(Utils.murmur2(key.getBytes(UTF_8))) % shardCount);
   }
 
   /** Returns the partitions that clients use. */

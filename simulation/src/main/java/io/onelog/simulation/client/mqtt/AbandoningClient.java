@@ -156,7 +156,7 @@ public final class AbandoningClient implements Client {
             .history()
             .getIncompleteBarriers()
             .hasOccurred(
-                shard -> shard.topic().equals("mqtt"),
+                context.shape().computePartition("mqtt", TOPIC)::equals,
                 subscribedAtNanos,
                 context.history().getNowNanos())) {
       lastReceivedRank = 0;

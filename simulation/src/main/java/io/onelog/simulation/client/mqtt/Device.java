@@ -1,6 +1,5 @@
 package io.onelog.simulation.client.mqtt;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.HostPort;
@@ -17,7 +16,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** An MQTT client that reconnects to a random gateway and resumes its session. */
@@ -77,9 +75,7 @@ public final class Device implements Client {
     if (publisher.getBacklogSize() < MAX_BACKLOG_SIZE) {
       RandomGenerator random = context.getRandom();
       String key = Draws.drawElement(random, profile.publishKeys());
-      int index =
-          Utils.toPositive(Utils.murmur2(key.getBytes(UTF_8))) % context.shape().shardCount();
-      TopicPartition partition = new TopicPartition(ClusterShape.READINGS, index);
+      TopicPartition partition = context.shape().computePartition(ClusterShape.READINGS, key);
       publisher.publish(
           context.createMessage(
               new Message.Origin(
