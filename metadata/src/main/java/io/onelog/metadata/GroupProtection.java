@@ -11,7 +11,7 @@ import java.util.TreeSet;
  *
  * @param isProvisional true until the group's activity spans {@link
  *     MetadataConfig#groupProtectionAge} or an operator protects it
- * @param firstActiveMs the controller's running time when the group was created
+ * @param firstActiveMs the controller's activity time when the group was created
  * @param subscribedStreamNames the streams to which members have subscribed, with or without a
  *     commit
  * @param releasedStreamIds the streams in which an operator has ended the group's retention hold

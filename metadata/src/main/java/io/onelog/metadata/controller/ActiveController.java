@@ -74,7 +74,9 @@ final class ActiveController {
     this.detector = detector;
     this.publisher = publisher;
     this.voterReconciler = voterReconciler;
-    this.proposals = new ProposalQueue(loop, config, log, stateMachine.getRunningTimeMs());
+    this.proposals =
+        new ProposalQueue(
+            loop, config, log, stateMachine.getRunningTimeMs(), stateMachine.getActivityTimeMs());
     this.elections = new ElectionCoordinator(loop, config, proposals, isNodeStarting);
     this.nodeFailures = environment.metrics().counter("onelog.metadata.node.failures");
     this.electionCount = environment.metrics().counter("onelog.metadata.elections");

@@ -31,18 +31,27 @@ final class ProposalQueue {
   private final long retryIntervalNanos;
   private final long groupProtectionAgeMs;
   private final long runningTimeOriginMs;
+  private final long activityTimeOriginMs;
+  private final long activityLeadMs;
   private final RecordBuffer urgentRecords;
   private final RecordBuffer groupRecords;
   private final Map<ControllerRecord, Long> proposalTimesNanos = new HashMap<>();
   private boolean isClosed;
 
-  /** {@code runningTimeMs} is the value at the start of the term. */
-  ProposalQueue(EventLoop loop, MetadataConfig config, ConsensusLog log, long runningTimeMs) {
+  /** {@code runningTimeMs} and {@code activityTimeMs} are the values at the start of the term. */
+  ProposalQueue(
+      EventLoop loop,
+      MetadataConfig config,
+      ConsensusLog log,
+      long runningTimeMs,
+      long activityTimeMs) {
     this.loop = loop;
     this.log = log;
     this.groupProtectionAgeMs = config.groupProtectionAge().toMillis();
     this.retryIntervalNanos = config.retryInterval().toNanos();
     this.runningTimeOriginMs = loop.getClock().getAgreedUptimeMillis() - runningTimeMs;
+    this.activityTimeOriginMs = loop.getClock().getMonotonicMillis() - activityTimeMs;
+    this.activityLeadMs = activityTimeMs - runningTimeMs;
     this.urgentRecords = new RecordBuffer(Duration.ZERO);
     this.groupRecords = new RecordBuffer(config.groupCommitInterval());
   }
@@ -97,9 +106,14 @@ final class ProposalQueue {
     private void flush() {
       if (!isClosed && !records.isEmpty()) {
         long runningTimeMs = loop.getClock().getAgreedUptimeMillis() - runningTimeOriginMs;
+        // The running time is a lower bound, in case this node's monotonic clock is slow.
+        long activityTimeMs =
+            Math.max(
+                loop.getClock().getMonotonicMillis() - activityTimeOriginMs,
+                runningTimeMs + activityLeadMs);
         log.append(
             ControllerEntry.CODEC.encode(
-                new ControllerEntry(runningTimeMs, records, groupProtectionAgeMs)));
+                new ControllerEntry(runningTimeMs, records, groupProtectionAgeMs, activityTimeMs)));
       }
       records.clear();
       sizeBytes = 0;

@@ -35,6 +35,7 @@ final class ControllerState {
   long version;
 
   long runningTimeMs;
+  long activityTimeMs;
   long clusterId;
   ClusterSettings settings = ClusterSettings.DEFAULT;
   long nextProducerId;
@@ -81,7 +82,8 @@ final class ControllerState {
       List<StreamInfo> streams,
       List<GroupInfo> groups,
       @AddedIn(formatVersion = 4) int retiredLeaderEpoch,
-      @AddedIn(formatVersion = 4) long retiredProducerIdLimit) {}
+      @AddedIn(formatVersion = 4) long retiredProducerIdLimit,
+      @AddedIn(formatVersion = 4) long activityTimeMs) {}
 
   static ControllerState decodeSnapshot(byte[] bytes) {
     Snapshot snapshot = SNAPSHOT_CODEC.decode(bytes);
@@ -94,6 +96,7 @@ final class ControllerState {
     state.metadataVersion = snapshot.metadataVersion();
     state.brokersVersion = snapshot.brokersVersion();
     state.runningTimeMs = snapshot.runningTimeMs();
+    state.activityTimeMs = snapshot.activityTimeMs();
     state.clusterId = snapshot.clusterId();
     state.settings = snapshot.settings();
     state.nextProducerId = snapshot.nextProducerId();
@@ -124,7 +127,8 @@ final class ControllerState {
             streams.listStreams(),
             List.copyOf(groups.values()),
             retiredLeaderEpoch,
-            retiredProducerIdLimit);
+            retiredProducerIdLimit,
+            activityTimeMs);
     return () -> SNAPSHOT_CODEC.encode(snapshot);
   }
 

@@ -35,6 +35,11 @@ public final class ControllerStateMachine {
     return state.runningTimeMs;
   }
 
+  /** See {@link ControllerEntry#activityTimeMs()}. */
+  public long getActivityTimeMs() {
+    return state.activityTimeMs;
+  }
+
   /** Returns the same object until a node or stream changes. It names no controller. */
   public ClusterMetadata getMetadata() {
     return state.getMetadata();
@@ -91,6 +96,7 @@ public final class ControllerStateMachine {
     state.version = index;
     state.groupProtectionAgeMs = entry.groupProtectionAgeMs();
     state.runningTimeMs = Math.max(state.runningTimeMs, entry.runningTimeMs());
+    state.activityTimeMs = Math.max(state.activityTimeMs, entry.activityTimeMs());
     for (ControllerRecord record : entry.records()) {
       switch (record) {
         case ControllerRecord.InitializeCluster initialize -> {

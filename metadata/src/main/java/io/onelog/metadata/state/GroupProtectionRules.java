@@ -97,7 +97,7 @@ final class GroupProtectionRules {
 
   private static boolean isDue(ControllerState state, GroupProtection protection) {
     return protection.isProvisional()
-        && state.runningTimeMs - protection.firstActiveMs() >= state.groupProtectionAgeMs;
+        && state.activityTimeMs - protection.firstActiveMs() >= state.groupProtectionAgeMs;
   }
 
   private static boolean isProtected(ControllerState state, GroupInfo group) {

@@ -135,7 +135,7 @@ final class GroupRules {
     GroupInfo group = state.getGroup(groupId);
     return group == null
         ? GroupInfo.createEmpty(groupId)
-            .withProtection(GroupProtection.createProvisional(state.runningTimeMs))
+            .withProtection(GroupProtection.createProvisional(state.activityTimeMs))
         : group;
   }
 

@@ -3,6 +3,7 @@ package io.onelog.metadata.service;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.time.Calibration;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
@@ -72,6 +73,31 @@ class CommandSubmissionTest extends ClusterTestBase {
     assertThat(expiring.getNode(1).getClient().getGroups().getGroups()).hasSize(1);
     simulator.runFor(Duration.ofSeconds(10));
     assertThat(expiring.getNode(1).getClient().getGroups().getGroups()).isEmpty();
+  }
+
+  @Test
+  void shouldCountGroupActivityWhileClocksDisagree() {
+    SimulatedMetadataCluster unsynchronized =
+        new SimulatedMetadataCluster(
+            simulator,
+            3,
+            MetadataConfig.DEFAULT
+                .withClusterSettings(SETTINGS)
+                .withGroupExpiry(Duration.ofSeconds(5), Duration.ofSeconds(20)));
+    unsynchronized.startVoters();
+    Calibration noAgreement = new Calibration(0, 0, 0, 0, 0, 0, false);
+    unsynchronized
+        .getRunningNodes()
+        .forEach(node -> node.process().getClock().setCalibration(noAgreement));
+    unsynchronized.executeCommand(0, createCommit(1));
+
+    for (boolean isProvisional : new boolean[] {true, false}) {
+      simulator.runFor(Duration.ofSeconds(12));
+      unsynchronized.executeCommand(0, createCommit(1));
+      assertThat(unsynchronized.getNode(0).getClient().getGroups().getGroups())
+          .extracting(group -> group.protection().isProvisional())
+          .containsExactly(isProvisional);
+    }
   }
 
   private static Command.CommitOffsets createCommit(long offset) {

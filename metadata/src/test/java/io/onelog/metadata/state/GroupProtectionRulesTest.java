@@ -122,7 +122,10 @@ class GroupProtectionRulesTest extends StateMachineTestBase {
     stateMachine.apply(
         stateMachine.getVersion() + 1,
         new ControllerEntry(
-            0, List.of(createBatch(0, createCommit())), decoded.groupProtectionAgeMs()),
+            0,
+            List.of(createBatch(0, createCommit())),
+            decoded.groupProtectionAgeMs(),
+            decoded.activityTimeMs()),
         (_, _) -> {});
 
     assertThat(survivesExpiry()).isTrue();
