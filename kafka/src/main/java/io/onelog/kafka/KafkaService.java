@@ -65,7 +65,7 @@ public final class KafkaService {
 
     ApiRegistry registry = new ApiRegistry();
     new MetadataHandler(cluster, shards, loop, config.topics()).registerApis(registry);
-    new ProducerIdHandler(config.produce(), cluster, errors).registerApis(registry);
+    new ProducerIdHandler(config.produce(), cluster, errors, loop).registerApis(registry);
     new ProduceHandler(environment, config.produce(), cluster, shards, producer, errors)
         .registerApis(registry);
     new FetchHandler(environment, config.fetch(), cluster, shards, replicas, errors)

@@ -100,7 +100,9 @@ class IdempotentProduceTest {
     }
 
     assertThat(produce(batch))
-        .isEqualTo(Result.createSuccess(isRemembered ? 0 : newerProducerCount + 1));
+        .isEqualTo(
+            isRemembered ? Result.createSuccess(0) : new Result(ProduceError.POLICY_VIOLATION, -1));
+    assertThat(cluster.readValues()).containsOnlyOnce("a");
   }
 
   @Test

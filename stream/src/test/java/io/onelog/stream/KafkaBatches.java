@@ -28,9 +28,14 @@ public final class KafkaBatches {
 
   public static ByteBuffer createIdempotentBatch(
       long producerId, int epoch, int baseSequence, String... values) {
+    return createIdempotentBatch(producerId, epoch, baseSequence, 1, values);
+  }
+
+  public static ByteBuffer createIdempotentBatch(
+      long producerId, int epoch, int baseSequence, long timestamp, String... values) {
     SimpleRecord[] records =
         Arrays.stream(values)
-            .map(value -> new SimpleRecord(1, value.getBytes(UTF_8)))
+            .map(value -> new SimpleRecord(timestamp, value.getBytes(UTF_8)))
             .toArray(SimpleRecord[]::new);
     return MemoryRecords.withIdempotentRecords(
             toKafka(Compression.NONE), producerId, (short) epoch, baseSequence, records)

@@ -48,6 +48,32 @@ class StreamMemoryTest {
   }
 
   @Test
+  void shouldRefuseRetryOfExpiredProducerAndAcceptItsNewerBatch() {
+    shrinkFollower(HeapShare.PRODUCERS.computeRequiredHeapBytes(1800));
+    produce(createTimestampedBatch(0, 0, 200));
+    produce(createTimestampedBatch(0, 1, 100));
+    produce(createIdempotentBatch(2, 0, 0, "a"));
+    cluster.simulator.runFor(Duration.ofMinutes(6));
+    produce(createIdempotentBatch(3, 0, 0, "b"));
+    cluster.restartAllAfterPowerLoss();
+
+    assertThat(produce(createTimestampedBatch(0, 0, 200))).isEqualTo(ProduceError.POLICY_VIOLATION);
+    // A newer batch cannot overtake the retries, which the client renumbers in its next epoch.
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(produce(createTimestampedBatch(0, 2, 201)))
+          .isEqualTo(ProduceError.NOT_ENOUGH_REPLICAS);
+    }
+    assertThat(produce(createTimestampedBatch(1, 0, 100))).isEqualTo(ProduceError.POLICY_VIOLATION);
+    assertThat(produce(createTimestampedBatch(2, 0, 201))).isEqualTo(ProduceError.NONE);
+    assertThat(cluster.getReplica(cluster.waitForLeader()).getEndOffset()).isEqualTo(5);
+  }
+
+  /** Returns a batch of producer 1 whose value is its timestamp. */
+  private static ByteBuffer createTimestampedBatch(int epoch, int sequence, long timestamp) {
+    return createIdempotentBatch(1, epoch, sequence, timestamp, Long.toString(timestamp));
+  }
+
+  @Test
   void shouldSlowALoopOfShortLivedProducersAndRefuseNone() {
     shrinkFollower(HeapShare.PRODUCERS.computeRequiredHeapBytes(2 * 300 * 400));
 

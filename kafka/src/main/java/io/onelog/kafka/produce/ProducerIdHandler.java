@@ -1,11 +1,13 @@
 package io.onelog.kafka.produce;
 
+import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.Request;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +21,13 @@ import org.apache.kafka.common.protocol.Errors;
  * Kafka, a producer without transactions gets a new id each time and raises its epoch by itself.
  */
 public final class ProducerIdHandler {
+  /**
+   * Below the idle time after which a shard may expire a producer. A new id thus exceeds all
+   * expired ones, and no shard takes its batches for their retries.
+   */
+  private static final Duration MAX_BLOCK_AGE = Duration.ofMinutes(1);
+
+  private final EventLoop loop;
   private final ProduceConfig config;
   private final ClusterView cluster;
   private final ErrorCounter errors;
@@ -28,9 +37,12 @@ public final class ProducerIdHandler {
 
   private long nextId;
   private long endId;
+  private long allocatedAtNanos;
   private boolean allocating;
 
-  public ProducerIdHandler(ProduceConfig config, ClusterView cluster, ErrorCounter errors) {
+  public ProducerIdHandler(
+      ProduceConfig config, ClusterView cluster, ErrorCounter errors, EventLoop loop) {
+    this.loop = loop;
     this.config = config;
     this.cluster = cluster;
     this.errors = errors;
@@ -50,10 +62,9 @@ public final class ProducerIdHandler {
   }
 
   private void assignId(Request request) {
-    if (nextId < endId) {
-      request.respond(new InitProducerIdResponseData().setProducerId(nextId++));
-    } else if (cluster.isIsolated()) {
-      refuse(request, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    boolean isBlockRecent = loop.getMonotonicNanos() - allocatedAtNanos < MAX_BLOCK_AGE.toNanos();
+    if ((nextId < endId && isBlockRecent) || cluster.isIsolated()) {
+      assignIdFromBlock(request);
     } else {
       waitingRequests.add(request);
       request.setCloseListener(() -> waitingRequests.remove(request));
@@ -72,9 +83,18 @@ public final class ProducerIdHandler {
     if (result.isOk()) {
       nextId = result.value();
       endId = nextId + config.producerIdBlockSize();
+      allocatedAtNanos = loop.getMonotonicNanos();
       requests.forEach(this::assignId);
     } else {
-      requests.forEach(request -> refuse(request, Errors.COORDINATOR_LOAD_IN_PROGRESS));
+      requests.forEach(this::assignIdFromBlock);
+    }
+  }
+
+  private void assignIdFromBlock(Request request) {
+    if (nextId < endId) {
+      request.respond(new InitProducerIdResponseData().setProducerId(nextId++));
+    } else {
+      refuse(request, Errors.COORDINATOR_LOAD_IN_PROGRESS);
     }
   }
 

@@ -173,6 +173,25 @@ class ProduceHandlerTest {
   }
 
   @Test
+  void shouldAssignProducerIdAboveThoseThatMayHaveExpired() {
+    initProducer(leader);
+    long olderId = initProducer(cluster.connect(followerId));
+    cluster.runFor(Duration.ofMinutes(2));
+
+    assertThat(initProducer(cluster.connect(leaderId))).isGreaterThan(olderId);
+  }
+
+  @Test
+  void shouldAssignProducerIdFromOldBlockWithoutController() {
+    long firstId = initProducer(leader);
+    cluster.runFor(Duration.ofMinutes(2));
+    cluster.crashNode((leaderId + 1) % KafkaCluster.NODE_COUNT);
+    cluster.crashNode((leaderId + 2) % KafkaCluster.NODE_COUNT);
+
+    assertThat(initProducer(cluster.connect(leaderId))).isEqualTo(firstId + 1);
+  }
+
+  @Test
   void shouldRefuseTransactionalProducerWithMessage() {
     FindCoordinatorResponseData response =
         leader.call(new FindCoordinatorRequestData().setKey("id").setKeyType((byte) 1), 3);

@@ -99,7 +99,7 @@ final class ProduceHandler {
       maxTimestamp = context.validator().validate(source, timestampLimit, recordChecks);
       if (!isDuplicate) {
         stored = convertNewBatch(source, stream.batches(), nowMillis);
-        maxTimestamp = batch.hasLogAppendTime() ? nowMillis : maxTimestamp;
+        checkProducer(maxTimestamp);
       }
     } catch (InvalidBatchException e) {
       refuseInvalidBatch(e, callback);
@@ -117,7 +117,7 @@ final class ProduceHandler {
           ProduceResult.createFailure(ProduceError.DUPLICATE_SEQUENCE_NUMBER, null),
           callback);
     } else if (replica.isWritable()) {
-      appendBatch(stored, maxTimestamp, callback);
+      appendBatch(stored, maxTimestamp, nowMillis, callback);
     } else {
       context.refuseBatch(
           callback,
@@ -141,14 +141,32 @@ final class ProduceHandler {
           ProduceError.MESSAGE_TOO_LARGE,
           "batchBytes=" + sizeBytes + " exceeds max.message.bytes=" + format.maxBatchBytes());
     }
-    if (batch.wrap(stored, stored.position()).getProducerId() != RecordBatch.NO_PRODUCER_ID) {
-      if (mayHaveLostState(batch.getProducerId())) {
-        firstSequences.checkFirstBatch(batch);
-      } else {
-        state.getProducers().checkSequence(batch);
-      }
-    }
+    batch.wrap(stored, stored.position());
     return stored;
+  }
+
+  /** Throws {@link InvalidBatchException} unless {@link #batch} is its producer's next one. */
+  private void checkProducer(long sentMaxTimestamp) {
+    long producerId = batch.getProducerId();
+    if (producerId == RecordBatch.NO_PRODUCER_ID) {
+      return;
+    }
+    if (!mayHaveLostState(producerId)) {
+      state.getProducers().checkSequence(batch);
+      return;
+    }
+    // The gate comes first, so that no newer batch overtakes a refused retry.
+    firstSequences.checkFirstBatch(batch);
+    if (state.getProducers().getExpiredProducers().mayContainBatch(producerId, sentMaxTimestamp)) {
+      // After UNKNOWN_PRODUCER_ID, the Java client would resend the batch in a new epoch.
+      throw new InvalidBatchException(
+          ProduceError.POLICY_VIOLATION,
+          "the state of producerId="
+              + producerId
+              + " may have expired, and its batch with maxTimestamp="
+              + sentMaxTimestamp
+              + " may already be in the log; only a new producer can append it");
+    }
   }
 
   private boolean mayHaveLostState(long producerId) {
@@ -197,7 +215,9 @@ final class ProduceHandler {
         : result -> context.loop().schedule(delay, () -> callback.onComplete(result));
   }
 
-  private void appendBatch(ByteBuffer source, long maxTimestamp, ProduceCallback callback) {
+  private void appendBatch(
+      ByteBuffer source, long sentMaxTimestamp, long nowMillis, ProduceCallback callback) {
+    long maxTimestamp = batch.hasLogAppendTime() ? nowMillis : sentMaxTimestamp;
     long ledMs = context.loop().getClock().getAgreedUptimeMillis() - epochStartUptimeMs;
     long loggedTimeMs = epochStartLoggedTimeMs + ledMs;
     if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID
@@ -245,7 +265,9 @@ final class ProduceHandler {
               batch.getRecordCount(),
               baseOffset,
               appendTimeMillis,
-              loggedTimeMs),
+              loggedTimeMs,
+              Math.max(
+                  sentMaxTimestamp, state.getProducers().getMaxTimestamp(batch.getProducerId()))),
           entry.changes());
     }
     appender.awaitCommit(

@@ -20,12 +20,16 @@ final class ProducerTable {
   /** The heap cost of a producer with all of its batches. */
   static final int PRODUCER_BYTES = 400;
 
+  /** The {@link Batch#maxTimestamp} of a batch that version 0.1.0 has appended. */
+  static final long UNKNOWN_TIMESTAMP = Long.MIN_VALUE;
+
   /** Ordered from the least to the most recently active producer. */
   private final LinkedHashMap<Long, ArrayDeque<Batch>> batchesByProducer = new LinkedHashMap<>();
 
   /** The producers whose first batch in this table had a sequence above 0. */
   private final SortedSet<Long> adoptedProducerIds = new TreeSet<>();
 
+  private final ExpiredProducers expiredProducers = new ExpiredProducers();
   private long maxExpiredProducerId = RecordBatch.NO_PRODUCER_ID;
   private long loggedTimeMs;
 
@@ -34,6 +38,7 @@ final class ProducerTable {
    *
    * @param appendTimeMillis as in {@link ProduceResult}
    * @param loggedTimeMs the time for which the shard had been led, which no clock jump affects
+   * @param maxTimestamp the greatest timestamp that the producer has sent, in this batch or earlier
    */
   record Batch(
       long producerId,
@@ -42,7 +47,8 @@ final class ProducerTable {
       int recordCount,
       long baseOffset,
       long appendTimeMillis,
-      long loggedTimeMs) {
+      long loggedTimeMs,
+      long maxTimestamp) {
 
     /** Sequences wrap to 0 after {@link Integer#MAX_VALUE}. */
     int getNextSequence() {
@@ -160,9 +166,22 @@ final class ProducerTable {
   }
 
   void expireProducer(long producerId) {
+    long maxTimestamp = getMaxTimestamp(producerId);
+    if (maxTimestamp != UNKNOWN_TIMESTAMP) {
+      expiredProducers.addRange(new ExpiredProducers.Range(producerId, producerId, maxTimestamp));
+    }
     adoptedProducerIds.remove(producerId);
     batchesByProducer.remove(producerId);
     maxExpiredProducerId = Math.max(maxExpiredProducerId, producerId);
+  }
+
+  long getMaxTimestamp(long producerId) {
+    ArrayDeque<Batch> batches = batchesByProducer.get(producerId);
+    return batches == null ? UNKNOWN_TIMESTAMP : batches.getLast().maxTimestamp();
+  }
+
+  ExpiredProducers getExpiredProducers() {
+    return expiredProducers;
   }
 
   long getMaxExpiredProducerId() {

@@ -44,6 +44,8 @@ import org.jspecify.annotations.Nullable;
  * 20 CHUNK            length, then record batches that compaction has kept (changes nothing)
  * 21 CHUNK_INDEX      0, then a ChunkIndex
  * 30 PRODUCER_ADOPTED producerId (its first batch here has a sequence above 0)
+ * 31 PRODUCER_TIMESTAMPED_BATCH as PRODUCER_BATCH, which it replaces, then int64 maxTimestamp
+ * 32 EXPIRED_PRODUCER_RANGE     firstId, lastId, int64 maxTimestamp (only in snapshots)
  * 40 RETAINED_PUBLISHER offset, int64 clientKey (of a retained record of the entry)
  * 41 RETAINED_REMOVAL   0, then a RetainedTable.Removal
  * 42 RETAINED_CHANGE    0, then a RetainedTable.Change (only in snapshots)
@@ -69,6 +71,8 @@ final class ShardState {
   private static final byte CHUNK = 20;
   private static final byte CHUNK_INDEX = 21;
   private static final byte PRODUCER_ADOPTED = 30;
+  private static final byte PRODUCER_TIMESTAMPED_BATCH = 31;
+  private static final byte EXPIRED_PRODUCER_RANGE = 32;
   private static final byte RETAINED_PUBLISHER = 40;
   private static final byte RETAINED_REMOVAL = 41;
   private static final byte RETAINED_CHANGE = 42;
@@ -299,7 +303,7 @@ final class ShardState {
       case ID_HELD -> addPacketId(id, readPacketId(input));
       case ID_RELEASED -> removePacketId(id, readPacketId(input));
       case UNRETAINED_WILL -> unretainedOffsets.add(id);
-      case PRODUCER_BATCH ->
+      case PRODUCER_BATCH, PRODUCER_TIMESTAMPED_BATCH ->
           producers.addBatch(
               new ProducerTable.Batch(
                   id,
@@ -308,7 +312,13 @@ final class ShardState {
                   (int) input.readUnsignedVarint(),
                   input.readUnsignedVarint(),
                   input.readUnsignedVarint() - 1,
-                  input.readUnsignedVarint()));
+                  input.readUnsignedVarint(),
+                  type == PRODUCER_BATCH ? ProducerTable.UNKNOWN_TIMESTAMP : input.readLong()));
+      case EXPIRED_PRODUCER_RANGE ->
+          producers
+              .getExpiredProducers()
+              .addRange(
+                  new ExpiredProducers.Range(id, input.readUnsignedVarint(), input.readLong()));
       case CLIENT_FENCE -> applyClientFence(id, input);
       case FENCES_COLLECTED -> clientFences.collectGeneration();
       case PRODUCER_ADOPTED -> producers.adoptProducer(id);
@@ -352,6 +362,11 @@ final class ShardState {
     }
     if (producers.getMaxExpiredProducerId() >= 0) {
       startChange(PRODUCER_EXPIRED, producers.getMaxExpiredProducerId(), log);
+    }
+    for (ExpiredProducers.Range range : producers.getExpiredProducers().listRanges()) {
+      startChange(EXPIRED_PRODUCER_RANGE, range.firstId(), log)
+          .writeUnsignedVarint(range.lastId())
+          .writeLong(range.maxTimestamp());
     }
     if (chunkIndex.endOffset() > 0) {
       setChunkIndex(chunkIndex, log);
@@ -491,13 +506,14 @@ final class ShardState {
   }
 
   private static void logProducerBatch(ProducerTable.Batch batch, WireWriter log) {
-    startChange(PRODUCER_BATCH, batch.producerId(), log)
+    startChange(PRODUCER_TIMESTAMPED_BATCH, batch.producerId(), log)
         .writeUnsignedVarint(batch.epoch())
         .writeUnsignedVarint(batch.baseSequence())
         .writeUnsignedVarint(batch.recordCount())
         .writeUnsignedVarint(batch.baseOffset())
         .writeUnsignedVarint(batch.appendTimeMillis() + 1)
-        .writeUnsignedVarint(batch.loggedTimeMs());
+        .writeUnsignedVarint(batch.loggedTimeMs())
+        .writeLong(batch.maxTimestamp());
   }
 
   private static WireWriter startChange(byte type, long id, WireWriter log) {

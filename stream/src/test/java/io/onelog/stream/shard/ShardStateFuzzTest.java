@@ -26,7 +26,7 @@ class ShardStateFuzzTest {
     state.holdPacketId(4, 6, log);
     state.raiseClientFence(-1, 5, 5, log);
     state.collectClientFences(log);
-    state.addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8), log);
+    state.addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 9), log);
     state.setChunkIndex(
         new ChunkIndex(
             0, 9, new ChunkIndex.TombstoneMark(9, 1), List.of(new ChunkIndex.Chunk(1, 70, 9, 1))),

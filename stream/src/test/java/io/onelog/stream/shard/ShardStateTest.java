@@ -212,7 +212,7 @@ class ShardStateTest {
       case 2 -> leader.closeSession(id, log);
       case 3 ->
           leader.addProducerBatch(
-              new ProducerTable.Batch(id, number / 4, 1, 2, 3, number - 1, 4), log);
+              new ProducerTable.Batch(id, number / 4, 1, 2, 3, number - 1, 4, number), log);
       case 4 -> {
         leader.expireProducer(id, log);
         leader.adoptProducer(number, log);
@@ -224,7 +224,8 @@ class ShardStateTest {
 
   private void addBatch(long producerId, int epoch, int sequence, long loggedTimeMs) {
     state.addProducerBatch(
-        new ProducerTable.Batch(producerId, epoch, sequence, 1, sequence, -1, loggedTimeMs), log);
+        new ProducerTable.Batch(producerId, epoch, sequence, 1, sequence, -1, loggedTimeMs, 1),
+        log);
   }
 
   private ProduceError findError(long producerId, int epoch, int sequence) {
