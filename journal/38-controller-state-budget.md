@@ -79,7 +79,7 @@ so the cycle times of the two columns are not comparable with each other.
 | 4,096 characters of metadata on each of 360 offsets, in 50 groups | 1 served, 49 refused, no election | Unchanged |
 | Deleting that stream at the limit of groups | No election | No election |
 | A stream of 10,001 shards, and one of 10,000 | Both refused with the reason | Unchanged |
-| Streams, 100 per request, until the replicas are refused | No election at 5,563 streams, with cycles of 180 ms. At 7,400 streams under the higher load, cycles of 1 s and a node declared dead. | Refused beyond about 7,750 streams. No election at a load of about 50, but cycles of up to 640 ms and 24 timeouts. This remains open. |
+| Streams, 100 per request, until the replicas are refused | No election at 5,563 streams, with cycles of 180 ms. At 7,400 streams under the higher load, cycles of 1 s and a node declared dead. | Refused beyond about 7,750 streams. No election at a load of about 50, but cycles of up to 640 ms and 24 timeouts. See "Streams and shards at their limit". |
 
 `MemberBudget` charges only what a coordinator holds beyond the saved state. Charging everything would let a failover push a node
 above its limit, and exclude established groups. The total is counted again at each timeout check, so no removal can forget to release its bytes.
@@ -87,7 +87,7 @@ Patterns are now matched once per stream and yield by the work budget. A new coo
 matched them, because a partial result would revoke partitions.
 
 In a profile at 5,000 streams, creating streams took half of the loop's samples, and over a quarter of that was splitting templates into levels.
-Templates with different prefixes are no longer split, and a batch holds 8 such commands instead of 16. Each still scans all streams.
+Templates with different prefixes are no longer split, and a batch holds 8 such commands instead of 16.
 
 The estimate of 48 bytes per offset is what a table with all its columns takes, so about 725 groups of 360 offsets is an honest figure for this share.
 Kafka has no field for the reason of a refused commit; the node's log gives it with the remedy.
@@ -95,3 +95,69 @@ Kafka has no field for the reason of a refused commit; the node's log gives it w
 The limit of groups does not slow a failover. From killing the controller's leader until kcat saw a live leader for every shard of a stream
 took 318, 421 and 292 ms without groups, and 280, 239 and 390 ms at the limit. The cycle of 440 ms above remains unattributed, but under the higher
 load a cluster that had only just started showed 330 to 400 ms.
+
+## Streams and shards at their limit
+
+Three processes with 2 GiB heaps were profiled with Java Flight Recorder while streams were created, the controller's leader was killed and started
+again, all nodes were killed and started again, and the streams were deleted. Creation was the reported case, but restarts were worse.
+The simulator and the fault tests have a few streams of a few shards, and none of the following code charged the work budget, so they could not notice.
+
+| Cause | Samples of the main loops | Change |
+|---|---|---|
+| Each vote rechecked all votes of its node. | 35% of a restart with 7,700 shards | Only the new vote is checked. |
+| Each election or ISR change copied its stream's shard list. | 8% of that restart | `StreamTable` changes one mutable copy until the stream is read. |
+| Each creation rebuilt the image and scanned all streams seven times, and again in every replay of the log. | 68% of a restart with 5,600 streams, and 30% of their creation | `StreamTotals` has running sums, and names and template prefixes have indexes. It is now 8% and under 4%. |
+| Each `StateBudget` pooled all shards again for each image. | 17% of the creation | It visits only the changed streams. |
+| Each image was passed to every replica. | 8% of the creation, and 15% of the deletion | Unchanged streams are skipped unless a node or the controller has changed. |
+| Each session shard's answer to retention visits all streams. | 10% of the creation | It charges the work budget, so that few shards share a cycle. |
+
+The topic resolver and the router's matchers are also updated instead of rebuilt. The voters admit and place exactly as before, so no stored format changed.
+The indexes cost each voter about 300 bytes per stream, by their layout.
+
+The first guess for `StateBudget` was its two sets per shard. Without them it still took 19% of the samples, so the cost was the traversal itself.
+
+Each cell is one run, at load averages of 20 to 45 from other work. The longest cycle of a cluster that had only started was 70 to 190 ms.
+
+| Case | Before | After |
+|---|---|---|
+| Creating streams of one shard | 5,600 in 51 s; longest cycle 122 ms | All 8,126 in 36 s, and the rest refused; 87 ms |
+| Deleting them | 5,600 in 26 s | 8,126 in 28 s |
+| Restarting one node, until it is synced | 15.6 s; 1,808 ms | 8.8 s; 490 ms |
+| Restarting all nodes, until they are writable | 22.1 s; 1,891 ms | 9.4 s; 352 ms |
+| Creating one stream of 7,700 shards | 403 ms | 348 ms |
+| Killing and restarting the controller's leader with it | 1,080 ms | No longer than the creation |
+| Restarting all nodes with it | 14.0 s; 2,100 ms, a second controller election, and a further node failure | 6.3 s; 462 ms, and neither |
+
+The first four rows have default templates before, and the more expensive `site/{key}/NAME` after. With 8,126 streams, the 2,731 shards of a killed
+controller leader had new leaders after 1.1 and 1.3 s.
+
+`--interference new-streams` created 8,126 streams, had 74 refused and deleted all, beside 2,000 readings/s and 200 commands/s. In two runs the command p99 was
+153 and 141 ms, with a maximum of 487 and 336 ms, and the longest cycle was 185 and 126 ms. No node exited or was declared dead, and no shard of the workload had an election.
+The new streams had 13 and 12 elections. The second run sampled their causes: all were planned handovers. The first run missed the acknowledgment gate, with a p99 of 101 ms.
+
+`StreamTableTest` and `StateBudgetTest` compare the incremental results with a full scan after random changes, and `TopicResolverTest` deletes and replaces templates
+with common levels. They guard the new code; the old code was slow, not wrong. Seeds 0 to 199 of the simulator pass.
+
+### What remains
+
+- **A restarted node can be declared dead once more**, for about a second, when 8,126 templates have the same text before `{key}`. Those are still compared
+  pairwise, and the probable cause is their replay after the node has registered. The node leads no shard then, and no election followed. It did not happen with 7,200 default templates.
+  Two smaller replay queues were tried and not kept. With 32 KiB and a wait of 125 ms, the node was declared dead three times. With 16 KiB and the same
+  wait of 1 s it was declared dead once, and the controller had two further elections, but that run met a load average of 135 and proves nothing.
+- Each image still costs time linear in the streams, mostly to build its indexes and in the router. A client that creates streams without a pause keeps the main loops busy.
+- The replication tick visits every replica, and all replicas of a new stream open in one task.
+- Larger heaps admit up to 100,000 shards. That size was not run.
+
+## The other limits
+
+One run each, on the same processes. No node exited, there was no election, and no cycle exceeded 127 ms.
+
+| Input | Result |
+|---|---|
+| 1,100 users | 1,000 created, and the rest refused with status 409 and the reason |
+| 5,500 short rules, 100 per request | 4,900 added beside the initial ones, and the rest refused |
+| 900 users, and 5,500 rules with names of 240 characters | 3,600 added, and the rest refused at 3,355,443 bytes |
+| 400 groups, each with a member that has a subscription and an assignment of 20 kB | 154 saved, and the others' SyncGroup got `GROUP_MAX_SIZE_REACHED` |
+| 300 groups with offsets in 200 streams | 254 admitted, which makes 50,800 pairs. Each node exported exactly 10,000 series of the lag gauge. |
+
+The holder gauges were not driven to their limit.
