@@ -124,6 +124,24 @@ Three cases of `RetentionTest` deleted 1,000 of 1,000 records before the fix. A 
 Seed 6002577 was an error of the checker. It counted the group's deliberate stop of up to 8 s as a request slower than 1 s, so the cluster never looked healthy for long enough.
 The same build passes the seed once the stop is exempt. Every request keeps its limit.
 
+### A commit was acknowledged but not stored
+
+Seed 6406837, one of 12,000 on ac4a76c, also lost three unread records, but the barrier was not at fault. The topic had been deleted (stream 5) and created again (stream 6)
+while the new group's coordinator received nothing from the controller. Log lines added for the replay show that it resolved the name to shard 5-0 at 7.97 s.
+The controller skipped the unknown shard and answered OK, so at 8.54 s the client got an acknowledgement for a group with no offset, which holds nothing.
+
+| Option | Verdict |
+|---|---|
+| The controller refuses unknown shards | Stored entries would replay differently, so it needs a new command type. |
+| A barrier before names are resolved | It doubles the controller round trips of every commit. |
+| The coordinator submits the offsets again for the new stream | It would do so even for a client that has gone. |
+| The coordinator checks the shards again when the result arrives | Chosen. Its image then includes the command, and so every earlier deletion. The client gets a retriable error. |
+
+OffsetDelete had the same fault, and has the same check. All four cases of `RecreatedTopicOffsetsTest` got `NONE` before the fix; they are the first to combine a stale coordinator with a re-creation.
+On ac4a76c with the fix, the seed refuses that commit at 8.54 s, the retry holds both shards, and the unchanged checker passes. The cost, reasoned, is one lookup per committed partition,
+and one retry for a commit that is concurrent with the deletion of one of its topics. OffsetCommit up to version 9 identifies a topic only by its name. So a position in the old topic that a client commits
+or retries after the re-creation is stored for the new topic, and retention treats the records below it as read. That remains open; the commit's leader epoch could identify it, if a stream recorded its first epoch.
+
 ### The 60 s stall
 
 Fifteen clients rewound after each of four kills, and librdkafka 2.0.2 took 60.1 to 60.2 s in 3 of 20 calls. Its debug log shows why. The group had moved back to a restarted node,

@@ -8,6 +8,7 @@ import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.StreamInfo;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -118,5 +119,15 @@ public final class ClusterView {
     return stream == null || partitionIndex < 0 || partitionIndex >= stream.getShardCount()
         ? null
         : new ShardId(stream.id(), partitionIndex);
+  }
+
+  /**
+   * Returns whether any of {@code shardIds} belongs to a deleted stream. A stale image resolves a
+   * topic name to such a stream, and the controller skips its shards without an error. The image
+   * that accompanies the command's result includes the deletion.
+   */
+  public boolean containsDeletedShard(Collection<ShardId> shardIds) {
+    ClusterMetadata metadata = getMetadata();
+    return shardIds.stream().anyMatch(shardId -> metadata.isStreamDeleted(shardId.streamId()));
   }
 }

@@ -185,7 +185,13 @@ final class GroupAdminHandler {
     }
     CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
     submitCommand(
-        new Command.DeleteOffsets(body.groupId(), shardIds), completion, response::setErrorCode);
+        new Command.DeleteOffsets(body.groupId(), shardIds),
+        completion,
+        errorCode ->
+            response.setErrorCode(
+                errorCode == Errors.NONE.code() && cluster.containsDeletedShard(shardIds)
+                    ? errors.recordError(Errors.COORDINATOR_LOAD_IN_PROGRESS)
+                    : errorCode));
     completion.seal();
   }
 

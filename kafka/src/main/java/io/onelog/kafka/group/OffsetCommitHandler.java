@@ -152,6 +152,9 @@ final class OffsetCommitHandler {
             result -> {
               if (result.status() == CommandResult.Status.SUPERSEDED) {
                 handleSupersededCommit(request, body, result.message());
+              } else if (result.isOk() && cluster.containsDeletedShard(offsets.keySet())) {
+                // Those offsets are not stored. The client's retry resolves the topic names again.
+                callback.accept(selectRetriableError(body.groupId()));
               } else {
                 callback.accept(toError(result, body.groupId(), group));
               }

@@ -1,0 +1,117 @@
+package io.onelog.kafka.group;
+
+import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
+import static io.onelog.kafka.testing.Requests.assertError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.ShardId;
+import io.onelog.kafka.testing.GroupClient;
+import io.onelog.kafka.testing.KafkaCluster;
+import io.onelog.kafka.testing.WireClient;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.testing.SimulatedMetadataCluster;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The coordinator's image is stale, and resolves a topic name to a deleted stream. */
+class RecreatedTopicOffsetsTest {
+  private final KafkaCluster cluster = KafkaCluster.createWithSeparateController();
+  private final SimulatedMetadataCluster metadata = cluster.getNodes().getMetadataCluster();
+  private final int coordinatorId = GroupClient.findCoordinator(cluster, 0);
+  private final int otherId = (coordinatorId + 1) % KafkaCluster.NODE_COUNT;
+  private final GroupClient client = new GroupClient(cluster, null);
+  private final StreamInfo oldStream = cluster.getStream();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldAcknowledgeCommitOnlyOnceItIsStoredInNewTopic(boolean isMember) {
+    if (isMember) {
+      GroupClient.formGroup(client);
+    }
+    blockMetadataUpdates();
+    recreateTopic();
+
+    assertError(commitWithStaleImage(42), Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(-1);
+    assertThat(client.commitOffset(42)).isEqualTo(Errors.NONE);
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(42);
+  }
+
+  @Test
+  void shouldNotAcknowledgeCommitInDeletedTopic() {
+    blockMetadataUpdates();
+    executeCommand(new Command.DeleteStream(oldStream.id()));
+
+    assertError(commitWithStaleImage(42), Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+    assertThat(client.commitOffset(42)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+  }
+
+  @Test
+  void shouldAcknowledgeOffsetDeletionOnlyOnceItAppliesToNewTopic() {
+    assertThat(client.commitOffset(1)).isEqualTo(Errors.NONE);
+    blockMetadataUpdates();
+    recreateTopic();
+    ShardId newShardId = new ShardId(cluster.getStream().id(), 0);
+    executeCommand(
+        new Command.CommitOffsets(
+            GroupClient.GROUP_ID, -1, Map.of(newShardId, new CommittedOffset(42, -1, ""))));
+    OffsetDeleteRequestTopic topic = new OffsetDeleteRequestTopic().setName(TOPIC);
+    topic.partitions().add(new OffsetDeleteRequestPartition());
+    var deletion = new OffsetDeleteRequestData().setGroupId(GroupClient.GROUP_ID);
+    deletion.topics().add(topic);
+
+    OffsetDeleteResponseData response = callWithStaleImage(deletion, 0);
+
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(42);
+    assertError(response.errorCode(), Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    response = client.getConnection().call(deletion, 0);
+    assertError(response.errorCode(), Errors.NONE);
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(-1);
+  }
+
+  private void blockMetadataUpdates() {
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .blockLink(
+            metadata.getNode(metadata.getControllerLeaderId()).process().getHost().getName(),
+            cluster.getProcess(coordinatorId).getHost().getName());
+  }
+
+  private void recreateTopic() {
+    executeCommand(new Command.DeleteStream(oldStream.id()));
+    executeCommand(
+        new Command.CreateStream(TOPIC, oldStream.getShardCount(), oldStream.config(), false));
+  }
+
+  private void executeCommand(Command command) {
+    assertThat(metadata.executeCommand(otherId, command).isOk()).isTrue();
+  }
+
+  private short commitWithStaleImage(long offset) {
+    OffsetCommitResponseData response = callWithStaleImage(client.createCommit(offset), 8);
+    return response.topics().getFirst().partitions().getFirst().errorCode();
+  }
+
+  /** Heals the network only after the coordinator has resolved the names in {@code request}. */
+  private <T extends ApiMessage> T callWithStaleImage(ApiMessage request, int version) {
+    WireClient.Call<T> call = client.getConnection().send(request, version);
+    cluster.runFor(Duration.ofMillis(10));
+    cluster.getSimulator().getNetwork().heal();
+    return call.awaitResponse();
+  }
+}
