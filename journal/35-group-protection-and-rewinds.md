@@ -195,3 +195,38 @@ Group expiry was 10 s, the protection age 6 s and retention 2 s. The clients wer
 | A librdkafka group at offset 50 while its topic is created again with 20 records | It reads 20. |
 
 The seeds also showed `group_removed` counting the unread records of a stream that had been deleted. It no longer does.
+
+## Expired producers and activity time
+
+### The retry of an expired producer
+
+A retry was still appended twice once its producer had expired: `IdempotentProduceTest` even expected the second offset, 1,101. With `POLICY_VIOLATION` expected, it and a new
+case of `StreamMemoryTest` failed on the old code. The simulator missed it because its runs are shorter than the five minutes before any expiry, and it still does not cover it.
+
+| Option (reasoned) | Verdict |
+|---|---|
+| One greatest timestamp of all expired producers | One timestamp an hour ahead refuses every idle producer for up to an hour, and without a limit under `LogAppendTime`. |
+| The same, limited to the broker's time | The retry of a producer whose clock is ahead is appended again. |
+| Accept any batch of a newer epoch | After the first error, clients renumber their other open batches in a new epoch, so those would be duplicated. |
+| A greatest timestamp for each of 64 ranges of ids, merging the oldest neighbours | Chosen. It never underestimates, and a future timestamp stays with its id until about 32 producers have one. |
+
+Nodes assign ids from blocks, so a new producer could get an id inside a merged range, and a backfill of old timestamps would fail even after a restart. `ProduceHandlerTest` showed id 1 assigned after
+an id of a later block. A node now replaces a block that is a minute old, and uses the old one only if the controller does not answer.
+
+On real processes, with an expiry of 1 s, the Java client and librdkafka 2.0.2 each wrote a record, were expired, and sent the same timestamp again. Both reported the error for that record alone,
+and wrote the next two once each. By its source, librdkafka with `enable.gapless.guarantee` stops instead.
+
+The price is the one for which timestamps were first rejected: an older producer that is unknown to the shard is refused while its event times are not above its range's. That is an error, where the duplicate was silent.
+Batches of 0.1.0 carry no timestamp in the state, so their retries after an expiry are not recognized. The reasoned cost is 8 bytes and one map lookup per idempotent batch, a few scans of 64 ranges per expiry,
+and at most one more controller command per node and minute. A new producer may wait up to 5 s for its id just after the controller is lost.
+
+### Activity while the clocks disagree
+
+The protection age used the controller's running time, which stops without agreement so that nothing expires. In `CommandSubmissionTest`, a group that committed for 24 s with a protection age of 20 s stayed provisional.
+Establishing every group that is active during a disagreement would keep each console consumer forever. Entries now carry a second time, which advances by the greater of the running time and the leader's monotonic clock.
+A fast clock can only protect a group early. It costs a few bytes per controller entry.
+
+### Left as it was
+
+A rewind that is concurrent with a deletion can still lose to it. Ordering the two needs the controller to record each shard's intended log start. The late commit of a consumer outside any group is still
+recognized only by the close of its connection, since `shouldRewindRepeatedlyOnConnectionThatIsOlderThanTheConsumers` sends the same requests and must succeed.
