@@ -185,3 +185,24 @@ the state above 90% of its budget. `SessionFloodClient` assumed that this never 
 `BacklogRemover` drops a stream's backlog cursors with one operation per session, within the work budget. Copying a session table
 takes a median of 0.8 ms for 42,000 entries and 8.7 ms for 420,000 in a microbenchmark, and stays. Closing a channel visits only
 one gateway loop's connections in one shard, and stays too.
+
+## A skipped notification
+
+One of 12,000 seeds, 6401096 at ac4a76c, failed P3: a connected subscriber never received the last command. The record was not
+lost. It stayed in the filter's queue and held retention, and a later record or a reconnect would have delivered it.
+`QueueNotifier` rotates the ring of connected subscribers once per member, over several loop cycles. Between two of them, a
+retention scan rotated the same ring in `findSlowestReader`, so the pass visited subscribers 4, 2, 3 and 4 again, but not 1. Other
+seeds and the module's tests hid this, because the scan must fall inside the pass of a subscriber's last record.
+
+Reading the other code that reorders a ring found two more causes of a skipped visit. `QueueNotifierTest` interleaves each with a pass:
+
+| Cause | Fix | Test, which failed without the fix |
+|---|---|---|
+| The search for the slowest reader rotated the ring. | The search has its own cursor. | `shouldNotifyAllDespiteSearchForSlowestReader` |
+| A SUBSCRIBE with new options moved an unvisited member to the end. | A member moves only when it connects or disconnects. | `shouldNotifySubscriberThatReplacesItsOptions` |
+| The pass of an ended leadership continued, while the same replica could lead again. | A pass stops with its leadership. | `shouldNotifyAllDespiteUnfinishedPassOfPreviousLeader` |
+
+Copying the ring for each pass would make a task linear in the subscribers again, and a periodic pass would only turn the stall
+into a delay. By reasoning, the fix costs two references per subscriber set and no time per record. The seed passes with it, but
+its history then diverges 24 s before the failure. So it was also replayed with only the search cursor, enabled from the failing
+record on: the pass visited 4, 1, 2 and 3, and the seed passed.

@@ -126,6 +126,11 @@ final class OperationLog {
     waiterJob.runSteps();
   }
 
+  /** Returns whether the leadership has ended. */
+  boolean isClosed() {
+    return closed;
+  }
+
   void close() {
     closed = true;
   }

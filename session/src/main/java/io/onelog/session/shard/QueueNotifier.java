@@ -9,17 +9,23 @@ import io.onelog.session.state.SubscriberSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Visits the connected subscribers of the filters whose queues have grown, a slice at a time. */
 final class QueueNotifier {
+  private final BooleanSupplier isClosed;
   private final Consumer<Session> listener;
   private final BudgetedJob job;
 
   /** The visits that remain per set. Sets take turns, so a large one does not delay a small one. */
   private final SequencedMap<SubscriberSet, Integer> remainingCounts = new LinkedHashMap<>();
 
-  QueueNotifier(EventLoop loop, Consumer<Session> listener) {
+  /**
+   * Creates a notifier that stops once {@code isClosed}: the next leader rotates the same rings.
+   */
+  QueueNotifier(EventLoop loop, BooleanSupplier isClosed, Consumer<Session> listener) {
+    this.isClosed = isClosed;
     this.listener = listener;
     job = new BudgetedJob(loop, this::notifyNextSubscriber);
   }
@@ -38,7 +44,7 @@ final class QueueNotifier {
 
   private boolean notifyNextSubscriber() {
     Map.Entry<SubscriberSet, Integer> next = remainingCounts.pollFirstEntry();
-    if (next == null) {
+    if (next == null || isClosed.getAsBoolean()) {
       return false;
     }
     SubscriberSet set = next.getKey();

@@ -36,7 +36,7 @@ final class QueueWriter {
     this.state = state;
     this.log = log;
     this.policy = policy;
-    notifier = new QueueNotifier(context.loop(), onRecordQueued);
+    notifier = new QueueNotifier(context.loop(), log::isClosed, onRecordQueued);
   }
 
   void enqueueMessage(ShardId source, SourceMessage message, List<IndexEntry> matches) {

@@ -71,7 +71,7 @@ public final class FilterQueue {
       for (int count = Math.min(ring.getSize(), MAX_SEARCH_STEPS);
           count > 0 && !isSlowest(slowestReader);
           count--) {
-        slowestReader = ring.rotateFirst();
+        slowestReader = ring.advanceSearchCursor();
       }
     }
     return slowestReader != null && isSlowest(slowestReader) ? slowestReader.getSession() : null;

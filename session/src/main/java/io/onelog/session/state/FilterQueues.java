@@ -112,7 +112,8 @@ public final class FilterQueues {
   /** Must follow each change of the options of {@code subscription}, or of its connection. */
   void updateSubscription(ActiveSubscription subscription) {
     SubscriberSet set = subscription.set;
-    if (set != null) {
+    // A move to the end of the same ring would exclude the subscription from a notification pass.
+    if (set != null && subscription.listedAsConnected != subscription.getSession().isConnected()) {
       set.removeMember(subscription);
       set.addMember(subscription);
     }
