@@ -129,6 +129,70 @@ class UnavailableSourceTest {
     assertThat(device.payloads).containsExactly("command");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {TOPIC, "devices/+/commands", "$share/chargers/" + TOPIC})
+  void shouldSkipMessagesThatUnreachableShardCommittedBeforeSubscribe(String filter) {
+    cluster.runForSeconds(2);
+    produceMessage(0, "before outage");
+    setAvailable(0, false);
+    cluster.runForSeconds(5);
+    produceMessage(0, "during outage");
+    cluster.runForSeconds(5);
+
+    subscribeAndWait(filter, Duration.ofSeconds(3));
+    assertThat(results).hasSize(1);
+    produceMessage(0, "after");
+    cluster.runForSeconds(30);
+    setAvailable(0, true);
+    cluster.runForSeconds(4);
+
+    assertThat(device.payloads).containsExactly("after");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void shouldKeepStartOfEachFilterAcrossFailovers(int failoverCount) {
+    String otherTopic = "devices/other/commands";
+    ShardId source = new ShardId(COMMANDS, 0);
+    cluster.runForSeconds(3);
+    setAvailable(0, false);
+    produceMessage(0, "before first");
+    cluster.runForSeconds(1);
+    subscribeAndWait(TOPIC, Duration.ofSeconds(3));
+    produceMessage(0, "after first");
+    cluster.produce(source, List.of(createMessage(otherTopic, 1, "before second")));
+    cluster.runForSeconds(1);
+    subscribeAndWait("devices/+/commands", Duration.ofMillis(50));
+    assertThat(results).hasSize(2);
+    cluster.produce(source, List.of(createMessage(otherTopic, 1, "after second")));
+
+    for (int count = 0; count < failoverCount; count++) {
+      cluster.failOver(cluster.getSessionShard("d1"), 0);
+      cluster.runForSeconds(2);
+    }
+    setAvailable(0, true);
+    cluster.runForSeconds(6);
+
+    assertThat(device.payloads).containsExactly("after first", "after second");
+  }
+
+  @Test
+  void shouldSendOnlyLatestMessageRetainedDuringOutage() {
+    cluster.runForSeconds(2);
+    IntStream.range(0, SHARD_COUNT).forEach(index -> setAvailable(index, false));
+    cluster.publishRetained(TOPIC, 1, "replaced");
+    cluster.publishRetained(TOPIC, 1, "latest");
+    cluster.runForSeconds(1);
+
+    subscribeAndWait(TOPIC, Duration.ofSeconds(3));
+    subscribeAndWait(TOPIC, Duration.ofSeconds(1));
+    cluster.publish(TOPIC, 1, "live");
+    IntStream.range(0, SHARD_COUNT).forEach(index -> setAvailable(index, true));
+    cluster.runForSeconds(4);
+
+    assertThat(device.payloads).containsExactly("latest", "live");
+  }
+
   private void subscribeAndWait(String filter, Duration duration) {
     device.handle.subscribe(List.of(Subscription.of(filter, 1)), results::addAll);
     cluster.getSimulator().runFor(duration);

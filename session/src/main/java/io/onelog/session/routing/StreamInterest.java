@@ -77,7 +77,7 @@ public final class StreamInterest {
   }
 
   /** Returns the indexes of the shards that the keys of an overlapping {@code filter} hash to. */
-  IntStream streamKeyShards(String filter) {
+  public IntStream streamKeyShards(String filter) {
     String keyText = matcher.findKeyText(filter, StreamMatcher.splitLevels(filter));
     return keyText == null
         ? IntStream.range(0, shardCount)

@@ -18,6 +18,8 @@ import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.UnreadOffsetsQuery;
 import io.onelog.session.routing.LogReader;
 import io.onelog.session.routing.Router;
+import io.onelog.session.routing.StartOffsetResolver;
+import io.onelog.session.routing.StartTimeClock;
 import io.onelog.session.shard.DeliveryWindow;
 import io.onelog.session.shard.EventSender;
 import io.onelog.session.shard.MessageCache;
@@ -27,6 +29,7 @@ import io.onelog.session.shard.SessionShard;
 import io.onelog.session.shard.ShardContext;
 import io.onelog.session.shard.ShardLeader;
 import io.onelog.session.shard.ShareTransport;
+import io.onelog.session.source.CommitHistoryService;
 import io.onelog.session.source.CommitOffsetAnnouncer;
 import io.onelog.session.source.SourceService;
 import io.onelog.session.source.UnreadRecordGuard;
@@ -50,6 +53,7 @@ public final class SessionService {
   private final ReplicaManager replicas;
   private final ShardContext context;
   private final SourceService source;
+  private final CommitHistoryService commitHistories;
   private final UnreadRecordGuard retentionGuard;
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
 
@@ -72,6 +76,8 @@ public final class SessionService {
     SubscriptionIndex index = new SubscriptionIndex();
     ShareTransport shareTransport =
         new ShareTransport(environment.loop(), messenger, metadataView, leaders);
+    StartTimeClock clock = new StartTimeClock(environment.loop(), messenger, metadataView);
+    commitHistories = new CommitHistoryService(environment.loop(), messenger, replicas);
     context =
         new ShardContext(
             environment.loop(),
@@ -81,6 +87,9 @@ public final class SessionService {
             index,
             new Router(environment, config, messenger, metadataView, index),
             new LogReader(environment, config, messenger, metadataView),
+            clock,
+            new StartOffsetResolver(
+                environment.loop(), config.timeouts(), messenger, metadataView, clock),
             new EventSender(environment.loop(), messenger),
             shareTransport,
             fenceClients,
@@ -119,7 +128,8 @@ public final class SessionService {
         .loop()
         .schedulePeriodic(
             config.timeouts().heartbeatInterval(),
-            new CommitOffsetAnnouncer(messenger, metadataView, replicas)::announceOffsets);
+            new CommitOffsetAnnouncer(messenger, metadataView, replicas, clock::readClock)
+                ::announceOffsets);
   }
 
   /** Creates the state machine of {@code replica}, which belongs to the session stream. */
@@ -181,6 +191,8 @@ public final class SessionService {
     context.router().onTick();
     context.logReader().onTick();
     context.deliveryWindow().onTick();
+    context.startOffsets().onTick();
+    commitHistories.recordOffsets();
     source.onTick();
   }
 }

@@ -7,6 +7,7 @@ import io.onelog.core.loop.BudgetedJob;
 import io.onelog.replication.Replica;
 import io.onelog.session.protocol.Chunk;
 import io.onelog.session.protocol.KeyFilter;
+import io.onelog.session.protocol.Poll;
 import io.onelog.session.protocol.Selection;
 import io.onelog.session.protocol.SourceMessage;
 import io.onelog.session.routing.StreamInterest;
@@ -24,6 +25,7 @@ import io.onelog.stream.mapping.TopicFilter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,6 +66,9 @@ final class BacklogReader<T extends InboxOwner> {
    */
   private final Map<ShardId, Long2ObjectHashMap<T>> waitingBySource = new TreeMap<>();
 
+  /** The sources in which, during this tick, a start offset was unknown or ahead of routing. */
+  private final Set<ShardId> laggingSources = new HashSet<>();
+
   BacklogReader(
       ShardContext context,
       Replica replica,
@@ -87,11 +92,12 @@ final class BacklogReader<T extends InboxOwner> {
   }
 
   void resumeRefills() {
+    laggingSources.clear();
     if (dueOwners.hasNext()) {
       return;
     }
     for (ShardId source : List.copyOf(waitingBySource.keySet())) {
-      if (!context.router().isUnavailable(source)) {
+      if (!isScanBlocked(source)) {
         scheduled.addAll(requireNonNull(waitingBySource.remove(source)).values());
       }
     }
@@ -117,8 +123,7 @@ final class BacklogReader<T extends InboxOwner> {
    * Has {@code owner} wait if the next read of {@code cursor} needs a leader that is unavailable.
    */
   private boolean deferUnavailableScan(T owner, BacklogCursor cursor) {
-    if (cursor.offset() < cursor.getNextScanOffset()
-        || !context.router().isUnavailable(cursor.source())) {
+    if (cursor.offset() < cursor.getNextScanOffset() || !isScanBlocked(cursor.source())) {
       return false;
     }
     waitingBySource
@@ -152,13 +157,40 @@ final class BacklogReader<T extends InboxOwner> {
       return;
     }
     if (cursor.offset() >= cursor.getNextScanOffset()) {
-      readRetained(owner, source, cursor.retainedScans().getFirst(), freeCount / maxReadCount);
+      RetainedScan scan = cursor.retainedScans().getFirst();
+      if (scan.deferredStart() == null) {
+        readRetained(owner, source, scan, freeCount / maxReadCount);
+      } else {
+        resolveStart(session, source, scan);
+      }
     } else if (cursor.offset() >= cursors.getPosition(source)) {
       appendRefill(session, source, List.of(), cursor.offset());
     } else {
       readLog(owner, cursor, interest, freeCount / maxReadCount);
     }
     refillInbox(owner);
+  }
+
+  private boolean isScanBlocked(ShardId source) {
+    return context.router().isUnavailable(source)
+        || context.startOffsets().isQueryPending(source)
+        || laggingSources.contains(source);
+  }
+
+  /**
+   * Logs the start offset of the deferred {@code scan}, or else blocks the scans of {@code source}.
+   */
+  private void resolveStart(Session session, ShardId source, RetainedScan scan) {
+    long offset =
+        context.startOffsets().resolveOffset(source, requireNonNull(scan.deferredStart()).time());
+    if (offset == Poll.NO_OFFSET || offset > cursors.getPosition(source)) {
+      laggingSources.add(source);
+      return;
+    }
+    cursors.checkpointStream(source.streamId());
+    log.appendOperation(
+        new Operation.ResolveStart(
+            session.getSessionId(), source, Math.max(offset, scan.endOffset())));
   }
 
   private void readLog(T owner, BacklogCursor cursor, StreamInterest interest, int maxMessages) {

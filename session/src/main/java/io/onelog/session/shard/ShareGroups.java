@@ -142,12 +142,12 @@ final class ShareGroups {
               cursors,
               List.of(filter),
               () -> !closed,
-              _ -> createGroup(groupId, filter))
+              barrier -> createGroup(groupId, filter, barrier))
           .start();
     }
   }
 
-  private void createGroup(String groupId, String filter) {
+  private void createGroup(String groupId, String filter, SubscribeBarrier.Result barrier) {
     Map<Long, Reporter> reporters = requireNonNull(pendingGroups.remove(groupId));
     if (reporters.isEmpty()) {
       return;
@@ -160,6 +160,7 @@ final class ShareGroups {
     // These options leave each message's own QoS and RETAIN flag in its entry.
     operations.add(
         new Operation.Subscribe(sessionId, new Subscription(filter, 2, false, true, 2, 0)));
+    barrier.createDeferStart(context, sessionId, filter).ifPresent(operations::add);
     reporters
         .keySet()
         .forEach(

@@ -14,7 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * no record between the two produced a reference.
  */
 final class StreamCursors {
-  private record Barrier(long[] offsets, Runnable callback) {}
+  private record Barrier(
+      long[] offsets, Set<ShardId> unconfirmedSources, Consumer<List<ShardId>> callback) {}
 
   private final ShardContext context;
   private final StreamInterests interests;
@@ -77,9 +81,10 @@ final class StreamCursors {
   /**
    * Runs {@code callback} once the positions in the pinned stream are past every record that was
    * acknowledged before this call, or the stream is deleted, or leadership has ended. In an
-   * unavailable shard it waits only for the records that a reachable replica has.
+   * unavailable shard it waits only for the records that a reachable replica has, and {@code
+   * callback} gets those shards.
    */
-  void awaitBarrier(int streamId, Runnable callback) {
+  void awaitBarrier(int streamId, Consumer<List<ShardId>> callback) {
     if (getPositions(streamId) != null) {
       requestBarrier(streamId, callback);
     } else {
@@ -122,7 +127,7 @@ final class StreamCursors {
       } else if (!isPinned(streamId)) {
         // The stream that took the subscriptions' topics was deleted.
         pinStream(streamId, 1);
-        awaitBarrier(streamId, () -> pinStream(streamId, -1));
+        awaitBarrier(streamId, _ -> pinStream(streamId, -1));
       }
     }
     for (int streamId : List.copyOf(positionsByStreamId.keySet())) {
@@ -162,9 +167,9 @@ final class StreamCursors {
     completeBarriers();
   }
 
-  private void requestBarrier(int streamId, Runnable callback) {
+  private void requestBarrier(int streamId, Consumer<List<ShardId>> callback) {
     if (closed || interests.findInterest(streamId) == null) {
-      callback.run();
+      callback.accept(List.of());
     } else {
       context.router().requestBarrier(streamId, offsets -> addBarrier(streamId, offsets, callback));
     }
@@ -180,20 +185,22 @@ final class StreamCursors {
     for (var entries = barriersByStreamId.entrySet().iterator(); entries.hasNext(); ) {
       Map.Entry<Integer, Queue<Barrier>> entry = entries.next();
       Queue<Barrier> barriers = entry.getValue();
-      if (hasPassed(entry.getKey(), barriers.element())) {
+      int streamId = entry.getKey();
+      if (hasPassed(streamId, barriers.element())) {
         if (barriers.size() == 1) {
           entries.remove();
         }
-        barriers.remove().callback().run();
+        Barrier barrier = barriers.remove();
+        barrier.callback().accept(listSkippedSources(streamId, barrier));
         return true;
       }
     }
     return false;
   }
 
-  private void addBarrier(int streamId, long[] offsets, Runnable callback) {
+  private void addBarrier(int streamId, long[] offsets, Consumer<List<ShardId>> callback) {
     if (closed || interests.findInterest(streamId) == null) {
-      callback.run();
+      callback.accept(List.of());
       return;
     }
     if (getPositions(streamId) == null) {
@@ -205,7 +212,28 @@ final class StreamCursors {
     }
     barriersByStreamId
         .computeIfAbsent(streamId, _ -> new ArrayDeque<>())
-        .add(new Barrier(offsets, callback));
+        .add(
+            new Barrier(
+                offsets,
+                Set.copyOf(listSources(streamId, context.router()::isUnavailable)),
+                callback));
+  }
+
+  /** Returns the shards whose position may precede a record acknowledged before {@code barrier}. */
+  private List<ShardId> listSkippedSources(int streamId, Barrier barrier) {
+    return listSources(
+        streamId,
+        source ->
+            getPosition(source) < barrier.offsets()[source.index()]
+                || barrier.unconfirmedSources().contains(source));
+  }
+
+  private List<ShardId> listSources(int streamId, Predicate<ShardId> isIncluded) {
+    long[] positions = getPositions(streamId);
+    return IntStream.range(0, positions == null ? 0 : positions.length)
+        .mapToObj(index -> new ShardId(streamId, index))
+        .filter(isIncluded)
+        .toList();
   }
 
   private void startStream(int streamId, long[] offsets) {

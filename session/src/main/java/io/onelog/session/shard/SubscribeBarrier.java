@@ -1,14 +1,23 @@
 package io.onelog.session.shard;
 
+import io.onelog.core.ShardId;
 import io.onelog.session.routing.StreamInterest;
 import io.onelog.session.routing.StreamInterests;
+import io.onelog.session.state.Operation;
+import io.onelog.session.state.SessionIds;
+import io.onelog.session.state.StartTime;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * The wait that precedes a subscription. A subscription starts at the shard's cursors, so it stores
@@ -16,26 +25,73 @@ import java.util.function.Consumer;
  * in each stream that it overlaps.
  */
 final class SubscribeBarrier {
+  /**
+   * What a barrier has found.
+   *
+   * @param streamsByFilter the streams that each filter overlaps
+   * @param skippedSources the unavailable shards that the barrier did not wait for
+   */
+  record Result(Map<String, List<StreamInterest>> streamsByFilter, Set<ShardId> skippedSources) {
+    List<StreamInterest> getStreams(String filter) {
+      return streamsByFilter.getOrDefault(filter, List.of());
+    }
+
+    /**
+     * Returns the skipped shards of the streams of {@code filter}. A Kafka producer can write its
+     * key to any.
+     */
+    List<ShardId> listSkippedSources(String filter) {
+      return listSkippedSources(filter, stream -> IntStream.range(0, stream.getShardCount()));
+    }
+
+    private List<ShardId> listSkippedSources(
+        String filter, Function<StreamInterest, IntStream> shardIndexes) {
+      return skippedSources.isEmpty()
+          ? List.of()
+          : getStreams(filter).stream()
+              .flatMap(
+                  stream ->
+                      shardIndexes
+                          .apply(stream)
+                          .mapToObj(index -> new ShardId(stream.getStreamId(), index)))
+              .filter(skippedSources::contains)
+              .toList();
+    }
+
+    /** Returns the skipped shards that the keys of {@code filter} hash to. */
+    List<ShardId> listSkippedKeySources(String filter) {
+      return listSkippedSources(filter, stream -> stream.streamKeyShards(filter));
+    }
+
+    /** Returns the operation, if any, that must follow a new subscription to {@code filter}. */
+    Optional<Operation> createDeferStart(ShardContext context, long sessionId, String filter) {
+      List<ShardId> sources = listSkippedSources(filter);
+      if (sources.isEmpty()) {
+        return Optional.empty();
+      }
+      StartTime time = context.startTimeClock().getStartTime(SessionIds.getShardIndex(sessionId));
+      return Optional.of(new Operation.DeferStart(sessionId, filter, sources, time));
+    }
+  }
+
   private final StreamInterests interests;
   private final StreamCursors cursors;
   private final List<String> filters;
   private final BooleanSupplier isNeeded;
-  private final Consumer<Map<String, List<StreamInterest>>> onPassed;
+  private final Consumer<Result> onPassed;
   private final Map<String, List<StreamInterest>> streamsByFilter = new LinkedHashMap<>();
   private final SortedSet<Integer> streamIds = new TreeSet<>();
+  private final Set<ShardId> skippedSources = new HashSet<>();
   private final int nextStreamId;
   private int remainingCount;
 
-  /**
-   * Creates a barrier that gives {@code onPassed} the streams that each filter overlaps, if {@code
-   * isNeeded} still holds.
-   */
+  /** Creates a barrier that gives {@code onPassed} its result, if {@code isNeeded} still holds. */
   SubscribeBarrier(
       StreamInterests interests,
       StreamCursors cursors,
       List<String> filters,
       BooleanSupplier isNeeded,
-      Consumer<Map<String, List<StreamInterest>>> onPassed) {
+      Consumer<Result> onPassed) {
     this.interests = interests;
     this.cursors = cursors;
     this.filters = filters;
@@ -55,10 +111,11 @@ final class SubscribeBarrier {
       cursors.pinStream(streamId, 1);
       cursors.awaitBarrier(streamId, this::countStream);
     }
-    countStream();
+    countStream(List.of());
   }
 
-  private void countStream() {
+  private void countStream(List<ShardId> skipped) {
+    skippedSources.addAll(skipped);
     if (--remainingCount > 0) {
       return;
     }
@@ -66,7 +123,8 @@ final class SubscribeBarrier {
       // A stream was created meanwhile, and the filters need a barrier there too.
       new SubscribeBarrier(interests, cursors, filters, isNeeded, onPassed).start();
     } else if (isNeeded.getAsBoolean()) {
-      onPassed.accept(streamsByFilter);
+      skippedSources.removeIf(source -> interests.findInterest(source.streamId()) == null);
+      onPassed.accept(new Result(streamsByFilter, skippedSources));
     }
     filters.forEach(interests::releaseFilter);
     streamIds.forEach(streamId -> cursors.pinStream(streamId, -1));

@@ -1,7 +1,5 @@
 package io.onelog.session.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import io.onelog.core.ShardId;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.SubscribeResult;
@@ -14,11 +12,13 @@ import io.onelog.session.state.FilterQueues;
 import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
 import io.onelog.session.state.ShardState;
+import io.onelog.session.state.StateSize;
 import io.onelog.session.state.SubscriptionQuota;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -100,16 +100,16 @@ final class SubscribeHandler {
             cursors,
             barrierFilters,
             attachment::isActive,
-            streamsByFilter -> {
+            barrier -> {
               Set<String> refusedFilters =
-                  findFiltersWithoutMemory(session, granted.keySet(), streamsByFilter);
+                  findFiltersWithoutMemory(session, granted.keySet(), barrier);
               granted.keySet().removeAll(refusedFilters);
               for (int index = 0; index < results.size(); index++) {
                 if (refusedFilters.contains(request.subscriptions().get(index).filter())) {
                   results.set(index, SubscribeResult.QUOTA_EXCEEDED);
                 }
               }
-              addSubscriptions(session, request.callNumber(), granted.values(), streamsByFilter);
+              addSubscriptions(session, request.callNumber(), granted.values(), barrier);
               members.joinGroups(
                   session,
                   granted.values(),
@@ -151,20 +151,21 @@ final class SubscribeHandler {
    * Runs after the barrier, so that no other request takes the memory before this one is logged.
    */
   private Set<String> findFiltersWithoutMemory(
-      Session session, Set<String> filters, Map<String, List<StreamInterest>> streamsByFilter) {
+      Session session, Set<String> filters, SubscribeBarrier.Result barrier) {
     Set<String> refusedFilters = new HashSet<>();
     int subscriptionCount =
         session.getSubscriptions().size() + state.getShares().getMemberships(session).size();
     long queuedSourceCount = FilterQueues.countQueuedSourcesWithoutCursor(session);
     long admittedBytes = 0;
     for (String filter : filters) {
-      int scanCount =
-          listRetainedSources(filter, streamsByFilter.getOrDefault(filter, List.of())).size();
+      int scanCount = listRetainedSources(filter, barrier).size();
+      int deferredCount = barrier.listSkippedSources(filter).size();
       boolean isNew = !hasSubscription(session, filter);
       subscriptionCount += isNew ? 1 : 0;
       long growthBytes =
           MemoryAdmission.estimateSubscribeBytes(
-              session, filter, isNew, scanCount, queuedSourceCount);
+                  session, filter, isNew, Math.max(scanCount, deferredCount), queuedSourceCount)
+              + (isNew ? (long) deferredCount * StateSize.DEFERRED_START_BYTES : 0);
       if (growthBytes == 0
           || (isNew
               ? memory.admitSubscriptions(admittedBytes + growthBytes, subscriptionCount)
@@ -182,7 +183,7 @@ final class SubscribeHandler {
       Session session,
       long callNumber,
       Collection<Subscription> subscriptions,
-      Map<String, List<StreamInterest>> streamsByFilter) {
+      SubscribeBarrier.Result barrier) {
     List<Operation> operations = new ArrayList<>();
     for (Subscription subscription : subscriptions) {
       String filter = subscription.filter();
@@ -193,12 +194,16 @@ final class SubscribeHandler {
       if (existing == null || !existing.getOptions().equals(subscription)) {
         operations.add(new Operation.Subscribe(session.getSessionId(), subscription));
       }
+      if (existing == null) {
+        barrier
+            .createDeferStart(context, session.getSessionId(), filter)
+            .ifPresent(operations::add);
+      }
       boolean getsRetained =
           subscription.retainHandling() == SEND_RETAINED_ALWAYS
               || (subscription.retainHandling() == SEND_RETAINED_IF_NEW && existing == null);
       if (getsRetained && callNumber > session.getRetainedCallNumber()) {
-        List<ShardId> sources =
-            listRetainedSources(filter, requireNonNull(streamsByFilter.get(filter)));
+        List<ShardId> sources = listRetainedSources(filter, barrier);
         // Unless its call number is logged, a replay would scan what has since arrived live.
         if (!sources.isEmpty() || existing == null) {
           operations.add(
@@ -213,15 +218,15 @@ final class SubscribeHandler {
     }
   }
 
-  private List<ShardId> listRetainedSources(String filter, List<StreamInterest> streams) {
-    List<ShardId> sources = new ArrayList<>();
-    for (StreamInterest stream : streams) {
+  private List<ShardId> listRetainedSources(String filter, SubscribeBarrier.Result barrier) {
+    Set<ShardId> sources = new LinkedHashSet<>(barrier.listSkippedKeySources(filter));
+    for (StreamInterest stream : barrier.getStreams(filter)) {
       // The stream may have been deleted during the barrier.
       if (context.router().getInterests().findInterest(stream.getStreamId()) != null) {
         sources.addAll(context.router().listRetainedSources(stream, filter));
       }
     }
-    return sources;
+    return List.copyOf(sources);
   }
 
   private void replyAfterCommit(Attachment attachment, Event reply) {

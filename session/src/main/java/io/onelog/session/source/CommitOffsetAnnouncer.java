@@ -5,27 +5,34 @@ import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
+import io.onelog.session.protocol.ClockReading;
 import io.onelog.session.protocol.CommitOffsets;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
- * Sends {@link CommitOffsets} to the nodes that may lead a session shard. A lost message costs only
- * precision.
+ * Sends {@link CommitOffsets} and a {@link ClockReading} to the nodes that may lead a session
+ * shard. A lost message costs only precision.
  */
 public final class CommitOffsetAnnouncer {
   private final Messenger messenger;
   private final MetadataView metadataView;
   private final ReplicaManager replicas;
   private final Map<ShardId, CommitOffsets.Position> announcedOffsets = new HashMap<>();
+  private final Supplier<ClockReading> clock;
   private long roundCount;
 
   /** Creates an announcer of the stream shards in {@code replicas}. */
   public CommitOffsetAnnouncer(
-      Messenger messenger, MetadataView metadataView, ReplicaManager replicas) {
+      Messenger messenger,
+      MetadataView metadataView,
+      ReplicaManager replicas,
+      Supplier<ClockReading> clock) {
+    this.clock = clock;
     this.messenger = messenger;
     this.metadataView = metadataView;
     this.replicas = replicas;
@@ -46,11 +53,18 @@ public final class CommitOffsetAnnouncer {
       }
     }
     StreamInfo sessionStream = metadataView.getMetadata().getSessionStream();
-    if (sessionStream != null && !changed.isEmpty()) {
+    if (sessionStream != null) {
       sessionStream.shards().stream()
           .flatMap(shard -> shard.replicas().stream())
           .distinct()
-          .forEach(nodeId -> messenger.send(Endpoint.ofNode(nodeId), new CommitOffsets(changed)));
+          .forEach(nodeId -> sendAnnouncement(Endpoint.ofNode(nodeId), changed));
+    }
+  }
+
+  private void sendAnnouncement(Endpoint node, Map<ShardId, CommitOffsets.Position> changed) {
+    messenger.send(node, clock.get());
+    if (!changed.isEmpty()) {
+      messenger.send(node, new CommitOffsets(changed));
     }
   }
 }

@@ -2,9 +2,11 @@ package io.onelog.session.state;
 
 import io.onelog.core.ShardId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +53,38 @@ public record BacklogCursor(
     return new BacklogCursor(source, offset, updated, copyScansExcept(filter));
   }
 
-  /** Adds {@code scan} as the last, in place of an unfinished scan of its filter. */
+  /** Starts the subscription of the first scan, which must be deferred, at {@code startOffset}. */
+  BacklogCursor withResolvedStart(long startOffset) {
+    List<RetainedScan> updated = new ArrayList<>(retainedScans);
+    RetainedScan first = updated.removeFirst();
+    if (Objects.requireNonNull(first.deferredStart()).sendsRetained()) {
+      updated.addFirst(new RetainedScan(first.filter(), "", startOffset, null));
+      updated.sort(Comparator.comparingLong(RetainedScan::endOffset));
+    }
+    return new BacklogCursor(source, offset, startOffsets, updated)
+        .withStartOffset(first.filter(), startOffset);
+  }
+
+  /**
+   * Adds {@code scan} as the last, in place of an unfinished scan of its filter. If that one is
+   * deferred, it stays and sends the retained messages instead.
+   */
   BacklogCursor withScan(RetainedScan scan) {
+    for (int index = 0; index < retainedScans.size(); index++) {
+      RetainedScan existing = retainedScans.get(index);
+      RetainedScan.DeferredStart start = existing.deferredStart();
+      if (start != null && existing.filter().equals(scan.filter())) {
+        List<RetainedScan> merged = new ArrayList<>(retainedScans);
+        merged.set(
+            index,
+            new RetainedScan(
+                scan.filter(),
+                "",
+                existing.endOffset(),
+                new RetainedScan.DeferredStart(start.time(), true)));
+        return new BacklogCursor(source, offset, startOffsets, merged);
+      }
+    }
     List<RetainedScan> updated = copyScansExcept(scan.filter());
     updated.add(scan);
     return new BacklogCursor(source, offset, startOffsets, updated);
@@ -63,7 +95,7 @@ public record BacklogCursor(
     List<RetainedScan> updated = new ArrayList<>(retainedScans);
     RetainedScan first = updated.removeFirst();
     if (afterTopic != null) {
-      updated.addFirst(new RetainedScan(first.filter(), afterTopic, first.endOffset()));
+      updated.addFirst(new RetainedScan(first.filter(), afterTopic, first.endOffset(), null));
     }
     return new BacklogCursor(source, offset, startOffsets, updated);
   }

@@ -164,6 +164,21 @@ public sealed interface Operation {
   @TypeId(27)
   record DropBacklog(long sessionId, int streamId) implements Operation {}
 
+  /**
+   * Blocks the session in {@code sources}, in which the new subscription to {@code filter} starts
+   * at the offsets that were committed at {@code time}. It precedes {@link StartRetainedScan}.
+   */
+  @TypeId(28)
+  record DeferStart(long sessionId, String filter, List<ShardId> sources, StartTime time)
+      implements Operation {}
+
+  /**
+   * Sets the deferred start of the first scan in {@code source} to {@code offset}, which is at most
+   * the cursor of the session shard.
+   */
+  @TypeId(29)
+  record ResolveStart(long sessionId, ShardId source, long offset) implements Operation {}
+
   /** Consumes a connection epoch, which is later than every connection that has ended so far. */
   @TypeId(40)
   record SkipEpoch() implements Operation {}

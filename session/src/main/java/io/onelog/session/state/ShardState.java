@@ -140,6 +140,13 @@ public final class ShardState {
           getSession(received.sessionId()).getInbox().markReceived(received.sequence());
       case Operation.Refill refill -> applyRefill(refill);
       case Operation.StartRetainedScan start -> startRetainedScan(start);
+      case Operation.DeferStart defer ->
+          addScans(
+              getSession(defer.sessionId()),
+              defer.filter(),
+              defer.sources(),
+              new RetainedScan.DeferredStart(defer.time(), false));
+      case Operation.ResolveStart resolve -> resolveStart(resolve);
       case Operation.RefillRetained refill -> refillRetained(refill);
       case Operation.Share share -> shares.apply(share.change());
       case Operation.Connect connect -> applyConnect(connect);
@@ -307,12 +314,27 @@ public final class ShardState {
   private void startRetainedScan(Operation.StartRetainedScan start) {
     Session session = getSession(start.sessionId());
     session.setRetainedCallNumber(start.callNumber());
-    for (ShardId source : start.sources()) {
+    addScans(session, start.filter(), start.sources(), null);
+  }
+
+  private void resolveStart(Operation.ResolveStart resolve) {
+    Session session = getSession(resolve.sessionId());
+    BacklogCursor cursor = Objects.requireNonNull(session.findBacklogCursor(resolve.source()));
+    session.putBacklogCursor(cursor.withResolvedStart(resolve.offset()));
+  }
+
+  private void addScans(
+      Session session,
+      String filter,
+      List<ShardId> sources,
+      RetainedScan.@Nullable DeferredStart deferredStart) {
+    for (ShardId source : sources) {
       long offset = getCursor(source);
       BacklogCursor cursor =
           Objects.requireNonNullElse(
               session.findBacklogCursor(source), BacklogCursor.of(source, offset));
-      session.putBacklogCursor(cursor.withScan(new RetainedScan(start.filter(), "", offset)));
+      session.putBacklogCursor(
+          cursor.withScan(new RetainedScan(filter, "", offset, deferredStart)));
     }
     trackUnreadMessages(session, session.getInbox().getSpan());
   }

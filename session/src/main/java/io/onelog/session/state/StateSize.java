@@ -21,6 +21,9 @@ public final class StateSize {
   /** A start offset or a retained scan of a {@link BacklogCursor}. */
   public static final int CURSOR_ITEM_BYTES = 56;
 
+  /** A {@link RetainedScan.DeferredStart} with the clocks of three replicas. */
+  public static final int DEFERRED_START_BYTES = 360;
+
   /** It includes a connection, and the first used shard. */
   private static final int SESSION_BYTES = 450;
 
@@ -74,7 +77,11 @@ public final class StateSize {
         ? 0
         : CURSOR_BYTES
             + (long) CURSOR_ITEM_BYTES
-                * (cursor.startOffsets().size() + cursor.retainedScans().size());
+                * (cursor.startOffsets().size() + cursor.retainedScans().size())
+            + DEFERRED_START_BYTES
+                * cursor.retainedScans().stream()
+                    .filter(scan -> scan.deferredStart() != null)
+                    .count();
   }
 
   /** Estimates the parts of {@code session} that a connect or a newly used shard changes. */

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.testkit.Simulator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -35,6 +36,9 @@ public final class IncompleteBarriers {
     }
   }
 
+  /** Covers the sampling interval, and the delays of a clock reading and of a history reply. */
+  private static final long MAX_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+
   private final Simulator simulator;
 
   /** By its end, the start of each interval between two samples in which a shard's count rose. */
@@ -44,6 +48,9 @@ public final class IncompleteBarriers {
       Collections.newSetFromMap(new WeakHashMap<>());
   private final List<WatchedCounter> counters = new ArrayList<>();
   private Supplier<Stream<MeterRegistry>> registrySupplier = Stream::empty;
+  private final Map<TopicPartition, Integer> epochsByShard = new HashMap<>();
+  private final Map<TopicPartition, Long> epochStartNanosByShard = new HashMap<>();
+  private long lastProcessStartNanos;
   private long lastSampleNanos;
 
   IncompleteBarriers(Simulator simulator) {
@@ -52,6 +59,13 @@ public final class IncompleteBarriers {
 
   public void setRegistrySupplier(Supplier<Stream<MeterRegistry>> registrySupplier) {
     this.registrySupplier = registrySupplier;
+  }
+
+  /** Records the time at which {@code shard} is first seen with {@code leaderEpoch}. */
+  public void recordLeaderEpoch(TopicPartition shard, int leaderEpoch) {
+    if (!Objects.equals(epochsByShard.put(shard, leaderEpoch), leaderEpoch)) {
+      epochStartNanosByShard.put(shard, simulator.getNowNanos());
+    }
   }
 
   /** Reads the counts. The more often this is called, the shorter the intervals are. */
@@ -70,19 +84,33 @@ public final class IncompleteBarriers {
   }
 
   /**
-   * Returns whether a shard that {@code isSource} may have been left out from {@code fromNanos} to
-   * {@code toNanos}.
+   * Returns whether a subscription made from {@code fromNanos} to {@code toNanos} may get a record
+   * that was committed by {@code committedNanos}. A shard that {@code isSource} must have been left
+   * out, and its commit history must be too coarse or have been lost since.
    */
-  public boolean hasOccurred(Predicate<TopicPartition> isSource, long fromNanos, long toNanos) {
+  public boolean allowsEarlyDelivery(
+      Predicate<TopicPartition> isSource, long committedNanos, long fromNanos, long toNanos) {
     takeSample();
+    long toleranceNanos = MAX_DELAY_NANOS + (simulator.getNowNanos() - committedNanos) / 10;
     return intervalsByShard.entrySet().stream()
         .filter(shard -> isSource.test(shard.getKey()))
+        .filter(
+            shard ->
+                fromNanos - committedNanos <= toleranceNanos
+                    || lastProcessStartNanos >= committedNanos
+                    || epochStartNanosByShard.getOrDefault(shard.getKey(), 0L) >= committedNanos)
         .map(shard -> shard.getValue().ceilingEntry(fromNanos))
         .anyMatch(interval -> interval != null && interval.getValue() <= toNanos);
   }
 
+  /** Returns whether a shard that {@code isSource} was left out in the given interval. */
+  public boolean hasOccurred(Predicate<TopicPartition> isSource, long fromNanos, long toNanos) {
+    return allowsEarlyDelivery(isSource, fromNanos, fromNanos, toNanos);
+  }
+
   private void watchRegistry(MeterRegistry registry) {
     if (watchedRegistries.add(registry)) {
+      lastProcessStartNanos = simulator.getNowNanos();
       registry.forEachMeter(this::watchMeter);
       registry.config().onMeterAdded(this::watchMeter);
     }

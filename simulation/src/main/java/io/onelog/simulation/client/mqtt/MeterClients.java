@@ -123,6 +123,7 @@ public final class MeterClients {
   private final class Viewer extends SessionEndpoint {
     private int[] versions = new int[TOPIC_COUNT];
     private int[] minFirstVersions = new int[TOPIC_COUNT];
+    private long[] minFirstVersionNanos = new long[TOPIC_COUNT];
     private long connectedNanos;
 
     Viewer(ClientContext context) {
@@ -133,6 +134,7 @@ public final class MeterClients {
     void onConnected() {
       versions = new int[TOPIC_COUNT];
       minFirstVersions = acknowledgedVersions.clone();
+      minFirstVersionNanos = acknowledgedNanos.clone();
       connectedNanos = context.getNowNanos();
     }
 
@@ -163,16 +165,17 @@ public final class MeterClients {
     }
 
     /**
-     * A subscription may start early in a shard that is unavailable. Every later version still
-     * follows.
+     * A subscription may start early in an unavailable shard whose commit history is lost. Every
+     * later version still follows.
      */
     private boolean mayPrecedeSubscription(Text value) {
       return !value.retain()
           && context
               .history()
               .getIncompleteBarriers()
-              .hasOccurred(
+              .allowsEarlyDelivery(
                   shard -> !ClusterShape.TOPICS.contains(shard.topic()),
+                  minFirstVersionNanos[getTopicIndex(value)],
                   connectedNanos,
                   isSubscribed() ? getSubackNanos() : context.getNowNanos());
     }
