@@ -162,6 +162,7 @@ session replica gets announcements.
 
 An early start remains possible for the last second before contact with a shard was lost, and for what it commits while a partition
 hides all of its replicas. Removing that needs a broker's append time in every entry, which the stored format lacks.
+A [commit history](#starting-at-a-past-commit-offset) later removed it for as long as the processes keep running.
 
 `SubscriptionStartChecker` excused any early message if any node had left out any shard. It now requires that the message's own
 shard was left out. `MeterClients` no longer accepts a shard of `readings` or `commands`, or a barrier after SUBACK. One of 900 seeds
@@ -206,3 +207,39 @@ Copying the ring for each pass would make a task linear in the subscribers again
 into a delay. By reasoning, the fix costs two references per subscriber set and no time per record. The seed passes with it, but
 its history then diverges 24 s before the failure. So it was also replayed with only the search cursor, enabled from the failing
 record on: the pass visited 4, 1, 2 and 3, and the seed passed.
+
+## Starting at a past commit offset
+
+An early start is a wrong answer: a charger gets a stale command. The new cases of `UnavailableSourceTest` showed it.
+
+| Test | Delivered in error before the change |
+|---|---|
+| `shouldSkipMessagesThatUnreachableShardCommittedBeforeSubscribe`, with an exact, a wildcard and a shared filter | Commands from 10 s and 5 s before the SUBSCRIBE |
+| `shouldKeepStartOfEachFilterAcrossFailovers` | One earlier command for each of two filters |
+| `shouldSendOnlyLatestMessageRetainedDuringOutage` | A retained message that had been replaced |
+
+The simulator missed it because its checkers excused it. The options were compared by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Ask for the offset as of a given age | The query's delay moves the answer later, past SUBACK. |
+| The start of a later epoch, or the offset recovered at a boot | The shard may have committed after SUBACK, in another partition, before it failed. |
+| Compare cluster times only | A step of cluster time would skip acknowledged messages. |
+| Store commit times | It survives restarts, but needs a new stored format, and only cluster time spans a reboot. |
+| **Fetch samples with their ages, and compare on the subscriber's monotonic clock** | Chosen. Every delay moves the answer earlier. Cluster time must agree too. |
+
+`DeferStart` gives the session its own cursor in each skipped shard, blocked like a retained scan, and `ResolveStart` sets the
+filter's start there. The logged time has a lower bound on the clock of each session replica, so it survives a failover.
+A history has 256 samples, and evicts the one that leaves the shortest interval in relation to its age.
+
+Two first attempts failed the tests. Deferring only the shard that the filter's key hashes to is wrong, because a Kafka producer
+chooses its partition. And a new session leader took the empty replies of replicas that could not serve reads for an answer.
+It now waits for the samples of the source's leader.
+
+The costs are reasoned, not measured. Each tick visits each replica, and scans 256 samples if its offset changed. A full history
+takes about 11 kB. Each pair of storage nodes exchanges one more message per second. A subscription made during an outage is charged
+about 650 bytes per skipped shard until it is resolved, and is refused if the session budget lacks them. Its session gets nothing from
+such a shard, even through a follower, until the leader answers, and then waits up to 1 s for the followers or 4 s after a lost query.
+
+The checkers now excuse an early message only within 500 ms and a tenth of its age, or if a process started or the shard's epoch
+changed after its commit. One of 200 seeds used that exception. P3 in `docs/guarantees.md` lists what remains.
