@@ -340,6 +340,61 @@ class RatisConsensusLogTest {
   /** A new term commits a configuration, which the old voter reports after its replacement. */
   @Test
   void shouldKeepDirectoryOfNewVoterIdAfterLateAdmissionOfOldOne() throws IOException {
+    int nodeId = delayAdmissionOfFollower();
+    TestVoter voter = requireNonNull(voters.get(nodeId));
+
+    voter.replaceVoter(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0));
+    waitUntil(() -> voter.isOpen);
+    voter.deliverDelayedAdmissions();
+    stopVoter(nodeId);
+
+    assertThat(directory.resolve(nodeId + "/voter-20")).isNotEmptyDirectory();
+  }
+
+  /** The admission arrives while the control thread has yet to start the new voter. */
+  @Test
+  void shouldKeepDirectoryOfStartingVoterAfterLateAdmission() {
+    int nodeId = delayAdmissionOfFollower();
+    TestVoter voter = requireNonNull(voters.get(nodeId));
+
+    voter.deliverAdmissionsAfter(
+        log -> {
+          log.retireVoter();
+          log.open(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0), voter);
+        });
+    waitUntil(() -> voter.isOpen);
+    stopVoter(nodeId);
+
+    assertThat(directory.resolve(nodeId + "/voter-20")).isNotEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restart", "retirement", "close"})
+  void shouldDeleteNothingOnAdmissionAfterEndOfRun(String event) throws IOException {
+    int nodeId = delayAdmissionOfFollower();
+    TestVoter voter = requireNonNull(voters.get(nodeId));
+    Path otherDirectory = Files.createDirectory(directory.resolve(nodeId + "/voter-20"));
+
+    voter.deliverAdmissionsAfter(
+        log -> {
+          if (event.equals("close")) {
+            log.close();
+          } else {
+            log.retireVoter();
+          }
+          if (event.equals("restart")) {
+            log.open(new ConsensusLog.Membership(7, voter.voterId, FOUNDERS, 0), voter);
+          }
+        });
+    waitUntil(() -> voter.isOpen || !event.equals("restart"));
+    stopVoter(nodeId);
+
+    assertThat(otherDirectory).exists();
+    assertThat(listFiles(nodeId, "raft-meta")).isNotEmpty();
+  }
+
+  /** Starts a new term, and returns the id of a node whose report of its admission is delayed. */
+  private int delayAdmissionOfFollower() {
     commitEntries(1);
     waitForConvergence();
     int leaderId = waitForLeader();
@@ -348,13 +403,7 @@ class RatisConsensusLogTest {
     voter.isDelayingAdmissions = true;
     stopVoter(leaderId);
     waitUntil(() -> !voter.delayedAdmissions.isEmpty());
-
-    voter.replaceVoter(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0));
-    waitUntil(() -> voter.isOpen);
-    voter.deliverDelayedAdmissions();
-    stopVoter(nodeId);
-
-    assertThat(directory.resolve(nodeId + "/voter-20")).isNotEmptyDirectory();
+    return nodeId;
   }
 
   private List<Path> listNextSegments(int nodeId) throws IOException {

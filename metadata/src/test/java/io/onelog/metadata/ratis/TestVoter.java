@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -116,6 +117,17 @@ final class TestVoter implements ConsensusLog.Listener {
 
   void deliverDelayedAdmissions() {
     delayedAdmissions.forEach(loop::execute);
+  }
+
+  /** Runs {@code action} and then the delayed admissions in one task of the loop. */
+  void deliverAdmissionsAfter(Consumer<ConsensusLog> action) {
+    loop.call(
+        () -> {
+          isOpen = false;
+          action.accept(log);
+          delayedAdmissions.forEach(Runnable::run);
+          return true;
+        });
   }
 
   void replaceVoter(ConsensusLog.Membership membership) {
