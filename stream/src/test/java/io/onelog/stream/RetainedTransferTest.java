@@ -12,14 +12,19 @@ import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.protocol.InheritanceRequest;
 import io.onelog.stream.retained.RetainedSource;
+import io.onelog.stream.retained.RetainedTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RetainedTransferTest {
+  private static final String ALARMS = "$streams/alarms/";
+
   private final StreamCluster cluster = new StreamCluster(1);
 
   @ParameterizedTest
@@ -43,6 +48,63 @@ class RetainedTransferTest {
     assertThat(listCatchAllTopics()).containsExactly("$streams/alarms/b", "other");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldSupersedeOnlyDeletedInheritedMessagesAfterManyDeletions(boolean losesPower) {
+    publishRetained(ALARMS + "current");
+    publishRetained(ALARMS + "deleted");
+    executeCommand(
+        new Command.CreateStream("alarms", 1, StreamConfig.createDefault("alarms"), false));
+    publishRetained(ALARMS + "deleted", new byte[0]);
+
+    for (int index = 0; index < 5000; index++) {
+      publishRetained(ALARMS + index, new byte[0]);
+      if (losesPower && index % 1000 == 999) {
+        cluster.restartAllAfterPowerLoss();
+      }
+    }
+
+    RetainedTable table = getRetainedTable("alarms");
+    assertThat(List.of(ALARMS + "current", ALARMS + "deleted"))
+        .filteredOn(table::hasChangedTopic)
+        .containsExactly(ALARMS + "deleted");
+    assertThat(table.listChanges()).as("the snapshot's tombstones").hasSizeLessThan(1000);
+  }
+
+  @Test
+  void shouldRefuseNewTopicsAtTombstoneLimitUntilCatchAllStreamAnswers() {
+    publishRetained(ALARMS + "current");
+    executeCommand(
+        new Command.CreateStream("alarms", 1, StreamConfig.createDefault("alarms"), false));
+    publishRetained(ALARMS + "own");
+    cluster.droppedMessageType = InheritanceRequest.class;
+
+    int deletionCount = 0;
+    while (tryPublishRetained(ALARMS + deletionCount, new byte[0]) == PublishOutcome.COMMITTED) {
+      assertThat(++deletionCount).isLessThan(2000);
+    }
+
+    assertThat(tryPublishRetained(ALARMS + "new", new byte[1]))
+        .isEqualTo(PublishOutcome.RETAINED_QUOTA_EXCEEDED);
+    publishRetained(ALARMS + "own");
+    publishRetained(ALARMS + "own", new byte[0]);
+    assertThat(getRetainedTable("alarms").hasChangedTopic(ALARMS + "current")).isFalse();
+    cluster.droppedMessageType = Void.class;
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+    publishRetained(ALARMS + "new");
+  }
+
+  @Test
+  void shouldCollectTombstonesOfStreamThatInheritedNothing() {
+    cluster.droppedMessageType = InheritanceRequest.class;
+
+    for (int index = 0; index < 2000; index++) {
+      publishRetained("devices/" + index + "/readings", new byte[0]);
+    }
+
+    assertThat(getRetainedTable("readings").listChanges()).hasSizeLessThan(1000);
+  }
+
   private void executeCommand(Command command) {
     assertThat(cluster.metadata.executeCommand(0, command).isOk()).isTrue();
     cluster.simulator.runFor(Duration.ofMillis(200));
@@ -53,35 +115,43 @@ class RetainedTransferTest {
   }
 
   private void publishRetained(String topic) {
+    publishRetained(topic, new byte[1]);
+  }
+
+  private void publishRetained(String topic, byte[] payload) {
+    assertThat(tryPublishRetained(topic, payload)).isEqualTo(PublishOutcome.COMMITTED);
+  }
+
+  private PublishOutcome tryPublishRetained(String topic, byte[] payload) {
     PublishClient client = cluster.getClient(StreamCluster.FIRST_GATEWAY);
     Publication publication =
         new Publication()
-            .setMessage(new MqttMessage(topic, 1, true, new byte[1], MessageProperties.NONE));
+            .setMessage(new MqttMessage(topic, 1, true, payload, MessageProperties.NONE));
     ShardId shard = requireNonNull(client.resolve(publication));
-    PublishOutcome outcome =
-        cluster.waitForResult(
-            done ->
-                assertThat(
-                        client.publish(
-                            shard,
-                            publication,
-                            1,
-                            1,
-                            NO_PACKET_ID,
-                            (_, result) -> done.accept(result),
-                            0))
-                    .isTrue());
-    assertThat(outcome).isEqualTo(PublishOutcome.COMMITTED);
+    return cluster.waitForResult(
+        done ->
+            assertThat(
+                    client.publish(
+                        shard,
+                        publication,
+                        1,
+                        1,
+                        NO_PACKET_ID,
+                        (_, result) -> done.accept(result),
+                        0))
+                .isTrue());
+  }
+
+  private RetainedTable getRetainedTable(String streamName) {
+    ShardId shard = new ShardId(getStreamId(streamName), 0);
+    return ((RetainedSource) cluster.waitForLeaderReplica(shard).getStateMachine())
+        .getRetainedTable();
   }
 
   private List<String> listCatchAllTopics() {
     List<String> topics = new ArrayList<>();
-    var source =
-        (RetainedSource)
-            cluster.waitForLeaderReplica(new ShardId(getStreamId("mqtt"), 0)).getStateMachine();
     for (String filter : List.of("$streams/#", "#")) {
-      source
-          .getRetainedTable()
+      getRetainedTable("mqtt")
           .scanMessages(filter, "", Long.MAX_VALUE, 10, each -> topics.add(each.message().topic()));
     }
     return topics;

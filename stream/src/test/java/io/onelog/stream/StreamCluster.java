@@ -27,6 +27,8 @@ import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.shard.ShardConfig;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
+import io.onelog.transport.Messenger;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +52,10 @@ final class StreamCluster {
   final Simulator simulator;
   final SimulatedMetadataCluster metadata;
   final ShardId shard;
+
+  /** Stream services do not send messages of this type. */
+  Class<?> droppedMessageType = Void.class;
+
   private final PublishConfig gatewayConfig;
   private final ShardConfig shardConfig;
   private final SimulatedReplicationCluster storage;
@@ -83,7 +89,7 @@ final class StreamCluster {
             node.getEnvironment(),
             new StreamServiceConfig(
                 shardConfig.withEntryBytes(300), PUBLISH_CONFIG, CompactionConfig.DEFAULT),
-            node.messenger(),
+            wrapMessenger(node.messenger()),
             node.metadataClient(),
             node.replication(),
             KafkaBatches.DECOMPRESSOR,
@@ -92,6 +98,18 @@ final class StreamCluster {
             });
     node.replication().start(service, RetentionGuard.NONE);
     services.put(node.id(), service);
+  }
+
+  private Messenger wrapMessenger(Messenger messenger) {
+    return (Messenger)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Messenger.class},
+            (_, method, arguments) ->
+                method.getName().equals("send")
+                        && droppedMessageType.isInstance(arguments[arguments.length - 1])
+                    ? null
+                    : method.invoke(messenger, arguments));
   }
 
   /** Starts or restarts a gateway, and runs until it has registered. */

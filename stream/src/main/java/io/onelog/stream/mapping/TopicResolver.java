@@ -61,6 +61,17 @@ public final class TopicResolver {
     return target.shards()[Partitioner.selectShard(key, target.shards().length)];
   }
 
+  /** Returns the shard that {@code topic} has in the catch-all stream, if that stream exists. */
+  public @Nullable ShardId findCatchAllShard(String topic) {
+    updateIndex();
+    if (catchAll == null) {
+      return null;
+    }
+    Slice key = new Slice().wrap(topic.getBytes(UTF_8));
+    KeyEncoding.TOPIC.decodeInPlace(key);
+    return catchAll.shards()[Partitioner.selectShard(key, catchAll.shards().length)];
+  }
+
   /**
    * Returns whether other metadata may resolve a topic of {@code streamId} to {@code
    * otherStreamId}: if that is the catch-all stream and is older, or if it is newer than this
@@ -80,13 +91,17 @@ public final class TopicResolver {
   }
 
   private @Nullable Target findTarget(Slice topic) {
+    updateIndex();
+    return search(root, topic, 0);
+  }
+
+  private void updateIndex() {
     // Ids are never reused, and the templates and shard counts of MQTT topics never change.
     ClusterMetadata metadata = view.getMetadata();
     if (metadata.getNextStreamId() != indexedImage.getNextStreamId()
         || metadata.getStreams().size() != indexedImage.getStreams().size()) {
       updateIndex(metadata);
     }
-    return search(root, topic, 0);
   }
 
   private @Nullable Target search(Node node, Slice topic, int levelStart) {

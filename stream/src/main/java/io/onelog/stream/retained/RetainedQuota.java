@@ -33,6 +33,9 @@ import java.util.Queue;
  * for replacements. Each may always have one message. Many large owners together must not exclude
  * the others either, so a key or client above {@link #MAX_SMALL_OWNER_BYTES} grows only within
  * three quarters of the shard's limit and of the budget's. These limits hold for wills too.
+ *
+ * <p>Pending {@link Tombstones} accumulate while the catch-all stream is unavailable. At their
+ * limit, a record on a topic without a message is refused, even a deletion.
  */
 public final class RetainedQuota {
   private static final int KEY_LIMIT_DIVISOR = 16;
@@ -89,7 +92,8 @@ public final class RetainedQuota {
       }
       long newBytes = RetainedTable.measureRecord(topic, records);
       long oldBytes = sizesByTopic.getOrDefault(topic, getLatestSizeBytes(topic));
-      if (!fitsKeyAndClient(topic, clientKey, oldBytes, newBytes, batchUsage, nowMs)) {
+      if ((oldBytes == 0 && !hasRoomForTombstone())
+          || !fitsKeyAndClient(topic, clientKey, oldBytes, newBytes, batchUsage, nowMs)) {
         return false;
       }
       batchUsage.addBytes(topic, clientKey, newBytes - oldBytes);
@@ -141,6 +145,11 @@ public final class RetainedQuota {
     return Math.max(0, table.getSizeBytes() + reservedUsage.getTotalBytes());
   }
 
+  /** Returns {@link #getUsedBytes} plus the tombstones' part of the memory budget. */
+  public long getChargedBytes() {
+    return getUsedBytes() + table.getTombstones().getChargedBytes();
+  }
+
   /** Must follow each {@link RetainedTable#commitChanges}, with the same offset. */
   public void releaseCommitted(long commitOffset) {
     while (!reservations.isEmpty() && reservations.element().endOffset() <= commitOffset) {
@@ -155,6 +164,12 @@ public final class RetainedQuota {
     String topic =
         RecordDecoder.isRetained(record) ? RecordDecoder.decodeTopic(template, record) : null;
     return topic == null ? "" : topic;
+  }
+
+  private boolean hasRoomForTombstone() {
+    long pendingBytes = table.getTombstones().getPendingBytes();
+    return pendingBytes < Tombstones.COLLECTION_BYTES
+        || (pendingBytes < maxBytes && account.getFreeBytes() > 0);
   }
 
   private boolean fitsKeyAndClient(
@@ -237,6 +252,6 @@ public final class RetainedQuota {
     reservations.add(reservation);
     latestByTopic.put(topic, reservation);
     updateReservedUsage(reservation, 1);
-    account.setUsedBytes(getUsedBytes());
+    account.setUsedBytes(getChargedBytes());
   }
 }

@@ -88,12 +88,28 @@ public final class RetainedTable {
     }
   }
 
-  /** Occurs only in snapshots, all of whose changes are committed. */
-  @TypeId(3)
-  record TombstoneSnapshot(long[] topicHashes, boolean isSaturated) implements Change {
+  /**
+   * The change at {@code offset} removed the message of {@code topic}. Occurs only in snapshots.
+   */
+  @TypeId(6)
+  record PendingTombstone(String topic, long offset) implements Change {
     @Override
     public long getOffset() {
-      return -1;
+      return offset;
+    }
+  }
+
+  /**
+   * Removes the pending tombstones of {@code checkedHashes} below {@code checkedOffset}, and adds
+   * permanent ones for {@code inheritedHashes}.
+   */
+  @TypeId(7)
+  public record TombstoneCollection(
+      long endOffset, long checkedOffset, long[] checkedHashes, long[] inheritedHashes)
+      implements Change {
+    @Override
+    public long getOffset() {
+      return endOffset - 1;
     }
   }
 
@@ -147,6 +163,14 @@ public final class RetainedTable {
 
   public long getSizeBytes() {
     return usage.getTotalBytes();
+  }
+
+  public Tombstones getTombstones() {
+    return tombstones;
+  }
+
+  public boolean hasMessage(String topic) {
+    return messagesByTopic.containsKey(topic);
   }
 
   RetainedUsage getUsage() {
@@ -274,7 +298,7 @@ public final class RetainedTable {
    * one that the catch-all stream retained before this stream was created.
    */
   public boolean hasChangedTopic(String topic) {
-    return messagesByTopic.containsKey(topic) || tombstones.containsTopic(topic);
+    return hasMessage(topic) || tombstones.containsTopic(topic);
   }
 
   /**
@@ -329,9 +353,7 @@ public final class RetainedTable {
     for (Stored stored : messagesByTopic.values()) {
       changes.add(new Update(stored, unlimited, clientKeysByOffset.get(stored.offset())));
     }
-    if (!tombstones.isEmpty()) {
-      changes.add(tombstones.takeSnapshot());
-    }
+    changes.addAll(tombstones.listChanges());
     changes.addAll(transfersByStreamId.values());
     changes.addAll(uncommittedChanges);
     return changes;
@@ -399,7 +421,7 @@ public final class RetainedTable {
       case Removal removal -> {
         listTopics(removal).stream()
             .filter(messagesByTopic::containsKey)
-            .forEach(this::deleteTopic);
+            .forEach(topic -> deleteTopic(topic, removal));
         yield true;
       }
       case Transfer transfer -> {
@@ -410,8 +432,12 @@ public final class RetainedTable {
         removeTransferredMessages(removal.streamId());
         yield true;
       }
-      case TombstoneSnapshot snapshot -> {
-        tombstones.restoreSnapshot(snapshot);
+      case PendingTombstone tombstone -> {
+        tombstones.addTombstone(tombstone);
+        yield true;
+      }
+      case TombstoneCollection collection -> {
+        tombstones.applyCollection(collection);
         yield true;
       }
     };
@@ -449,16 +475,16 @@ public final class RetainedTable {
   private boolean applyUpdate(Update change) {
     while (!expiringMessages.isEmpty()
         && expiringMessages.first().expiresAtMs() < change.policy().nowMs()) {
-      deleteTopic(expiringMessages.first().topic());
+      deleteTopic(expiringMessages.first().topic(), change);
     }
     Stored stored = change.stored();
     removeMessage(stored.topic());
     if (stored.encoded().length == 0) {
-      deleteTopic(stored.topic());
+      deleteTopic(stored.topic(), change);
       return true;
     }
     if (getSizeBytes() + stored.sizeBytes() > change.policy().maxBytes()) {
-      deleteTopic(stored.topic());
+      deleteTopic(stored.topic(), change);
       return false;
     }
     putMessage(stored, change.clientKey());
@@ -478,10 +504,10 @@ public final class RetainedTable {
   }
 
   /** Removes the message of {@code topic} without a replacement. */
-  private void deleteTopic(String topic) {
+  private void deleteTopic(String topic, Change cause) {
     removeMessage(topic);
     if (!template.isCatchAll()) {
-      tombstones.addTopic(topic);
+      tombstones.addTombstone(new PendingTombstone(topic, cause.getOffset()));
     }
   }
 

@@ -15,6 +15,7 @@ import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.shard.ShardMetrics.SectionRefusal;
 import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
 import org.jspecify.annotations.Nullable;
 
 /** What all stream shards of a node share. */
@@ -29,6 +30,7 @@ record ShardContext(
     RecordReader recordReader,
     BatchWriter scratchBatch,
     TopicResolver resolver,
+    Messenger messenger,
     FrameBatcher responses,
     Compactor compactor,
     ShardBudgets budgets) {

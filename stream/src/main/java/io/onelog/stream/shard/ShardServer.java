@@ -13,6 +13,8 @@ import io.onelog.replication.ShardStateMachine;
 import io.onelog.stream.compaction.Compactor;
 import io.onelog.stream.mapping.TopicResolver;
 import io.onelog.stream.protocol.FrameBatcher;
+import io.onelog.stream.protocol.InheritanceRequest;
+import io.onelog.stream.protocol.InheritanceResponse;
 import io.onelog.stream.protocol.Section;
 import io.onelog.stream.protocol.WriteRequest;
 import io.onelog.stream.protocol.WriteResponse;
@@ -28,6 +30,7 @@ import io.onelog.stream.shard.StreamShard.Leadership;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +69,7 @@ public final class ShardServer {
             new RecordReader(decompressor),
             new BatchWriter(),
             new TopicResolver(view),
+            messenger,
             responses,
             compactor,
             new ShardBudgets(view, environment.metrics()));
@@ -76,6 +80,8 @@ public final class ShardServer {
     view.addListener(_ -> releaseObsoleteSections());
     view.addListener(_ -> updateRetainedTransfers());
     messenger.register(WriteRequest.class, this::onRequest);
+    messenger.register(InheritanceRequest.class, this::onInheritanceRequest);
+    messenger.register(InheritanceResponse.class, (_, response) -> onInheritanceResponse(response));
     replicas.addCommitListener(_ -> responses.sendAll());
   }
 
@@ -116,6 +122,31 @@ public final class ShardServer {
       leadership.sections().handleSection(sender, section);
     } else if (!mayBecomeLeader(shard) || !heldSections.tryHoldSection(sender, section)) {
       context.refuseSection(sender, section, SectionRefusal.NOT_LEADER);
+    }
+  }
+
+  /** A deposed leader may lack a message, so it does not answer, and the sender retries. */
+  private void onInheritanceRequest(Endpoint sender, InheritanceRequest request) {
+    Replica replica = replicas.getReplica(request.catchAllShard());
+    if (replica == null
+        || !(replica.getStateMachine() instanceof StreamShard shard)
+        || shard.getLeadership() == null) {
+      return;
+    }
+    replica.confirmLeadership(
+        isConfirmed -> {
+          if (isConfirmed) {
+            List<String> inheritedTopics =
+                request.topics().stream().filter(shard.getRetainedTable()::hasMessage).toList();
+            context.messenger().send(sender, new InheritanceResponse(request, inheritedTopics));
+          }
+        });
+  }
+
+  private void onInheritanceResponse(InheritanceResponse response) {
+    Leadership leadership = findLeadership(response.request().shard());
+    if (leadership != null) {
+      leadership.tombstoneCollector().onResponse(response);
     }
   }
 

@@ -45,7 +45,8 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
       SectionHandler sections,
       ProduceHandler batches,
       RetainedQuota retainedQuota,
-      RetainedTransfers retainedTransfers) {}
+      RetainedTransfers retainedTransfers,
+      TombstoneCollector tombstoneCollector) {}
 
   private record RemovalWaiter(Consumer<Boolean> callback) implements CommitWaiter {
     @Override
@@ -170,7 +171,9 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
                 quota,
                 new ProducerAdmission(context, state, appender, accounts.producers())),
             quota,
-            new RetainedTransfers(state, appender));
+            new RetainedTransfers(state, appender),
+            new TombstoneCollector(context, replica, state, appender));
+    leadership.tombstoneCollector().startCollectionIfDue();
     updateRetainedTransfers();
     leadershipListener.run();
   }
@@ -180,6 +183,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
     Leadership lost = leadership;
     leadership = null;
     if (lost != null) {
+      lost.tombstoneCollector().endCollection();
       lost.appender().abortWaiters();
     }
   }
@@ -189,6 +193,9 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
     commitRetainedChanges();
     if (leadership != null) {
       leadership.appender().onCommit(commitIndex);
+    }
+    if (leadership != null) {
+      leadership.tombstoneCollector().startCollectionIfDue();
     }
     updateRetainedTransfers();
   }
@@ -233,12 +240,13 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
   }
 
   private void updateAccounts() {
+    RetainedTable table = state.getRetainedTable();
     accounts
         .retainedMessages()
         .setUsedBytes(
             leadership == null
-                ? state.getRetainedTable().getSizeBytes()
-                : leadership.retainedQuota().getUsedBytes());
+                ? table.getSizeBytes() + table.getTombstones().getChargedBytes()
+                : leadership.retainedQuota().getChargedBytes());
     accounts.packetIds().setUsedBytes(state.getPacketIdBytes());
     accounts
         .clientFences()

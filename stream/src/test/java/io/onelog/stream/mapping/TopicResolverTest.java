@@ -3,6 +3,7 @@ package io.onelog.stream.mapping;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.ShardId;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import java.util.List;
@@ -32,13 +33,28 @@ class TopicResolverTest {
     assertThat(resolveTopics(metadata.removeStream(7))).containsExactly(CATCH_ALL_ID, CATCH_ALL_ID);
   }
 
+  @Test
+  void shouldFindShardThatTopicHadBeforeItsStreamWasCreated() {
+    ClusterMetadataBuilder metadata =
+        new ClusterMetadataBuilder().addNodes(3).addInitialStreams(48);
+    List<String> topics = List.of("a/k", "a/%2B", "a/%25", "a/%2F/b", "a/", "a/é");
+    view.publish(metadata.build());
+    List<ShardId> expected = topics.stream().map(this::resolveTopic).toList();
+
+    view.publish(metadata.addStream(4, "new", "a/{key}/#", 1).build());
+    assertThat(topics.stream().map(resolver::findCatchAllShard)).isEqualTo(expected);
+
+    view.publish(metadata.removeStream(CATCH_ALL_ID).build());
+    assertThat(resolver.findCatchAllShard("a/k")).isNull();
+  }
+
+  private ShardId resolveTopic(String topic) {
+    MqttMessage message = new MqttMessage(topic, 1, false, new byte[0], MessageProperties.NONE);
+    return requireNonNull(resolver.resolve(new Publication().setMessage(message)));
+  }
+
   private List<Integer> resolveTopics(ClusterMetadataBuilder metadata) {
     view.publish(metadata.build());
-    return Stream.of("a/k", "a/k/b")
-        .map(topic -> new MqttMessage(topic, 1, false, new byte[0], MessageProperties.NONE))
-        .map(
-            message ->
-                requireNonNull(resolver.resolve(new Publication().setMessage(message))).streamId())
-        .toList();
+    return Stream.of("a/k", "a/k/b").map(topic -> resolveTopic(topic).streamId()).toList();
   }
 }

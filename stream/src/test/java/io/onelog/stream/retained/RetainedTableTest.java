@@ -121,18 +121,40 @@ class RetainedTableTest {
   }
 
   @Test
-  void shouldReportEveryRemovedTopicBeyondTombstoneLimit() {
+  void shouldReportExactlyTheRemovedTopicsAfterManyRemovals() {
     table = new RetainedTable(READINGS);
     List<String> topics = new ArrayList<>();
-    for (int index = 0; index < Tombstones.MAX_COUNT + 2; index++) {
+    for (int index = 0; index < 5000; index++) {
       topics.add("devices/" + index + "/readings");
       append(topics.getLast(), "");
     }
     table.commitChanges(endOffset);
 
     assertThat(topics).allMatch(restoreTable(READINGS)::hasChangedTopic);
-    assertThat(RetainedTable.Change.CODEC.encode(table.listChanges().getFirst()))
-        .hasSizeLessThan(16);
+    assertThat(restoreTable(READINGS).hasChangedTopic("devices/unused/readings")).isFalse();
+  }
+
+  @Test
+  void shouldKeepTombstoneThatIsInheritedOrNewerThanItsCheck() {
+    table = new RetainedTable(READINGS);
+    String inherited = "devices/inherited/readings";
+    String repeated = "devices/repeated/readings";
+    List<String> topics = List.of(inherited, repeated, "devices/obsolete/readings");
+    topics.forEach(topic -> append(topic, ""));
+    long checkedOffset = endOffset;
+    append(repeated, "");
+
+    table.addChange(
+        new RetainedTable.TombstoneCollection(
+            endOffset,
+            checkedOffset,
+            Tombstones.hashTopics(topics),
+            Tombstones.hashTopics(List.of(inherited))));
+    table.commitChanges(endOffset);
+
+    assertThat(topics)
+        .filteredOn(restoreTable(READINGS)::hasChangedTopic)
+        .containsExactly(inherited, repeated);
   }
 
   private RetainedTable restoreTable(TopicTemplate template) {
