@@ -81,6 +81,16 @@ The log store and the identity files already synced every directory. The voter's
 lock and gets it after 2 s. A thread dump showed the one RPC thread waiting for an append that the closed server never completes.
 Closing a server now cancels that wait.
 
+A reviewer who had not written the guard of `onAdmitted` varied the late callback, and ran each case without the guard too. All pass with it.
+
+| The callback arrives after | Without the guard |
+|---|---|
+| A new voter id has opened (the test above) | Fails: the new voter's directory is deleted. |
+| A new voter id was requested, in the same task of the loop | Fails in the same way. |
+| A restart with the same voter id | Fails: another voter's directory is deleted. |
+| A retirement without a successor | Passes, because `runOnVoter` needs a running voter. |
+| A close | Passes, because `runOnVoter` checks `isClosed`. |
+
 Entry 30 also suspected that a voter id could catch up and then retire before its addition commits. A heartbeat now carries the version of
 the voter set that its node knows. The leader adds a voter only once the node knows of that change, and a node that knows of it does not retire.
 `VoterReconcilerTest` checks the leader's half; the race itself was never reproduced.

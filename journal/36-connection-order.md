@@ -147,9 +147,55 @@ The catch-all stream served its message for ever, beside the replacement and aft
 | The new stream removes the old message before it acknowledges | Its writes would depend on another shard's availability. |
 | **A scan that meets such a topic asks the new stream's shard** | Chosen. Only these scans pay, with a round trip per shard. |
 
-The shard needs tombstones for that. They are limited to 4,096 hashes; above that it supersedes every inherited message, so it
-may withhold a current one but never serves a stale one. The first version let the old messages return when the new stream was deleted, as a run
+The shard needs tombstones for that. The first version let the old messages return when the new stream was deleted, as a run
 with `mosquitto_sub` showed. They are now removed with it, up to the offset at which the catch-all leader learned of the stream.
+
+### Bounding the tombstones
+
+A shard first kept at most 4,096 tombstones, and above that superseded every inherited message, current ones too. That is a wrong answer.
+`RetainedTransferTest.shouldSupersedeOnlyDeletedInheritedMessagesAfterManyDeletions` failed on it: after 5,000 deletions, an untouched topic counted as superseded.
+
+| Option | Verdict (reasoned) |
+|---|---|
+| Keep every tombstone | A client that uses each topic once exhausts the heap. |
+| Charge every tombstone to the quota | The same client fills the quota for ever, even if the stream inherited nothing. |
+| Copy the inherited topics at the stream's creation | A gateway with old metadata can add one later, and each catch-all shard scans its table for each new shard. |
+| **Ask the catch-all stream about tombstones in batches** | Chosen. One lookup per removed topic, and no write waits for it. |
+
+A tombstone is now pending, with its topic and offset, until the catch-all shard of that topic has answered. That leader confirms its leadership
+first, so it knows every message that was acknowledged before the deletion. An answer removes only tombstones that were committed before its request, because
+a late catch-all message and a second deletion may both follow the request. A stream with no older catch-all stream, such as `readings`, asks nobody.
+Permanent tombstones are at most as many as the inherited topics, and are charged 24 bytes each.
+
+The cost in availability: while a catch-all shard is unavailable, pending tombstones accumulate up to the size of the retained quota (about 100,000 per
+shard) or the memory budget. Retained records on topics without a message are then refused until it answers. Wills cannot be refused, so theirs can exceed that bound.
+One window is reasoned and was not reproduced: a scan reads a superseded message, `device delete` removes it from the catch-all stream, and its
+tombstone is collected, all before that scan's probe arrives. That one scan then delivers it.
+
+On three real nodes, with 6 catch-all shards, a stream of 2 shards inherited 2,000 messages, of which 1,000 were then deleted. Setting and deleting 100,000
+other topics took 4.1 s without a refusal, and left 540 kB in the budget of node 0. A subscriber received exactly the 1,000 current messages before,
+afterwards, and after a node was killed.
+
+The simulator's workloads remove far too few topics to reach either the old limit or a collection. Seeds 0 to 99 pass, and so did seeds 100 to 299 with the
+collection threshold set to 0. `shouldReportEveryRemovedTopicBeyondTombstoneLimit` asserted the saturated set's size. Its replacement asserts that
+an untouched topic is not reported, and `RetainedTransferTest` asserts the bound.
+
+### QoS 0 behind a token login
+
+A reviewer who had not written the fix varied it on three real nodes with TLS and ES256 tokens. Each client had its own id, wrote CONNECT and its QoS 0 messages together, and closed
+without reading. `kcat` read the log. Every row ran with MQTT 3.1.1 and with MQTT 5, with the same result, and each client's messages were in order without duplicates.
+
+| Variation | Stored |
+|---|---|
+| 100 clients, one message and DISCONNECT | 100 of 100 |
+| 100 clients, 20 messages each | 2,000 of 2,000 |
+| 20 clients, 300 messages each | 6,000 of 6,000 |
+| 20 clients, 40 messages of 1 kB each | 800 of 800 |
+| 100 clients, three retained messages each | 300 of 300, and every topic retains the third |
+| No DISCONNECT | 100 of 100 |
+| DISCONNECT in a second write, 0 to 1.5 ms later | 100 of 100 |
+| 1,000 clients on 200 threads, three messages each | 3,000 of 3,000 |
+| A retained message behind a token that has expired, or has another key, subject or audience | 0 of 40, and none is retained |
 
 ### Changed tests
 

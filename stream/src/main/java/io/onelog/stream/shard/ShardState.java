@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * 40 RETAINED_PUBLISHER offset, int64 clientKey (of a retained record of the entry)
  * 41 RETAINED_REMOVAL   0, then a RetainedTable.Removal
  * 42 RETAINED_CHANGE    0, then a RetainedTable.Change (only in snapshots)
- * 45 RETAINED_TRANSFER  0, then a RetainedTable.Change that starts or removes a transfer
+ * 45 RETAINED_TRANSFER  0, then a RetainedTable.Change of a transfer or of tombstones
  * </pre>
  */
 final class ShardState {
