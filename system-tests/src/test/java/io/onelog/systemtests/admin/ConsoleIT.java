@@ -103,6 +103,9 @@ class ConsoleIT {
 
       assertThat(browser.awaitOutput()).endsWith("done");
     }
+    // The deletion of a user stays pending while a storage node is stopped.
+    CLUSTER.getNode(2).restart();
+    CLUSTER.awaitRecovery();
   }
 
   @ParameterizedTest

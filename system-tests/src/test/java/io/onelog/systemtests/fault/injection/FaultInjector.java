@@ -200,7 +200,7 @@ public final class FaultInjector {
   private void killTwoNodes(List<ClusterNode> nodes) throws Exception {
     nodes.get(0).kill();
     nodes.get(1).kill();
-    scanDuringOutage(nodes.get(2));
+    scanDuringOutage(nodes.get(2), false);
     nodes.get(0).restart();
     load.awaitProgress();
     nodes.get(1).restart();
@@ -316,7 +316,7 @@ public final class FaultInjector {
       Sandbox.fillDisk(node);
     }
     Thread.sleep(FULL_DISK_DETECTION_TIME);
-    scanDuringOutage(nodes.getFirst());
+    scanDuringOutage(nodes.getFirst(), true);
     for (ClusterNode node : nodes) {
       Sandbox.freeDisk(node);
     }
@@ -333,10 +333,10 @@ public final class FaultInjector {
     Sandbox.restoreLinks();
   }
 
-  private void scanDuringOutage(ClusterNode survivor) throws Exception {
+  private void scanDuringOutage(ClusterNode survivor, boolean hasQuorum) throws Exception {
     history.record(new OutageStarted());
     Thread.sleep(MIN_OUTAGE_DURATION);
-    load.scanWithKcat("kcat-" + scanCount++, survivor.getKafkaAddress());
+    load.scanWithKcat("kcat-" + scanCount++, survivor.getKafkaAddress(), hasQuorum);
     history.record(new OutageEnded());
   }
 

@@ -7,6 +7,7 @@ import io.onelog.systemtests.client.Program;
 import io.onelog.systemtests.cluster.LocalCluster;
 import io.onelog.systemtests.fault.history.Event;
 import io.onelog.systemtests.fault.history.Event.LoadStopped;
+import io.onelog.systemtests.fault.history.Event.Produced;
 import io.onelog.systemtests.fault.history.Event.Read;
 import io.onelog.systemtests.fault.history.Event.ScanEnded;
 import io.onelog.systemtests.fault.history.Event.Stalled;
@@ -179,12 +180,12 @@ public final class Load implements AutoCloseable {
   }
 
   /** Reads the commands with a new {@code kcat} process that knows only {@code broker}. */
-  public void scanWithKcat(String reader, HostPort broker)
+  public void scanWithKcat(String reader, HostPort broker, boolean hasQuorum)
       throws IOException, InterruptedException {
-    for (String line :
-        Program.run(
-            "kcat -C -b %s%s -t %s -o beginning -e -f %%p,%%o,%%k,%%s\\n"
-                .formatted(broker, security == null ? "" : security.getKcatOptions(), COMMANDS))) {
+    String command =
+        "kcat -C -b %s%s -t %s -o beginning -e -u -f %%p,%%o,%%k,%%s\\n"
+            .formatted(broker, security == null ? "" : security.getKcatOptions(), COMMANDS);
+    for (String line : hasQuorum ? Program.run(command) : readWithoutEnd(command)) {
       String[] fields = line.split(",", 4);
       Message message =
           Message.decode(
@@ -198,6 +199,35 @@ public final class Load implements AutoCloseable {
               message));
     }
     history.record(new ScanEnded(reader, COMMANDS));
+  }
+
+  /**
+   * Returns the lines of {@code command} once every written shard has appeared and no more arrive.
+   * It fails if kcat exits, because a survivor cannot know where the log ends.
+   */
+  private List<String> readWithoutEnd(String command) throws IOException {
+    List<String> prefixes =
+        history.getEntries().stream()
+            .map(History.Entry::event)
+            .filter(Produced.class::isInstance)
+            .map(event -> ((Produced) event).shard())
+            .filter(shard -> shard.topic().equals(COMMANDS))
+            .map(shard -> shard.partition() + ",")
+            .distinct()
+            .toList();
+    AtomicInteger lineCount = new AtomicInteger();
+    try (Program kcat = new Program(command)) {
+      return await("the last available command for kcat")
+          .atMost(LocalCluster.TIMEOUT)
+          .during(SCAN_IDLE_TIMEOUT)
+          .until(
+              kcat::readOutput,
+              lines ->
+                  lineCount.getAndSet(lines.size()) == lines.size()
+                      && prefixes.stream()
+                          .allMatch(
+                              prefix -> lines.stream().anyMatch(line -> line.startsWith(prefix))));
+    }
   }
 
   /** Stops every client. Scans remain possible. */
