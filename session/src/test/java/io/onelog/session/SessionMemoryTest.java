@@ -45,6 +45,13 @@ class SessionMemoryTest {
     return tiny;
   }
 
+  private static List<String> listClientIdsInShardOf(SessionCluster target, String clientId) {
+    return IntStream.range(0, 200)
+        .mapToObj(index -> "c" + index)
+        .filter(id -> target.getSessionShard(id).equals(target.getSessionShard(clientId)))
+        .toList();
+  }
+
   private static Will createWill(int payloadBytes) {
     return new Will(createMessage("status", 1, "x".repeat(payloadBytes)), 0);
   }
@@ -133,11 +140,13 @@ class SessionMemoryTest {
   }
 
   @Test
-  void shouldPauseRoutingWhileBacklogCursorsExceedTheBudgetAndLoseNothing() {
+  void shouldRouteCommandsWhileBacklogCursorsExceedTheBudgetAndLoseNothing() {
     int streamCount = 200;
     SessionCluster tiny = createClusterWithStreams(streamCount);
     Device device = new Device(tiny, "d1").connect(0).subscribe("wide/#", 1);
     device.disconnect();
+    Device other = new Device(tiny, listClientIdsInShardOf(tiny, "d1").getFirst());
+    other.connect(0).subscribe("devices/c/commands", 1);
     tiny.setShareBytes(HeapShare.SESSIONS, 1);
 
     for (int index = 0; index < streamCount; index++) {
@@ -145,7 +154,10 @@ class SessionMemoryTest {
       tiny.settle();
     }
 
-    assertThat(tiny.getCount("onelog.session.inbox.overflows")).isBetween(100L, 150L);
+    tiny.publish("devices/c/commands", 1, "stop");
+    tiny.settle();
+
+    assertThat(other.payloads).containsExactly("stop");
     device.connect(0);
     tiny.runUntil(() -> device.payloads.size() == streamCount);
     assertThat(device.payloads).doesNotHaveDuplicates();
@@ -187,6 +199,77 @@ class SessionMemoryTest {
     stalled.dropConnection();
     endSession(stalled);
     tiny.runUntil(() -> waiting.payloads.size() == 8 * streamCount + 1);
+  }
+
+  @Test
+  void shouldRefuseOnlyNewWideFiltersWhenTheCursorReserveIsFull() {
+    SessionCluster tiny = createClusterWithStreams(30);
+    tiny.setShareBytes(HeapShare.SESSIONS, SHARE_BYTES);
+    Subscription first = Subscription.of("wide/#", 1);
+    Subscription second = Subscription.of("wide/+/+", 1);
+    Device device = new Device(tiny, "d1").connect(0);
+    assertThat(device.subscribe(first, second))
+        .containsExactly(SubscribeResult.GRANTED, SubscribeResult.QUOTA_EXCEEDED);
+    for (int nodeId = 0; nodeId < SessionCluster.STORAGE_NODE_COUNT; nodeId++) {
+      tiny.restartNode(nodeId);
+      tiny.runForSeconds(1);
+    }
+
+    Device other = new Device(tiny, listClientIdsInShardOf(tiny, "d1").getFirst()).connect(0);
+    assertThat(other.subscribe(first, Subscription.of("devices/c/commands", 1)))
+        .containsOnly(SubscribeResult.GRANTED);
+    endSession(device);
+    assertThat(other.subscribe(second, Subscription.of("$share/g/wide/+/+", 1)))
+        .containsOnly(SubscribeResult.QUOTA_EXCEEDED);
+    other.handle.unsubscribe(List.of(first.filter()), _ -> {});
+    assertThat(other.subscribe(second)).containsExactly(SubscribeResult.GRANTED);
+  }
+
+  @Test
+  void shouldReserveCursorsInStreamsCreatedAfterTheSubscription() {
+    cluster.setShareBytes(HeapShare.SESSIONS, SHARE_BYTES);
+    Device device = new Device(cluster, "d1").connect(0).subscribe("wide/#", 1);
+    for (int index = 0; index < 60; index++) {
+      cluster.createStream(100 + index, "s" + index, "wide/" + index + "/{key}");
+    }
+    cluster.settle();
+
+    assertThat(device.subscribe(Subscription.of("a/#", 1), Subscription.of("a", 1)))
+        .containsExactly(SubscribeResult.QUOTA_EXCEEDED, SubscribeResult.GRANTED);
+  }
+
+  @Test
+  void shouldChargeADueWillOnce() {
+    cluster.setShareBytes(HeapShare.SESSIONS, SHARE_BYTES);
+    cluster.getStreams().setWillsBlocked(true);
+    Device device = new Device(cluster, "d1");
+    device.will = createWill(SHARE_BYTES / 2);
+    device.connect(0).dropConnection();
+    cluster.settle();
+
+    assertThat(new Device(cluster, "new").connect(0).closeReason).isNull();
+  }
+
+  @Test
+  void shouldResumeSessionsWhileDueWillsExceedTheBudgetAndFreeThemOncePublished() {
+    cluster.setShareBytes(HeapShare.SESSIONS, SHARE_BYTES);
+    Device device = new Device(cluster, "d1");
+    device.will = createWill(SHARE_BYTES / 2);
+    device.connect(0);
+    List<Device> fillers = fillBudget();
+    cluster.getStreams().setWillsBlocked(true);
+    device.dropConnection();
+    cluster.settle();
+    device.startConnect(0);
+    cluster.runForSeconds(1);
+
+    assertThat(fillers).allMatch(filler -> filler.connect(0).session.sessionPresent());
+    cluster.getStreams().setWillsBlocked(false);
+    cluster.runUntil(() -> device.session != null);
+    assertThat(device.session.sessionPresent()).isTrue();
+    fillers.forEach(SessionMemoryTest::endSession);
+    cluster.runForSeconds(3);
+    assertThat(fillBudget()).hasSameSizeAs(fillers);
   }
 
   @Test

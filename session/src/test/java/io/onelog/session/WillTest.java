@@ -118,6 +118,48 @@ class WillTest {
     assertThat(wills).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldDeliverCommandsAndHoldPublishesWhilePreviousWillIsBlocked(boolean failsOver) {
+    cluster.getStreams().setWillsBlocked(true);
+    connectWithWill(0);
+    device.subscribe("devices/d1/commands", 1).dropConnection();
+    cluster.settle();
+
+    device.startConnect(1);
+    cluster.runForSeconds(1);
+    if (failsOver) {
+      cluster.failOver(cluster.getSessionShard("d1"), 0);
+    }
+    cluster.publish("devices/d1/commands", 1, "stop");
+    cluster.runForSeconds(1);
+
+    assertThat(device.payloads).containsExactly("stop");
+    assertThat(device.handle.arePublishesHeld()).isTrue();
+    cluster.getStreams().setWillsBlocked(false);
+    cluster.runUntil(() -> !device.handle.arePublishesHeld());
+    assertThat(wills).hasSize(1);
+  }
+
+  @Test
+  void shouldDelayConnackOfClientWithManyBlockedWills() {
+    cluster.getStreams().setWillsBlocked(true);
+    connectWithWill(0);
+    int dueWillCount = 0;
+    while (device.session != null && dueWillCount < 20) {
+      device.dropConnection();
+      dueWillCount++;
+      cluster.settle();
+      device.startConnect(0);
+      cluster.runForSeconds(1);
+    }
+
+    assertThat(dueWillCount).isEqualTo(9);
+    cluster.getStreams().setWillsBlocked(false);
+    cluster.runUntil(() -> device.session != null);
+    assertThat(wills).hasSize(dueWillCount);
+  }
+
   @Test
   void shouldPublishWillOfDeadGatewayAfterGracePeriod() {
     connectWithWill(0);

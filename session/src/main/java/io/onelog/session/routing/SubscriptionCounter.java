@@ -23,6 +23,8 @@ import org.agrona.collections.Int2IntCounterMap;
  * template.
  */
 final class SubscriptionCounter {
+  private static final int STREAMS_PER_WORK_UNIT = 16;
+
   private final SubscriptionIndex index;
   private final Collection<StreamInterest> interests;
   private final WorkBudget budget;
@@ -55,6 +57,9 @@ final class SubscriptionCounter {
       }
     }
     subscription.setCountedVersion(delta > 0 ? version : Integer.MAX_VALUE);
+    if (delta > 0) {
+      index.setCursorReserveBytes(subscription, CursorReserve.estimateBytes(filter, interests));
+    }
   }
 
   /** Returns the version for the interests of the next call of {@link #countSubscriptions}. */
@@ -108,7 +113,10 @@ final class SubscriptionCounter {
         interest.countFilter(filter, levels, subscription.getShardIndex(), 1);
       }
     }
+    if (subscription.getCountedVersion() < version) {
+      index.setCursorReserveBytes(subscription, CursorReserve.estimateBytes(filter, interests));
+    }
     subscription.setCountedVersion(Math.max(version, subscription.getCountedVersion()));
-    budget.charge(1);
+    budget.charge(1L + interests.size() / STREAMS_PER_WORK_UNIT);
   }
 }

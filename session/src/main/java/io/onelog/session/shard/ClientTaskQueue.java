@@ -26,6 +26,12 @@ final class ClientTaskQueue {
     startTasks(clientId, tasks);
   }
 
+  /** Returns the number of incomplete tasks of {@code clientId}. */
+  int getTaskCount(String clientId) {
+    Tasks tasks = tasksByClientId.get(clientId);
+    return tasks == null ? 0 : 1 + tasks.unstarted.size();
+  }
+
   /** Runs {@code action} once the current tasks of {@code clientId} are complete. */
   void runAfterTasks(String clientId, Runnable action) {
     if (tasksByClientId.containsKey(clientId)) {

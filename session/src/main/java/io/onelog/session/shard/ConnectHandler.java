@@ -1,5 +1,6 @@
 package io.onelog.session.shard;
 
+import io.onelog.core.loop.Cancellable;
 import io.onelog.replication.Replica;
 import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
@@ -11,11 +12,18 @@ import io.onelog.session.state.Credential;
 import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
 import io.onelog.session.state.ShardState;
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which connection owns each session. */
 final class ConnectHandler {
+  /** How long CONNACK waits for the due wills of its client id. */
+  private static final Duration WILL_TIMEOUT = Duration.ofMillis(300);
+
+  /** Bounds the due wills of a reconnect loop. Each connection adds a wait and a will. */
+  private static final int MAX_TASKS_AT_CONNACK = 16;
+
   private final ShardContext context;
   private final Replica replica;
   private final ShardState state;
@@ -107,10 +115,7 @@ final class ConnectHandler {
 
   /** Lets the connection publish once its predecessors' publishes and wills are committed. */
   void resumeAfterPredecessors(Attachment attachment) {
-    Event resume = new Event.ResumePublishes(attachment.connectionId);
-    tasks.runAfterTasks(
-        attachment.session.getClientId(),
-        () -> log.runAfterCommit(() -> attachment.channel.sendEvent(resume)));
+    tasks.runAfterTasks(attachment.session.getClientId(), () -> resumeAfterCommit(attachment));
   }
 
   void close() {
@@ -236,10 +241,12 @@ final class ConnectHandler {
   }
 
   /**
-   * CONNACK waits for due wills, unless they wait for another gateway. Then only publishes wait.
+   * CONNACK waits for due wills, unless they wait for another gateway or exceed {@link
+   * #WILL_TIMEOUT}. Then only publishes wait.
    */
   private void answerConnect(Attachment attachment) {
     Session session = attachment.session;
+    String clientId = session.getClientId();
     SessionInfo info =
         new SessionInfo(
             session.getSessionId() != session.getConnectionEpoch(),
@@ -247,18 +254,65 @@ final class ConnectHandler {
             session.getConnectionEpoch(),
             session.getExpirySeconds(),
             session.getOpenShards());
-    boolean arePublishesHeld = drains.hasDrain(session.getClientId());
+    if (drains.hasDrain(clientId)) {
+      sendConnectedAfterCommit(attachment, info, true);
+      resumeAfterPredecessors(attachment);
+    } else if (tasks.getTaskCount(clientId) == 0) {
+      sendConnectedAfterCommit(attachment, info, false);
+    } else {
+      new WillWait(attachment, info).start();
+    }
+  }
+
+  /** A connection that waits for the due wills of its client id. */
+  private final class WillWait {
+    private final Attachment attachment;
+    private final SessionInfo info;
+    private boolean isAnswered;
+
+    WillWait(Attachment attachment, SessionInfo info) {
+      this.attachment = attachment;
+      this.info = info;
+    }
+
+    void start() {
+      Cancellable timeout = context.loop().schedule(WILL_TIMEOUT, this::onTimeout);
+      tasks.runAfterTasks(
+          attachment.session.getClientId(),
+          () -> {
+            timeout.cancel();
+            if (isAnswered) {
+              resumeAfterCommit(attachment);
+            } else {
+              sendConnectedAfterCommit(attachment, info, false);
+            }
+          });
+    }
+
+    private void onTimeout() {
+      if (attachment.isActive()
+          && tasks.getTaskCount(attachment.session.getClientId()) <= MAX_TASKS_AT_CONNACK
+          && memory.hasRoomForDueWills()) {
+        isAnswered = true;
+        sendConnectedAfterCommit(attachment, info, true);
+      }
+    }
+  }
+
+  private void resumeAfterCommit(Attachment attachment) {
+    Event resume = new Event.ResumePublishes(attachment.connectionId);
+    log.runAfterCommit(() -> attachment.channel.sendEvent(resume));
+  }
+
+  private void sendConnectedAfterCommit(
+      Attachment attachment, SessionInfo info, boolean arePublishesHeld) {
     Event.Connected connected =
         new Event.Connected(
-            attachment.connectionId, info, session.hasNoLocalSubscription(), arePublishesHeld);
-    if (arePublishesHeld) {
-      log.runAfterCommit(() -> sendConnected(attachment, connected));
-      resumeAfterPredecessors(attachment);
-    } else {
-      tasks.runAfterTasks(
-          session.getClientId(),
-          () -> log.runAfterCommit(() -> sendConnected(attachment, connected)));
-    }
+            attachment.connectionId,
+            info,
+            attachment.session.hasNoLocalSubscription(),
+            arePublishesHeld);
+    log.runAfterCommit(() -> sendConnected(attachment, connected));
   }
 
   private void sendConnected(Attachment attachment, Event.Connected connected) {

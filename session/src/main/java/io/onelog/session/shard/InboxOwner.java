@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
  * group.
  */
 abstract class InboxOwner {
+  private static final ShardId BEFORE_FIRST_SOURCE = new ShardId(-1, 0);
+
   final Session session;
+
+  /** The source that was last chosen for a refill. Sources are chosen round-robin. */
+  private ShardId lastSource = BEFORE_FIRST_SOURCE;
 
   /** The sources whose backlog is being read; null if there is none. */
   private @Nullable List<ShardId> sourcesInRead;
@@ -28,14 +33,18 @@ abstract class InboxOwner {
   }
 
   /**
-   * Returns the first backlog cursor that {@code isReadable}, and is neither being read nor waiting
+   * Returns the next backlog cursor that {@code isReadable}, and is neither being read nor waiting
    * for a queued record.
    */
   @Nullable BacklogCursor findIdleCursor(Predicate<BacklogCursor> isReadable) {
-    for (BacklogCursor cursor : session.getBacklog()) {
+    ShardId source = lastSource;
+    for (int count = session.getBacklog().size(); count > 0; count--) {
+      BacklogCursor cursor = session.getBacklogCursorAfter(source);
+      source = cursor.source();
       if ((sourcesInRead == null || !sourcesInRead.contains(cursor.source()))
           && cursor.offset() < FilterQueues.findFirstQueuedOffset(session, cursor.source())
           && isReadable.test(cursor)) {
+        lastSource = source;
         return cursor;
       }
     }

@@ -60,7 +60,7 @@ final class InboxPolicy {
 
   /** Returns whether the shard has memory for the cursors that a dequeue may add. */
   boolean hasRoomForQueuedRanges(Session session) {
-    return memory.admitQueuedRanges() || !FilterQueues.needsNewCursor(session);
+    return memory.hasRoomForBroadcastCursors() || !FilterQueues.needsNewCursor(session);
   }
 
   /** Returns how many more references the inbox takes, which may be negative. */

@@ -73,7 +73,7 @@ final class InboxRouter implements RouteTarget {
 
   @Override
   public boolean isWritable() {
-    return replica.isWritable() && memory.admitRouting();
+    return replica.isWritable();
   }
 
   @Override
@@ -113,7 +113,8 @@ final class InboxRouter implements RouteTarget {
     for (IndexEntry entry : entries) {
       if (entry instanceof SubscriberSet set) {
         if (set.getOffline().getSize() > 1
-            || matches.size() + set.getSize() > maxDirectSubscriptions) {
+            || matches.size() + set.getSize() > maxDirectSubscriptions
+            || (set.getSize() > 1 && !memory.hasRoomForBroadcastCursors())) {
           return false;
         }
         addMatches(set.getConnected());

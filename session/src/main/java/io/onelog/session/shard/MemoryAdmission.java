@@ -3,12 +3,12 @@ package io.onelog.session.shard;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.session.ConnectOptions;
+import io.onelog.session.SharedFilter;
+import io.onelog.session.routing.CursorReserve;
 import io.onelog.session.state.Session;
 import io.onelog.session.state.ShardState;
 import io.onelog.session.state.StateSize;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a session shard has the memory for a request. The thresholds are percentages of
@@ -16,8 +16,6 @@ import org.slf4j.LoggerFactory;
  * for the devices that already have a session.
  */
 final class MemoryAdmission {
-  private static final Logger LOGGER = LoggerFactory.getLogger(MemoryAdmission.class);
-
   private static final int NEW_SESSION_PERCENT = 90;
 
   /** For sessions that end with their connection, and for credentials. */
@@ -28,11 +26,17 @@ final class MemoryAdmission {
   /** For growth without which an existing session could not continue. */
   private static final int ESSENTIAL_PERCENT = 115;
 
-  /** A broadcast's backlog waits first, so that routing continues. */
-  private static final int QUEUED_RANGE_PERCENT = 150;
+  /** For the cursors of filters with several subscribers, whose records can wait in a queue. */
+  private static final int BROADCAST_CURSOR_PERCENT = 110;
 
-  /** For the cursors of routing, which take about half of what they are charged. */
-  private static final int ROUTING_PERCENT = 200;
+  /**
+   * Routing never waits for memory, so the worst-case cursors of all distinct filters must fit into
+   * this percentage, which is in addition to the others.
+   */
+  private static final int CURSOR_RESERVE_PERCENT = 55;
+
+  /** The part of the reserve that is open to sessions with many subscriptions. */
+  private static final int LOW_PRIORITY_CURSOR_RESERVE_PERCENT = 45;
 
   private static final int MAX_ESSENTIAL_WILL_BYTES = 1024;
   private static final int MIN_LIMITED_CURSOR_BYTES = 32 << 10;
@@ -43,10 +47,10 @@ final class MemoryAdmission {
 
   private final ShardState state;
   private final StateBudget.Account account;
-  private boolean isRoutingPaused;
-  private boolean hasReportedPause;
+  private final ShardContext context;
 
-  MemoryAdmission(ShardState state, StateBudget.Account account) {
+  MemoryAdmission(ShardContext context, ShardState state, StateBudget.Account account) {
+    this.context = context;
     this.state = state;
     this.account = account;
   }
@@ -108,45 +112,46 @@ final class MemoryAdmission {
   }
 
   /**
-   * Returns whether the shard may route records, which can add backlog cursors. They have no client
-   * to refuse, so the records wait in their streams until sessions resume or end. Stored state that
-   * exceeds the budget without its cursors is still served.
+   * Returns the growth of the shard's cursor reserve by a new subscription to {@code filter}. The
+   * reserve of a shared subscription belongs to its group's shard, which this one approximates.
    */
-  boolean admitRouting() {
-    boolean isAdmitted = admitCursors(ROUTING_PERCENT);
-    if (!isAdmitted && !hasReportedPause) {
-      hasReportedPause = true;
-      LOGGER.warn(
-          "Session shard {} pauses routing, because cursorCount={} exceeds its memory budget: delete"
-              + " offline sessions with a backlog, or raise -Xmx",
-          state.getShardIndex(),
-          state.getBacklogCursorCount());
-    }
-    isRoutingPaused |= !isAdmitted;
-    return isAdmitted;
+  long estimateCursorReserveBytes(String filter) {
+    String topicFilter =
+        SharedFilter.isShared(filter) ? SharedFilter.getTopicFilter(filter) : filter;
+    return context.subscriptionIndex().hasFilter(state.getShardIndex(), topicFilter)
+        ? 0
+        : CursorReserve.estimateBytes(topicFilter, context.router().getInterests().getInterests());
   }
 
-  /** Returns true once after each time that {@link #admitRouting} has stopped refusing. */
-  boolean tryResumeRouting() {
-    if (!isRoutingPaused) {
+  /** {@code subscriptionCount} is that of the session after the growth. */
+  boolean admitCursorReserve(long growthBytes, int subscriptionCount) {
+    int percent =
+        subscriptionCount <= MAX_ORDINARY_SUBSCRIPTIONS
+            ? CURSOR_RESERVE_PERCENT
+            : LOW_PRIORITY_CURSOR_RESERVE_PERCENT;
+    if (context.subscriptionIndex().getCursorReserveBytes(state.getShardIndex()) + growthBytes
+        > account.getEqualPartBytes() * percent / 100) {
+      account.countRefusal();
       return false;
     }
-    isRoutingPaused = false;
-    return admitRouting();
+    return true;
   }
 
-  /** Returns whether a session may turn the ranges of a filter's queue into its own cursors. */
-  boolean admitQueuedRanges() {
-    return admitCursors(QUEUED_RANGE_PERCENT);
+  /**
+   * Returns whether the subscribers of a common filter may each get their own cursors, which the
+   * reserve does not cover. Stored state that exceeds the budget without its cursors is still
+   * served.
+   */
+  boolean hasRoomForBroadcastCursors() {
+    long maxCursorBytes = (long) state.getBacklogCursorCount() * StateSize.CURSOR_BYTES;
+    return maxCursorBytes <= state.getSizeBytes() / 3
+        || maxCursorBytes <= Math.max(MIN_LIMITED_CURSOR_BYTES, account.getEqualPartBytes() / 2)
+        || account.hasRoom(1, BROADCAST_CURSOR_PERCENT);
   }
 
-  private boolean admitCursors(int percent) {
-    long cursorBytes = (long) state.getBacklogCursorCount() * StateSize.CURSOR_BYTES;
-    return cursorBytes <= state.getSizeBytes() * (percent - 100) / percent
-        || cursorBytes
-            <= Math.max(
-                MIN_LIMITED_CURSOR_BYTES, account.getEqualPartBytes() * (percent - 100) / 100)
-        || admitGrowth(1, percent);
+  /** Returns whether a client may connect, and so add a will, while its earlier ones are due. */
+  boolean hasRoomForDueWills() {
+    return account.hasRoom(1, EXISTING_SESSION_PERCENT);
   }
 
   private boolean admitGrowth(long growthBytes, int percent) {

@@ -105,7 +105,7 @@ public final class SessionShard implements ShardStateMachine {
 
   @Override
   public void onLeadershipAcquired() {
-    MemoryAdmission memory = new MemoryAdmission(state, sessionAccount);
+    MemoryAdmission memory = new MemoryAdmission(context, state, sessionAccount);
     leader =
         new ShardLeader(
             context, replica, state, memory, new InboxPolicy(context, state, inboxAccount, memory));

@@ -225,9 +225,6 @@ public final class ShardLeader {
       dispatcher.resumeRefills();
       members.onTick();
       groups.onTick();
-      if (memory.tryResumeRouting()) {
-        context.router().restartPolls(inboxRouter);
-      }
     }
     ownership.answerRequests(replica.isWritable());
     log.requestFlush();

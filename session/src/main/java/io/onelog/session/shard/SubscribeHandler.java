@@ -157,6 +157,7 @@ final class SubscribeHandler {
         session.getSubscriptions().size() + state.getShares().getMemberships(session).size();
     long queuedSourceCount = FilterQueues.countQueuedSourcesWithoutCursor(session);
     long admittedBytes = 0;
+    long admittedReserveBytes = 0;
     for (String filter : filters) {
       int scanCount = listRetainedSources(filter, barrier).size();
       int deferredCount = barrier.listSkippedSources(filter).size();
@@ -166,11 +167,17 @@ final class SubscribeHandler {
           MemoryAdmission.estimateSubscribeBytes(
                   session, filter, isNew, Math.max(scanCount, deferredCount), queuedSourceCount)
               + (isNew ? (long) deferredCount * StateSize.DEFERRED_START_BYTES : 0);
+      long reserveBytes = isNew ? memory.estimateCursorReserveBytes(filter) : 0;
+      boolean hasReserve =
+          reserveBytes == 0
+              || memory.admitCursorReserve(admittedReserveBytes + reserveBytes, subscriptionCount);
       if (growthBytes == 0
           || (isNew
-              ? memory.admitSubscriptions(admittedBytes + growthBytes, subscriptionCount)
+              ? hasReserve
+                  && memory.admitSubscriptions(admittedBytes + growthBytes, subscriptionCount)
               : memory.admitRepeatedSubscription(admittedBytes + growthBytes))) {
         admittedBytes += growthBytes;
+        admittedReserveBytes += reserveBytes;
       } else {
         context.metrics().refusedSubscriptions.increment();
         refusedFilters.add(filter);

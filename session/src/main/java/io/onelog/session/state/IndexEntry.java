@@ -11,6 +11,9 @@ public abstract sealed class IndexEntry permits ActiveSubscription, SubscriberSe
 
   @Nullable IndexEntry next;
 
+  /** The memory reserved for the filter's backlog cursors. It is unused in a member of a set. */
+  int cursorReserveBytes;
+
   /** Returns the topic filter. */
   public abstract String getFilter();
 

@@ -8,9 +8,8 @@ import io.onelog.session.Subscription;
 import io.onelog.session.Will;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +50,8 @@ public final class Session {
   private List<ActiveSubscription> subscriptions = List.of();
   private long[] usedShards = UsedShards.NONE;
 
-  /** In the order in which the sources are refilled. */
-  private @Nullable Map<ShardId, BacklogCursor> backlog;
+  /** Null instead of empty. */
+  private @Nullable Backlog backlog;
 
   Session(String clientId, long sessionId) {
     this.clientId = clientId;
@@ -168,14 +167,23 @@ public final class Session {
     return UsedShards.listShards(usedShards, true);
   }
 
-  /** Returns the session's own cursors, the one that was refilled longest ago first. */
+  /** Returns the session's own cursors, in source order. */
   public Collection<BacklogCursor> getBacklog() {
-    return backlog == null ? List.of() : backlog.values();
+    return backlog == null ? List.of() : backlog;
+  }
+
+  /** Returns the cursor that follows {@code source}, or else the first. One must exist. */
+  public BacklogCursor getBacklogCursorAfter(ShardId source) {
+    return Objects.requireNonNull(backlog).getCursorAfter(source);
+  }
+
+  long getBacklogOverheadBytes() {
+    return backlog == null ? 0 : backlog.getOverheadBytes();
   }
 
   /** Returns the session's own cursor in {@code source}, if it is behind there. */
   public @Nullable BacklogCursor findBacklogCursor(ShardId source) {
-    return backlog == null ? null : backlog.get(source);
+    return backlog == null ? null : backlog.findCursor(source);
   }
 
   boolean hasUnreadMessages() {
@@ -258,19 +266,23 @@ public final class Session {
     return UsedShards.listShards(usedShards, false);
   }
 
-  /** Stores {@code cursor} as the last in refill order. */
   void putBacklogCursor(BacklogCursor cursor) {
     if (backlog == null) {
-      backlog = new LinkedHashMap<>();
+      backlog = new Backlog();
     }
-    chargeCursor(backlog.remove(cursor.source()), -1);
+    long previousBytes = backlog.getOverheadBytes();
+    chargeCursor(backlog.findCursor(cursor.source()), -1);
     chargeCursor(cursor, 1);
-    backlog.put(cursor.source(), cursor);
+    backlog.putCursor(cursor);
+    addBytes(backlog.getOverheadBytes() - previousBytes);
   }
 
   void removeBacklogCursor(ShardId source) {
     if (backlog != null) {
-      chargeCursor(backlog.remove(source), -1);
+      long previousBytes = backlog.getOverheadBytes();
+      chargeCursor(backlog.findCursor(source), -1);
+      backlog.removeCursor(source);
+      addBytes(backlog.getOverheadBytes() - previousBytes);
       backlog = backlog.isEmpty() ? null : backlog;
     }
   }

@@ -216,7 +216,7 @@ public final class ShardState {
   void addSession(Session session) {
     session.snapshotNumber = snapshotNumber;
     session.shardSize = size;
-    size.addBytes(StateSize.estimateTotalBytes(session));
+    size.addBytes(StateSize.estimateTotalBytes(session) - getReservedDueWillBytes(session));
     session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), 1));
     sessionsByClientId.put(session.getClientId(), session);
     sessionsById.put(session.getSessionId(), session);
@@ -260,6 +260,8 @@ public final class ShardState {
       session = new Session(connect.clientId(), connect.sessionId());
       addSession(session);
     }
+    // The will reserve passes to the new connection.
+    size.addBytes(getReservedDueWillBytes(session));
     prepareChange(session).connect(connect);
     session.getSubscriptions().forEach(queues::updateSubscription);
     lastConnectionEpoch = connect.connectionEpoch();
@@ -277,7 +279,7 @@ public final class ShardState {
 
   private void endSession(Session session) {
     shares.endMemberships(session);
-    size.addBytes(-StateSize.estimateTotalBytes(session));
+    size.addBytes(getReservedDueWillBytes(session) - StateSize.estimateTotalBytes(session));
     session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), -1));
     session.shardSize = null;
     sessionsByClientId.remove(session.getClientId());
@@ -301,12 +303,31 @@ public final class ShardState {
 
   private void addDueWill(DueWill will) {
     dueWills.put(will.connectionEpoch(), will);
-    size.addBytes(StateSize.estimateWillBytes(will.message()));
+    size.addBytes(getUnreservedBytes(will));
+  }
+
+  /**
+   * A session's will reserve covers a due {@code will} until the session connects again or ends.
+   */
+  private long getUnreservedBytes(DueWill will) {
+    Session session = sessionsById.get(will.sessionId());
+    int reserveBytes =
+        session != null && session.getConnectionEpoch() == will.connectionEpoch()
+            ? session.getWillReserveBytes()
+            : 0;
+    return Math.max(0, StateSize.estimateWillBytes(will.message()) - reserveBytes);
+  }
+
+  private long getReservedDueWillBytes(Session session) {
+    DueWill will = dueWills.get(session.getConnectionEpoch());
+    return will == null
+        ? 0
+        : Math.min(session.getWillReserveBytes(), StateSize.estimateWillBytes(will.message()));
   }
 
   private void completeWill(Operation.CompleteWill complete) {
     DueWill will = dueWills.remove(complete.connectionEpoch());
-    size.addBytes(will == null ? 0 : -StateSize.estimateWillBytes(will.message()));
+    size.addBytes(will == null ? 0 : -getUnreservedBytes(will));
     long willId = SessionIds.getWillId(complete.connectionEpoch());
     endedSessions.put(willId, new EndedSession(willId, complete.openedShards()));
   }

@@ -16,6 +16,7 @@ public final class StateSize {
   /** A session's QoS 2 fence in a stream shard, and its record of that shard. */
   public static final int USED_SHARD_BYTES = 80;
 
+  /** A cursor that its {@link Backlog} cannot pack. */
   public static final int CURSOR_BYTES = 240;
 
   /** A start offset or a retained scan of a {@link BacklogCursor}. */
@@ -73,6 +74,9 @@ public final class StateSize {
   }
 
   static long estimateCursorBytes(@Nullable BacklogCursor cursor) {
+    if (cursor != null && Backlog.isPackable(cursor)) {
+      return Backlog.PACKED_CURSOR_BYTES;
+    }
     return cursor == null
         ? 0
         : CURSOR_BYTES
@@ -100,7 +104,7 @@ public final class StateSize {
     for (BacklogCursor cursor : session.getBacklog()) {
       sizeBytes += estimateCursorBytes(cursor);
     }
-    return sizeBytes;
+    return sizeBytes + session.getBacklogOverheadBytes();
   }
 
   void addBytes(long deltaBytes) {

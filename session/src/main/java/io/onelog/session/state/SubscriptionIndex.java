@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,8 @@ public final class SubscriptionIndex {
 
   /** By shard index, the sessions of a closed shard whose subscriptions are still in the index. */
   private final Int2ObjectHashMap<Iterator<Session>> closedSessions = new Int2ObjectHashMap<>();
+
+  private final Long2LongCounterMap cursorReserveBytesByShard = new Long2LongCounterMap(0);
 
   private Listener listener = (_, _) -> {};
 
@@ -89,6 +92,24 @@ public final class SubscriptionIndex {
     return true;
   }
 
+  /** Returns whether session shard {@code shardIndex} has a subscription to {@code filter}. */
+  public boolean hasFilter(int shardIndex, String filter) {
+    return findEntry(shardIndex, filter) != null;
+  }
+
+  /** Returns the sum of the cursor reserves of the distinct filters of a session shard. */
+  public long getCursorReserveBytes(int shardIndex) {
+    return cursorReserveBytesByShard.get(shardIndex);
+  }
+
+  /** Replaces the cursor reserve of the filter of {@code subscription}, which must be indexed. */
+  public void setCursorReserveBytes(ActiveSubscription subscription, int reserveBytes) {
+    IndexEntry entry = subscription.set == null ? subscription : subscription.set;
+    cursorReserveBytesByShard.addAndGet(
+        entry.getShardIndex(), (long) reserveBytes - entry.cursorReserveBytes);
+    entry.cursorReserveBytes = reserveBytes;
+  }
+
   void addShard(ShardState shard) {
     shards.add(shard);
   }
@@ -136,7 +157,7 @@ public final class SubscriptionIndex {
       ActiveSubscription member =
           (set.getConnected().getSize() == 1 ? set.getConnected() : set.getOffline()).rotateFirst();
       set.removeMember(member);
-
+      member.cursorReserveBytes = set.cursorReserveBytes;
       linkEntry(member);
       unlinkEntry(set);
     }
@@ -147,6 +168,7 @@ public final class SubscriptionIndex {
       return existing;
     }
     SubscriberSet set = new SubscriberSet(entry.getFilter(), entry.getShardIndex());
+    set.cursorReserveBytes = entry.cursorReserveBytes;
     linkEntry(set);
     unlinkEntry(entry);
     set.addMember((ActiveSubscription) entry);
@@ -165,6 +187,7 @@ public final class SubscriptionIndex {
   }
 
   private void linkEntry(IndexEntry entry) {
+    cursorReserveBytesByShard.addAndGet(entry.getShardIndex(), entry.cursorReserveBytes);
     FilterShape shape = FilterShape.of(entry.getFilter());
     IndexEntry next =
         tables
@@ -178,6 +201,7 @@ public final class SubscriptionIndex {
   }
 
   private void unlinkEntry(IndexEntry entry) {
+    cursorReserveBytesByShard.addAndGet(entry.getShardIndex(), -entry.cursorReserveBytes);
     IndexEntry previous = entry.previous;
     IndexEntry next = entry.next;
     if (next != null) {

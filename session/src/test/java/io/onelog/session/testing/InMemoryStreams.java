@@ -38,6 +38,7 @@ public final class InMemoryStreams {
   private final List<String> publishedWills = new ArrayList<>();
   private final Set<OpenSession> openSessions = new HashSet<>();
   private final Set<OpenSession> sessionsHoldingPacketId = new HashSet<>();
+  private boolean areWillsBlocked;
 
   InMemoryStreams(Map<ShardId, InMemoryShard> shards, MetadataView metadataView) {
     this.shards = shards;
@@ -47,6 +48,11 @@ public final class InMemoryStreams {
   /** Returns the payloads of the wills that have been published. */
   public List<String> getPublishedWills() {
     return publishedWills;
+  }
+
+  /** While {@code blocked}, no will is published, as if its stream shard were unavailable. */
+  public void setWillsBlocked(boolean blocked) {
+    areWillsBlocked = blocked;
   }
 
   public Set<OpenSession> getOpenSessions() {
@@ -125,12 +131,12 @@ public final class InMemoryStreams {
 
       @Override
       public boolean hasCapacity(ShardId shard) {
-        return true;
+        return !areWillsBlocked;
       }
 
       @Override
       public void awaitCapacity(ShardId shard, Runnable callback) {
-        loop.execute(callback);
+        loop.schedule(WRITE_DELAY, callback);
       }
 
       @Override

@@ -70,7 +70,7 @@ public final class SessionFloodClient implements Client {
     sessionIndex = (sessionIndex + 1) % (MAX_SESSION_COUNT + 4);
     WireWriter properties =
         new WireWriter().writeByte(Packets.SESSION_EXPIRY_PROPERTY).writeInt(Integer.MAX_VALUE);
-    // A due will is charged a second time, which would use the budget of the other clients.
+    // A will that is still due at the next CONNECT would use the budget of the other clients.
     WireWriter willProperties =
         new WireWriter().writeByte(WILL_DELAY_PROPERTY).writeInt(Integer.MAX_VALUE);
     for (int count = 0; count < WILL_PROPERTY_COUNT; count++) {
