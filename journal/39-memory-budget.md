@@ -190,7 +190,50 @@ shared, so no latency was taken.
 
 ### What remains
 
-- Routing's own cursors can only wait, which stops that session shard's deliveries. That replaces an exit of all replicas, but is no cure. A cursor takes about 90 bytes, and a packed offset would take 8;
-  the cure is one position per stream, which changes the stored format. Charging 48 cursors to each wide filter in advance would cost a fleet 18 times its memory.
+- Routing's own cursors could only wait, which stopped that session shard's deliveries. The next section removes that.
 - A storage node holds the unanswered requests of all gateways, so their bound is the sum of the gateways' budgets and not its own share.
 - The shares of client fences, device passwords and storage caches were not exceeded on real processes.
+
+## Routing without a pause
+
+At 200% of the share, a session shard stopped routing, so a few wide subscribers could withhold every device's commands. The simulator
+missed it because its sessions never have enough cursors, and the module's test asserted the pause. The figures below are computed from
+object layouts, and were not measured.
+
+| Option | Verdict |
+|---|---|
+| Reserve 240 bytes for each source of each subscription | `devices/ID/#` has 50 sources, because it overlaps every shard of the catch-all stream. Heaps of 4 GiB would admit about 140,000 such devices, and `tariffs/#` would be refused as early. |
+| Put an overflowing record into its filter's queue | A queue costs more per source than a cursor, so it helps only where sessions have the same filter. |
+| One position per session for all sources | It needs a new stored record, and changes to retention holds and expiry. |
+| **Pack cursors, and reserve them per distinct filter** | Chosen. No stored format changes. |
+
+`Backlog` keeps a cursor of routing in one `long`. A filter reserves 8 bytes for each source after its first, and 28 for each further stream.
+That is nothing for `devices/ID/commands`, and 448 bytes for `devices/ID/#`, of which two million take 52% of the share of a 4 GiB heap. The reserve
+is 55%, which is about what the cursors really took at the old pause. A filter with several subscribers is reserved once: above 110% its
+records go to its queue, and ranges wait there. That threshold was 150% of a charge that was too high.
+
+The packed cursors are sorted, so the order of refills is now a round-robin on the leader. A new cursor copies its stream's array,
+and a subscription is 8 bytes larger. Replicas derive the reserve from their filters and the known streams.
+
+A due will is now covered by its session's will reserve until that session connects again or ends. From then on it is a second will in memory,
+so the wills of `SessionFloodClient` keep their delay.
+
+CONNACK waited for the previous will, so one unavailable stream shard kept a device from its commands. It now waits 0.3 s, and then only publishes
+wait, as on a takeover. Not waiting at all would have changed the healthy case for no gain. A reconnect loop then adds one will per
+connection, so CONNACK waits as before above 8 wills or 100% of the share.
+
+| Test | Without the change |
+|---|---|
+| `SessionMemoryTest.shouldRouteCommandsWhileBacklogCursorsExceedTheBudgetAndLoseNothing` | The other device got no command. |
+| `shouldRefuseOnlyNewWideFiltersWhenTheCursorReserveIsFull`, `shouldReserveCursorsInStreamsCreatedAfterTheSubscription` | Every filter was granted. |
+| `shouldChargeADueWillOnce` | A new session got `MEMORY_LIMIT`. |
+| `WillTest.shouldDeliverCommandsAndHoldPublishesWhilePreviousWillIsBlocked` | The device got no command. |
+
+These cases remain:
+
+- Stored subscriptions, a smaller heap or a later stream can exceed the reserve. Further wide filters are then refused, but the existing ones
+  still get their cursors. A deleted stream stays in a filter's reserve until that is computed again.
+- Cursors that exist are charged to the share, so lagging subscribers can still cause new sessions to be refused.
+- A session that has taken some of a broadcast's ranges cannot free those cursors before it has taken the rest. If only such sessions hold the
+  share above 110%, they wait for each other.
+- A SUBSCRIBE behind a held PUBLISH waits with it, and the gateway's hold timeout still closes that connection.
