@@ -103,11 +103,6 @@ public final class IncompleteBarriers {
         .anyMatch(interval -> interval != null && interval.getValue() <= toNanos);
   }
 
-  /** Returns whether a shard that {@code isSource} was left out in the given interval. */
-  public boolean hasOccurred(Predicate<TopicPartition> isSource, long fromNanos, long toNanos) {
-    return allowsEarlyDelivery(isSource, fromNanos, fromNanos, toNanos);
-  }
-
   private void watchRegistry(MeterRegistry registry) {
     if (watchedRegistries.add(registry)) {
       lastProcessStartNanos = simulator.getNowNanos();

@@ -36,6 +36,8 @@ public final class AbandoningClient implements Client {
   private @Nullable DeviceConnection connection;
   private int lastReceivedRank;
   private long subscribedAtNanos;
+  private long subackNanos;
+  private long lastReceivedNanos;
 
   public AbandoningClient(ClientContext context) {
     this.context = context;
@@ -150,16 +152,8 @@ public final class AbandoningClient implements Client {
 
   private void onObserverPacket(
       DeviceConnection unusedSource, int type, int unusedFlags, ByteBuffer body) {
-    // A subscription may start early in a shard that is unavailable, and so repeat messages.
-    if (type == Packets.SUBACK
-        && context
-            .history()
-            .getIncompleteBarriers()
-            .hasOccurred(
-                context.shape().computePartition("mqtt", TOPIC)::equals,
-                subscribedAtNanos,
-                context.history().getNowNanos())) {
-      lastReceivedRank = 0;
+    if (type == Packets.SUBACK) {
+      subackNanos = context.history().getNowNanos();
     }
     if (type != Packets.PUBLISH) {
       return;
@@ -167,11 +161,25 @@ public final class AbandoningClient implements Client {
     int rank = body.getInt(body.limit() - Integer.BYTES);
     if (!unorderedNumbers.get(rank / 2)) {
       context.coverage().increment("mqtt.connection_order_checked");
-      if (rank < lastReceivedRank) {
+      if (rank < lastReceivedRank && !mayPrecedeSubscription()) {
         context.reportInvalidResponse("rank=" + rank + " follows rank=" + lastReceivedRank);
       }
       lastReceivedRank = rank;
+      lastReceivedNanos = context.history().getNowNanos();
     }
+  }
+
+  /** The first message of a subscription may be a repetition if a commit history is lost. */
+  private boolean mayPrecedeSubscription() {
+    return lastReceivedNanos < subscribedAtNanos
+        && context
+            .history()
+            .getIncompleteBarriers()
+            .allowsEarlyDelivery(
+                shard -> shard.topic().equals("mqtt"),
+                lastReceivedNanos,
+                subscribedAtNanos,
+                subackNanos);
   }
 
   private static WireWriter startConnect(String clientId, int flags, int expirySeconds) {
