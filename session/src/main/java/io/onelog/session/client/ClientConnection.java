@@ -304,12 +304,14 @@ final class ClientConnection implements SessionHandle {
     if (state == ClientState.UNDETERMINED) {
       scheduleConnect(pendingConnect);
     } else {
+      long nowNanos = loop.getMonotonicNanos();
       channel.sendRequest(
           new Request.Connect(
               connectionId,
               options,
-              pendingConnect.startTransmission(),
-              state == ClientState.WAITING));
+              pendingConnect.startTransmission(nowNanos),
+              state == ClientState.WAITING,
+              pendingConnect.getAgeNanos(nowNanos)));
     }
   }
 

@@ -2,6 +2,7 @@ package io.onelog.session.client;
 
 import io.onelog.session.ClientState;
 import io.onelog.session.protocol.Event;
+import io.onelog.session.protocol.Request;
 import java.time.Duration;
 
 /**
@@ -17,20 +18,24 @@ final class PendingConnect {
   /** Beyond this, the client may have given up, with a close that the network has lost. */
   private static final long WAITING_RENEWAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Within this, a client that does not wait for CONNACK has no order between gateways. */
-  private static final long CLOSED_RENEWAL_NANOS = Duration.ofMillis(250).toNanos();
+  /** How often a request is repeated because its round-trip time left the order undetermined. */
+  private static final int MAX_ORDER_RETRY_COUNT = 3;
 
   /** How long a closed client's request waits for the end of a connection below its limit. */
   private static final long MAX_BLOCKED_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private final long arrivalNanos;
   private long epochLimit;
   private long limitSetAtNanos;
   private long requestedAtNanos;
+  private long sentAtNanos;
+  private int orderRetryCount;
   private boolean isAwaitingAnswer;
   private boolean mayHaveBeenAccepted;
 
   PendingConnect(long epochLimit, long arrivalNanos, long nowNanos) {
     this.epochLimit = epochLimit;
+    this.arrivalNanos = arrivalNanos;
     this.limitSetAtNanos = arrivalNanos;
     this.requestedAtNanos = nowNanos;
   }
@@ -39,8 +44,13 @@ final class PendingConnect {
     return nowNanos - requestedAtNanos;
   }
 
+  long getAgeNanos(long nowNanos) {
+    return nowNanos - arrivalNanos;
+  }
+
   /** Records a transmission of the request, and returns its limit. */
-  long startTransmission() {
+  long startTransmission(long nowNanos) {
+    sentAtNanos = nowNanos;
     mayHaveBeenAccepted |= isAwaitingAnswer;
     isAwaitingAnswer = true;
     return epochLimit;
@@ -56,7 +66,11 @@ final class PendingConnect {
       return getWaitNanos(nowNanos) <= MAX_BLOCKED_NANOS;
     }
     if (!canRaiseLimit(conflict, state, nowNanos)) {
-      return false;
+      // The leader measured orderAgeNanos between sentAtNanos and nowNanos.
+      orderRetryCount++;
+      return state == ClientState.CLOSED
+          && orderRetryCount <= MAX_ORDER_RETRY_COUNT
+          && getAgeNanos(sentAtNanos) <= conflict.orderAgeNanos();
     }
     epochLimit = conflict.connectionEpoch() + 1;
     limitSetAtNanos = nowNanos;
@@ -68,7 +82,9 @@ final class PendingConnect {
     // A request that was accepted, at its limit or later, must not take the session a second time.
     boolean mayHaveBeenDisplaced = mayHaveBeenAccepted && conflict.connectionEpoch() > epochLimit;
     if (state == ClientState.CLOSED) {
-      return !mayHaveBeenDisplaced && nowNanos - limitSetAtNanos <= CLOSED_RENEWAL_NANOS;
+      return !mayHaveBeenDisplaced
+          && (nowNanos - limitSetAtNanos <= Request.Connect.UNORDERED_WINDOW_NANOS
+              || getAgeNanos(nowNanos) <= conflict.orderAgeNanos());
     }
 
     return !conflict.hasSession()

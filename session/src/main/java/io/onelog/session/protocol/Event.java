@@ -55,9 +55,12 @@ public sealed interface Event {
    * The {@link Request.Connect} had no effect, because of the client id's connection {@code
    * connectionEpoch}. Unless the client id {@code hasSession}, that epoch is only an upper bound.
    * The gateway repeats or cancels the request.
+   *
+   * @param orderAgeNanos no connection of the client id supersedes a CONNECT of at most this age
    */
   @TypeId(8)
-  record ConnectConflict(long connectionId, long connectionEpoch, boolean hasSession)
+  record ConnectConflict(
+      long connectionId, long connectionEpoch, boolean hasSession, long orderAgeNanos)
       implements Event {}
 
   /** The earlier connections of the client id have no publish or will left to wait for. */

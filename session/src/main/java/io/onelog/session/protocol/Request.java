@@ -20,11 +20,19 @@ public sealed interface Request {
    *     this epoch
    * @param isClientWaiting whether the client's socket was open after the gateway had learned
    *     {@code epochLimit}. If not, the request displaces no connection.
+   * @param ageNanos the time since the earliest possible arrival of the CONNECT at the gateway
    */
   @TypeId(1)
   record Connect(
-      long connectionId, ConnectOptions options, long epochLimit, boolean isClientWaiting)
-      implements Request {}
+      long connectionId,
+      ConnectOptions options,
+      long epochLimit,
+      boolean isClientWaiting,
+      long ageNanos)
+      implements Request {
+    /** Within this, a client that does not wait for CONNACK has no order between gateways. */
+    public static final long UNORDERED_WINDOW_NANOS = Duration.ofMillis(250).toNanos();
+  }
 
   /**
    * Continues an established connection on a new channel. It replaces the acknowledgments that the

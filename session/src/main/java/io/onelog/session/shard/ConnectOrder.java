@@ -1,5 +1,6 @@
 package io.onelog.session.shard;
 
+import io.onelog.core.loop.EventLoop;
 import io.onelog.session.protocol.Event;
 import io.onelog.session.protocol.Request;
 import io.onelog.session.state.Session;
@@ -12,6 +13,8 @@ final class ConnectOrder {
   private static final int BUCKET_COUNT = 4096;
 
   private final ShardState state;
+  private final EventLoop loop;
+  private final ConnectTimes connectTimes;
 
   /**
    * By hash of the client id, an upper bound on the epoch of its latest connection, once its
@@ -19,8 +22,10 @@ final class ConnectOrder {
    */
   private final long[] maxEpochs = new long[BUCKET_COUNT];
 
-  ConnectOrder(ShardState state) {
+  ConnectOrder(ShardState state, EventLoop loop) {
     this.state = state;
+    this.loop = loop;
+    connectTimes = new ConnectTimes(loop.getMonotonicNanos());
     Arrays.fill(maxEpochs, state.getLastConnectionEpoch());
   }
 
@@ -43,9 +48,14 @@ final class ConnectOrder {
     boolean isConflict =
         (latestEpoch > 0 && latestEpoch >= request.epochLimit())
             || (session != null && session.isConnected() && !request.isClientWaiting());
+    long nowNanos = loop.getMonotonicNanos();
     if (isConflict) {
+      long orderAgeNanos = nowNanos - connectTimes.getOrderNanos(clientId);
       channel.sendEvent(
-          new Event.ConnectConflict(request.connectionId(), latestEpoch, session != null));
+          new Event.ConnectConflict(
+              request.connectionId(), latestEpoch, session != null, orderAgeNanos));
+    } else {
+      connectTimes.recordConnect(request, nowNanos);
     }
     return isConflict;
   }

@@ -55,7 +55,7 @@ final class SessionLifecycle {
       UsedShardManager usedShards,
       ShareMembers members) {
     this.members = members;
-    this.connectOrder = new ConnectOrder(state);
+    this.connectOrder = new ConnectOrder(state, context.loop());
     this.context = context;
     this.state = state;
     this.log = log;

@@ -1,0 +1,39 @@
+package io.onelog.session.shard;
+
+import io.onelog.session.protocol.Request;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * An upper bound on the latest <em>order time</em> of each client id. A connection supersedes only
+ * the CONNECTs that arrived before its order time. See journal/43-delayed-closed-connect.md.
+ */
+final class ConnectTimes {
+  private static final int MAX_ENTRY_COUNT = 1024;
+
+  /** By hash code of the client id, in the order of recording. */
+  private final SequencedMap<Integer, Long> orderTimes = new LinkedHashMap<>();
+
+  /** The bound for evicted entries, and for the connections of earlier leaders. */
+  private long floorNanos;
+
+  ConnectTimes(long nowNanos) {
+    floorNanos = nowNanos;
+  }
+
+  void recordConnect(Request.Connect request, long nowNanos) {
+    long orderNanos =
+        request.isClientWaiting()
+            ? nowNanos
+            : nowNanos - request.ageNanos() - Request.Connect.UNORDERED_WINDOW_NANOS;
+    String clientId = request.options().clientId();
+    orderTimes.putLast(clientId.hashCode(), Math.max(orderNanos, getOrderNanos(clientId)));
+    if (orderTimes.size() > MAX_ENTRY_COUNT) {
+      floorNanos = Math.max(floorNanos, orderTimes.pollFirstEntry().getValue());
+    }
+  }
+
+  long getOrderNanos(String clientId) {
+    return orderTimes.getOrDefault(clientId.hashCode(), floorNanos);
+  }
+}
