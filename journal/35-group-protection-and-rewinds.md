@@ -140,7 +140,32 @@ The controller skipped the unknown shard and answered OK, so at 8.54 s the clien
 OffsetDelete had the same fault, and has the same check. All four cases of `RecreatedTopicOffsetsTest` got `NONE` before the fix; they are the first to combine a stale coordinator with a re-creation.
 On ac4a76c with the fix, the seed refuses that commit at 8.54 s, the retry holds both shards, and the unchanged checker passes. The cost, reasoned, is one lookup per committed partition,
 and one retry for a commit that is concurrent with the deletion of one of its topics. OffsetCommit up to version 9 identifies a topic only by its name. So a position in the old topic that a client commits
-or retries after the re-creation is stored for the new topic, and retention treats the records below it as read. That remains open; the commit's leader epoch could identify it, if a stream recorded its first epoch.
+or retries after the re-creation was stored for the new topic, and retention treated the records below it as read. The next section fixes that for commits with a leader epoch.
+
+### A position in the deleted topic was stored for the new one
+
+Both cases of `RecreatedTopicOffsetsTest.shouldNotStorePositionInDeletedTopicForNewTopic` fetched offset 42 from an empty new topic, where -1 is expected.
+The simulator missed it because its clients commit no leader epoch, and it still does not cover it. A stream now records `inheritedLeaderEpoch`, above which its shards start.
+The coordinator does not store an offset above 0 whose epoch is between 1 and that value. The verdicts are reasoned.
+
+| Option | Verdict |
+|---|---|
+| Compare with the controller's `retiredLeaderEpoch`, without a new field | It rises when any other stream is deleted, so valid commits of older streams would be discarded. |
+| Compare with the shard's current epoch | A lagging consumer validly commits an earlier epoch. |
+| Compare with the first epoch of the log | The coordinator need not have a replica, so commits would depend on the shard's leader. |
+| A field in `StreamInfo` | Chosen. Format version 4 is unreleased, and streams of 0.1.0 decode it as 0, which discards nothing. |
+| Answer with an error | A retry repeats the same epoch until the client's timeout, and a final error can terminate the consumer. |
+| Store offset 0 instead | A late commit would overwrite a valid offset in the new topic. |
+| Answer `NONE` and store nothing | Chosen. The result equals that of a commit just before the deletion, and the request's other partitions are stored. |
+
+Offset 0 is stored with any epoch, because OffsetForLeaderEpoch gives a validating consumer that offset together with its old epoch. The reasoned cost is one integer per stream and one lookup per committed partition.
+
+These cases remain:
+
+- A commit without an epoch (-1, or 0, which no shard has) is stored as before, so retention can still delete the unread records below it. That includes OffsetCommit before version 6 and
+  programs that commit a bare offset, such as Java's `new OffsetAndMetadata(offset)`. Such consumers must stop before the re-creation. The request has nothing else that identifies the stream.
+- A discarded commit holds no records. A member's subscription does, but a consumer outside a group is protected only from its first stored commit.
+- A tool that copies offsets from another cluster must omit their epochs. If a stream was deleted here before the topic's creation, a low foreign epoch is discarded without an error.
 
 ### The 60 s stall
 

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param shards by shard index; only a stream without MQTT topics can get more
  * @param inheritedProducerIdLimit producers with a lower id may have written to a deleted stream of
  *     this name
+ * @param inheritedLeaderEpoch the greatest leader epoch of the streams that were deleted before
+ *     this one was created, or 0. Every shard of this stream starts above it.
  */
 public record StreamInfo(
     int id,
@@ -21,7 +23,8 @@ public record StreamInfo(
     String name,
     StreamConfig config,
     List<ShardInfo> shards,
-    @AddedIn(formatVersion = 4) long inheritedProducerIdLimit) {
+    @AddedIn(formatVersion = 4) long inheritedProducerIdLimit,
+    @AddedIn(formatVersion = 4) int inheritedLeaderEpoch) {
 
   /** The id of the internal stream whose shards hold MQTT sessions. Clients never see it. */
   public static final int SESSION_STREAM_ID = 0;
@@ -33,7 +36,7 @@ public record StreamInfo(
   }
 
   public StreamInfo(int id, UUID uuid, String name, StreamConfig config, List<ShardInfo> shards) {
-    this(id, uuid, name, config, shards, 0);
+    this(id, uuid, name, config, shards, 0, 0);
   }
 
   /** Applies Kafka's rule for topic names. Such a name is also a valid MQTT topic level. */
@@ -55,10 +58,12 @@ public record StreamInfo(
   }
 
   public StreamInfo withConfig(StreamConfig newConfig) {
-    return new StreamInfo(id, uuid, name, newConfig, shards, inheritedProducerIdLimit);
+    return new StreamInfo(
+        id, uuid, name, newConfig, shards, inheritedProducerIdLimit, inheritedLeaderEpoch);
   }
 
   public StreamInfo withShards(List<ShardInfo> newShards) {
-    return new StreamInfo(id, uuid, name, config, newShards, inheritedProducerIdLimit);
+    return new StreamInfo(
+        id, uuid, name, config, newShards, inheritedProducerIdLimit, inheritedLeaderEpoch);
   }
 }

@@ -13,6 +13,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommitOrigin;
 import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.StreamInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +80,11 @@ final class OffsetCommitHandler {
           result.setErrorCode(errors.recordError(Errors.OFFSET_METADATA_TOO_LARGE));
         } else {
           validPartitions.add(result);
+          // A position in a deleted stream is acknowledged as if it had been committed before the
+          // deletion. After an error the client would retry the same offset, or terminate.
+          if (isPositionInDeletedStream(topic.name(), partition)) {
+            continue;
+          }
           offsets.put(
               shardId,
               new CommittedOffset(
@@ -95,6 +101,19 @@ final class OffsetCommitHandler {
           validPartitions.forEach(result -> result.setErrorCode(errorCode));
           request.respond(response);
         });
+  }
+
+  /**
+   * Leader epochs start at 1, so a lower {@code committedLeaderEpoch} identifies no stream. Offset
+   * 0 skips no record, and a consumer commits it with its old epoch after validating its position.
+   */
+  private boolean isPositionInDeletedStream(
+      String topicName, OffsetCommitRequestPartition partition) {
+    StreamInfo stream = cluster.findStream(topicName);
+    return stream != null
+        && partition.committedOffset() > 0
+        && partition.committedLeaderEpoch() > 0
+        && partition.committedLeaderEpoch() <= stream.inheritedLeaderEpoch();
   }
 
   /**

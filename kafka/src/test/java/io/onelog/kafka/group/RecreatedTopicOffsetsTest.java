@@ -10,7 +10,9 @@ import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.WireClient;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.testing.SimulatedMetadataCluster;
 import java.time.Duration;
 import java.util.Map;
@@ -25,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The coordinator's image is stale, and resolves a topic name to a deleted stream. */
+/** The coordinator's stale image, or a client's position, refers to a deleted stream. */
 class RecreatedTopicOffsetsTest {
   private final KafkaCluster cluster = KafkaCluster.createWithSeparateController();
   private final SimulatedMetadataCluster metadata = cluster.getNodes().getMetadataCluster();
@@ -81,6 +83,79 @@ class RecreatedTopicOffsetsTest {
     response = client.getConnection().call(deletion, 0);
     assertError(response.errorCode(), Errors.NONE);
     assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotStorePositionInDeletedTopicForNewTopic(boolean isMember) {
+    if (isMember) {
+      GroupClient.formGroup(client);
+    }
+    int oldEpoch = getLeaderEpoch();
+    recreateTopic();
+    awaitCoordinatorImage();
+
+    assertError(commitWithLeaderEpoch(42, oldEpoch), Errors.NONE);
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(-1);
+
+    assertError(commitWithLeaderEpoch(3, getLeaderEpoch()), Errors.NONE);
+    assertError(commitWithLeaderEpoch(42, oldEpoch), Errors.NONE);
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(3);
+  }
+
+  /** A consumer that has validated its position keeps the old epoch until it reads a record. */
+  @Test
+  void shouldStoreOffsetZeroWithLeaderEpochOfDeletedTopic() {
+    int oldEpoch = getLeaderEpoch();
+    recreateTopic();
+    awaitCoordinatorImage();
+
+    assertError(commitWithLeaderEpoch(0, oldEpoch), Errors.NONE);
+
+    assertThat(client.fetchOffset(0).committedOffset()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0})
+  void shouldStoreOffsetWithUnknownLeaderEpoch(int leaderEpoch) {
+    recreateTopic();
+    awaitCoordinatorImage();
+
+    assertError(commitWithLeaderEpoch(42, leaderEpoch), Errors.NONE);
+
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(42);
+  }
+
+  @Test
+  void shouldStoreOffsetAfterDeletionOfAnotherTopic() {
+    var config =
+        new StreamConfig(TopicTemplate.NONE, StreamConfig.UNLIMITED, StreamConfig.UNLIMITED, false);
+    long streamId =
+        metadata
+            .executeCommand(otherId, new Command.CreateStream("other", 1, config, false))
+            .value();
+    executeCommand(new Command.DeleteStream(Math.toIntExact(streamId)));
+    awaitCoordinatorImage();
+
+    assertError(commitWithLeaderEpoch(42, getLeaderEpoch()), Errors.NONE);
+
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(42);
+  }
+
+  private int getLeaderEpoch() {
+    return cluster.getStream().shards().getFirst().leaderEpoch();
+  }
+
+  private void awaitCoordinatorImage() {
+    // The barrier of OffsetFetch updates the coordinator's image.
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(-1);
+  }
+
+  private short commitWithLeaderEpoch(long offset, int leaderEpoch) {
+    var request = client.createCommit(offset);
+    request.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(leaderEpoch);
+    OffsetCommitResponseData response = client.getConnection().call(request, 8);
+    return response.topics().getFirst().partitions().getFirst().errorCode();
   }
 
   private void blockMetadataUpdates() {

@@ -295,7 +295,8 @@ final class StreamRules {
             name,
             config,
             shards,
-            state.retiredProducerIdLimit));
+            state.retiredProducerIdLimit,
+            state.retiredLeaderEpoch));
     return streamId;
   }
 
