@@ -176,7 +176,7 @@ public final class AbandoningClient implements Client {
             .history()
             .getIncompleteBarriers()
             .allowsEarlyDelivery(
-                shard -> shard.topic().equals("mqtt"),
+                context.shape().computePartition("mqtt", TOPIC)::equals,
                 lastReceivedNanos,
                 subscribedAtNanos,
                 subackNanos);
