@@ -104,8 +104,11 @@ public final class MetadataHandler {
                   .setPort(broker.port())
                   .setRack(broker.rack()));
     }
-    int aliasId =
-        request.getClientState().takeRedirectRequest() ? controllerId : cluster.getNodeId();
+    // A stopped node leads no majority, and librdkafka may wait minutes for a leader that is down.
+    boolean isRedirected =
+        request.getClientState().takeRedirectRequest()
+            && !cluster.getClient().isRefusingConnections(controllerId);
+    int aliasId = isRedirected ? controllerId : cluster.getNodeId();
 
     Map<Integer, StreamInfo> streamsById = new LinkedHashMap<>();
     if (body.topics() == null || (request.getVersion() == 0 && body.topics().isEmpty())) {

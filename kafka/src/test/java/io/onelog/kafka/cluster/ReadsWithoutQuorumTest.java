@@ -104,8 +104,33 @@ class ReadsWithoutQuorumTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void shouldSendExhaustedConsumerToAnotherNodeOnce(int replicaIndex) {
+  void shouldNotSendExhaustedConsumerToStoppedNode(int replicaIndex) {
     WireClient survivor = keepOnlyReplica(replicaIndex);
+
+    for (int count = 0; count < 10; count++) {
+      assertError(fetch(survivor, 2).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
+      assertThat(describeTopic(survivor, TOPIC).partitions().getFirst().leaderId())
+          .isEqualTo(survivorId);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void shouldSendExhaustedConsumerToAnotherNodeOnce(int replicaIndex) {
+    appendValues(cluster.connectToLeader(0), "a", "b");
+    cluster.runFor(Duration.ofSeconds(1));
+    survivorId = shard.replicas().get(replicaIndex);
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .partition(
+            List.of(getHostName(survivorId)),
+            shard.replicas().stream()
+                .filter(id -> id != survivorId)
+                .map(this::getHostName)
+                .toList());
+    cluster.runFor(Duration.ofSeconds(5));
+    WireClient survivor = cluster.connect(survivorId);
     for (int count = 0; count < 2; count++) {
       assertError(fetch(survivor, 2).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
       assertThat(describeTopic(survivor, TOPIC).partitions().getFirst().leaderId())
