@@ -20,7 +20,7 @@ The two bugs at ac4a76c each appeared once in 12,000 seeds, so 15,000 clean ones
 
 - In `KafkaWithoutQuorumIT`, kcat stopped reading for 60 s although a second node had returned. We infer that the survivor had redirected
   it to the node that stayed down, where librdkafka waits for its periodic metadata refresh; no client log was kept. A redirect now skips a
-  node that refuses connections. The price is that a firewall which rejects packets, instead of dropping them, prevents the redirect.
+  voter that refuses connections. The price is that a firewall which rejects packets, instead of dropping them, prevents the redirect.
 - `FaultScheduleIT` waited for `kcat -e` to exit on a sole survivor, which no longer reports an end of the log. We kept the new
   behaviour, because a former follower cannot know the end. The scan must still contain every committed command, and now fails if
   kcat does exit.
