@@ -27,6 +27,8 @@ import java.io.InputStreamReader;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,31 +105,74 @@ class PipelinedPublishIT {
     SSLContext context = createContext(clientId);
     String prefix = clientId + "-" + usesWebSocket + "-";
 
-    for (int index = 0; index < CONNECTION_COUNT; index++) {
-      byte[] packets =
-          new WireWriter()
-              .writeRaw(encodeConnect(clientId, true, PASSWORDS.get(clientId)))
-              .writeRaw(
-                  encodePublish("devices/" + clientId + "/readings", 0, false, prefix + index))
-              .writeRaw(encodeDisconnect())
-              .toByteArray();
-      try (Socket socket = openSocket(context)) {
-        socket.getOutputStream().write(usesWebSocket ? upgradeAndFrame(socket, packets) : packets);
-      }
-    }
+    List<String> expected = new ArrayList<>();
 
+    try (Program consumer = startConsumer()) {
+      for (int index = 0; index < CONNECTION_COUNT; index++) {
+        publishAndClose(context, clientId, usesWebSocket, prefix + index);
+        expected.add(prefix + index);
+
+        // The next connection could overtake this one, whose message would then be fenced.
+        await()
+            .atMost(TIMEOUT.dividedBy(4))
+            .pollInterval(Duration.ofMillis(2))
+            .untilAsserted(
+                () ->
+                    assertThat(consumer.readOutput())
+                        .filteredOn(value -> value.startsWith(prefix))
+                        .isEqualTo(expected));
+      }
+      verifyOverlappingConnections(consumer, context, clientId, usesWebSocket);
+    }
+  }
+
+  /** Only a counted refusal or fence may explain a missing message, and none is stored twice. */
+  private static void verifyOverlappingConnections(
+      Program consumer, SSLContext context, String clientId, boolean usesWebSocket)
+      throws Exception {
+    String prefix = "overlapping-" + clientId + "-" + usesWebSocket + "-";
+    long initialRefusalCount = countRefusals();
+    for (int index = 0; index < CONNECTION_COUNT; index++) {
+      publishAndClose(context, clientId, usesWebSocket, prefix + index);
+    }
     await()
         .atMost(TIMEOUT.dividedBy(4))
         .untilAsserted(
             () ->
-                assertThat(readValues().stream().filter(value -> value.startsWith(prefix)).count())
-                    .isEqualTo(CONNECTION_COUNT));
+                assertThat(consumer.readOutput())
+                    .filteredOn(value -> value.startsWith(prefix))
+                    .isNotEmpty()
+                    .doesNotHaveDuplicates()
+                    .hasSizeGreaterThanOrEqualTo(
+                        CONNECTION_COUNT - (int) (countRefusals() - initialRefusalCount)));
   }
 
-  private static List<String> readValues() throws Exception {
+  private static long countRefusals() throws IOException, InterruptedException {
+    double count =
+        CLUSTER.getNode(0).fetchMetric("onelog_mqtt_connections_closed_total", "connect_overload");
+    for (var node : CLUSTER.getNodes()) {
+      count += node.fetchMetric("onelog_stream_fenced_operations_total");
+    }
+    return Math.round(count);
+  }
+
+  private static void publishAndClose(
+      SSLContext context, String clientId, boolean usesWebSocket, String value) throws IOException {
+    byte[] packets =
+        new WireWriter()
+            .writeRaw(encodeConnect(clientId, true, PASSWORDS.get(clientId)))
+            .writeRaw(encodePublish("devices/" + clientId + "/readings", 0, false, value))
+            .writeRaw(encodeDisconnect())
+            .toByteArray();
+    try (Socket socket = openSocket(context)) {
+      socket.getOutputStream().write(usesWebSocket ? upgradeAndFrame(socket, packets) : packets);
+    }
+  }
+
+  private static Program startConsumer() throws IOException {
     ClusterCredentials credentials = CLUSTER.getCredentials();
-    return Program.run(
-        ("kcat -C -q -e -t readings -b %s -X security.protocol=SASL_SSL -X ssl.ca.location=%s"
+    return new Program(
+        ("kcat -C -q -u -t readings -b %s -X security.protocol=SASL_SSL -X ssl.ca.location=%s"
                 + " -X sasl.mechanism=PLAIN -X sasl.username=admin -X sasl.password=%s")
             .formatted(
                 CLUSTER.getBootstrapServers(), credentials.caFile(), credentials.adminPassword()));
