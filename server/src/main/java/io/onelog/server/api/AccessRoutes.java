@@ -21,7 +21,7 @@ import io.onelog.security.Scram;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.MainLoop;
-import io.onelog.server.http.Request;
+import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.Routes;
 import java.security.SecureRandom;
 import java.util.List;
@@ -56,7 +56,7 @@ final class AccessRoutes {
         access.version(), access.users().values().stream().map(UserDocument::of).toList());
   }
 
-  private UserDocument createUser(Request request) {
+  private UserDocument createUser(ApiRequest request) {
     User user =
         applySettings(
             request.getPathParameter("name"),
@@ -69,7 +69,7 @@ final class AccessRoutes {
     return document;
   }
 
-  private UserDocument updateUser(Request request) {
+  private UserDocument updateUser(ApiRequest request) {
     // The barrier makes a change visible that was made through another node a moment ago.
     mainLoop.submitCommand(new Command.Barrier());
     User current = findUser(mainLoop.getMetadata(), request.getPathParameter("name"));
@@ -88,7 +88,7 @@ final class AccessRoutes {
     return document;
   }
 
-  private RuleDocument.Version deleteUser(Request request) {
+  private RuleDocument.Version deleteUser(ApiRequest request) {
     mainLoop.submitCommand(new Command.Barrier());
     return withdrawAccess(
         () -> {
@@ -133,12 +133,12 @@ final class AccessRoutes {
         access.version(), access.rules().stream().map(RuleDocument::of).toList());
   }
 
-  private RuleDocument.Version addRules(Request request) {
+  private RuleDocument.Version addRules(ApiRequest request) {
     List<AccessRule> rules = readRules(request);
     return submitChange(request, new AccessChange.AddRules(rules), "added the rules " + rules);
   }
 
-  private RuleDocument.Version removeRules(Request request) {
+  private RuleDocument.Version removeRules(ApiRequest request) {
     List<AccessRule> rules = readRules(request);
     return withdrawAccess(
         () ->
@@ -160,13 +160,13 @@ final class AccessRoutes {
     }
   }
 
-  private static List<AccessRule> readRules(Request request) {
+  private static List<AccessRule> readRules(ApiRequest request) {
     return request.readBody(RuleDocument.Batch.class).rules().stream()
         .map(RuleDocument::toRule)
         .toList();
   }
 
-  private RuleDocument.Verdict checkRules(Request request) {
+  private RuleDocument.Verdict checkRules(ApiRequest request) {
     RuleDocument.Query query = request.readBody(RuleDocument.Query.class);
     ClusterMetadata metadata = mainLoop.getMetadata();
     MutableMetadataView view = new MutableMetadataView();
@@ -195,7 +195,7 @@ final class AccessRoutes {
   }
 
   private RuleDocument.Version submitChange(
-      Request request, AccessChange change, String description) {
+      ApiRequest request, AccessChange change, String description) {
     request.setChangeDescription(description);
     return new RuleDocument.Version(
         mainLoop.submitCommand(new Command.ChangeAccess(change)).value());

@@ -83,7 +83,7 @@ public final class ClusterQueries {
   @Nullable List<GroupView> fetchGroups(ClusterSnapshot snapshot, @Nullable String groupId) {
     List<GroupView> groups = new ArrayList<>();
     for (int nodeId : snapshot.listStorageNodesByPreference()) {
-      while (askNode(
+      while (queryNode(
               nodeId,
               new Query.ListGroups(groupId, groups.isEmpty() ? null : groups.getLast().id()),
               REPORT_TIMEOUT)
@@ -112,7 +112,7 @@ public final class ClusterQueries {
       Answer answer =
           leaderId == ShardInfo.NO_NODE
               ? new Answer.Unavailable("the shard has no leader")
-              : askNode(leaderId, query, QUERY_TIMEOUT);
+              : queryNode(leaderId, query, QUERY_TIMEOUT);
       if (answerType.isInstance(answer)) {
         return answerType.cast(answer);
       }
@@ -129,7 +129,7 @@ public final class ClusterQueries {
   }
 
   /** Sends each node of {@code queries} its query, all at once, and returns answers by node id. */
-  Map<Integer, Answer> askNodes(Map<Integer, Query> queries) {
+  Map<Integer, Answer> queryNodes(Map<Integer, Query> queries) {
     return mainLoop.awaitResult(callback -> sendQueries(queries, QUERY_TIMEOUT, callback));
   }
 
@@ -163,7 +163,7 @@ public final class ClusterQueries {
     }
   }
 
-  private Answer askNode(int nodeId, Query query, Duration timeout) {
+  private Answer queryNode(int nodeId, Query query, Duration timeout) {
     return mainLoop.awaitResult(callback -> client.sendQuery(nodeId, query, timeout, callback));
   }
 

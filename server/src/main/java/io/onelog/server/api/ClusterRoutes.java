@@ -5,7 +5,7 @@ import static io.onelog.server.http.Permission.DESCRIBE_CLUSTER;
 import io.onelog.core.LatencySampler;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
-import io.onelog.server.http.Request;
+import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.Routes;
 import java.util.List;
 import java.util.Optional;
@@ -61,7 +61,7 @@ final class ClusterRoutes {
     return new NodeView.Listing(NodeView.describeNodes(snapshot));
   }
 
-  private ShardView.Listing listShards(Request request) {
+  private ShardView.Listing listShards(ApiRequest request) {
     ShardView.Listing all = measureShards();
     if (all.catchUp().stream().anyMatch(progress -> progress.bytesPerSecond() == null)) {
       ClusterQueries.waitFor(CatchUpEstimator.MIN_INTERVAL);

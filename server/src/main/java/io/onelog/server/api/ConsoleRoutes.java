@@ -4,8 +4,8 @@ import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.Caller;
 import io.onelog.server.http.Permission;
-import io.onelog.server.http.Request;
-import io.onelog.server.http.Response;
+import io.onelog.server.http.ApiRequest;
+import io.onelog.server.http.ApiResponse;
 import io.onelog.server.http.Routes;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,17 +38,17 @@ final class ConsoleRoutes {
     routes.addUnloggedRoute("DELETE", "/v1/login", Permission.AUTHENTICATED, this::deleteLogin);
   }
 
-  private Login createLogin(Request request) {
+  private Login createLogin(ApiRequest request) {
     Caller caller = request.getCaller();
     return new Login(caller.getName(), context.logins().createToken(caller));
   }
 
-  private Object deleteLogin(Request request) {
+  private Object deleteLogin(ApiRequest request) {
     context.logins().revokeToken(request.getCaller());
     return Map.of();
   }
 
-  private static Response readFile(String name) {
+  private static ApiResponse readFile(String name) {
     Matcher matcher = FILE_NAME.matcher(name);
     try (InputStream file =
         matcher.matches() ? ConsoleRoutes.class.getResourceAsStream("/console/" + name) : null) {
@@ -61,7 +61,7 @@ final class ConsoleRoutes {
             case "svg" -> "image/svg+xml";
             default -> "text/" + matcher.group(1) + "; charset=utf-8";
           };
-      return new Response(HttpURLConnection.HTTP_OK, contentType, file.readAllBytes());
+      return new ApiResponse(HttpURLConnection.HTTP_OK, contentType, file.readAllBytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

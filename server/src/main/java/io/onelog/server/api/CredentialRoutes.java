@@ -8,7 +8,7 @@ import io.onelog.security.device.CredentialPolicy;
 import io.onelog.security.device.DeviceConfig;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
-import io.onelog.server.http.Request;
+import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.Routes;
 import io.onelog.session.CredentialChange;
 import io.onelog.session.CredentialChange.Kind;
@@ -28,16 +28,16 @@ public final class CredentialRoutes {
   /** The body of an import. */
   public record Import(List<DevicePassword> devices) {
     public Import {
-      Request.requireField(devices, "devices");
-      devices.forEach(device -> Request.requireField(device, "devices[]"));
+      ApiRequest.requireField(devices, "devices");
+      devices.forEach(device -> ApiRequest.requireField(device, "devices[]"));
     }
   }
 
   /** One device of an import. */
   public record DevicePassword(String clientId, String password) {
     public DevicePassword {
-      Request.requireField(clientId, "client_id");
-      Request.requireField(password, "password");
+      ApiRequest.requireField(clientId, "client_id");
+      ApiRequest.requireField(password, "password");
     }
 
     @Override
@@ -49,7 +49,7 @@ public final class CredentialRoutes {
   /** The body that sets one password. */
   public record Password(String password) {
     public Password {
-      Request.requireField(password, "password");
+      ApiRequest.requireField(password, "password");
     }
 
     @Override
@@ -89,7 +89,7 @@ public final class CredentialRoutes {
     routes.addRoute("DELETE", device, AUTHENTICATED, request -> changeDevice(request, Kind.DELETE));
   }
 
-  private CredentialOutcome importPasswords(Request request) {
+  private CredentialOutcome importPasswords(ApiRequest request) {
     List<DevicePassword> devices = request.readBody(Import.class).devices();
     if (devices.size() > MAX_IMPORT_COUNT) {
       throw new ApiException(
@@ -108,7 +108,7 @@ public final class CredentialRoutes {
     return applyChanges(changes);
   }
 
-  private CredentialOutcome setPassword(Request request) {
+  private CredentialOutcome setPassword(ApiRequest request) {
     String password = request.readBody(Password.class).password();
     try {
       return applyChanges(List.of(digestPassword(getManagedClientId(request), password)));
@@ -117,7 +117,7 @@ public final class CredentialRoutes {
     }
   }
 
-  private CredentialOutcome changeDevice(Request request, Kind kind) {
+  private CredentialOutcome changeDevice(ApiRequest request, Kind kind) {
     String clientId = getManagedClientId(request);
     try {
       policy.checkClientId(clientId);
@@ -134,7 +134,7 @@ public final class CredentialRoutes {
     return outcome;
   }
 
-  private static String getManagedClientId(Request request) {
+  private static String getManagedClientId(ApiRequest request) {
     String clientId = request.getPathParameter("client_id");
     request.checkPermission(MANAGE_CLIENT, clientId);
     return clientId;

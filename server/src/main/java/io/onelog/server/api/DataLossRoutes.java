@@ -7,7 +7,7 @@ import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.Permission;
-import io.onelog.server.http.Request;
+import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.Routes;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,7 +27,7 @@ final class DataLossRoutes {
   }
 
   /** The wait has two stages, nodes and then shards, so a client repeats the request. */
-  private DataLossReport handleRequest(Request request) {
+  private DataLossReport handleRequest(ApiRequest request) {
     DataLossReport.Selection selection = request.readBody(DataLossReport.Selection.class);
     List<Integer> lostIds = selection.nodeIds();
     if (lostIds == null || lostIds.isEmpty() || lostIds.stream().anyMatch(Objects::isNull)) {

@@ -4,7 +4,7 @@ import io.onelog.metadata.Command;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.Permission;
-import io.onelog.server.http.Request;
+import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.Routes;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +42,7 @@ final class GroupRoutes {
     return GroupView.describeGroups(snapshot, fetchGroups(snapshot, null));
   }
 
-  private GroupView describeGroup(Request request) {
+  private GroupView describeGroup(ApiRequest request) {
     String groupId = request.getPathParameter("id");
     ClusterSnapshot snapshot = context.queries().takeSnapshot();
     List<GroupView> groups = fetchGroups(snapshot, groupId);
@@ -52,19 +52,19 @@ final class GroupRoutes {
     return groups.getFirst();
   }
 
-  private Object deleteGroup(Request request) {
+  private Object deleteGroup(ApiRequest request) {
     return changeGroup(request, Command.DeleteGroup::new);
   }
 
-  private Object protectGroup(Request request) {
+  private Object protectGroup(ApiRequest request) {
     return changeGroup(request, Command.ProtectGroup::new);
   }
 
-  private Object releaseGroup(Request request, @Nullable String streamName) {
+  private Object releaseGroup(ApiRequest request, @Nullable String streamName) {
     return changeGroup(request, groupId -> new Command.ReleaseGroup(groupId, streamName));
   }
 
-  private Object changeGroup(Request request, Function<String, Command> commandFactory) {
+  private Object changeGroup(ApiRequest request, Function<String, Command> commandFactory) {
     String groupId = request.getAuthorizedName("id", Permission.MANAGE_GROUP);
     context.mainLoop().submitCommand(commandFactory.apply(groupId));
     return Map.of("id", groupId);

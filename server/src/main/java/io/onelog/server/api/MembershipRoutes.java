@@ -7,7 +7,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.placement.StopCheck;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.Permission;
-import io.onelog.server.http.Request;
+import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.Routes;
 import java.util.List;
 import java.util.function.Function;
@@ -57,7 +57,7 @@ final class MembershipRoutes {
   /**
    * Judges by metadata that is newer than the request, since another node may just have stopped.
    */
-  private MembershipStatus.StopVerdict checkStop(Request request) {
+  private MembershipStatus.StopVerdict checkStop(ApiRequest request) {
     int nodeId = getNodeId(request);
     if (!context
         .mainLoop()
@@ -76,7 +76,7 @@ final class MembershipRoutes {
   }
 
   private void addChange(
-      Routes routes, String method, String path, Function<Request, Command> parser) {
+      Routes routes, String method, String path, Function<ApiRequest, Command> parser) {
     routes.addRoute(
         method,
         path,
@@ -93,7 +93,7 @@ final class MembershipRoutes {
     return MembershipStatus.of(context.mainLoop().getMetadata());
   }
 
-  private Command createRemoval(Request request) {
+  private Command createRemoval(ApiRequest request) {
     int nodeId = getNodeId(request);
     if (nodeId == context.config().nodeId()) {
       throw new ApiException(
@@ -106,7 +106,7 @@ final class MembershipRoutes {
   }
 
   /** Unlike other routes, this one also accepts the internal stream. */
-  private Command createMove(Request request) {
+  private Command createMove(ApiRequest request) {
     String name = request.getPathParameter("name");
     int index = request.getIntPathParameter("index");
     ClusterMetadata metadata = context.mainLoop().getMetadata();
@@ -124,7 +124,7 @@ final class MembershipRoutes {
         request.readBody(MembershipStatus.Placement.class).replicas());
   }
 
-  private static int getNodeId(Request request) {
+  private static int getNodeId(ApiRequest request) {
     return request.getIntPathParameter("id");
   }
 }

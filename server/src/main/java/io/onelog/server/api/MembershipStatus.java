@@ -9,7 +9,7 @@ import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ReplicaMove;
 import io.onelog.metadata.placement.ClusterProgress;
 import io.onelog.metadata.placement.NodeSummary;
-import io.onelog.server.http.Request;
+import io.onelog.server.http.ApiRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -55,15 +55,15 @@ public record MembershipStatus(
   /** The body of {@code PUT /v1/balancing}. */
   public record Balancing(Boolean enabled) {
     public Balancing {
-      Request.requireField(enabled, "enabled");
+      ApiRequest.requireField(enabled, "enabled");
     }
   }
 
   /** The body of {@code PUT /v1/streams/NAME/shards/INDEX/replicas}. */
   public record Placement(List<Integer> replicas) {
     public Placement {
-      Request.requireField(replicas, "replicas");
-      replicas.forEach(nodeId -> Request.requireField(nodeId, "replicas[]"));
+      ApiRequest.requireField(replicas, "replicas");
+      replicas.forEach(nodeId -> ApiRequest.requireField(nodeId, "replicas[]"));
     }
   }
 

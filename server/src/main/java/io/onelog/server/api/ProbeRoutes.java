@@ -14,7 +14,7 @@ import io.onelog.metadata.placement.NodeSummary;
 import io.onelog.metadata.placement.StopCheck;
 import io.onelog.server.Node;
 import io.onelog.server.http.Permission;
-import io.onelog.server.http.Response;
+import io.onelog.server.http.ApiResponse;
 import io.onelog.server.http.Routes;
 import java.time.Duration;
 import java.util.Set;
@@ -36,7 +36,7 @@ final class ProbeRoutes {
 
   void addRoutes(Routes routes) {
     routes.addRoute(
-        "GET", "/health/live", Permission.NONE, _ -> Response.createText(HTTP_OK, "live\n"));
+        "GET", "/health/live", Permission.NONE, _ -> ApiResponse.createText(HTTP_OK, "live\n"));
     routes.addRoute("GET", "/health/ready", Permission.NONE, _ -> getReadiness());
     routes.addRoute(
         "GET",
@@ -48,7 +48,7 @@ final class ProbeRoutes {
     routes.addRoute("GET", "/metrics", Permission.READ_METRICS, _ -> getMetrics());
   }
 
-  private Response getReadiness() {
+  private ApiResponse getReadiness() {
     return createVerdict(
         !context.mainLoop().runTask(context.node()::isReleasingDevices) && canServeDevices(),
         "ready");
@@ -85,7 +85,7 @@ final class ProbeRoutes {
   }
 
   /** Tells a rolling restart that this node is back: its voter and its replicas are in sync. */
-  private Response getSynchronization() {
+  private ApiResponse getSynchronization() {
     if (!context.mainLoop().runTask(context.node()::hasCurrentMetadata)) {
       return createVerdict(false, "synced");
     }
@@ -99,9 +99,9 @@ final class ProbeRoutes {
   }
 
   /** Needs no credentials, so it names no shard and causes no work in the controller. */
-  private Response getStoppability() {
+  private ApiResponse getStoppability() {
     if (!isControllerReachable()) {
-      return Response.createText(HTTP_UNAVAILABLE, "not stoppable: no controller\n");
+      return ApiResponse.createText(HTTP_UNAVAILABLE, "not stoppable: no controller\n");
     }
     return createVerdict(
         StopCheck.findBlockers(context.mainLoop().getMetadata(), context.config().nodeId())
@@ -137,14 +137,14 @@ final class ProbeRoutes {
     }
   }
 
-  private static Response createVerdict(boolean holds, String condition) {
+  private static ApiResponse createVerdict(boolean holds, String condition) {
     return holds
-        ? Response.createText(HTTP_OK, condition + "\n")
-        : Response.createText(HTTP_UNAVAILABLE, "not " + condition + "\n");
+        ? ApiResponse.createText(HTTP_OK, condition + "\n")
+        : ApiResponse.createText(HTTP_UNAVAILABLE, "not " + condition + "\n");
   }
 
-  private Response getMetrics() {
-    return new Response(
+  private ApiResponse getMetrics() {
+    return new ApiResponse(
         HTTP_OK,
         "text/plain; version=0.0.4; charset=utf-8",
         context.metrics().scrape().getBytes(UTF_8));

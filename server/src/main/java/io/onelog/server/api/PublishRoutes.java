@@ -14,7 +14,7 @@ import io.onelog.server.admin.Query;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.Permission;
-import io.onelog.server.http.Request;
+import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.Routes;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
@@ -43,7 +43,7 @@ public final class PublishRoutes {
       @Nullable Integer qos,
       boolean retain) {
     public NewMessage {
-      Request.requireField(value, "value");
+      ApiRequest.requireField(value, "value");
       if ((topic == null) == (stream == null)) {
         throw new IllegalArgumentException("give either a topic or a stream");
       }
@@ -69,7 +69,7 @@ public final class PublishRoutes {
     routes.addUnloggedRoute("POST", "/v1/messages", Permission.AUTHENTICATED, this::publishMessage);
   }
 
-  private Receipt publishMessage(Request request) {
+  private Receipt publishMessage(ApiRequest request) {
     NewMessage message = request.readBody(NewMessage.class);
     ClusterMetadata metadata = context.mainLoop().getMetadata();
     WireWriter body = new WireWriter();

@@ -7,7 +7,7 @@ import io.onelog.server.admin.Query;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.Permission;
-import io.onelog.server.http.Request;
+import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.Routes;
 import io.onelog.stream.mapping.TopicFilter;
 import java.util.ArrayList;
@@ -74,7 +74,7 @@ public final class ReadRoutes {
         "POST", "/v1/streams/{name}/read", Permission.AUTHENTICATED, this::readPage);
   }
 
-  private Page readPage(Request request) {
+  private Page readPage(ApiRequest request) {
     String name = request.getAuthorizedName("name", Permission.READ_STREAM);
     ReadRequest read = request.readBody(ReadRequest.class);
     StreamInfo stream = StreamNames.requireStream(context.mainLoop().getMetadata(), name);
@@ -83,7 +83,7 @@ public final class ReadRoutes {
     List<Answer.StoredRecord> records = new ArrayList<>();
     boolean isAtEnd = true;
     for (Answer answer :
-        context.queries().askNodes(createQueries(stream, offsets, read)).values()) {
+        context.queries().queryNodes(createQueries(stream, offsets, read)).values()) {
       if (answer instanceof Answer.Records part) {
         records.addAll(part.records());
         offsets.putAll(part.nextOffsets());

@@ -39,7 +39,7 @@ final class RetainedCleanup {
     targetsByLeader.forEach(
         (leaderId, targets) -> queries.put(leaderId, new Query.RemoveRetained(clientKey, targets)));
     queries.remove(ShardInfo.NO_NODE);
-    Map<Integer, Answer> answers = context.queries().askNodes(queries);
+    Map<Integer, Answer> answers = context.queries().queryNodes(queries);
     targetsByLeader
         .keySet()
         .removeIf(leaderId -> answers.get(leaderId) instanceof Answer.Completed);

@@ -8,7 +8,7 @@ import io.onelog.metadata.access.NamePattern;
 import io.onelog.metadata.access.Operation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.metadata.access.Subject;
-import io.onelog.server.http.Request;
+import io.onelog.server.http.ApiRequest;
 import io.onelog.stream.mapping.TopicFilter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +29,8 @@ public record RuleDocument(
   /** The body that adds or removes rules, all or none. */
   public record Batch(List<RuleDocument> rules) {
     public Batch {
-      Request.requireField(rules, "rules");
-      rules.forEach(rule -> Request.requireField(rule, "rules[]"));
+      ApiRequest.requireField(rules, "rules");
+      rules.forEach(rule -> ApiRequest.requireField(rule, "rules[]"));
     }
   }
 
@@ -53,8 +53,8 @@ public record RuleDocument(
   public record Query(
       String subject, Action action, @Nullable String clientId, @Nullable String topic) {
     public Query {
-      Request.requireField(subject, "subject");
-      Request.requireField(action, "action");
+      ApiRequest.requireField(subject, "subject");
+      ApiRequest.requireField(action, "action");
       if (Subject.parse(subject).kind() == Subject.Kind.ROLE) {
         throw new IllegalArgumentException("the subject must be user:NAME or device:NAME");
       }
@@ -72,11 +72,11 @@ public record RuleDocument(
   public record Verdict(boolean allowed, @Nullable String stream) {}
 
   public RuleDocument {
-    Request.requireField(subject, "subject");
-    Request.requireField(operation, "operation");
-    Request.requireField(resource, "resource");
+    ApiRequest.requireField(subject, "subject");
+    ApiRequest.requireField(operation, "operation");
+    ApiRequest.requireField(resource, "resource");
     if (resource.isNamed()) {
-      Request.requireField(name, "name");
+      ApiRequest.requireField(name, "name");
     }
     createRule(subject, operation, resource, name, key);
   }

@@ -11,7 +11,7 @@ import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.Caller;
 import io.onelog.server.http.Permission;
-import io.onelog.server.http.Request;
+import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.Routes;
 import io.onelog.session.protocol.ClientIdPartitioner;
 import io.onelog.session.shard.SessionAdministration;
@@ -48,7 +48,7 @@ final class SessionRoutes {
         "DELETE", PATH, Permission.AUTHENTICATED, request -> applyAction(request, Action.DELETE));
   }
 
-  private SessionView applyAction(Request request, Action action) {
+  private SessionView applyAction(ApiRequest request, Action action) {
     String clientId =
         request.getAuthorizedName(
             "client_id",
@@ -146,6 +146,6 @@ final class SessionRoutes {
     Query query =
         new Query.ReadRecords(
             source.streamId(), Map.of(source.index(), delivery.offset()), null, null, 1);
-    return context.queries().askNodes(Map.of(leaderId, query)).get(leaderId);
+    return context.queries().queryNodes(Map.of(leaderId, query)).get(leaderId);
   }
 }

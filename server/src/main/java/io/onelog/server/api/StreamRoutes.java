@@ -10,7 +10,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.server.http.MainLoop;
 import io.onelog.server.http.Permission;
-import io.onelog.server.http.Request;
+import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.Routes;
 import java.util.List;
 
@@ -39,7 +39,7 @@ final class StreamRoutes {
         StreamView.describeStreams(snapshot.getMetadata(), ShardView.describeShards(snapshot)));
   }
 
-  private StreamView describeStream(Request request) {
+  private StreamView describeStream(ApiRequest request) {
     ClusterSnapshot snapshot = context.queries().takeSnapshot();
     StreamInfo stream =
         StreamNames.requireStream(snapshot.getMetadata(), request.getPathParameter("name"));
@@ -50,7 +50,7 @@ final class StreamRoutes {
     return StreamView.describeStream(stream, shards, true);
   }
 
-  private Object createStream(Request request) {
+  private Object createStream(ApiRequest request) {
     String name = request.getAuthorizedName("name", Permission.MANAGE_STREAM);
     StreamSettings settings = request.readBody(StreamSettings.class);
     request.setChangeDescription(settings.toString());
@@ -73,7 +73,7 @@ final class StreamRoutes {
     return createReference(name, streamId);
   }
 
-  private Object alterStream(Request request) {
+  private Object alterStream(ApiRequest request) {
     StreamInfo stream = fetchCurrentStream(request);
     StreamSettings settings = request.readBody(StreamSettings.class);
     request.setChangeDescription(settings.toString());
@@ -92,14 +92,14 @@ final class StreamRoutes {
     return createReference(stream.name(), stream.id());
   }
 
-  private Object deleteStream(Request request) {
+  private Object deleteStream(ApiRequest request) {
     StreamInfo stream = fetchCurrentStream(request);
     mainLoop.submitCommand(new Command.DeleteStream(stream.id()));
     return createReference(stream.name(), stream.id());
   }
 
   /** The barrier makes changes through other nodes visible here. */
-  private StreamInfo fetchCurrentStream(Request request) {
+  private StreamInfo fetchCurrentStream(ApiRequest request) {
     String name = request.getAuthorizedName("name", Permission.MANAGE_STREAM);
     mainLoop.submitCommand(new Command.Barrier());
     return StreamNames.requireStream(mainLoop.getMetadata(), name);

@@ -2,7 +2,7 @@ package io.onelog.server.api;
 
 import io.onelog.metadata.access.User;
 import io.onelog.security.Scram;
-import io.onelog.server.http.Request;
+import io.onelog.server.http.ApiRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,7 @@ public record UserDocument(
         Scram.checkPassword(password);
       }
       if (roles != null) {
-        roles.forEach(role -> Request.requireField(role, "roles[]"));
+        roles.forEach(role -> ApiRequest.requireField(role, "roles[]"));
       }
     }
 

@@ -8,7 +8,7 @@ final class ChangeLog {
   private ChangeLog() {}
 
   /** Calls the handler of {@code route}, and logs a change that was or may have been made. */
-  static Object callHandler(Routes.Route route, String rawPath, Request request) {
+  static Object callHandler(Routes.Route route, String rawPath, ApiRequest request) {
     Object result;
     try {
       result = route.handler().handleRequest(request);
@@ -25,7 +25,7 @@ final class ChangeLog {
   }
 
   private static void logChange(
-      Routes.Route route, String rawPath, Request request, String outcome) {
+      Routes.Route route, String rawPath, ApiRequest request, String outcome) {
     if (route.isLogged()) {
       String description = request.getChangeDescription();
       AuditLog.logChange(

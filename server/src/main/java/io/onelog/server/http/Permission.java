@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public enum Permission {
   /** No credentials are read: health checks and the console's static files. */
   NONE(null, null),
-  /** Any authenticated caller. The handler checks the rest with {@link Request#checkPermission}. */
+  /** Any authenticated caller. The handler checks the rest with {@link ApiRequest#checkPermission}. */
   AUTHENTICATED(null, null),
   READ_METRICS(Operation.READ, Resource.METRICS),
   /** The state of all nodes, streams and groups, without payloads. */

@@ -66,7 +66,7 @@ final class RequestDispatcher implements HttpHandler {
   public void handle(HttpExchange exchange) throws IOException {
     try (exchange) {
       Headers headers = exchange.getResponseHeaders();
-      Response response;
+      ApiResponse response;
       try {
         response = dispatchRequest(exchange);
       } catch (ApiException e) {
@@ -75,7 +75,7 @@ final class RequestDispatcher implements HttpHandler {
           headers.set("WWW-Authenticate", "Basic realm=\"onelog\", charset=\"UTF-8\"");
         }
         response =
-            Response.createJson(
+            ApiResponse.createJson(
                 e.getCode().getHttpStatus(),
                 new ApiException.Body(e.getCode(), String.valueOf(e.getMessage())));
       }
@@ -95,7 +95,7 @@ final class RequestDispatcher implements HttpHandler {
     }
   }
 
-  private Response dispatchRequest(HttpExchange exchange) throws IOException {
+  private ApiResponse dispatchRequest(HttpExchange exchange) throws IOException {
     String method = exchange.getRequestMethod();
     Routes.Match match =
         routes.matchRoute(
@@ -106,7 +106,7 @@ final class RequestDispatcher implements HttpHandler {
     if (route.permission() != Permission.NONE) {
       crossSiteGuard.checkRequest(exchange.getRequestHeaders());
       caller = authenticateRequest(exchange);
-      Request.checkPermission(caller, route.permission(), "");
+      ApiRequest.checkPermission(caller, route.permission(), "");
     }
     int bodyBytes = getBodyLength(exchange.getRequestHeaders(), route);
     if (!bodyBudget.tryAcquire(bodyBytes)) {
@@ -116,7 +116,7 @@ final class RequestDispatcher implements HttpHandler {
       return callHandler(
           route,
           exchange.getRequestURI().getRawPath(),
-          new Request(
+          new ApiRequest(
               caller,
               match.pathParameters(),
               RequestParser.parseQuery(exchange.getRequestURI()),
@@ -148,15 +148,15 @@ final class RequestDispatcher implements HttpHandler {
     // An HTML form cannot send this type, which also protects browsers that label no request.
     String contentType = String.valueOf(headers.getFirst("Content-Type")).split(";", 2)[0].strip();
     if ((length > 0 || (route.method().equals("POST") && headers.containsKey("Content-Type")))
-        && !contentType.equalsIgnoreCase(Response.JSON_TYPE)) {
+        && !contentType.equalsIgnoreCase(ApiResponse.JSON_TYPE)) {
       throw new ApiException(Code.UNSUPPORTED_MEDIA_TYPE, "Content-Type must be application/json");
     }
     return (int) length;
   }
 
-  private Response callHandler(Routes.Route route, String rawPath, Request request) {
+  private ApiResponse callHandler(Routes.Route route, String rawPath, ApiRequest request) {
     try {
-      return Response.fromResult(ChangeLog.callHandler(route, rawPath, request));
+      return ApiResponse.fromResult(ChangeLog.callHandler(route, rawPath, request));
     } catch (ApiException e) {
       throw e;
     } catch (RuntimeException e) {

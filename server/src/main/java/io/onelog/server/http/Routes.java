@@ -15,10 +15,10 @@ public final class Routes {
   @FunctionalInterface
   public interface Handler {
     /**
-     * Returns a {@link Response}, or any other object to be sent as JSON with status 200. Throws
+     * Returns a {@link ApiResponse}, or any other object to be sent as JSON with status 200. Throws
      * {@link ApiException} to refuse.
      */
-    Object handleRequest(Request request);
+    Object handleRequest(ApiRequest request);
   }
 
   record Route(

@@ -7,16 +7,16 @@ import java.net.HttpURLConnection;
 
 /** A complete response. */
 @SuppressWarnings("ArrayRecordComponent") // The body is written once and never compared.
-public record Response(int status, String contentType, byte[] body) {
+public record ApiResponse(int status, String contentType, byte[] body) {
   static final String JSON_TYPE = "application/json";
 
-  public static Response createText(int status, String text) {
-    return new Response(status, "text/plain; charset=utf-8", text.getBytes(UTF_8));
+  public static ApiResponse createText(int status, String text) {
+    return new ApiResponse(status, "text/plain; charset=utf-8", text.getBytes(UTF_8));
   }
 
-  public static Response createJson(int status, Object document) {
+  public static ApiResponse createJson(int status, Object document) {
     try {
-      return new Response(
+      return new ApiResponse(
           status, JSON_TYPE, (Json.MAPPER.writeValueAsString(document) + "\n").getBytes(UTF_8));
     } catch (JsonProcessingException e) {
       throw new IllegalStateException("cannot encode " + document.getClass() + " as JSON", e);
@@ -24,8 +24,8 @@ public record Response(int status, String contentType, byte[] body) {
   }
 
   /** Converts what a {@link Routes.Handler} returned. */
-  static Response fromResult(Object result) {
-    return result instanceof Response response
+  static ApiResponse fromResult(Object result) {
+    return result instanceof ApiResponse response
         ? response
         : createJson(HttpURLConnection.HTTP_OK, result);
   }

@@ -14,14 +14,14 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A routed and authenticated request. Its methods throw {@link ApiException} on bad input. */
-public final class Request {
+public final class ApiRequest {
   private final Caller caller;
   private final Map<String, String> pathParameters;
   private final Map<String, String> queryParameters;
   private final byte[] body;
   private String changeDescription = "";
 
-  Request(
+  ApiRequest(
       Caller caller,
       Map<String, String> pathParameters,
       Map<String, String> queryParameters,
