@@ -1,6 +1,6 @@
 package io.onelog.mqtt;
 
-import static io.onelog.metadata.access.Operation.WRITE;
+import static io.onelog.metadata.access.AccessOperation.WRITE;
 import static io.onelog.mqtt.GatewayFixture.createLogin;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
 import static java.nio.charset.StandardCharsets.UTF_8;

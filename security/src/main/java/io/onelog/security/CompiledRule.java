@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.onelog.metadata.access.AccessRule;
 import io.onelog.metadata.access.KeyPattern;
 import io.onelog.metadata.access.NamePattern;
-import io.onelog.metadata.access.Operation;
+import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.stream.record.Slice;
 import java.util.List;
@@ -25,7 +25,7 @@ final class CompiledRule {
     hasKeyWildcard = key.hasWildcard();
   }
 
-  boolean appliesTo(Operation operation, Resource resource) {
+  boolean appliesTo(AccessOperation operation, Resource resource) {
     return rule.resource() == resource && rule.operation().implies(operation);
   }
 

@@ -3,7 +3,7 @@ package io.onelog.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.metadata.StreamInfo;
-import io.onelog.metadata.access.Operation;
+import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.metadata.access.User;
 import io.onelog.stream.record.Slice;
@@ -52,12 +52,12 @@ public final class Permissions {
 
   /**
    * Returns whether {@code operation} is allowed on the whole of the resource called {@code name}.
-   * A rule for some keys of a stream allows only {@link Operation#DESCRIBE} here.
+   * A rule for some keys of a stream allows only {@link AccessOperation#DESCRIBE} here.
    */
-  public boolean isAllowed(Operation operation, Resource resource, String name) {
+  public boolean isAllowed(AccessOperation operation, Resource resource, String name) {
     for (CompiledRule rule : getGrants().getRules()) {
       if (rule.appliesTo(operation, resource)
-          && (operation == Operation.DESCRIBE || rule.coversEveryKey())
+          && (operation == AccessOperation.DESCRIBE || rule.coversEveryKey())
           && bindings.matchesName(rule.getName(), name)) {
         return true;
       }
@@ -66,24 +66,24 @@ public final class Permissions {
   }
 
   /** Returns whether {@code operation} is allowed on every resource of a kind. */
-  public boolean isAllowed(Operation operation, Resource resource) {
+  public boolean isAllowed(AccessOperation operation, Resource resource) {
     // Only the pattern * matches the empty name.
     return isAllowed(operation, resource, "");
   }
 
   /** Returns whether {@code operation} is allowed on the whole of at least one resource. */
-  public boolean isAllowedOnAny(Operation operation, Resource resource) {
+  public boolean isAllowedOnAny(AccessOperation operation, Resource resource) {
     return isUnrestricted()
         || getGrants().getRules().stream()
             .anyMatch(
                 rule ->
                     rule.appliesTo(operation, resource)
-                        && (operation == Operation.DESCRIBE || rule.coversEveryKey()));
+                        && (operation == AccessOperation.DESCRIBE || rule.coversEveryKey()));
   }
 
   /** Returns whether the client may use its client id, and so take over that id's session. */
   public boolean canConnect() {
-    return isAllowed(Operation.WRITE, Resource.CLIENT, bindings.getClientId());
+    return isAllowed(AccessOperation.WRITE, Resource.CLIENT, bindings.getClientId());
   }
 
   /**
@@ -92,12 +92,12 @@ public final class Permissions {
    * @param streamId the stream to which {@code topic} has just been resolved
    */
   public boolean canPublish(int streamId, Slice topic) {
-    return isTopicAllowed(Operation.WRITE, streamId, topic);
+    return isTopicAllowed(AccessOperation.WRITE, streamId, topic);
   }
 
   /** Resolves {@code topic}, such as that of a will, and tests it. */
   public boolean canPublish(String topic) {
-    return isTopicAllowed(Operation.WRITE, topic);
+    return isTopicAllowed(AccessOperation.WRITE, topic);
   }
 
   /**
@@ -105,12 +105,12 @@ public final class Permissions {
    * outlive the rules and streams under which it was accepted, so each delivery is checked too.
    */
   public boolean canReceive(int streamId, Slice topic) {
-    return isTopicAllowed(Operation.READ, streamId, topic);
+    return isTopicAllowed(AccessOperation.READ, streamId, topic);
   }
 
   /** As {@link #canReceive(int, Slice)}, for the stream to which {@code topic} resolves now. */
   public boolean canReceive(String topic) {
-    return isTopicAllowed(Operation.READ, topic);
+    return isTopicAllowed(AccessOperation.READ, topic);
   }
 
   /**
@@ -128,7 +128,7 @@ public final class Permissions {
     int groupEnd = filter.indexOf('/', SHARE_PREFIX.length());
     return groupEnd >= 0
         && isAllowed(
-            Operation.READ, Resource.GROUP, filter.substring(SHARE_PREFIX.length(), groupEnd))
+            AccessOperation.READ, Resource.GROUP, filter.substring(SHARE_PREFIX.length(), groupEnd))
         && canReceiveAll(filter.substring(groupEnd + 1));
   }
 
@@ -153,11 +153,11 @@ public final class Permissions {
   }
 
   private boolean canReceiveKeys(StreamInfo stream, List<String> filterLevels) {
-    Grants.StreamGrants streamGrants = getGrants().getStreamGrants(Operation.READ, stream.id());
+    Grants.StreamGrants streamGrants = getGrants().getStreamGrants(AccessOperation.READ, stream.id());
     return streamGrants != null && streamGrants.coversKeys(filterLevels, bindings);
   }
 
-  private boolean isTopicAllowed(Operation operation, String topic) {
+  private boolean isTopicAllowed(AccessOperation operation, String topic) {
     if (isUnrestricted()) {
       return true;
     }
@@ -166,7 +166,7 @@ public final class Permissions {
         && isTopicAllowed(operation, stream.id(), new Slice().wrap(topic.getBytes(UTF_8)));
   }
 
-  private boolean isTopicAllowed(Operation operation, int streamId, Slice topic) {
+  private boolean isTopicAllowed(AccessOperation operation, int streamId, Slice topic) {
     Grants current = getGrants();
     if (current.isUnrestricted()) {
       return true;

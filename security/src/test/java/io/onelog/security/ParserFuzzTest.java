@@ -1,6 +1,6 @@
 package io.onelog.security;
 
-import static io.onelog.metadata.access.Operation.READ;
+import static io.onelog.metadata.access.AccessOperation.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;

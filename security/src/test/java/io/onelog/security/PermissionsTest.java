@@ -1,9 +1,9 @@
 package io.onelog.security;
 
-import static io.onelog.metadata.access.Operation.DESCRIBE;
-import static io.onelog.metadata.access.Operation.MANAGE;
-import static io.onelog.metadata.access.Operation.READ;
-import static io.onelog.metadata.access.Operation.WRITE;
+import static io.onelog.metadata.access.AccessOperation.DESCRIBE;
+import static io.onelog.metadata.access.AccessOperation.MANAGE;
+import static io.onelog.metadata.access.AccessOperation.READ;
+import static io.onelog.metadata.access.AccessOperation.WRITE;
 import static io.onelog.metadata.access.Resource.CLIENT;
 import static io.onelog.metadata.access.Resource.CLUSTER;
 import static io.onelog.metadata.access.Resource.GROUP;
@@ -15,7 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.access.AccessChange;
-import io.onelog.metadata.access.Operation;
+import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.metadata.access.User;
 import io.onelog.stream.record.Slice;
@@ -180,7 +180,7 @@ class PermissionsTest {
     Permissions scraper = fixture.authorizer.getPermissions(fixture.addUser("s", "metrics"));
 
     for (Resource resource : Resource.values()) {
-      for (Operation operation : Operation.values()) {
+      for (AccessOperation operation : AccessOperation.values()) {
         boolean isMetrics = resource == METRICS && READ.implies(operation);
         assertThat(scraper.isAllowed(operation, resource)).isEqualTo(isMetrics);
         assertThat(viewer.isAllowed(operation, resource))

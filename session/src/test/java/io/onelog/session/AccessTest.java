@@ -1,7 +1,7 @@
 package io.onelog.session;
 
-import static io.onelog.metadata.access.Operation.READ;
-import static io.onelog.metadata.access.Operation.WRITE;
+import static io.onelog.metadata.access.AccessOperation.READ;
+import static io.onelog.metadata.access.AccessOperation.WRITE;
 import static io.onelog.session.testing.SessionCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 

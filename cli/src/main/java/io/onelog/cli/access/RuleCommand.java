@@ -6,7 +6,7 @@ import io.onelog.cli.client.CommandException;
 import io.onelog.cli.client.ExitCodes;
 import io.onelog.cli.client.Output;
 import io.onelog.cli.client.Table;
-import io.onelog.metadata.access.Operation;
+import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.server.api.RuleDocument;
 import java.util.ArrayList;
@@ -61,7 +61,7 @@ public final class RuleCommand {
         paramLabel = "OPERATION",
         split = ",",
         description = "describe, read, write or manage.")
-    private List<Operation> operations = new ArrayList<>();
+    private List<AccessOperation> operations = new ArrayList<>();
 
     @Parameters(
         index = "2..*",
@@ -92,7 +92,7 @@ public final class RuleCommand {
       return ExitCodes.OK;
     }
 
-    private RuleDocument parseRule(Operation operation, String text) {
+    private RuleDocument parseRule(AccessOperation operation, String text) {
       for (Resource resource : Resource.values()) {
         if (resource.isNamed() && text.startsWith(resource + ":")) {
           String name = text.substring(text.indexOf(':') + 1);

@@ -3,12 +3,12 @@ package io.onelog.kafka.access;
 import static io.onelog.kafka.access.Guards.isClusterAllowed;
 import static io.onelog.kafka.access.Guards.isStreamAllowed;
 import static io.onelog.kafka.access.Guards.removeDenied;
-import static io.onelog.metadata.access.Operation.DESCRIBE;
-import static io.onelog.metadata.access.Operation.MANAGE;
+import static io.onelog.metadata.access.AccessOperation.DESCRIBE;
+import static io.onelog.metadata.access.AccessOperation.MANAGE;
 
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.Request;
-import io.onelog.metadata.access.Operation;
+import io.onelog.metadata.access.AccessOperation;
 import java.util.ArrayList;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
@@ -97,7 +97,7 @@ final class ConfigGuards {
         });
   }
 
-  private static boolean isAllowed(Request request, Operation operation, byte type, String name) {
+  private static boolean isAllowed(Request request, AccessOperation operation, byte type, String name) {
     return type == ConfigResource.Type.TOPIC.id()
         ? isStreamAllowed(request, operation, name)
         : isClusterAllowed(request, operation);

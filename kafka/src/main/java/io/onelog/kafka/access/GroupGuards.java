@@ -4,9 +4,9 @@ import static io.onelog.kafka.access.Guards.describeOperations;
 import static io.onelog.kafka.access.Guards.isGroupAllowed;
 import static io.onelog.kafka.access.Guards.isStreamAllowed;
 import static io.onelog.kafka.access.Guards.removeDenied;
-import static io.onelog.metadata.access.Operation.DESCRIBE;
-import static io.onelog.metadata.access.Operation.MANAGE;
-import static io.onelog.metadata.access.Operation.READ;
+import static io.onelog.metadata.access.AccessOperation.DESCRIBE;
+import static io.onelog.metadata.access.AccessOperation.MANAGE;
+import static io.onelog.metadata.access.AccessOperation.READ;
 import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.kafka.cluster.ClusterView;

@@ -1,9 +1,9 @@
 package io.onelog.kafka.access;
 
-import static io.onelog.metadata.access.Operation.DESCRIBE;
-import static io.onelog.metadata.access.Operation.MANAGE;
-import static io.onelog.metadata.access.Operation.READ;
-import static io.onelog.metadata.access.Operation.WRITE;
+import static io.onelog.metadata.access.AccessOperation.DESCRIBE;
+import static io.onelog.metadata.access.AccessOperation.MANAGE;
+import static io.onelog.metadata.access.AccessOperation.READ;
+import static io.onelog.metadata.access.AccessOperation.WRITE;
 import static org.apache.kafka.common.protocol.Errors.CLUSTER_AUTHORIZATION_FAILED;
 import static org.apache.kafka.common.protocol.Errors.GROUP_AUTHORIZATION_FAILED;
 import static org.apache.kafka.common.protocol.Errors.TOPIC_AUTHORIZATION_FAILED;
@@ -14,7 +14,7 @@ import io.onelog.kafka.cluster.TopicDefaults;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.Request;
-import io.onelog.metadata.access.Operation;
+import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,15 +39,15 @@ public final class Guards {
     new OffsetGuards(this).registerGuards(registry);
   }
 
-  static boolean isStreamAllowed(Request request, Operation operation, String name) {
+  static boolean isStreamAllowed(Request request, AccessOperation operation, String name) {
     return request.getPermissions().isAllowed(operation, Resource.STREAM, name);
   }
 
-  static boolean isGroupAllowed(Request request, Operation operation, String groupId) {
+  static boolean isGroupAllowed(Request request, AccessOperation operation, String groupId) {
     return request.getPermissions().isAllowed(operation, Resource.GROUP, groupId);
   }
 
-  static boolean isClusterAllowed(Request request, Operation operation) {
+  static boolean isClusterAllowed(Request request, AccessOperation operation) {
     return request.getPermissions().isAllowed(operation, Resource.CLUSTER);
   }
 
@@ -61,7 +61,7 @@ public final class Guards {
   /** Returns Kafka's bit set of the operations that are allowed on a resource. */
   static int describeOperations(Request request, Resource resource, String name) {
     int bits = 0;
-    for (Operation operation : Operation.values()) {
+    for (AccessOperation operation : AccessOperation.values()) {
       if (resource.supports(operation)
           && request.getPermissions().isAllowed(operation, resource, name)) {
         for (AclOperation kafkaOperation : listKafkaOperations(operation, resource)) {
@@ -72,7 +72,7 @@ public final class Guards {
     return bits;
   }
 
-  private static List<AclOperation> listKafkaOperations(Operation operation, Resource resource) {
+  private static List<AclOperation> listKafkaOperations(AccessOperation operation, Resource resource) {
     boolean isGroup = resource == Resource.GROUP;
     return switch (operation) {
       case READ -> List.of(AclOperation.READ);

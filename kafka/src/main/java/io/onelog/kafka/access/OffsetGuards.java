@@ -3,9 +3,9 @@ package io.onelog.kafka.access;
 import static io.onelog.kafka.access.Guards.isGroupAllowed;
 import static io.onelog.kafka.access.Guards.isStreamAllowed;
 import static io.onelog.kafka.access.Guards.removeDenied;
-import static io.onelog.metadata.access.Operation.DESCRIBE;
-import static io.onelog.metadata.access.Operation.MANAGE;
-import static io.onelog.metadata.access.Operation.READ;
+import static io.onelog.metadata.access.AccessOperation.DESCRIBE;
+import static io.onelog.metadata.access.AccessOperation.MANAGE;
+import static io.onelog.metadata.access.AccessOperation.READ;
 
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.Request;

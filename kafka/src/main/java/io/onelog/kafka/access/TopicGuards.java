@@ -4,8 +4,8 @@ import static io.onelog.kafka.access.Guards.describeOperations;
 import static io.onelog.kafka.access.Guards.isClusterAllowed;
 import static io.onelog.kafka.access.Guards.isStreamAllowed;
 import static io.onelog.kafka.access.Guards.removeDenied;
-import static io.onelog.metadata.access.Operation.DESCRIBE;
-import static io.onelog.metadata.access.Operation.MANAGE;
+import static io.onelog.metadata.access.AccessOperation.DESCRIBE;
+import static io.onelog.metadata.access.AccessOperation.MANAGE;
 
 import io.onelog.kafka.admin.TopicHandler;
 import io.onelog.kafka.cluster.ClusterView;

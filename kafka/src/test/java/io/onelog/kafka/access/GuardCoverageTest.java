@@ -1,9 +1,9 @@
 package io.onelog.kafka.access;
 
 import static io.onelog.kafka.access.SecuredCluster.USER;
-import static io.onelog.metadata.access.Operation.MANAGE;
-import static io.onelog.metadata.access.Operation.READ;
-import static io.onelog.metadata.access.Operation.WRITE;
+import static io.onelog.metadata.access.AccessOperation.MANAGE;
+import static io.onelog.metadata.access.AccessOperation.READ;
+import static io.onelog.metadata.access.AccessOperation.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;

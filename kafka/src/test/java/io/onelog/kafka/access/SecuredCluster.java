@@ -11,7 +11,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.access.AccessChange;
 import io.onelog.metadata.access.AccessRule;
-import io.onelog.metadata.access.Operation;
+import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.metadata.access.ScramCredential;
 import io.onelog.metadata.access.Subject;
@@ -128,13 +128,13 @@ final class SecuredCluster {
     return client;
   }
 
-  static List<AccessRule> createRules(Resource resource, String name, Operation... operations) {
+  static List<AccessRule> createRules(Resource resource, String name, AccessOperation... operations) {
     return Stream.of(operations)
         .map(operation -> new AccessRule(Subject.parse("user:" + USER), operation, resource, name))
         .toList();
   }
 
-  void addRules(Resource resource, String name, Operation... operations) {
+  void addRules(Resource resource, String name, AccessOperation... operations) {
     changeAccess(new AccessChange.AddRules(createRules(resource, name, operations)));
   }
 

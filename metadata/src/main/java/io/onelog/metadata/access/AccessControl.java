@@ -1,8 +1,8 @@
 package io.onelog.metadata.access;
 
-import static io.onelog.metadata.access.Operation.DESCRIBE;
-import static io.onelog.metadata.access.Operation.READ;
-import static io.onelog.metadata.access.Operation.WRITE;
+import static io.onelog.metadata.access.AccessOperation.DESCRIBE;
+import static io.onelog.metadata.access.AccessOperation.READ;
+import static io.onelog.metadata.access.AccessOperation.WRITE;
 
 import java.util.List;
 import java.util.Map;

@@ -11,7 +11,7 @@ package io.onelog.metadata.access;
  * @param key a {@link KeyPattern} for reading or writing a stream; otherwise {@code #}
  */
 public record AccessRule(
-    Subject subject, Operation operation, Resource resource, String name, String key) {
+    Subject subject, AccessOperation operation, Resource resource, String name, String key) {
 
   /** Throws {@link IllegalArgumentException} with a message that is fit for a client. */
   public AccessRule {
@@ -33,14 +33,14 @@ public record AccessRule(
     }
     boolean hasKeys =
         resource == Resource.STREAM
-            && (operation == Operation.READ || operation == Operation.WRITE);
+            && (operation == AccessOperation.READ || operation == AccessOperation.WRITE);
     if (!KeyPattern.parse(key).levels().isEmpty() && !hasKeys) {
       throw new IllegalArgumentException("only a rule to read or write a stream has a key");
     }
   }
 
   /** Creates a rule for every key. */
-  public AccessRule(Subject subject, Operation operation, Resource resource, String name) {
+  public AccessRule(Subject subject, AccessOperation operation, Resource resource, String name) {
     this(subject, operation, resource, name, KeyPattern.ANY_TEXT);
   }
 

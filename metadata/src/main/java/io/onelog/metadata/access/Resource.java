@@ -23,7 +23,7 @@ public enum Resource {
   }
 
   /** Returns whether {@code operation} has a meaning for this kind of resource. */
-  public boolean supports(Operation operation) {
+  public boolean supports(AccessOperation operation) {
     return switch (operation) {
       case DESCRIBE, MANAGE -> this != METRICS;
       case READ -> this == STREAM || this == GROUP || this == METRICS;

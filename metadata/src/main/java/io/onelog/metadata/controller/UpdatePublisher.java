@@ -30,7 +30,7 @@ final class UpdatePublisher {
   private record CachedDelta(ClusterMetadata base, ClusterMetadata target, MetadataDelta delta) {}
 
   private final Context context;
-  private final SortedMap<Integer, Subscription> subscriptions = new TreeMap<>();
+  private final SortedMap<Integer, ImageSubscription> subscriptions = new TreeMap<>();
   private @Nullable CachedDelta cached;
 
   UpdatePublisher(
@@ -44,9 +44,9 @@ final class UpdatePublisher {
 
   /** Answers a heartbeat: with a snapshot if the node has no base, and otherwise with a delta. */
   void answerHeartbeat(int nodeId, Heartbeat heartbeat) {
-    Subscription subscription = subscriptions.get(nodeId);
+    ImageSubscription subscription = subscriptions.get(nodeId);
     if (subscription == null || !subscription.acceptHeartbeat(heartbeat)) {
-      subscription = new Subscription(context, nodeId, heartbeat);
+      subscription = new ImageSubscription(context, nodeId, heartbeat);
       subscriptions.put(nodeId, subscription);
     }
     subscription.sendUpdate();
@@ -64,14 +64,14 @@ final class UpdatePublisher {
 
   /** Sends {@code response}, after the update that brings the node to its version. */
   void sendResponse(int nodeId, CommandResponse response) {
-    Subscription subscription = subscriptions.get(nodeId);
+    ImageSubscription subscription = subscriptions.get(nodeId);
     if (subscription != null) {
       subscription.sendResponse(response);
     }
   }
 
   void onAck(int nodeId, UpdatePart.Ack ack) {
-    Subscription subscription = subscriptions.get(nodeId);
+    ImageSubscription subscription = subscriptions.get(nodeId);
     if (subscription != null) {
       subscription.onAck(ack);
     }

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AccessEditorTest {
   private static final User.Login LOGIN = new User.Login(List.of(), true);
   private static final AccessRule RULE =
-      new AccessRule(Subject.parse("user:u"), Operation.READ, Resource.STREAM, "readings");
+      new AccessRule(Subject.parse("user:u"), AccessOperation.READ, Resource.STREAM, "readings");
 
   private AccessControl access = AccessControl.INITIAL;
 
@@ -81,7 +81,7 @@ class AccessEditorTest {
   void shouldLimitRuleCount() {
     List<AccessRule> rules =
         IntStream.range(0, AccessEditor.MAX_RULE_COUNT)
-            .mapToObj(i -> new AccessRule(RULE.subject(), Operation.READ, Resource.GROUP, "g" + i))
+            .mapToObj(i -> new AccessRule(RULE.subject(), AccessOperation.READ, Resource.GROUP, "g" + i))
             .toList();
 
     assertThat(applyChange(new AccessChange.AddRules(rules))).isEqualTo(Status.LIMIT_EXCEEDED);
@@ -103,7 +103,7 @@ class AccessEditorTest {
     "MANAGE, STREAM, s, k",
     "MANAGE, CLUSTER, c, '#'"
   })
-  void shouldRefuseInvalidRule(Operation operation, Resource resource, String name, String key) {
+  void shouldRefuseInvalidRule(AccessOperation operation, Resource resource, String name, String key) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new AccessRule(RULE.subject(), operation, resource, name, key));
   }

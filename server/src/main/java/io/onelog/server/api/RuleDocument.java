@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.onelog.metadata.access.AccessRule;
 import io.onelog.metadata.access.KeyPattern;
 import io.onelog.metadata.access.NamePattern;
-import io.onelog.metadata.access.Operation;
+import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.metadata.access.Subject;
 import io.onelog.server.http.ApiRequest;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RuleDocument(
     String subject,
-    Operation operation,
+    AccessOperation operation,
     Resource resource,
     @Nullable String name,
     @Nullable String key) {
@@ -96,7 +96,7 @@ public record RuleDocument(
 
   private static AccessRule createRule(
       String subject,
-      Operation operation,
+      AccessOperation operation,
       Resource resource,
       @Nullable String name,
       @Nullable String key) {

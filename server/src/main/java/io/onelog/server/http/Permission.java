@@ -1,7 +1,7 @@
 package io.onelog.server.http;
 
 import io.onelog.metadata.access.NamePattern;
-import io.onelog.metadata.access.Operation;
+import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.security.Permissions;
 import org.jspecify.annotations.Nullable;
@@ -15,30 +15,30 @@ public enum Permission {
   NONE(null, null),
   /** Any authenticated caller. The handler checks the rest with {@link ApiRequest#checkPermission}. */
   AUTHENTICATED(null, null),
-  READ_METRICS(Operation.READ, Resource.METRICS),
+  READ_METRICS(AccessOperation.READ, Resource.METRICS),
   /** The state of all nodes, streams and groups, without payloads. */
-  DESCRIBE_CLUSTER(Operation.DESCRIBE, Resource.CLUSTER),
+  DESCRIBE_CLUSTER(AccessOperation.DESCRIBE, Resource.CLUSTER),
   /** Changes to nodes and to the placement of shards; a stream's own MQTT template. */
-  ALTER_CLUSTER(Operation.MANAGE, Resource.CLUSTER),
+  ALTER_CLUSTER(AccessOperation.MANAGE, Resource.CLUSTER),
   /** The lists of users and rules. */
-  DESCRIBE_SECURITY(Operation.DESCRIBE, Resource.ACCESS),
+  DESCRIBE_SECURITY(AccessOperation.DESCRIBE, Resource.ACCESS),
   /** Changes to users and rules. */
-  MANAGE_SECURITY(Operation.MANAGE, Resource.ACCESS),
-  READ_STREAM(Operation.READ, Resource.STREAM),
-  WRITE_STREAM(Operation.WRITE, Resource.STREAM),
+  MANAGE_SECURITY(AccessOperation.MANAGE, Resource.ACCESS),
+  READ_STREAM(AccessOperation.READ, Resource.STREAM),
+  WRITE_STREAM(AccessOperation.WRITE, Resource.STREAM),
   /** Creating, changing and deleting a stream. */
-  MANAGE_STREAM(Operation.MANAGE, Resource.STREAM),
+  MANAGE_STREAM(AccessOperation.MANAGE, Resource.STREAM),
   /** Deleting a group, and changing its offsets. */
-  MANAGE_GROUP(Operation.MANAGE, Resource.GROUP),
+  MANAGE_GROUP(AccessOperation.MANAGE, Resource.GROUP),
   /** A device's connection, session and credential, without payloads. */
-  DESCRIBE_CLIENT(Operation.DESCRIBE, Resource.CLIENT),
+  DESCRIBE_CLIENT(AccessOperation.DESCRIBE, Resource.CLIENT),
   /** Disconnecting a device, deleting its session, and changing its credential. */
-  MANAGE_CLIENT(Operation.MANAGE, Resource.CLIENT);
+  MANAGE_CLIENT(AccessOperation.MANAGE, Resource.CLIENT);
 
-  private final @Nullable Operation operation;
+  private final @Nullable AccessOperation operation;
   private final @Nullable Resource resource;
 
-  Permission(@Nullable Operation operation, @Nullable Resource resource) {
+  Permission(@Nullable AccessOperation operation, @Nullable Resource resource) {
     this.operation = operation;
     this.resource = resource;
   }

@@ -3,7 +3,7 @@ package io.onelog.metadata.access;
 import java.util.Locale;
 
 /** What a rule allows. Each operation implies {@link #DESCRIBE}, and nothing else. */
-public enum Operation {
+public enum AccessOperation {
   /** See that the resource exists, with its settings and state, but no payload. */
   DESCRIBE,
   /** Fetch or subscribe to a stream; join a group and commit its offsets; scrape metrics. */
@@ -13,7 +13,7 @@ public enum Operation {
   /** Create, change or delete the resource. */
   MANAGE;
 
-  public boolean implies(Operation other) {
+  public boolean implies(AccessOperation other) {
     return this == other || other == DESCRIBE;
   }
 

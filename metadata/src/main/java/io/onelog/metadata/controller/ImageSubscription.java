@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * a few are in flight. Changes that occur meanwhile are merged into the next update.
  */
 @SuppressWarnings("ReferenceEquality") // An unchanged image is the same object.
-final class Subscription {
+final class ImageSubscription {
   private static final int MAX_UNACKNOWLEDGED_PARTS = 8;
 
   /** After this many heartbeats without an acknowledgment, a part must have been lost. */
@@ -59,7 +59,7 @@ final class Subscription {
   private Images sent = new Images(0, ClusterMetadata.EMPTY, GroupDirectory.EMPTY);
   private @Nullable Transfer transfer;
 
-  Subscription(UpdatePublisher.Context context, int nodeId, Heartbeat heartbeat) {
+  ImageSubscription(UpdatePublisher.Context context, int nodeId, Heartbeat heartbeat) {
     this.context = context;
     this.peer = Endpoint.ofNode(nodeId);
     this.bootId = heartbeat.bootId();
