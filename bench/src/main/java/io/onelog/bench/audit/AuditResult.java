@@ -22,7 +22,7 @@ public record AuditResult(
   }
 
   /** Returns the occurrences of {@code fault}, summed over all scopes. */
-  public long countFaults(Fault fault) {
+  public long countFaults(FindingKind fault) {
     return findings.stream()
         .filter(finding -> finding.fault() == fault)
         .mapToLong(Finding::count)

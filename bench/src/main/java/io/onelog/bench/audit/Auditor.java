@@ -98,7 +98,7 @@ public final class Auditor {
     for (int device = 0; device < workload.deviceCount(); device++) {
       int scheduled = schedule.getMessageCount(device);
       int acknowledged = sent.acknowledgedCounts()[device];
-      reportRange(scope, Fault.UNACKNOWLEDGED, device, acknowledged, scheduled);
+      reportRange(scope, FindingKind.UNACKNOWLEDGED, device, acknowledged, scheduled);
       scheduledTotal += scheduled;
       acknowledgedTotal += acknowledged;
     }
@@ -113,9 +113,9 @@ public final class Auditor {
         int device = ledger.devices().start() + index;
         int next = ledger.nextSequences()[index];
         readCount += next;
-        reportRange(scope, Fault.CORRUPTED, device, flow.sent().sentCounts()[device], next);
+        reportRange(scope, FindingKind.CORRUPTED, device, flow.sent().sentCounts()[device], next);
         if (!flow.allowsLoss().test(device)) {
-          reportRange(scope, Fault.LOST, device, next, flow.sent().acknowledgedCounts()[device]);
+          reportRange(scope, FindingKind.LOST, device, next, flow.sent().acknowledgedCounts()[device]);
         }
         allowedDuplicateCount +=
             checkDuplicates(scope, flow, device, ledger.duplicateCounts()[index]);
@@ -133,7 +133,7 @@ public final class Auditor {
     int allowed = Math.min(count, flow.duplicateLimit().applyAsInt(device));
     if (count > allowed && !unauditedDevices.get(device)) {
       String example = describeDevice(device) + " duplicates=" + count + " allowed=" + allowed;
-      findings.add(scope, Fault.DUPLICATED, count - allowed, example);
+      findings.add(scope, FindingKind.DUPLICATED, count - allowed, example);
     }
     return allowed;
   }
@@ -142,8 +142,8 @@ public final class Auditor {
     int device = gap.device();
     if (!flow.allowsLoss().test(device)) {
       int boundary = Math.clamp(flow.sent().acknowledgedCounts()[device], gap.start(), gap.end());
-      reportRange(scope, Fault.LOST, device, gap.start(), boundary);
-      reportRange(scope, Fault.SKIPPED, device, boundary, gap.end());
+      reportRange(scope, FindingKind.LOST, device, gap.start(), boundary);
+      reportRange(scope, FindingKind.SKIPPED, device, boundary, gap.end());
     }
   }
 
@@ -156,17 +156,17 @@ public final class Auditor {
         String example =
             "partition=%d stopped at offset=%d before endOffset=%d"
                 .formatted(partition, nextOffset, endOffset);
-        findings.add(scope, Fault.OFFSET_GAP, endOffset - nextOffset, example);
+        findings.add(scope, FindingKind.OFFSET_GAP, endOffset - nextOffset, example);
       } else if (reference.nextOffsets()[partition] >= endOffset
           && group.digests()[partition] != reference.digests()[partition]) {
         String example = "partition=" + partition + " differs from group " + reference.group();
-        findings.add(scope, Fault.GROUP_DISAGREEMENT, 1, example);
+        findings.add(scope, FindingKind.GROUP_DISAGREEMENT, 1, example);
       }
     }
   }
 
   /** Reports the sequences from {@code start} to {@code end}, exclusive, if there are any. */
-  private void reportRange(String scope, Fault fault, int device, int start, int end) {
+  private void reportRange(String scope, FindingKind fault, int device, int start, int end) {
     if (start < end && !unauditedDevices.get(device)) {
       String example = describeDevice(device) + " sequences=" + start + ".." + (end - 1);
       findings.add(scope, fault, end - start, example);

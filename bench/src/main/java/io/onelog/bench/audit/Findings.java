@@ -12,7 +12,7 @@ public final class Findings {
   public static final String SUBSCRIBER = "subscriber";
   public static final String RUN = "run";
 
-  private record Key(String scope, Fault fault) {}
+  private record Key(String scope, FindingKind fault) {}
 
   private final Map<Key, Finding> findings = new LinkedHashMap<>();
 
@@ -21,7 +21,7 @@ public final class Findings {
   }
 
   /** Adds {@code count} occurrences of {@code fault}. */
-  public synchronized void add(String scope, Fault fault, long count, String example) {
+  public synchronized void add(String scope, FindingKind fault, long count, String example) {
     findings.merge(
         new Key(scope, fault),
         new Finding(scope, fault, count, example),

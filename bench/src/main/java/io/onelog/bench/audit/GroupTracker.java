@@ -63,7 +63,7 @@ public final class GroupTracker {
     if (fetchedOffset < committedOffsets[partition]) {
       findings.add(
           scope,
-          Fault.OFFSET_RESET,
+          FindingKind.OFFSET_RESET,
           1,
           "partition=%d resumed at offset=%d after a commit of offset=%d"
               .formatted(partition, fetchedOffset, committedOffsets[partition]));
@@ -81,7 +81,7 @@ public final class GroupTracker {
     int partition = record.partition();
     long offset = record.offset();
     if (offset < memberPosition) {
-      findings.add(scope, Fault.OFFSET_RESET, 1, describe(record) + " expected=" + memberPosition);
+      findings.add(scope, FindingKind.OFFSET_RESET, 1, describe(record) + " expected=" + memberPosition);
     }
     long nextOffset = nextOffsets[partition];
     if (offset < nextOffset) {
@@ -90,7 +90,7 @@ public final class GroupTracker {
     if (offset > nextOffset) {
       findings.add(
           scope,
-          Fault.OFFSET_GAP,
+          FindingKind.OFFSET_GAP,
           offset - nextOffset,
           describe(record) + " expected=" + nextOffset);
     }
@@ -121,7 +121,7 @@ public final class GroupTracker {
     }
     if (!validPayload || keyDevice != PayloadCodec.getDevice(payload)) {
       String cause = validPayload ? " has a wrong key" : " has a wrong size or checksum";
-      findings.add(scope, Fault.CORRUPTED, 1, describe(record) + cause);
+      findings.add(scope, FindingKind.CORRUPTED, 1, describe(record) + cause);
       return false;
     }
     int sequence = PayloadCodec.getSequence(payload);

@@ -54,7 +54,7 @@ public final class SequenceTracker {
     addGap(device, sequence + 1, gap.end());
     findings.add(
         scope,
-        Fault.REORDERED,
+        FindingKind.REORDERED,
         1,
         "device=" + device + " sequence=" + sequence + " followed sequence=" + (expected - 1));
     return true;
@@ -73,7 +73,7 @@ public final class SequenceTracker {
     if (gaps.size() < MAX_GAPS) {
       gaps.add(gap);
     } else {
-      findings.add(scope, Fault.SKIPPED, end - start, gap.toString());
+      findings.add(scope, FindingKind.SKIPPED, end - start, gap.toString());
     }
   }
 }

@@ -1,7 +1,7 @@
 package io.onelog.bench.control;
 
 import io.onelog.bench.audit.Auditor;
-import io.onelog.bench.audit.Fault;
+import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.Findings;
 import io.onelog.bench.audit.Ledgers;
 import io.onelog.bench.control.Messages.Assignment;
@@ -143,18 +143,18 @@ public final class Coordinator {
                     && sumCounts(statuses, Counter.COMMANDS_RECEIVED)
                         >= sumCounts(statuses, Counter.COMMANDS_ACKNOWLEDGED));
     if (!drained) {
-      findings.add(Findings.RUN, Fault.TIMED_OUT, 1, "a device, exchange or command is pending");
+      findings.add(Findings.RUN, FindingKind.TIMED_OUT, 1, "a device, exchange or command is pending");
     }
     long[] endOffsets;
     try {
       endOffsets = fetchEndOffsets();
     } catch (IOException e) {
-      findings.add(Findings.RUN, Fault.TIMED_OUT, 1, String.valueOf(e.getMessage()));
+      findings.add(Findings.RUN, FindingKind.TIMED_OUT, 1, String.valueOf(e.getMessage()));
       return new long[0];
     }
     directive = new Directive(Phase.CATCH_UP, directive.startNanos(), endOffsets);
     if (!waitWhileProgressing(statuses -> statuses.stream().allMatch(Status::caughtUp))) {
-      findings.add(Findings.RUN, Fault.TIMED_OUT, 1, "a group did not reach the end offsets");
+      findings.add(Findings.RUN, FindingKind.TIMED_OUT, 1, "a group did not reach the end offsets");
     }
     return endOffsets;
   }
@@ -252,7 +252,7 @@ public final class Coordinator {
       lostDevices.add(worker.getDevices());
       progress.accept(worker.describeLoss());
       if (worker.getRole() != WorkerRole.MONITOR) {
-        findings.add(Findings.RUN, Fault.WORKER_LOST, 1, worker.describeLoss());
+        findings.add(Findings.RUN, FindingKind.WORKER_LOST, 1, worker.describeLoss());
       }
     }
   }

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
-import io.onelog.bench.audit.Fault;
+import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.Findings;
 import io.onelog.bench.metrics.Counter;
 import io.onelog.bench.task.TaskContext;
@@ -29,12 +29,12 @@ final class CommandReceiver {
   }
 
   /** Subscribes at the device's own QoS, but at least at QoS 1: no command may be lost. */
-  void subscribe(Connection connection) {
+  void subscribe(MqttClientConnection connection) {
     int qos = Math.max(1, context.task().plan().workload().getQos(device));
     connection.write(MqttPackets.createSubscribe(topic, qos));
   }
 
-  void handlePublish(Connection connection, MqttPublishMessage packet) {
+  void handlePublish(MqttClientConnection connection, MqttPublishMessage packet) {
     MqttQoS qos = packet.fixedHeader().qosLevel();
     int packetId = packet.variableHeader().packetId();
     if (qos != MqttQoS.EXACTLY_ONCE || heldPacketIds.add(packetId)) {
@@ -47,7 +47,7 @@ final class CommandReceiver {
     }
   }
 
-  void handleRelease(Connection connection, int packetId) {
+  void handleRelease(MqttClientConnection connection, int packetId) {
     heldPacketIds.remove(packetId);
     connection.write(MqttPackets.createReply(MqttMessageType.PUBCOMP, packetId));
   }
@@ -70,7 +70,7 @@ final class CommandReceiver {
         || PayloadCodec.getDevice(payload) != expectedDevice
         || !receivedTopic.equals(topic)) {
       String example = "device=" + device + " topic=" + receivedTopic + " bytes=" + payload.length;
-      task.findings().add(Findings.COMMANDS, Fault.CORRUPTED, 1, example);
+      task.findings().add(Findings.COMMANDS, FindingKind.CORRUPTED, 1, example);
       return;
     }
     int sequence = PayloadCodec.getSequence(payload);

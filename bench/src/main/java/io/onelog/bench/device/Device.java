@@ -6,7 +6,7 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttSubAckMessage;
-import io.onelog.bench.audit.Fault;
+import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.Findings;
 import io.onelog.bench.audit.Ledgers.SendLedger;
 import io.onelog.bench.metrics.Counter;
@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A device with a persistent session. It reconnects until it is stopped. */
-final class Device implements Connection.Listener {
+final class Device implements MqttClientConnection.Listener {
   private static final long MIN_RETRY_WINDOW_MS = 100;
   private static final long MAX_RETRY_WINDOW_MS = 4_000;
 
@@ -25,7 +25,7 @@ final class Device implements Connection.Listener {
   private final int index;
   private final ReadingPublisher publisher;
   private final CommandReceiver receiver;
-  private @Nullable Connection connection;
+  private @Nullable MqttClientConnection connection;
   private @Nullable Runnable onFirstSubscription;
   private boolean hasSession;
   private boolean subscribed;
@@ -80,7 +80,7 @@ final class Device implements Connection.Listener {
   }
 
   @Override
-  public void onConnected(Connection established, MqttConnAckVariableHeader connAck) {
+  public void onConnected(MqttClientConnection established, MqttConnAckVariableHeader connAck) {
     metrics.increment(Counter.CONNECTS);
     context.storm().recordConnect(index);
     retryWindowMs = MIN_RETRY_WINDOW_MS;
@@ -88,7 +88,7 @@ final class Device implements Connection.Listener {
     if (hasSession && connAck.isSessionPresent()) {
       metrics.increment(Counter.SESSIONS_RESUMED);
     } else if (hasSession) {
-      reportFault(Fault.SESSION_LOST, "address=" + established.getAddress());
+      reportFault(FindingKind.SESSION_LOST, "address=" + established.getAddress());
       subscribed = false;
       receiver.discardSession();
     }
@@ -103,7 +103,7 @@ final class Device implements Connection.Listener {
   }
 
   @Override
-  public void onPacket(Connection source, MqttMessage packet) {
+  public void onPacket(MqttClientConnection source, MqttMessage packet) {
     if (stopped) {
       return;
     }
@@ -156,7 +156,7 @@ final class Device implements Connection.Listener {
   }
 
   private void sendPending() {
-    Connection current = connection;
+    MqttClientConnection current = connection;
     if (current != null && current.isEstablished() && !stopped) {
       publisher.writePending(current);
       current.flush();
@@ -165,7 +165,7 @@ final class Device implements Connection.Listener {
 
   private void completeSubscription(MqttSubAckMessage subAck) {
     if (subAck.payload().reasonCodes().stream().anyMatch(MqttPackets::isFailure)) {
-      reportFault(Fault.REFUSED, "SUBACK reasonCodes=" + subAck.payload().reasonCodes());
+      reportFault(FindingKind.REFUSED, "SUBACK reasonCodes=" + subAck.payload().reasonCodes());
     }
     subscribed = true;
     Runnable callback = onFirstSubscription;
@@ -176,7 +176,7 @@ final class Device implements Connection.Listener {
     }
   }
 
-  private void reportFault(Fault fault, String details) {
+  private void reportFault(FindingKind fault, String details) {
     context.task().findings().add(Findings.DEVICES, fault, 1, "device=" + index + " " + details);
   }
 }

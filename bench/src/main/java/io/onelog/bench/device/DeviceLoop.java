@@ -126,9 +126,9 @@ final class DeviceLoop {
     context.openConnection(
         range.start() + deletedCount++,
         false,
-        new Connection.Listener() {
+        new MqttClientConnection.Listener() {
           @Override
-          public void onConnected(Connection connection, MqttConnAckVariableHeader connAck) {
+          public void onConnected(MqttClientConnection connection, MqttConnAckVariableHeader connAck) {
             connection.disconnect();
           }
 

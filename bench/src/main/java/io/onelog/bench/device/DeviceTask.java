@@ -52,7 +52,7 @@ public final class DeviceTask implements LoadTask {
         new MultiThreadIoEventLoopGroup(
             loopCount,
             new DefaultThreadFactory("bench-devices", true),
-            SocketConnector.createIoHandlerFactory()) {
+            TcpConnector.createIoHandlerFactory()) {
           @Override
           protected IoEventLoop newChild(
               Executor executor, IoHandlerFactory handlers, Object... arguments) {
@@ -61,7 +61,7 @@ public final class DeviceTask implements LoadTask {
         };
     for (DeviceRange part : range.split(loopCount)) {
       EventLoop loop = group.next();
-      Connector connector = new SocketConnector(context, loop);
+      Connector connector = new TcpConnector(context, loop);
       DeviceLoop devices = new DeviceLoop(context, connector, part);
       partitions.add(new Partition(loop, connector, devices));
       connector.schedule(0, devices::connectDevices);

@@ -39,9 +39,9 @@ record LoopContext(
   }
 
   /** Starts to connect {@code device} to the address that the load balancer chooses. */
-  Connection openConnection(int device, boolean persistent, Connection.Listener listener) {
-    Connection connection =
-        new Connection(
+  MqttClientConnection openConnection(int device, boolean persistent, MqttClientConnection.Listener listener) {
+    MqttClientConnection connection =
+        new MqttClientConnection(
             task,
             balancer.chooseAddress(),
             MqttPackets.createConnect(task.plan(), device, persistent),

@@ -1,7 +1,7 @@
 package io.onelog.bench.device;
 
 import io.netty.handler.codec.mqtt.MqttMessageType;
-import io.onelog.bench.audit.Fault;
+import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.Findings;
 import io.onelog.bench.audit.Ledgers.SendLedger;
 import io.onelog.bench.metrics.Counter;
@@ -61,7 +61,7 @@ final class ReadingPublisher {
   }
 
   /** Resends the open exchanges in their original order, within the broker's Receive Maximum. */
-  void resume(Connection connection, int receiveMaximum) {
+  void resume(MqttClientConnection connection, int receiveMaximum) {
     inFlightLimit = Math.min(states.length, receiveMaximum);
     nextOnConnection = windowStart;
     dueCountAtConnect = dueCount;
@@ -69,7 +69,7 @@ final class ReadingPublisher {
   }
 
   /** Writes as many due readings as the window and the socket accept, without flushing. */
-  void writePending(Connection connection) {
+  void writePending(MqttClientConnection connection) {
     while (nextOnConnection < dueCount
         && nextOnConnection - windowStart < inFlightLimit
         && connection.isWritable()) {
@@ -87,7 +87,7 @@ final class ReadingPublisher {
   }
 
   /** Handles a PUBACK, PUBREC or PUBCOMP. */
-  void handleReply(Connection connection, MqttMessageType type, int packetId, int reasonCode) {
+  void handleReply(MqttClientConnection connection, MqttMessageType type, int packetId, int reasonCode) {
     int sequence = windowStart + Math.floorMod(packetId - 1 - windowStart, states.length);
     if (packetId > states.length
         || sequence >= nextOnConnection
@@ -126,7 +126,7 @@ final class ReadingPublisher {
     ledger.retransmissionCounts()[index] = retransmissionCount;
   }
 
-  private void writeNewReading(Connection connection, int sequence) {
+  private void writeNewReading(MqttClientConnection connection, int sequence) {
     sentCount++;
     if (qos == 0) {
       windowStart++;
@@ -137,12 +137,12 @@ final class ReadingPublisher {
     writePublish(connection, sequence, false);
   }
 
-  private void writePublish(Connection connection, int sequence, boolean dup) {
+  private void writePublish(MqttClientConnection connection, int sequence, boolean dup) {
     byte[] payload = context.readingCodec().encode(device, sequence);
     connection.write(MqttPackets.createPublish(topic, qos, getPacketId(sequence), dup, payload));
   }
 
-  private void recordAcknowledgment(Connection connection, int sequence) {
+  private void recordAcknowledgment(MqttClientConnection connection, int sequence) {
     TaskContext task = context.task();
     long nowNanos = task.clock().getElapsedNanos();
     long dueNanos = task.readingSchedule().getDueNanos(device, sequence);
@@ -158,7 +158,7 @@ final class ReadingPublisher {
     firstRefused = Math.min(firstRefused, sequence);
     String example =
         "device=%d sequence=%d reasonCode=0x%x".formatted(device, sequence, reasonCode);
-    context.task().findings().add(Findings.READINGS, Fault.REFUSED, 1, example);
+    context.task().findings().add(Findings.READINGS, FindingKind.REFUSED, 1, example);
   }
 
   private @Nullable MqttMessageType getExpectedReply(int sequence) {

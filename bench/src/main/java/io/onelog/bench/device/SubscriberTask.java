@@ -10,7 +10,7 @@ import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttSubAckMessage;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.onelog.bench.audit.Fault;
+import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.Findings;
 import io.onelog.bench.audit.Ledgers;
 import io.onelog.bench.audit.SequenceTracker;
@@ -36,7 +36,7 @@ public final class SubscriberTask implements LoadTask {
   private final TaskContext context;
   private final EventLoopGroup group;
   private final Connector connector;
-  private final Connection connection;
+  private final MqttClientConnection connection;
   private final PayloadCodec codec;
   private final String topicPrefix;
   private final SequenceTracker readings;
@@ -60,11 +60,11 @@ public final class SubscriberTask implements LoadTask {
         new MultiThreadIoEventLoopGroup(
             1,
             new DefaultThreadFactory("bench-subscriber", true),
-            SocketConnector.createIoHandlerFactory());
-    this.connector = new SocketConnector(context, group.next());
+            TcpConnector.createIoHandlerFactory());
+    this.connector = new TcpConnector(context, group.next());
     // The first index after the devices gives a client id of this run that no device uses.
     this.connection =
-        new Connection(
+        new MqttClientConnection(
             context,
             plan.mqttAddresses().getFirst(),
             MqttPackets.createConnect(plan, devices.end(), false),
@@ -110,7 +110,7 @@ public final class SubscriberTask implements LoadTask {
     }
     if (!codec.isValid(payload)
         || !topic.equals(topicPrefix + PayloadCodec.getDevice(payload) + "/readings")) {
-      reportFault(Fault.CORRUPTED, "topic=" + topic + " bytes=" + payload.length);
+      reportFault(FindingKind.CORRUPTED, "topic=" + topic + " bytes=" + payload.length);
       return;
     }
     int device = PayloadCodec.getDevice(payload);
@@ -124,18 +124,18 @@ public final class SubscriberTask implements LoadTask {
     }
   }
 
-  private void reportFault(Fault fault, String example) {
+  private void reportFault(FindingKind fault, String example) {
     context.findings().add(Findings.SUBSCRIBER, fault, 1, example);
   }
 
-  private final class PacketHandler implements Connection.Listener {
+  private final class PacketHandler implements MqttClientConnection.Listener {
     @Override
-    public void onConnected(Connection source, MqttConnAckVariableHeader connAck) {
+    public void onConnected(MqttClientConnection source, MqttConnAckVariableHeader connAck) {
       source.write(MqttPackets.createSubscribe(FILTER, MqttQoS.AT_LEAST_ONCE.value()));
     }
 
     @Override
-    public void onPacket(Connection source, MqttMessage packet) {
+    public void onPacket(MqttClientConnection source, MqttMessage packet) {
       if (packet instanceof MqttPublishMessage publish) {
         auditReading(publish.variableHeader().topicName(), ByteBufUtil.getBytes(publish.payload()));
         if (publish.fixedHeader().qosLevel() != MqttQoS.AT_MOST_ONCE) {
@@ -153,7 +153,7 @@ public final class SubscriberTask implements LoadTask {
     @Override
     public void onClosed(boolean wasEstablished) {
       if (!stopped) {
-        reportFault(Fault.SESSION_LOST, "connection closed, wasEstablished=" + wasEstablished);
+        reportFault(FindingKind.SESSION_LOST, "connection closed, wasEstablished=" + wasEstablished);
       }
       ready = true;
       stopped = true;

@@ -1,6 +1,6 @@
 package io.onelog.bench.kafka;
 
-import io.onelog.bench.audit.Fault;
+import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.Findings;
 import io.onelog.bench.audit.GroupTracker;
 import io.onelog.bench.metrics.Counter;
@@ -101,9 +101,9 @@ final class GroupMember implements ConsumerRebalanceListener {
     } catch (InvalidOffsetException e) {
       e.partitions()
           .forEach(partition -> consumer.seek(partition, positions.getOrDefault(partition, 0L)));
-      reportException(Fault.OFFSET_RESET, e);
+      reportException(FindingKind.OFFSET_RESET, e);
     } catch (KafkaException | IllegalStateException e) {
-      reportException(Fault.PROTOCOL_ERROR, e);
+      reportException(FindingKind.PROTOCOL_ERROR, e);
     }
   }
 
@@ -180,7 +180,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     }
   }
 
-  private void reportException(Fault fault, RuntimeException exception) {
+  private void reportException(FindingKind fault, RuntimeException exception) {
     context.findings().add(scope, fault, 1, exception.toString());
     // The next poll is likely to fail in the same way.
     LockSupport.parkNanos(POLL_TIMEOUT.toNanos());

@@ -1,6 +1,6 @@
 package io.onelog.bench.kafka;
 
-import io.onelog.bench.audit.Fault;
+import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.Findings;
 import io.onelog.bench.audit.Ledgers;
 import io.onelog.bench.audit.Ledgers.SendLedger;
@@ -139,7 +139,7 @@ public final class ProducerTask implements LoadTask {
       }
     } catch (InterruptedException | KafkaException | IllegalStateException e) {
       if (!stopped) {
-        context.findings().add(getScope(), Fault.PROTOCOL_ERROR, 1, e.toString());
+        context.findings().add(getScope(), FindingKind.PROTOCOL_ERROR, 1, e.toString());
       }
     }
   }
@@ -165,7 +165,7 @@ public final class ProducerTask implements LoadTask {
       ledger.acknowledgedCounts()[index]++;
       recordAcknowledgment(metadata.partition(), dueNanos);
     } else if (!stopped) {
-      context.findings().add(getScope(), Fault.REFUSED, 1, failure.toString());
+      context.findings().add(getScope(), FindingKind.REFUSED, 1, failure.toString());
     }
     remainingCount.decrementAndGet();
   }

@@ -1,6 +1,6 @@
 package io.onelog.bench.kafka;
 
-import io.onelog.bench.audit.Fault;
+import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.Ledgers;
 import io.onelog.bench.metrics.Counter;
 import io.onelog.bench.task.LoadTask;
@@ -92,7 +92,7 @@ public final class ScanTask implements LoadTask {
         }
       }
     } catch (KafkaException e) {
-      reportFault(Fault.PROTOCOL_ERROR, e.toString());
+      reportFault(FindingKind.PROTOCOL_ERROR, e.toString());
     }
   }
 
@@ -117,7 +117,7 @@ public final class ScanTask implements LoadTask {
     for (ConsumerRecord<byte[], byte[]> record : records) {
       if (record.offset() != positions[partition]) {
         reportFault(
-            Fault.OFFSET_GAP,
+            FindingKind.OFFSET_GAP,
             "partition=%d offset=%d expected=%d"
                 .formatted(partition, record.offset(), positions[partition]));
       }
@@ -128,7 +128,7 @@ public final class ScanTask implements LoadTask {
     context.metrics().add(Counter.BYTES_SCANNED, byteCount);
   }
 
-  private void reportFault(Fault fault, String example) {
+  private void reportFault(FindingKind fault, String example) {
     context.findings().add("scanner " + scanner, fault, 1, example);
   }
 }

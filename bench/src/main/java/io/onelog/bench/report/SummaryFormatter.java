@@ -1,7 +1,7 @@
 package io.onelog.bench.report;
 
 import io.onelog.bench.audit.AuditResult;
-import io.onelog.bench.audit.Fault;
+import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.Finding;
 import io.onelog.bench.metrics.Counter;
 import io.onelog.bench.workload.Workload;
@@ -63,10 +63,10 @@ public final class SummaryFormatter {
           "%-10s %,13d %,7d %,8d %,10d %,11d %,17d%n",
           reader.scope(),
           reader.readCount(),
-          countFaults(reader, Fault.LOST),
-          countFaults(reader, Fault.SKIPPED),
-          countFaults(reader, Fault.REORDERED),
-          countFaults(reader, Fault.DUPLICATED),
+          countFaults(reader, FindingKind.LOST),
+          countFaults(reader, FindingKind.SKIPPED),
+          countFaults(reader, FindingKind.REORDERED),
+          countFaults(reader, FindingKind.DUPLICATED),
           reader.allowedDuplicateCount());
     }
     for (Finding finding : audit.findings()) {
@@ -108,7 +108,7 @@ public final class SummaryFormatter {
               + " %,d retransmissions%n",
           report.getCount(Counter.DISCONNECTS),
           report.getCount(Counter.SESSIONS_RESUMED),
-          report.audit().countFaults(Fault.SESSION_LOST),
+          report.audit().countFaults(FindingKind.SESSION_LOST),
           report.getCount(Counter.CONNECT_FAILURES),
           report.getCount(Counter.RETRANSMISSIONS));
     }
@@ -150,7 +150,7 @@ public final class SummaryFormatter {
     output.format("%n");
   }
 
-  private long countFaults(AuditResult.Reader reader, Fault fault) {
+  private long countFaults(AuditResult.Reader reader, FindingKind fault) {
     return report.audit().findings().stream()
         .filter(finding -> finding.fault() == fault && finding.scope().equals(reader.scope()))
         .mapToLong(Finding::count)

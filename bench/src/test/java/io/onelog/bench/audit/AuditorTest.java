@@ -37,7 +37,7 @@ class AuditorTest {
 
     AuditResult result = run.audit();
 
-    assertFindings(result, tuple(GROUP, Fault.LOST, 1L));
+    assertFindings(result, tuple(GROUP, FindingKind.LOST, 1L));
     assertThat(result.readers().getFirst().readCount()).isEqualTo(9);
   }
 
@@ -45,7 +45,7 @@ class AuditorTest {
   void shouldFailOnReorderedReading() {
     Collections.swap(run.log, 2, 4);
 
-    assertFindings(run.audit(), tuple(GROUP, Fault.REORDERED, 1L));
+    assertFindings(run.audit(), tuple(GROUP, FindingKind.REORDERED, 1L));
   }
 
   @Test
@@ -61,7 +61,7 @@ class AuditorTest {
     run.readingsSent.retransmissionCounts()[0] = 1;
     run.log.add(new Message(0, 2));
 
-    assertFindings(run.audit(), tuple(GROUP, Fault.DUPLICATED, 1L));
+    assertFindings(run.audit(), tuple(GROUP, FindingKind.DUPLICATED, 1L));
   }
 
   @Test
@@ -70,7 +70,7 @@ class AuditorTest {
     qos1.readingsSent.retransmissionCounts()[1] = 1;
     qos1.log.add(new Message(0, 2));
 
-    assertFindings(qos1.audit(), tuple(GROUP, Fault.DUPLICATED, 1L));
+    assertFindings(qos1.audit(), tuple(GROUP, FindingKind.DUPLICATED, 1L));
   }
 
   @Test
@@ -81,7 +81,7 @@ class AuditorTest {
 
     AuditResult result = qos1.audit();
 
-    assertFindings(result, tuple(GROUP, Fault.DUPLICATED, 1L));
+    assertFindings(result, tuple(GROUP, FindingKind.DUPLICATED, 1L));
     assertThat(result.readers().getFirst().allowedDuplicateCount()).isEqualTo(2);
   }
 
@@ -91,7 +91,7 @@ class AuditorTest {
     qos0.readingsSent.disconnectCounts()[0] = 1;
     qos0.log.removeAll(List.of(new Message(0, 1), new Message(0, 4), new Message(1, 1)));
 
-    assertFindings(qos0.audit(), tuple(GROUP, Fault.LOST, 1L));
+    assertFindings(qos0.audit(), tuple(GROUP, FindingKind.LOST, 1L));
   }
 
   @Test
@@ -101,15 +101,15 @@ class AuditorTest {
 
     assertFindings(
         run.audit(),
-        tuple(GROUP, Fault.SKIPPED, 1L),
-        tuple(Findings.READINGS, Fault.UNACKNOWLEDGED, 2L));
+        tuple(GROUP, FindingKind.SKIPPED, 1L),
+        tuple(Findings.READINGS, FindingKind.UNACKNOWLEDGED, 2L));
   }
 
   @Test
   void shouldFailOnReadingThatWasNeverSent() {
     run.log.add(new Message(0, RecordedRun.MESSAGES_PER_DEVICE));
 
-    assertFindings(run.audit(), tuple(GROUP, Fault.CORRUPTED, 1L));
+    assertFindings(run.audit(), tuple(GROUP, FindingKind.CORRUPTED, 1L));
   }
 
   @Test
@@ -119,8 +119,8 @@ class AuditorTest {
 
     assertFindings(
         run.audit(run.consume(0, records)),
-        tuple(GROUP, Fault.CORRUPTED, 1L),
-        tuple(GROUP, Fault.LOST, 1L));
+        tuple(GROUP, FindingKind.CORRUPTED, 1L),
+        tuple(GROUP, FindingKind.LOST, 1L));
   }
 
   @Test
@@ -130,8 +130,8 @@ class AuditorTest {
 
     assertFindings(
         run.audit(run.consume(0, records)),
-        tuple(GROUP, Fault.CORRUPTED, 1L),
-        tuple(GROUP, Fault.LOST, 1L));
+        tuple(GROUP, FindingKind.CORRUPTED, 1L),
+        tuple(GROUP, FindingKind.LOST, 1L));
   }
 
   @Test
@@ -150,7 +150,7 @@ class AuditorTest {
     var records = run.createRecords();
     records.set(9, TestPlans.createReading(run.plan, 12, 1, 4));
 
-    assertFindings(run.audit(run.consume(0, records)), tuple(GROUP, Fault.OFFSET_GAP, 3L));
+    assertFindings(run.audit(run.consume(0, records)), tuple(GROUP, FindingKind.OFFSET_GAP, 3L));
   }
 
   @Test
@@ -158,7 +158,7 @@ class AuditorTest {
     var records = run.createRecords();
     run.log.add(new Message(0, 4));
 
-    assertFindings(run.audit(run.consume(0, records)), tuple(GROUP, Fault.OFFSET_GAP, 1L));
+    assertFindings(run.audit(run.consume(0, records)), tuple(GROUP, FindingKind.OFFSET_GAP, 1L));
   }
 
   @Test
@@ -166,7 +166,7 @@ class AuditorTest {
     var records = run.createRecords();
     records.addAll(List.copyOf(records.subList(7, 10)));
 
-    assertFindings(run.audit(run.consume(0, records)), tuple(GROUP, Fault.OFFSET_RESET, 1L));
+    assertFindings(run.audit(run.consume(0, records)), tuple(GROUP, FindingKind.OFFSET_RESET, 1L));
   }
 
   @Test
@@ -176,7 +176,7 @@ class AuditorTest {
     GroupTracker second = run.consume(1, run.createRecords());
 
     assertFindings(
-        run.audit(first, second), tuple(Findings.getGroupScope(1), Fault.GROUP_DISAGREEMENT, 1L));
+        run.audit(first, second), tuple(Findings.getGroupScope(1), FindingKind.GROUP_DISAGREEMENT, 1L));
   }
 
   @Test
@@ -188,9 +188,9 @@ class AuditorTest {
 
     assertFindings(
         run.audit(),
-        tuple(Findings.COMMANDS, Fault.LOST, 1L),
-        tuple(Findings.COMMANDS, Fault.REORDERED, 1L),
-        tuple(Findings.COMMANDS, Fault.DUPLICATED, 1L));
+        tuple(Findings.COMMANDS, FindingKind.LOST, 1L),
+        tuple(Findings.COMMANDS, FindingKind.REORDERED, 1L),
+        tuple(Findings.COMMANDS, FindingKind.DUPLICATED, 1L));
   }
 
   @Test
@@ -199,7 +199,7 @@ class AuditorTest {
     qos1.readingsSent.disconnectCounts()[0] = 1;
     qos1.commands.addAll(List.of(new Message(0, 3), new Message(0, 4), new Message(1, 4)));
 
-    assertFindings(qos1.audit(), tuple(Findings.COMMANDS, Fault.DUPLICATED, 1L));
+    assertFindings(qos1.audit(), tuple(Findings.COMMANDS, FindingKind.DUPLICATED, 1L));
   }
 
   private static void assertFindings(AuditResult result, Tuple... expected) {

@@ -37,9 +37,9 @@ class SequenceTrackerTest {
 
     AuditResult result = run.audit();
 
-    assertThat(result.countFaults(Fault.LOST)).isEqualTo(sent.size() - seen.size());
-    assertThat(result.countFaults(Fault.DUPLICATED)).isEqualTo(indexes.size() - seen.size());
-    assertThat(result.countFaults(Fault.REORDERED)).isEqualTo(reorderedCount);
+    assertThat(result.countFaults(FindingKind.LOST)).isEqualTo(sent.size() - seen.size());
+    assertThat(result.countFaults(FindingKind.DUPLICATED)).isEqualTo(indexes.size() - seen.size());
+    assertThat(result.countFaults(FindingKind.REORDERED)).isEqualTo(reorderedCount);
     assertThat(result.readers().getFirst().readCount()).isEqualTo(seen.size());
   }
 

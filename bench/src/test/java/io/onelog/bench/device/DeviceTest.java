@@ -16,7 +16,7 @@ import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.onelog.bench.TestPlans;
-import io.onelog.bench.audit.Fault;
+import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.Finding;
 import io.onelog.bench.metrics.Counter;
 import io.onelog.bench.workload.DeviceRange;
@@ -39,7 +39,7 @@ class DeviceTest implements Connector {
   private Device device;
 
   @Override
-  public void connect(int index, Connection connection) {
+  public void connect(int index, MqttClientConnection connection) {
     channel = new EmbeddedChannel(connection);
   }
 
@@ -109,7 +109,7 @@ class DeviceTest implements Connector {
     reconnect(false, NO_RECEIVE_MAXIMUM);
 
     assertThat(readPackets()).containsExactly("CONNECT", "SUBSCRIBE");
-    assertThat(getFaults()).containsExactly(Fault.SESSION_LOST);
+    assertThat(getFaults()).containsExactly(FindingKind.SESSION_LOST);
   }
 
   @Test
@@ -120,7 +120,7 @@ class DeviceTest implements Connector {
 
     reply(PUBACK, 1);
 
-    assertThat(getFaults()).containsExactly(Fault.PROTOCOL_ERROR);
+    assertThat(getFaults()).containsExactly(FindingKind.PROTOCOL_ERROR);
     assertThat(channel.isOpen()).isFalse();
   }
 
@@ -132,7 +132,7 @@ class DeviceTest implements Connector {
     channel.writeInbound(MqttMessageBuilders.pubAck().packetId(1).reasonCode((byte) 0x97).build());
     device.stop();
 
-    assertThat(getFaults()).containsExactly(Fault.REFUSED);
+    assertThat(getFaults()).containsExactly(FindingKind.REFUSED);
     assertThat(context.readings().acknowledgedCounts()).containsExactly(0);
   }
 
@@ -157,7 +157,7 @@ class DeviceTest implements Connector {
 
     deliverCommand(1, 9);
 
-    assertThat(getFaults()).containsExactly(Fault.CORRUPTED);
+    assertThat(getFaults()).containsExactly(FindingKind.CORRUPTED);
   }
 
   @Test
@@ -254,7 +254,7 @@ class DeviceTest implements Connector {
     channel.writeInbound(MqttPackets.createPublish(topic, 2, packetId, false, payload));
   }
 
-  private List<Fault> getFaults() {
+  private List<FindingKind> getFaults() {
     return context.task().findings().toList().stream().map(Finding::fault).toList();
   }
 

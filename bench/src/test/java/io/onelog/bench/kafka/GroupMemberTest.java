@@ -3,7 +3,7 @@ package io.onelog.bench.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.bench.TestPlans;
-import io.onelog.bench.audit.Fault;
+import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.Finding;
 import io.onelog.bench.audit.GroupTracker;
 import io.onelog.bench.metrics.Counter;
@@ -69,7 +69,7 @@ class GroupMemberTest {
 
     assertThat(context.findings().toList())
         .extracting(Finding::fault)
-        .containsExactly(Fault.OFFSET_RESET);
+        .containsExactly(FindingKind.OFFSET_RESET);
   }
 
   @Test
@@ -81,7 +81,7 @@ class GroupMemberTest {
 
     assertThat(context.findings().toList())
         .extracting(Finding::fault)
-        .containsExactly(Fault.OFFSET_RESET);
+        .containsExactly(FindingKind.OFFSET_RESET);
     assertThat(consumer.position(PARTITION)).isEqualTo(START_OFFSET + 2);
   }
 

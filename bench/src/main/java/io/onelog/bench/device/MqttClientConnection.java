@@ -10,7 +10,7 @@ import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
-import io.onelog.bench.audit.Fault;
+import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.Findings;
 import io.onelog.bench.task.TaskContext;
 import java.io.IOException;
@@ -19,16 +19,16 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to connect, and then one MQTT connection: handshake, keep-alive and closure. */
-final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
+final class MqttClientConnection extends SimpleChannelInboundHandler<MqttMessage> {
   private static final int RESPONSE_TIMEOUT_SECONDS = 30;
 
   /** Receives the events of a connection, on its event loop. */
   interface Listener {
     /** The broker accepted the connection. */
-    void onConnected(Connection connection, MqttConnAckVariableHeader connAck);
+    void onConnected(MqttClientConnection connection, MqttConnAckVariableHeader connAck);
 
     /** A packet arrived after CONNACK; it is valid during the call. Replies are flushed later. */
-    default void onPacket(Connection connection, MqttMessage packet) {}
+    default void onPacket(MqttClientConnection connection, MqttMessage packet) {}
 
     /** The write buffer has space again. */
     default void onWritable() {}
@@ -49,7 +49,7 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
   private int secondsSinceSend;
   private int secondsSinceReceive;
 
-  Connection(TaskContext context, String address, MqttMessage connectPacket, Listener listener) {
+  MqttClientConnection(TaskContext context, String address, MqttMessage connectPacket, Listener listener) {
     super(MqttMessage.class);
     this.context = context;
     this.address = address;
@@ -121,7 +121,7 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
 
   /** Reports a violation of the protocol by the broker, and closes the connection. */
   void failProtocol(String description) {
-    context.findings().add(Findings.DEVICES, Fault.PROTOCOL_ERROR, 1, address + ": " + description);
+    context.findings().add(Findings.DEVICES, FindingKind.PROTOCOL_ERROR, 1, address + ": " + description);
     abort();
   }
 

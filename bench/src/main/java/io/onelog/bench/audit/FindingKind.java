@@ -1,7 +1,7 @@
 package io.onelog.bench.audit;
 
 /** The kinds of finding, each of which fails the audit. */
-public enum Fault {
+public enum FindingKind {
   /** A message was acknowledged and never read. */
   LOST,
   /** An unacknowledged message was never read, although a later one of the same device was. */

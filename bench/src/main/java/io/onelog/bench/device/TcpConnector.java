@@ -26,7 +26,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Connects devices over TCP, with epoll where it is available and otherwise with NIO. */
-final class SocketConnector implements Connector {
+final class TcpConnector implements Connector {
   private static final int CONNECT_TIMEOUT_MS = 10_000;
   private static final int MAX_PACKET_BYTES = 32 << 20;
   private static final int DEVICES_PER_SOURCE_ADDRESS = 2_048;
@@ -36,7 +36,7 @@ final class SocketConnector implements Connector {
   private final @Nullable DeviceTls tls;
   private final Map<String, InetSocketAddress> resolvedAddresses = new HashMap<>();
 
-  SocketConnector(TaskContext context, EventLoop loop) {
+  TcpConnector(TaskContext context, EventLoop loop) {
     this.context = context;
     this.loop = loop;
     this.tls = context.plan().credentials().caPem() == null ? null : new DeviceTls(context.plan());
@@ -51,7 +51,7 @@ final class SocketConnector implements Connector {
   }
 
   @Override
-  public void connect(int device, Connection connection) {
+  public void connect(int device, MqttClientConnection connection) {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(loop)
