@@ -2,10 +2,10 @@ package io.onelog.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.AccessRule;
 import io.onelog.metadata.access.KeyPattern;
 import io.onelog.metadata.access.NamePattern;
-import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.stream.record.Slice;
 import java.util.List;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
-import io.onelog.metadata.access.NamePattern;
 import io.onelog.metadata.access.AccessOperation;
+import io.onelog.metadata.access.NamePattern;
 import io.onelog.metadata.access.Resource;
 import io.onelog.stream.record.Slice;
 import java.util.List;
@@ -40,7 +40,8 @@ final class Grants {
 
   /** Returns the rules to read or to write a stream, or null if clients see no such stream. */
   @Nullable StreamGrants getStreamGrants(AccessOperation operation, int streamId) {
-    Int2ObjectHashMap<StreamGrants> cache = operation == AccessOperation.READ ? readGrants : writeGrants;
+    Int2ObjectHashMap<StreamGrants> cache =
+        operation == AccessOperation.READ ? readGrants : writeGrants;
     StreamGrants grants = cache.get(streamId);
     if (grants == null) {
       StreamInfo stream = index.getMetadata().getStream(streamId);
@@ -60,7 +61,8 @@ final class Grants {
     private final int keyStart;
     private final CompiledRule[] rules;
 
-    private StreamGrants(StreamInfo stream, AccessOperation operation, List<CompiledRule> allRules) {
+    private StreamGrants(
+        StreamInfo stream, AccessOperation operation, List<CompiledRule> allRules) {
       TopicTemplate template = stream.config().template();
       streamName = stream.name();
       isCatchAll = template.isCatchAll();

@@ -153,7 +153,8 @@ public final class Permissions {
   }
 
   private boolean canReceiveKeys(StreamInfo stream, List<String> filterLevels) {
-    Grants.StreamGrants streamGrants = getGrants().getStreamGrants(AccessOperation.READ, stream.id());
+    Grants.StreamGrants streamGrants =
+        getGrants().getStreamGrants(AccessOperation.READ, stream.id());
     return streamGrants != null && streamGrants.coversKeys(filterLevels, bindings);
   }
 

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.access.AccessChange;
-import io.onelog.metadata.access.AccessRule;
 import io.onelog.metadata.access.AccessOperation;
+import io.onelog.metadata.access.AccessRule;
 import io.onelog.metadata.access.Resource;
 import io.onelog.metadata.access.ScramCredential;
 import io.onelog.metadata.access.Subject;
@@ -34,7 +34,8 @@ final class AccessFixture {
     view.publish(builder.changeAccess(change).build());
   }
 
-  void addRule(String subject, AccessOperation operation, Resource resource, String name, String key) {
+  void addRule(
+      String subject, AccessOperation operation, Resource resource, String name, String key) {
     changeAccess(
         new AccessChange.AddRules(
             List.of(new AccessRule(Subject.parse(subject), operation, resource, name, key))));

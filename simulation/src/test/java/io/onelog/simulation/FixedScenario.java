@@ -13,8 +13,8 @@ import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.fault.FaultInjector;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.History;
-import io.onelog.simulation.history.Message;
-import io.onelog.simulation.history.Subscription;
+import io.onelog.simulation.history.ObservedSubscription;
+import io.onelog.simulation.history.SimulatedMessage;
 import io.onelog.testkit.Simulator;
 import java.time.Duration;
 import java.util.List;
@@ -58,7 +58,7 @@ final class FixedScenario {
             100,
             reusesPacketIds,
             65_535,
-            List.of(new Subscription.Filter(ClusterShape.COMMANDS, KEY, 2)),
+            List.of(new ObservedSubscription.Filter(ClusterShape.COMMANDS, KEY, 2)),
             Duration.ofMillis(500));
     device = simulation.getWorkload().addClient(KEY, context -> new Device(context, profile));
     device.startSubscribing();
@@ -97,7 +97,7 @@ final class FixedScenario {
   }
 
   long countAcknowledged() {
-    return history.getMessages().stream().filter(Message::isAcknowledged).count();
+    return history.getMessages().stream().filter(SimulatedMessage::isAcknowledged).count();
   }
 
   /**
@@ -110,7 +110,7 @@ final class FixedScenario {
     assertThat(history.getMessages())
         .isNotEmpty()
         .allMatch(message -> message.isAcknowledged() && message.getOffsets().size() == 1);
-    Map<Message, Integer> deliveryCounts =
+    Map<SimulatedMessage, Integer> deliveryCounts =
         history.getSubscriptions().getFirst().getDeliveryCounts();
     assertThat(List.copyOf(deliveryCounts.keySet()))
         .isEqualTo(List.copyOf(history.getLog(COMMANDS).values()));

@@ -8,7 +8,7 @@ import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.fault.Fault;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.Event;
-import io.onelog.simulation.history.Subscription;
+import io.onelog.simulation.history.ObservedSubscription;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
@@ -102,7 +102,7 @@ class InterruptedExchangeTest {
   }
 
   private static String findUnfinishedExchange(FixedScenario scenario, TopicPartition partition) {
-    Subscription subscription = scenario.history.getSubscriptions().getFirst();
+    ObservedSubscription subscription = scenario.history.getSubscriptions().getFirst();
     if (partition.equals(FixedScenario.COMMANDS)
         && subscription.getDeliveryCounts().size() < scenario.history.getMessages().size()) {
       return "a command has not been delivered";

@@ -115,7 +115,8 @@ public final class Auditor {
         readCount += next;
         reportRange(scope, FindingKind.CORRUPTED, device, flow.sent().sentCounts()[device], next);
         if (!flow.allowsLoss().test(device)) {
-          reportRange(scope, FindingKind.LOST, device, next, flow.sent().acknowledgedCounts()[device]);
+          reportRange(
+              scope, FindingKind.LOST, device, next, flow.sent().acknowledgedCounts()[device]);
         }
         allowedDuplicateCount +=
             checkDuplicates(scope, flow, device, ledger.duplicateCounts()[index]);

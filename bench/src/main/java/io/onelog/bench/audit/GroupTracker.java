@@ -81,7 +81,8 @@ public final class GroupTracker {
     int partition = record.partition();
     long offset = record.offset();
     if (offset < memberPosition) {
-      findings.add(scope, FindingKind.OFFSET_RESET, 1, describe(record) + " expected=" + memberPosition);
+      findings.add(
+          scope, FindingKind.OFFSET_RESET, 1, describe(record) + " expected=" + memberPosition);
     }
     long nextOffset = nextOffsets[partition];
     if (offset < nextOffset) {

@@ -143,7 +143,8 @@ public final class Coordinator {
                     && sumCounts(statuses, Counter.COMMANDS_RECEIVED)
                         >= sumCounts(statuses, Counter.COMMANDS_ACKNOWLEDGED));
     if (!drained) {
-      findings.add(Findings.RUN, FindingKind.TIMED_OUT, 1, "a device, exchange or command is pending");
+      findings.add(
+          Findings.RUN, FindingKind.TIMED_OUT, 1, "a device, exchange or command is pending");
     }
     long[] endOffsets;
     try {

@@ -128,7 +128,8 @@ final class DeviceLoop {
         false,
         new MqttClientConnection.Listener() {
           @Override
-          public void onConnected(MqttClientConnection connection, MqttConnAckVariableHeader connAck) {
+          public void onConnected(
+              MqttClientConnection connection, MqttConnAckVariableHeader connAck) {
             connection.disconnect();
           }
 

@@ -39,7 +39,8 @@ record LoopContext(
   }
 
   /** Starts to connect {@code device} to the address that the load balancer chooses. */
-  MqttClientConnection openConnection(int device, boolean persistent, MqttClientConnection.Listener listener) {
+  MqttClientConnection openConnection(
+      int device, boolean persistent, MqttClientConnection.Listener listener) {
     MqttClientConnection connection =
         new MqttClientConnection(
             task,

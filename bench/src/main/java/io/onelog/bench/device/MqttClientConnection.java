@@ -49,7 +49,8 @@ final class MqttClientConnection extends SimpleChannelInboundHandler<MqttMessage
   private int secondsSinceSend;
   private int secondsSinceReceive;
 
-  MqttClientConnection(TaskContext context, String address, MqttMessage connectPacket, Listener listener) {
+  MqttClientConnection(
+      TaskContext context, String address, MqttMessage connectPacket, Listener listener) {
     super(MqttMessage.class);
     this.context = context;
     this.address = address;
@@ -121,7 +122,9 @@ final class MqttClientConnection extends SimpleChannelInboundHandler<MqttMessage
 
   /** Reports a violation of the protocol by the broker, and closes the connection. */
   void failProtocol(String description) {
-    context.findings().add(Findings.DEVICES, FindingKind.PROTOCOL_ERROR, 1, address + ": " + description);
+    context
+        .findings()
+        .add(Findings.DEVICES, FindingKind.PROTOCOL_ERROR, 1, address + ": " + description);
     abort();
   }
 

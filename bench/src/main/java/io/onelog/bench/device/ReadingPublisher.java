@@ -87,7 +87,8 @@ final class ReadingPublisher {
   }
 
   /** Handles a PUBACK, PUBREC or PUBCOMP. */
-  void handleReply(MqttClientConnection connection, MqttMessageType type, int packetId, int reasonCode) {
+  void handleReply(
+      MqttClientConnection connection, MqttMessageType type, int packetId, int reasonCode) {
     int sequence = windowStart + Math.floorMod(packetId - 1 - windowStart, states.length);
     if (packetId > states.length
         || sequence >= nextOnConnection

@@ -153,7 +153,8 @@ public final class SubscriberTask implements LoadTask {
     @Override
     public void onClosed(boolean wasEstablished) {
       if (!stopped) {
-        reportFault(FindingKind.SESSION_LOST, "connection closed, wasEstablished=" + wasEstablished);
+        reportFault(
+            FindingKind.SESSION_LOST, "connection closed, wasEstablished=" + wasEstablished);
       }
       ready = true;
       stopped = true;

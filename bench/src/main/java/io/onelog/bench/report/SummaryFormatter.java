@@ -1,8 +1,8 @@
 package io.onelog.bench.report;
 
 import io.onelog.bench.audit.AuditResult;
-import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.Finding;
+import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.metrics.Counter;
 import io.onelog.bench.workload.Workload;
 import java.util.Formatter;

@@ -176,7 +176,8 @@ class AuditorTest {
     GroupTracker second = run.consume(1, run.createRecords());
 
     assertFindings(
-        run.audit(first, second), tuple(Findings.getGroupScope(1), FindingKind.GROUP_DISAGREEMENT, 1L));
+        run.audit(first, second),
+        tuple(Findings.getGroupScope(1), FindingKind.GROUP_DISAGREEMENT, 1L));
   }
 
   @Test

@@ -3,8 +3,8 @@ package io.onelog.bench.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.bench.TestPlans;
-import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.Finding;
+import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.GroupTracker;
 import io.onelog.bench.metrics.Counter;
 import io.onelog.bench.task.TaskContext;

@@ -97,7 +97,8 @@ final class ConfigGuards {
         });
   }
 
-  private static boolean isAllowed(Request request, AccessOperation operation, byte type, String name) {
+  private static boolean isAllowed(
+      Request request, AccessOperation operation, byte type, String name) {
     return type == ConfigResource.Type.TOPIC.id()
         ? isStreamAllowed(request, operation, name)
         : isClusterAllowed(request, operation);

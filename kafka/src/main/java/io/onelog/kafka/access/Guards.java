@@ -72,7 +72,8 @@ public final class Guards {
     return bits;
   }
 
-  private static List<AclOperation> listKafkaOperations(AccessOperation operation, Resource resource) {
+  private static List<AclOperation> listKafkaOperations(
+      AccessOperation operation, Resource resource) {
     boolean isGroup = resource == Resource.GROUP;
     return switch (operation) {
       case READ -> List.of(AclOperation.READ);

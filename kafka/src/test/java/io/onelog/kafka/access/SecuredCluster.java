@@ -10,8 +10,8 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.access.AccessChange;
-import io.onelog.metadata.access.AccessRule;
 import io.onelog.metadata.access.AccessOperation;
+import io.onelog.metadata.access.AccessRule;
 import io.onelog.metadata.access.Resource;
 import io.onelog.metadata.access.ScramCredential;
 import io.onelog.metadata.access.Subject;
@@ -128,7 +128,8 @@ final class SecuredCluster {
     return client;
   }
 
-  static List<AccessRule> createRules(Resource resource, String name, AccessOperation... operations) {
+  static List<AccessRule> createRules(
+      Resource resource, String name, AccessOperation... operations) {
     return Stream.of(operations)
         .map(operation -> new AccessRule(Subject.parse("user:" + USER), operation, resource, name))
         .toList();

@@ -81,7 +81,8 @@ class AccessEditorTest {
   void shouldLimitRuleCount() {
     List<AccessRule> rules =
         IntStream.range(0, AccessEditor.MAX_RULE_COUNT)
-            .mapToObj(i -> new AccessRule(RULE.subject(), AccessOperation.READ, Resource.GROUP, "g" + i))
+            .mapToObj(
+                i -> new AccessRule(RULE.subject(), AccessOperation.READ, Resource.GROUP, "g" + i))
             .toList();
 
     assertThat(applyChange(new AccessChange.AddRules(rules))).isEqualTo(Status.LIMIT_EXCEEDED);
@@ -103,7 +104,8 @@ class AccessEditorTest {
     "MANAGE, STREAM, s, k",
     "MANAGE, CLUSTER, c, '#'"
   })
-  void shouldRefuseInvalidRule(AccessOperation operation, Resource resource, String name, String key) {
+  void shouldRefuseInvalidRule(
+      AccessOperation operation, Resource resource, String name, String key) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new AccessRule(RULE.subject(), operation, resource, name, key));
   }

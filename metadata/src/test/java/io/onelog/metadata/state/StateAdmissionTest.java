@@ -13,8 +13,8 @@ import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.access.AccessChange;
-import io.onelog.metadata.access.AccessRule;
 import io.onelog.metadata.access.AccessOperation;
+import io.onelog.metadata.access.AccessRule;
 import io.onelog.metadata.access.Resource;
 import io.onelog.metadata.access.Subject;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
@@ -173,6 +173,7 @@ class StateAdmissionTest extends StateMachineTestBase {
 
   private static List<AccessRule> createRules(int index) {
     return List.of(
-        new AccessRule(Subject.forRole("role"), AccessOperation.READ, Resource.STREAM, "stream" + index));
+        new AccessRule(
+            Subject.forRole("role"), AccessOperation.READ, Resource.STREAM, "stream" + index));
   }
 }

@@ -2,10 +2,10 @@ package io.onelog.server.api;
 
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
-import io.onelog.server.http.Caller;
-import io.onelog.server.http.Permission;
 import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.ApiResponse;
+import io.onelog.server.http.Caller;
+import io.onelog.server.http.Permission;
 import io.onelog.server.http.Routes;
 import java.io.IOException;
 import java.io.InputStream;

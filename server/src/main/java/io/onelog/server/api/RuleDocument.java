@@ -2,10 +2,10 @@ package io.onelog.server.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.AccessRule;
 import io.onelog.metadata.access.KeyPattern;
 import io.onelog.metadata.access.NamePattern;
-import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.metadata.access.Subject;
 import io.onelog.server.http.ApiRequest;

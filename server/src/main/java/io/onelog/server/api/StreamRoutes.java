@@ -8,9 +8,9 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
+import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.MainLoop;
 import io.onelog.server.http.Permission;
-import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.Routes;
 import java.util.List;
 

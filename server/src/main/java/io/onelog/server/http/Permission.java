@@ -1,7 +1,7 @@
 package io.onelog.server.http;
 
-import io.onelog.metadata.access.NamePattern;
 import io.onelog.metadata.access.AccessOperation;
+import io.onelog.metadata.access.NamePattern;
 import io.onelog.metadata.access.Resource;
 import io.onelog.security.Permissions;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 public enum Permission {
   /** No credentials are read: health checks and the console's static files. */
   NONE(null, null),
-  /** Any authenticated caller. The handler checks the rest with {@link ApiRequest#checkPermission}. */
+  /**
+   * Any authenticated caller. The handler checks the rest with {@link ApiRequest#checkPermission}.
+   */
   AUTHENTICATED(null, null),
   READ_METRICS(AccessOperation.READ, Resource.METRICS),
   /** The state of all nodes, streams and groups, without payloads. */

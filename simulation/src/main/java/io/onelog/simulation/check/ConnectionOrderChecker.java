@@ -2,7 +2,7 @@ package io.onelog.simulation.check;
 
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
-import io.onelog.simulation.history.Message;
+import io.onelog.simulation.history.SimulatedMessage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -15,7 +15,7 @@ final class ConnectionOrderChecker extends Checker {
   private final Map<String, Integer> connectionCounts = new HashMap<>();
 
   /** The numbers of the connections on which each message was sent. */
-  private final Map<Message, NavigableSet<Integer>> connectionNumbers = new HashMap<>();
+  private final Map<SimulatedMessage, NavigableSet<Integer>> connectionNumbers = new HashMap<>();
 
   ConnectionOrderChecker(History history) {
     super("P2");
@@ -26,7 +26,7 @@ final class ConnectionOrderChecker extends Checker {
   public void onEvent(Event event) {
     if (event instanceof Event.Connected(String device, _, _, _)) {
       connectionCounts.merge(device, 1, Integer::sum);
-    } else if (event instanceof Event.Sent(Message message)) {
+    } else if (event instanceof Event.Sent(SimulatedMessage message)) {
       connectionNumbers
           .computeIfAbsent(message, _ -> new TreeSet<>())
           .add(connectionCounts.getOrDefault(message.getOrigin().client(), 0));
@@ -44,7 +44,7 @@ final class ConnectionOrderChecker extends Checker {
   /** Attributes each copy of a message to the earliest connection that keeps the order. */
   private void checkLog(TopicPartition partition) {
     Map<String, Integer> latestNumbers = new HashMap<>();
-    for (Message message : history.getLog(partition).values()) {
+    for (SimulatedMessage message : history.getLog(partition).values()) {
       NavigableSet<Integer> numbers = connectionNumbers.get(message);
       if (numbers != null) {
         String client = message.getOrigin().client();

@@ -7,7 +7,7 @@ import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
-import io.onelog.simulation.history.Message;
+import io.onelog.simulation.history.SimulatedMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ final class DurabilityChecker extends Checker {
       commit
           .offsets()
           .forEach((partition, offset) -> deletableOffsets.merge(partition, offset, Math::max));
-    } else if (event instanceof Event.Acknowledged(Message message)
+    } else if (event instanceof Event.Acknowledged(SimulatedMessage message)
         && message.getId() % SAMPLE_INTERVAL == 0) {
       checkSyncedCopies(message);
     }
@@ -47,7 +47,7 @@ final class DurabilityChecker extends Checker {
   @Override
   public void checkHistory() {
     checkNoGatewayWasAhead();
-    for (Message message : history.getMessages()) {
+    for (SimulatedMessage message : history.getMessages()) {
       require(
           !message.isAcknowledged() || !message.getOffsets().isEmpty(),
           "acknowledged ",
@@ -57,7 +57,7 @@ final class DurabilityChecker extends Checker {
   }
 
   /** Searches what would survive a power loss for the payload. A damaged disk counts as a copy. */
-  private void checkSyncedCopies(Message message) {
+  private void checkSyncedCopies(SimulatedMessage message) {
     long deletableOffset = deletableOffsets.getOrDefault(message.getOrigin().partition(), 0L);
     if (deletableOffset > 0
         && (message.getOffsets().isEmpty() || message.getOffsets().getFirst() < deletableOffset)) {

@@ -2,8 +2,8 @@ package io.onelog.simulation.check;
 
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
-import io.onelog.simulation.history.Message;
-import io.onelog.simulation.history.Subscription;
+import io.onelog.simulation.history.ObservedSubscription;
+import io.onelog.simulation.history.SimulatedMessage;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
@@ -23,13 +23,14 @@ final class ExactlyOnceChecker extends Checker {
   @Override
   public void onEvent(Event event) {
     if (event instanceof Event.RecordSeen seen) {
-      Message message = seen.message();
+      SimulatedMessage message = seen.message();
       require(
           message.getOrigin().qos() < 2 || message.getOffsets().size() <= 1,
           message,
           " is in the log twice");
     } else if (event
-        instanceof Event.Delivered(Subscription subscription, Message message, int qos, _)) {
+        instanceof
+        Event.Delivered(ObservedSubscription subscription, SimulatedMessage message, int qos, _)) {
       int deliveryCount = subscription.getDeliveryCounts().getOrDefault(message, 0);
       require(qos < 2 || deliveryCount == 1, subscription, " received ", message, " twice");
     }
@@ -37,9 +38,9 @@ final class ExactlyOnceChecker extends Checker {
 
   @Override
   public @Nullable String findObligation() {
-    for (Subscription subscription : history.getSubscriptions()) {
+    for (ObservedSubscription subscription : history.getSubscriptions()) {
       Map<TopicPartition, Long> deliveredOffsets = findLastDeliveredOffsets(subscription);
-      for (Message message : history.getMessages()) {
+      for (SimulatedMessage message : history.getMessages()) {
         if (isSkipped(subscription, message, deliveredOffsets)) {
           // The count shows progress: a returned shared message waits behind the whole backlog.
           return "%s has received messageCount=%d, but not %s"
@@ -52,7 +53,9 @@ final class ExactlyOnceChecker extends Checker {
 
   /** A session that has ended is owed only what precedes its last delivery in each shard. */
   private static boolean isSkipped(
-      Subscription subscription, Message message, Map<TopicPartition, Long> deliveredOffsets) {
+      ObservedSubscription subscription,
+      SimulatedMessage message,
+      Map<TopicPartition, Long> deliveredOffsets) {
     return !message.getOffsets().isEmpty()
         && message.getSentNanos() > subscription.getConfirmedNanos()
         && subscription.matches(message)
@@ -63,9 +66,10 @@ final class ExactlyOnceChecker extends Checker {
                 < deliveredOffsets.getOrDefault(message.getOrigin().partition(), 0L));
   }
 
-  private static Map<TopicPartition, Long> findLastDeliveredOffsets(Subscription subscription) {
+  private static Map<TopicPartition, Long> findLastDeliveredOffsets(
+      ObservedSubscription subscription) {
     Map<TopicPartition, Long> offsets = new HashMap<>();
-    for (Message message : subscription.getDeliveryCounts().keySet()) {
+    for (SimulatedMessage message : subscription.getDeliveryCounts().keySet()) {
       if (!message.getOffsets().isEmpty()) {
         offsets.merge(message.getOrigin().partition(), message.getOffsets().getFirst(), Math::max);
       }

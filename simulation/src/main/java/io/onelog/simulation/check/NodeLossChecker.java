@@ -3,8 +3,8 @@ package io.onelog.simulation.check;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
-import io.onelog.simulation.history.Message;
-import io.onelog.simulation.history.Subscription;
+import io.onelog.simulation.history.ObservedSubscription;
+import io.onelog.simulation.history.SimulatedMessage;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -13,7 +13,8 @@ import java.util.Map;
  * fault, a duplicate needs a resend by the device or a new connection.
  */
 final class NodeLossChecker extends Checker {
-  private record Receipt(Subscription subscription, long connectionId, Message message) {}
+  private record Receipt(
+      ObservedSubscription subscription, long connectionId, SimulatedMessage message) {}
 
   private final History history;
   private final Map<Receipt, Integer> receiptCounts = new LinkedHashMap<>();
@@ -49,7 +50,7 @@ final class NodeLossChecker extends Checker {
 
   @Override
   public void checkHistory() {
-    for (Message message : history.getMessages()) {
+    for (SimulatedMessage message : history.getMessages()) {
       require(
           message.getOffsets().size() <= message.getTransmissionCount(),
           message,

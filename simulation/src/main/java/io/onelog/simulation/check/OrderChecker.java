@@ -2,8 +2,8 @@ package io.onelog.simulation.check;
 
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
-import io.onelog.simulation.history.Message;
-import io.onelog.simulation.history.Subscription;
+import io.onelog.simulation.history.ObservedSubscription;
+import io.onelog.simulation.history.SimulatedMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,7 @@ final class OrderChecker extends Checker {
   public void onEvent(Event event) {
     switch (event) {
       case Event.RecordSeen seen -> {
-        Message first = history.getLog(seen.partition()).get(seen.offset());
+        SimulatedMessage first = history.getLog(seen.partition()).get(seen.offset());
         require(seen.message().equals(first), seen, " contradicts ", first);
         require(
             seen.partition().equals(seen.message().getOrigin().partition()),
@@ -65,10 +65,10 @@ final class OrderChecker extends Checker {
   public void checkHistory() {
     checkOrder(
         "the order of sending",
-        history.getMessages().stream().filter(Message::isAcknowledged).toList(),
-        Message::getOrigin);
-    for (Subscription subscription : history.getSubscriptions()) {
-      Set<Message> delivered = subscription.getDeliveryCounts().keySet();
+        history.getMessages().stream().filter(SimulatedMessage::isAcknowledged).toList(),
+        SimulatedMessage::getOrigin);
+    for (ObservedSubscription subscription : history.getSubscriptions()) {
+      Set<SimulatedMessage> delivered = subscription.getDeliveryCounts().keySet();
       delivered.forEach(
           message ->
               require(
@@ -91,10 +91,12 @@ final class OrderChecker extends Checker {
 
   /** Requires that messages with equal keys first appear in the log in the given order. */
   private void checkOrder(
-      String description, List<Message> messages, Function<Message, Object> keyFunction) {
-    Map<Object, Message> latest = new HashMap<>();
-    for (Message message : messages) {
-      Message previous = latest.put(keyFunction.apply(message), message);
+      String description,
+      List<SimulatedMessage> messages,
+      Function<SimulatedMessage, Object> keyFunction) {
+    Map<Object, SimulatedMessage> latest = new HashMap<>();
+    for (SimulatedMessage message : messages) {
+      SimulatedMessage previous = latest.put(keyFunction.apply(message), message);
       require(
           previous == null || previous.getOffsets().getFirst() < message.getOffsets().getFirst(),
           previous,

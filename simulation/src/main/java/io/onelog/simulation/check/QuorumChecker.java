@@ -3,13 +3,13 @@ package io.onelog.simulation.check;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
-import io.onelog.simulation.history.Message;
+import io.onelog.simulation.history.SimulatedMessage;
 
 /** P5: with one storage node left, no write is acknowledged and committed records stay readable. */
 final class QuorumChecker extends Checker {
   private final History history;
   private final Coverage coverage;
-  private long outageStartNanos = Message.NEVER;
+  private long outageStartNanos = SimulatedMessage.NEVER;
 
   QuorumChecker(History history, Coverage coverage) {
     super("P5");
@@ -21,8 +21,8 @@ final class QuorumChecker extends Checker {
   public void onEvent(Event event) {
     switch (event) {
       case Event.QuorumLost _ -> outageStartNanos = history.getNowNanos();
-      case Event.FaultsRepaired _ -> outageStartNanos = Message.NEVER;
-      case Event.Acknowledged(Message message) ->
+      case Event.FaultsRepaired _ -> outageStartNanos = SimulatedMessage.NEVER;
+      case Event.Acknowledged(SimulatedMessage message) ->
           require(
               message.getSentNanos() <= outageStartNanos,
               message,

@@ -2,8 +2,8 @@ package io.onelog.simulation.check;
 
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
-import io.onelog.simulation.history.Message;
-import io.onelog.simulation.history.Subscription;
+import io.onelog.simulation.history.ObservedSubscription;
+import io.onelog.simulation.history.SimulatedMessage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * that was acknowledged before SUBSCRIBE.
  */
 final class RetainedChecker extends Checker {
-  private record Receipt(Subscription subscription, String key) {}
+  private record Receipt(ObservedSubscription subscription, String key) {}
 
   private final History history;
   private final Set<Receipt> receipts = new HashSet<>();
@@ -40,11 +40,11 @@ final class RetainedChecker extends Checker {
 
   @Override
   public @Nullable String findObligation() {
-    for (Subscription subscription : history.getSubscriptions()) {
+    for (ObservedSubscription subscription : history.getSubscriptions()) {
       if (subscription.isEnded() || subscription.isShared() || !subscription.isConfirmed()) {
         continue;
       }
-      for (Message message : findEarlierRetained(subscription)) {
+      for (SimulatedMessage message : findEarlierRetained(subscription)) {
         if (subscription.getDeliveryQos(message) > 0
             && !receipts.contains(new Receipt(subscription, message.getOrigin().key()))
             && !isReplacedByLiveDelivery(subscription, message)) {
@@ -58,9 +58,9 @@ final class RetainedChecker extends Checker {
   @Override
   public void checkHistory() {
     for (Event.RetainedDelivered delivered : deliveries) {
-      Message received = delivered.message();
+      SimulatedMessage received = delivered.message();
       require(!received.getOffsets().isEmpty(), delivered, " is not in the log");
-      for (Message earlier : findEarlierRetained(delivered.subscription())) {
+      for (SimulatedMessage earlier : findEarlierRetained(delivered.subscription())) {
         require(
             !earlier.getOrigin().key().equals(received.getOrigin().key())
                 || earlier.getOffsets().getFirst() <= received.getOffsets().getLast(),
@@ -75,13 +75,14 @@ final class RetainedChecker extends Checker {
    * A retained message that is replaced after SUBSCRIBE may be left out, as its successor arrives
    * live.
    */
-  private static boolean isReplacedByLiveDelivery(Subscription subscription, Message message) {
+  private static boolean isReplacedByLiveDelivery(
+      ObservedSubscription subscription, SimulatedMessage message) {
     return subscription.getDeliveryCounts().keySet().stream()
         .anyMatch(
             live -> live.isRetained() && live.getOrigin().key().equals(message.getOrigin().key()));
   }
 
-  private List<Message> findEarlierRetained(Subscription subscription) {
+  private List<SimulatedMessage> findEarlierRetained(ObservedSubscription subscription) {
     return history.getMessages().stream()
         .filter(
             message ->

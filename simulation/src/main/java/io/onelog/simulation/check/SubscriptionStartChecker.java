@@ -7,8 +7,8 @@ import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
 import io.onelog.simulation.history.IncompleteBarriers;
-import io.onelog.simulation.history.Message;
-import io.onelog.simulation.history.Subscription;
+import io.onelog.simulation.history.ObservedSubscription;
+import io.onelog.simulation.history.SimulatedMessage;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -36,7 +36,9 @@ final class SubscriptionStartChecker extends Checker {
   public void onEvent(Event event) {
     incompleteBarriers.takeSample();
     recordLeaderEpochs();
-    if (event instanceof Event.Delivered(Subscription subscription, Message message, _, _)
+    if (event
+            instanceof
+            Event.Delivered(ObservedSubscription subscription, SimulatedMessage message, _, _)
         && message.getAcknowledgedNanos() <= subscription.getRequestedNanos()
         && message.getTransmissionCount() <= 1) {
       require(

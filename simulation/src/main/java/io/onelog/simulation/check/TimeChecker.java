@@ -11,7 +11,7 @@ import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
-import io.onelog.simulation.history.Message;
+import io.onelog.simulation.history.SimulatedMessage;
 import io.onelog.testkit.SimulatedHost;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +50,7 @@ final class TimeChecker extends Checker {
     if (hadSeveralWrongClocks || hadUndecidableTime) {
       return;
     }
-    if (event instanceof Event.TimestampSeen(Message message, long timestampMillis)) {
+    if (event instanceof Event.TimestampSeen(SimulatedMessage message, long timestampMillis)) {
       long earliestMillis = SimulatedHost.toTrueTimeMillis(message.getSentNanos());
       require(
           timestampMillis >= earliestMillis - TOLERANCE_MILLIS
@@ -118,7 +118,7 @@ final class TimeChecker extends Checker {
       StreamInfo stream = node.getMetadata().getStreamByName(partition.topic());
       Replica replica =
           stream == null ? null : node.getReplica(new ShardId(stream.id(), partition.partition()));
-      Message deleted =
+      SimulatedMessage deleted =
           replica == null ? null : history.getLog(partition).get(replica.getLogStartOffset() - 1);
       if (deleted != null) {
         coverage.increment("time.deletions_checked");

@@ -6,7 +6,7 @@ import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
-import io.onelog.simulation.history.Message;
+import io.onelog.simulation.history.SimulatedMessage;
 import io.onelog.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +37,7 @@ public record ClientContext(
   }
 
   /** Creates a message whose payload is usually small. */
-  public Message createMessage(Message.Origin origin) {
+  public SimulatedMessage createMessage(SimulatedMessage.Origin origin) {
     RandomGenerator random = getRandom();
     return history.createMessage(
         origin, random.nextInt(Draws.drawChance(random, 5) ? MAX_PAYLOAD_BYTES : 100));

@@ -9,17 +9,17 @@ import org.apache.kafka.common.protocol.Errors;
 /** Something that a client saw, or a change of the test's phase. */
 public sealed interface Event {
   /** A client has sent or resent {@code message}. */
-  record Sent(Message message) implements Event {}
+  record Sent(SimulatedMessage message) implements Event {}
 
   /** PUBACK, PUBREC or a successful Produce response has arrived. */
-  record Acknowledged(Message message) implements Event {}
+  record Acknowledged(SimulatedMessage message) implements Event {}
 
   /** A replica, a Fetch response or a Produce response has shown a committed record. */
-  record RecordSeen(String witness, TopicPartition partition, long offset, Message message)
+  record RecordSeen(String witness, TopicPartition partition, long offset, SimulatedMessage message)
       implements Event {}
 
   /** A record of {@code message} has the timestamp {@code timestampMillis}. */
-  record TimestampSeen(Message message, long timestampMillis) implements Event {}
+  record TimestampSeen(SimulatedMessage message, long timestampMillis) implements Event {}
 
   /** Something whose {@code lifetime} began no earlier than {@code startNanos} is gone. */
   record Expired(String subject, long startNanos, Duration lifetime) implements Event {}
@@ -63,11 +63,13 @@ public sealed interface Event {
   record Disconnected(String device, int nodeId, String reason) implements Event {}
 
   /** A PUBLISH has reached the application. A repeated QoS 2 packet id does not. */
-  record Delivered(Subscription subscription, Message message, int qos, long connectionId)
+  record Delivered(
+      ObservedSubscription subscription, SimulatedMessage message, int qos, long connectionId)
       implements Event {}
 
   /** A PUBLISH with the RETAIN flag has reached the application. */
-  record RetainedDelivered(Subscription subscription, Message message) implements Event {}
+  record RetainedDelivered(ObservedSubscription subscription, SimulatedMessage message)
+      implements Event {}
 
   /** An operator has asked for a change. {@code password} is the number of a new password. */
   record CredentialChangeSent(String device, CredentialChange.Kind kind, int password)

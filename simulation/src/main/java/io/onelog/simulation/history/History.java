@@ -18,9 +18,10 @@ public final class History {
   private static final Logger LOG = LoggerFactory.getLogger(History.class);
 
   private final Simulator simulator;
-  private final List<Message> messages = new ArrayList<>();
-  private final List<Subscription> subscriptions = new ArrayList<>();
-  private final Map<TopicPartition, NavigableMap<Long, Message>> logs = new LinkedHashMap<>();
+  private final List<SimulatedMessage> messages = new ArrayList<>();
+  private final List<ObservedSubscription> subscriptions = new ArrayList<>();
+  private final Map<TopicPartition, NavigableMap<Long, SimulatedMessage>> logs =
+      new LinkedHashMap<>();
   private final List<Consumer<Event>> listeners = new ArrayList<>();
   private final IncompleteBarriers incompleteBarriers;
   private long digest;
@@ -43,8 +44,8 @@ public final class History {
     return simulator.getNowNanos();
   }
 
-  public Message createMessage(Message.Origin origin, int payloadBytes) {
-    messages.add(new Message(messages.size(), origin, payloadBytes));
+  public SimulatedMessage createMessage(SimulatedMessage.Origin origin, int payloadBytes) {
+    messages.add(new SimulatedMessage(messages.size(), origin, payloadBytes));
     return messages.getLast();
   }
 
@@ -52,19 +53,20 @@ public final class History {
    * Returns a subscription whose first SUBSCRIBE is about to be sent. There is one shared
    * subscription, which all its members get.
    */
-  public Subscription createSubscription(String device, Subscription.Filter filter) {
-    for (Subscription existing : subscriptions) {
+  public ObservedSubscription createSubscription(
+      String device, ObservedSubscription.Filter filter) {
+    for (ObservedSubscription existing : subscriptions) {
       if (filter.isShared() && existing.isShared()) {
         return existing;
       }
     }
-    subscriptions.add(new Subscription(device, filter, getNowNanos()));
+    subscriptions.add(new ObservedSubscription(device, filter, getNowNanos()));
     return subscriptions.getLast();
   }
 
   /** Returns the message with exactly this payload. Any other payload is a violation. */
-  public Message findMessage(String reader, ByteBuffer payload) {
-    int id = Message.readId(payload);
+  public SimulatedMessage findMessage(String reader, ByteBuffer payload) {
+    int id = SimulatedMessage.readId(payload);
     if (id < 0
         || id >= messages.size()
         || !payload.equals(ByteBuffer.wrap(messages.get(id).createPayload()))) {
@@ -83,8 +85,8 @@ public final class History {
     LOG.debug("{}", event);
     digest = 31 * digest + getNowNanos() + event.getClass().getName().hashCode();
     switch (event) {
-      case Event.Sent(Message message) -> message.addTransmission(getNowNanos());
-      case Event.Acknowledged(Message message) -> message.markAcknowledged(getNowNanos());
+      case Event.Sent(SimulatedMessage message) -> message.addTransmission(getNowNanos());
+      case Event.Acknowledged(SimulatedMessage message) -> message.markAcknowledged(getNowNanos());
       case Event.RecordSeen seen -> {
         if (getLog(seen.partition()).putIfAbsent(seen.offset(), seen.message()) == null) {
           seen.message().addOffset(seen.offset());
@@ -98,22 +100,22 @@ public final class History {
   }
 
   /** Returns all messages, in the order of their creation. */
-  public List<Message> getMessages() {
+  public List<SimulatedMessage> getMessages() {
     return messages;
   }
 
-  public List<Subscription> getSubscriptions() {
+  public List<ObservedSubscription> getSubscriptions() {
     return subscriptions;
   }
 
   /** Returns the first message that was seen at each offset. */
-  public NavigableMap<Long, Message> getLog(TopicPartition partition) {
+  public NavigableMap<Long, SimulatedMessage> getLog(TopicPartition partition) {
     return logs.computeIfAbsent(partition, _ -> new TreeMap<>());
   }
 
   /** Returns the offset after the last record that was seen. */
   public long getEndOffset(TopicPartition partition) {
-    NavigableMap<Long, Message> log = getLog(partition);
+    NavigableMap<Long, SimulatedMessage> log = getLog(partition);
     return log.isEmpty() ? 0 : log.lastKey() + 1;
   }
 

@@ -12,7 +12,7 @@ public final class Records {
   private Records() {}
 
   /** One record, with the leader epoch of its batch. */
-  public record Item(long offset, int leaderEpoch, Message message) {}
+  public record Item(long offset, int leaderEpoch, SimulatedMessage message) {}
 
   /** Verifies the checksums of {@code records}, and records each as seen by {@code witness}. */
   public static List<Item> readRecords(
@@ -25,7 +25,7 @@ public final class Records {
             witness + " read a damaged batch at offset=" + batch.baseOffset() + " of " + partition);
       }
       for (Record record : batch) {
-        Message message = history.findMessage(witness, record.value());
+        SimulatedMessage message = history.findMessage(witness, record.value());
         history.recordEvent(new Event.RecordSeen(witness, partition, record.offset(), message));
         history.recordEvent(new Event.TimestampSeen(message, record.timestamp()));
         items.add(new Item(record.offset(), batch.partitionLeaderEpoch(), message));

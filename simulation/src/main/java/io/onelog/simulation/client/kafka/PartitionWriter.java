@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.history.Event;
-import io.onelog.simulation.history.Message;
+import io.onelog.simulation.history.SimulatedMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,7 +26,7 @@ final class PartitionWriter {
   private static final int MAX_BATCH_SIZE = 4;
   private static final short ACKS_ALL = -1;
 
-  private record Batch(int baseSequence, List<Message> messages) {
+  private record Batch(int baseSequence, List<SimulatedMessage> messages) {
     boolean isAcknowledged() {
       return messages.getFirst().isAcknowledged();
     }
@@ -36,7 +36,7 @@ final class PartitionWriter {
   private final Brokers brokers;
   private final TopicPartition partition;
   private final long producerId;
-  private final Deque<Message> unsent = new ArrayDeque<>();
+  private final Deque<SimulatedMessage> unsent = new ArrayDeque<>();
 
   /** From the oldest unacknowledged batch on. */
   private final Deque<Batch> window = new ArrayDeque<>();
@@ -59,13 +59,13 @@ final class PartitionWriter {
     return unsent.size();
   }
 
-  void write(List<Message> messages) {
+  void write(List<SimulatedMessage> messages) {
     unsent.addAll(messages);
     sendNewBatches();
   }
 
   @Nullable String findPendingWork(long sinceNanos) {
-    Message oldest = window.isEmpty() ? null : window.getFirst().messages().getFirst();
+    SimulatedMessage oldest = window.isEmpty() ? null : window.getFirst().messages().getFirst();
     return oldest != null && (isRecovering || oldest.getSentNanos() < sinceNanos)
         ? "awaits the response for " + oldest
         : null;
@@ -73,7 +73,7 @@ final class PartitionWriter {
 
   private void sendNewBatches() {
     while (!isRecovering && !unsent.isEmpty() && window.size() < MAX_IN_FLIGHT) {
-      List<Message> messages = new ArrayList<>();
+      List<SimulatedMessage> messages = new ArrayList<>();
       while (!unsent.isEmpty() && messages.size() < MAX_BATCH_SIZE) {
         messages.add(unsent.remove());
       }
@@ -148,7 +148,7 @@ final class PartitionWriter {
       return;
     }
     long offset = result.baseOffset();
-    for (Message message : batch.messages()) {
+    for (SimulatedMessage message : batch.messages()) {
       context.recordEvent(new Event.RecordSeen(context.name(), partition, offset++, message));
       context.recordEvent(new Event.Acknowledged(message));
     }

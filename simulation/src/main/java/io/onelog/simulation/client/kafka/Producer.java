@@ -4,7 +4,7 @@ import io.onelog.simulation.client.Client;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.Draws;
-import io.onelog.simulation.history.Message;
+import io.onelog.simulation.history.SimulatedMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,10 +49,10 @@ public final class Producer implements Client {
     int index = random.nextInt(context.shape().shardCount());
     if (!writers.isEmpty() && writers.get(index).getBacklogSize() < MAX_BACKLOG_SIZE) {
       TopicPartition partition = new TopicPartition(ClusterShape.COMMANDS, index);
-      Supplier<Message> factory =
+      Supplier<SimulatedMessage> factory =
           () ->
               context.createMessage(
-                  new Message.Origin(
+                  new SimulatedMessage.Origin(
                       context.name(), partition, Draws.drawElement(random, keys), 2, false));
       writers.get(index).write(Stream.generate(factory).limit(random.nextInt(1, 3)).toList());
     }

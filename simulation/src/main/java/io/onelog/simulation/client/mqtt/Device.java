@@ -10,7 +10,7 @@ import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.history.Event;
-import io.onelog.simulation.history.Message;
+import io.onelog.simulation.history.SimulatedMessage;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -78,7 +78,7 @@ public final class Device implements Client {
       TopicPartition partition = context.shape().computePartition(ClusterShape.READINGS, key);
       publisher.publish(
           context.createMessage(
-              new Message.Origin(
+              new SimulatedMessage.Origin(
                   context.name(),
                   partition,
                   key,

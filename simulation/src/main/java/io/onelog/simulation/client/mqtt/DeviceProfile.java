@@ -2,7 +2,7 @@ package io.onelog.simulation.client.mqtt;
 
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.Draws;
-import io.onelog.simulation.history.Subscription;
+import io.onelog.simulation.history.ObservedSubscription;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,29 +32,31 @@ public record DeviceProfile(
     int maxInFlight,
     boolean reusesPacketIds,
     int receiveMaximum,
-    List<Subscription.Filter> filters,
+    List<ObservedSubscription.Filter> filters,
     Duration responseTimeout) {
   public static final int ONE_DAY_SECONDS = 86_400;
 
   /** Draws a device that owns {@code key}, or that is a concentrator for all {@code keys}. */
   public static DeviceProfile drawProfile(RandomGenerator random, String key, List<String> keys) {
-    List<Subscription.Filter> filters = new ArrayList<>();
+    List<ObservedSubscription.Filter> filters = new ArrayList<>();
     if (Draws.drawChance(random, 80)) {
       filters.add(
-          new Subscription.Filter(ClusterShape.COMMANDS, key, Draws.drawValue(random, 1, 2, 2)));
+          new ObservedSubscription.Filter(
+              ClusterShape.COMMANDS, key, Draws.drawValue(random, 1, 2, 2)));
     }
     boolean isPersistent = Draws.drawChance(random, 80);
     // A member whose session ends may lose a QoS 2 message for the whole group, as MQTT allows.
     if (isPersistent && Draws.drawChance(random, 20)) {
       filters.add(
-          new Subscription.Filter(ClusterShape.READINGS, Subscription.Filter.ANY_KEY, 2, true));
+          new ObservedSubscription.Filter(
+              ClusterShape.READINGS, ObservedSubscription.Filter.ANY_KEY, 2, true));
     } else if (Draws.drawChance(random, 30)) {
       String filterKey =
           Draws.drawChance(random, 70)
-              ? Subscription.Filter.ANY_KEY
+              ? ObservedSubscription.Filter.ANY_KEY
               : Draws.drawElement(random, keys);
       filters.add(
-          new Subscription.Filter(
+          new ObservedSubscription.Filter(
               ClusterShape.READINGS, filterKey, Draws.drawValue(random, 0, 1, 1, 2, 2, 2)));
     }
 
@@ -66,9 +68,11 @@ public record DeviceProfile(
    * queue.
    */
   public static DeviceProfile drawBroadcastProfile(RandomGenerator random, List<String> keys) {
-    Subscription.Filter filter =
-        new Subscription.Filter(
-            ClusterShape.COMMANDS, Subscription.Filter.ANY_KEY, Draws.drawValue(random, 1, 2, 2));
+    ObservedSubscription.Filter filter =
+        new ObservedSubscription.Filter(
+            ClusterShape.COMMANDS,
+            ObservedSubscription.Filter.ANY_KEY,
+            Draws.drawValue(random, 1, 2, 2));
     return drawProfile(random, keys.getFirst(), keys, true, List.of(filter));
   }
 
@@ -77,7 +81,7 @@ public record DeviceProfile(
       String key,
       List<String> keys,
       boolean isPersistent,
-      List<Subscription.Filter> filters) {
+      List<ObservedSubscription.Filter> filters) {
     return new DeviceProfile(
         random.nextBoolean(),
         isPersistent,

@@ -3,8 +3,8 @@ package io.onelog.simulation.client.mqtt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.core.codec.WireWriter;
-import io.onelog.simulation.history.Message;
-import io.onelog.simulation.history.Subscription;
+import io.onelog.simulation.history.ObservedSubscription;
+import io.onelog.simulation.history.SimulatedMessage;
 import java.nio.ByteBuffer;
 
 /** Encodes the packets that a device sends. The constants are the packet types. */
@@ -60,8 +60,8 @@ final class Packets {
     return encodePacket(CONNECT, 0, body);
   }
 
-  static ByteBuffer encodePublish(boolean isVersion5, Message message, int packetId) {
-    Message.Origin origin = message.getOrigin();
+  static ByteBuffer encodePublish(boolean isVersion5, SimulatedMessage message, int packetId) {
+    SimulatedMessage.Origin origin = message.getOrigin();
     WireWriter body =
         writeString(new WireWriter(), formatTopic(origin.partition().topic(), origin.key()));
     if (origin.qos() > 0) {
@@ -96,7 +96,7 @@ final class Packets {
     return encodePacket(type, 0, new WireWriter(0));
   }
 
-  static String formatFilter(Subscription.Filter filter) {
+  static String formatFilter(ObservedSubscription.Filter filter) {
     return (filter.isShared() ? "$share/workers/" : "")
         + formatTopic(filter.topic(), filter.key())
         + "/#";

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.history.Event;
-import io.onelog.simulation.history.Message;
+import io.onelog.simulation.history.SimulatedMessage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -20,10 +20,10 @@ final class Publisher {
 
   private final ClientContext context;
   private final DeviceProfile profile;
-  private final Deque<Message> unsent = new ArrayDeque<>();
+  private final Deque<SimulatedMessage> unsent = new ArrayDeque<>();
 
   /** The unfinished exchanges by packet id, in the order of first transmission. */
-  private final Map<Integer, Message> exchanges = new LinkedHashMap<>();
+  private final Map<Integer, SimulatedMessage> exchanges = new LinkedHashMap<>();
 
   /** The ids of exchanges that have yet to be resumed on the current connection. */
   private final Deque<Integer> unresumedIds = new ArrayDeque<>();
@@ -41,7 +41,7 @@ final class Publisher {
     return unsent.size();
   }
 
-  void publish(Message message) {
+  void publish(SimulatedMessage message) {
     unsent.add(message);
     sendPackets();
   }
@@ -63,7 +63,7 @@ final class Publisher {
 
   /** Handles PUBACK, PUBREC or PUBCOMP. */
   void onAcknowledgment(DeviceConnection source, int type, int packetId) {
-    Message message = exchanges.get(packetId);
+    SimulatedMessage message = exchanges.get(packetId);
     if (message == null || unresumedIds.contains(packetId) || type != getExpectedType(message)) {
       context.reportInvalidResponse(
           "unexpected packet type=" + type + " for packetId=" + packetId + " and " + message);
@@ -81,7 +81,7 @@ final class Publisher {
   }
 
   @Nullable String findPendingWork(long sinceNanos) {
-    for (Message message : exchanges.values()) {
+    for (SimulatedMessage message : exchanges.values()) {
       if (message.getSentNanos() < sinceNanos) {
         return "awaits packet type=" + getExpectedType(message) + " for " + message;
       }
@@ -89,7 +89,7 @@ final class Publisher {
     return null;
   }
 
-  private static int getExpectedType(Message message) {
+  private static int getExpectedType(SimulatedMessage message) {
     if (message.getOrigin().qos() == 1) {
       return Packets.PUBACK;
     }
@@ -102,7 +102,7 @@ final class Publisher {
         int packetId = unresumedIds.remove();
         resumeExchange(connection, requireNonNull(exchanges.get(packetId)), packetId);
       } else if (!unsent.isEmpty()) {
-        Message message = unsent.remove();
+        SimulatedMessage message = unsent.remove();
         sendPublish(
             connection, message, message.getOrigin().qos() == 0 ? 0 : startExchange(message));
       } else {
@@ -111,7 +111,7 @@ final class Publisher {
     }
   }
 
-  private void resumeExchange(DeviceConnection target, Message message, int packetId) {
+  private void resumeExchange(DeviceConnection target, SimulatedMessage message, int packetId) {
     if (message.isAcknowledged()) {
       context.coverage().increment("mqtt.pubrel_resent");
       target.sendPacket(Packets.encodeAcknowledgment(Packets.PUBREL, packetId));
@@ -124,7 +124,7 @@ final class Publisher {
     }
   }
 
-  private int startExchange(Message message) {
+  private int startExchange(SimulatedMessage message) {
     int packetId = profile.reusesPacketIds() ? 0 : lastPacketId;
     do {
       packetId = packetId % MAX_PACKET_ID + 1;
@@ -134,7 +134,7 @@ final class Publisher {
     return packetId;
   }
 
-  private void sendPublish(DeviceConnection target, Message message, int packetId) {
+  private void sendPublish(DeviceConnection target, SimulatedMessage message, int packetId) {
     target.sendPacket(Packets.encodePublish(profile.isVersion5(), message, packetId));
     context.recordEvent(new Event.Sent(message));
   }

@@ -3,8 +3,8 @@ package io.onelog.simulation.client.mqtt;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.history.Event;
-import io.onelog.simulation.history.Message;
-import io.onelog.simulation.history.Subscription;
+import io.onelog.simulation.history.ObservedSubscription;
+import io.onelog.simulation.history.SimulatedMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,13 +20,13 @@ final class Subscriber {
   private static final int STATUS_PACKET_ID = Publisher.FIRST_SUBSCRIBE_ID + 9;
   private static final String STATUS_FILTER = Packets.STATUS_PREFIX + "#";
 
-  private record Receipt(Message message, long receivedNanos) {}
+  private record Receipt(SimulatedMessage message, long receivedNanos) {}
 
   private final ClientContext context;
   private final DeviceProfile profile;
 
   /** By the index of the filter in the profile. */
-  private final List<Subscription> subscriptions = new ArrayList<>();
+  private final List<ObservedSubscription> subscriptions = new ArrayList<>();
 
   private final BitSet confirmedIndexes = new BitSet();
 
@@ -44,7 +44,7 @@ final class Subscriber {
   /** Sends every unconfirmed SUBSCRIBE, and sometimes repeats a confirmed one. */
   void subscribe(DeviceConnection connection) {
     for (int index = 0; index < profile.filters().size(); index++) {
-      Subscription.Filter filter = profile.filters().get(index);
+      ObservedSubscription.Filter filter = profile.filters().get(index);
       if (index == subscriptions.size()) {
         subscriptions.add(context.history().createSubscription(context.name(), filter));
       }
@@ -73,7 +73,7 @@ final class Subscriber {
   void onDisconnected() {
     unansweredCalls.clear();
     if (!profile.isPersistent()) {
-      subscriptions.forEach(Subscription::markEnded);
+      subscriptions.forEach(ObservedSubscription::markEnded);
       subscriptions.clear();
       confirmedIndexes.clear();
       unreleased.clear();
@@ -106,7 +106,7 @@ final class Subscriber {
       return;
     }
     int propertiesLength = profile.isVersion5() ? Packets.readVariableInteger(body) : 0;
-    Message message =
+    SimulatedMessage message =
         context
             .history()
             .findMessage(context.name(), body.position(body.position() + propertiesLength));
@@ -157,9 +157,13 @@ final class Subscriber {
   }
 
   private void deliverMessage(
-      DeviceConnection connection, String topic, Message message, int qos, boolean isRetained) {
-    Message.Origin origin = message.getOrigin();
-    for (Subscription subscription : subscriptions) {
+      DeviceConnection connection,
+      String topic,
+      SimulatedMessage message,
+      int qos,
+      boolean isRetained) {
+    SimulatedMessage.Origin origin = message.getOrigin();
+    for (ObservedSubscription subscription : subscriptions) {
       if (subscription.matches(message)
           && subscription.getDeliveryQos(message) == qos
           && topic.equals(Packets.formatTopic(origin.partition().topic(), origin.key()))) {

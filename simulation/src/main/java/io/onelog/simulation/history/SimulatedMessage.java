@@ -7,7 +7,7 @@ import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 
 /** One message of a simulated client. Its payload repeats a marker that holds its id. */
-public final class Message {
+public final class SimulatedMessage {
   /** The value of a time that has not come yet. */
   public static final long NEVER = Long.MAX_VALUE;
 
@@ -34,7 +34,7 @@ public final class Message {
   public record Origin(
       String client, TopicPartition partition, String key, int qos, boolean isMqtt) {}
 
-  Message(int id, Origin origin, int payloadBytes) {
+  SimulatedMessage(int id, Origin origin, int payloadBytes) {
     this.id = id;
     this.origin = origin;
     this.payloadBytes = Math.max(MIN_PAYLOAD_BYTES, payloadBytes);

@@ -7,12 +7,12 @@ import java.util.Map;
  * One topic filter of one MQTT session, or of all members of a shared subscription, with what the
  * application received through it.
  */
-public final class Subscription {
+public final class ObservedSubscription {
   private final String device;
   private final Filter filter;
   private final long requestedNanos;
-  private final Map<Message, Integer> deliveryCounts = new LinkedHashMap<>();
-  private long confirmedNanos = Message.NEVER;
+  private final Map<SimulatedMessage, Integer> deliveryCounts = new LinkedHashMap<>();
+  private long confirmedNanos = SimulatedMessage.NEVER;
   private boolean ended;
 
   /** The records of {@code topic} with {@code key}, or with any key if that is {@code "+"}. */
@@ -24,7 +24,7 @@ public final class Subscription {
     }
   }
 
-  Subscription(String device, Filter filter, long requestedNanos) {
+  ObservedSubscription(String device, Filter filter, long requestedNanos) {
     this.device = device;
     this.filter = filter;
     this.requestedNanos = requestedNanos;
@@ -34,13 +34,13 @@ public final class Subscription {
     return filter.isShared();
   }
 
-  public boolean matches(Message message) {
-    Message.Origin origin = message.getOrigin();
+  public boolean matches(SimulatedMessage message) {
+    SimulatedMessage.Origin origin = message.getOrigin();
     return origin.partition().topic().equals(filter.topic())
         && (filter.key().equals(Filter.ANY_KEY) || filter.key().equals(origin.key()));
   }
 
-  public int getDeliveryQos(Message message) {
+  public int getDeliveryQos(SimulatedMessage message) {
     return Math.min(filter.qos(), message.getOrigin().qos());
   }
 
@@ -49,13 +49,13 @@ public final class Subscription {
     return requestedNanos;
   }
 
-  /** Returns when SUBACK first arrived, or {@link Message#NEVER}. */
+  /** Returns when SUBACK first arrived, or {@link SimulatedMessage#NEVER}. */
   public long getConfirmedNanos() {
     return confirmedNanos;
   }
 
   public boolean isConfirmed() {
-    return confirmedNanos != Message.NEVER;
+    return confirmedNanos != SimulatedMessage.NEVER;
   }
 
   public void markConfirmed(long nowNanos) {
@@ -72,7 +72,7 @@ public final class Subscription {
   }
 
   /** Returns how often each message was delivered, in the order of first delivery. */
-  public Map<Message, Integer> getDeliveryCounts() {
+  public Map<SimulatedMessage, Integer> getDeliveryCounts() {
     return deliveryCounts;
   }
 
