@@ -80,6 +80,15 @@ public interface ShardStateMachine {
   }
 
   /**
+   * Returns the first offset that may have been appended at or after {@code timeMillis} although
+   * its timestamp is earlier, or {@link Long#MAX_VALUE}. Retention by age keeps it and all later
+   * ones.
+   */
+  default long findOffsetAppendedSince(long timeMillis) {
+    return Long.MAX_VALUE;
+  }
+
+  /**
    * Runs at each retention check on the ready leader of a stream that is not compacted. Returns the
    * greatest log start that keeps the copies which an earlier compaction made and which have yet to
    * expire.

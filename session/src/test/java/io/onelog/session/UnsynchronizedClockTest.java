@@ -26,7 +26,8 @@ class UnsynchronizedClockTest {
     device.connect(0).disconnect();
     cluster.runForSeconds(20);
     long agreedUntilMillis = clock.getHostMillis() + Duration.ofHours(1).toMillis();
-    clock.setCalibration(new Calibration(trueOffsetMillis, 0, 0, 0, agreedUntilMillis, 0, true));
+    clock.setCalibration(
+        new Calibration(trueOffsetMillis, 0, 0, 0, agreedUntilMillis, 0, true, false));
     cluster.runForSeconds(1);
     cluster.failOver(cluster.getSessionShard("d1"), 0);
 
@@ -58,6 +59,7 @@ class UnsynchronizedClockTest {
             Math.max(0, -errorMillis),
             0,
             0,
-            true));
+            true,
+            false));
   }
 }

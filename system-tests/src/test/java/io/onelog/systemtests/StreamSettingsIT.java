@@ -7,12 +7,16 @@ import io.onelog.systemtests.client.KafkaClients;
 import io.onelog.systemtests.client.RawClient;
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -65,6 +69,24 @@ class StreamSettingsIT {
     assertThat(kafka.readRecords("b", "k"))
         .map(ConsumerRecord::timestampType)
         .containsExactly(TimestampType.LOG_APPEND_TIME);
+  }
+
+  @Test
+  void shouldDeliverCommandOfProducerWithSlowClock() throws Exception {
+    createStream(
+        "c", Map.of("mqtt.topic.template", "c/{key}", "mqtt.message.expiry.seconds", "900"));
+    long slowMillis = Instant.now().minus(Duration.ofHours(6)).toEpochMilli();
+    try (RawClient subscriber = connectClient("63", true);
+        KafkaProducer<String, String> producer = kafka.createProducer("none")) {
+      exchangePackets(subscriber, "82 08 0001 0003 632f6b 00", "9003000100");
+
+      producer.send(new ProducerRecord<>("c", 0, slowMillis, "k", "1")).get();
+      producer.send(new ProducerRecord<>("c", "k", "2")).get();
+
+      assertThat(HexFormat.of().formatHex(subscriber.readShortPacket()))
+          .isEqualTo("30060003632f6b31");
+    }
+    assertThat(kafka.readRecords("c", "k").getFirst().timestamp()).isEqualTo(slowMillis);
   }
 
   /** Returns once the gateway of node 0 routes the topic NAME/w to the stream. */

@@ -11,6 +11,7 @@ package io.onelog.core.time;
  * @param agreedUntilMillis the cluster time at which the last agreement expires
  * @param agreedUptimeMillis the sum of the intervals between consecutive agreements
  * @param hasBounds whether {@code maxLeadMillis} and {@code maxLagMillis} are known
+ * @param isInHoldover whether the time continues from an agreement that no majority confirms now
  */
 public record Calibration(
     long offsetMillis,
@@ -19,4 +20,5 @@ public record Calibration(
     long maxLagMillis,
     long agreedUntilMillis,
     long agreedUptimeMillis,
-    boolean hasBounds) {}
+    boolean hasBounds,
+    boolean isInHoldover) {}

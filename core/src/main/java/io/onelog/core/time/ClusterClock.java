@@ -23,7 +23,8 @@ public final class ClusterClock {
     this.monotonicNanos = monotonicNanos;
     this.hostMillis = hostMillis;
     startMillis = getHostMillis();
-    calibration = new Calibration(startMillis - getMonotonicMillis(), 0, 0, 0, STANDALONE, 0, true);
+    calibration =
+        new Calibration(startMillis - getMonotonicMillis(), 0, 0, 0, STANDALONE, 0, true, false);
   }
 
   public static ClusterClock createForHost() {
@@ -81,6 +82,11 @@ public final class ClusterClock {
   /** Returns false while a node has read no clock but its own, so that the bounds prove nothing. */
   public boolean hasBounds() {
     return calibration.hasBounds();
+  }
+
+  /** Returns whether the estimate rests on this host's monotonic clock since the last agreement. */
+  public boolean isInHoldover() {
+    return calibration.isInHoldover();
   }
 
   /** Returns the host's wall clock, which may be wrong by any amount and must decide nothing. */

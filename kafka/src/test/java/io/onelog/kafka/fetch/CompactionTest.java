@@ -266,11 +266,13 @@ class CompactionTest {
 
   @Test
   void shouldAlsoDeleteByAgeIfAsked() {
-    createTopic("cleanup.policy", "compact,delete");
-    write(List.of(new Write("expired", "x", 1), new Write("recent", "x", getNowMillis())));
+    createTopic("cleanup.policy", "compact,delete", "retention.ms", "60000");
+    write(List.of(new Write("expired", "x", 1)));
+    cluster.runFor(Duration.ofSeconds(61));
+    write(List.of(new Write("recent", "x", getNowMillis()), new Write("slow-clock", "x", 1)));
     compactOtherKeys();
 
-    assertThat(readAll().headMap(2L).keySet()).containsExactly(1L);
+    assertThat(readAll().headMap(3L).keySet()).containsExactly(1L, 2L);
   }
 
   @Test

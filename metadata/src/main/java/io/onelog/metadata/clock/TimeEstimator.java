@@ -185,6 +185,7 @@ final class TimeEstimator {
             bounds.getMax() - offsetMillis,
             agreedUntilMillis,
             agreedUptimeMillis,
-            hasBounds));
+            hasBounds,
+            state == ClockState.HOLDOVER));
   }
 }

@@ -85,7 +85,7 @@ class CommandSubmissionTest extends ClusterTestBase {
                 .withClusterSettings(SETTINGS)
                 .withGroupExpiry(Duration.ofSeconds(5), Duration.ofSeconds(20)));
     unsynchronized.startVoters();
-    Calibration noAgreement = new Calibration(0, 0, 0, 0, 0, 0, false);
+    Calibration noAgreement = new Calibration(0, 0, 0, 0, 0, 0, false, false);
     unsynchronized
         .getRunningNodes()
         .forEach(node -> node.process().getClock().setCalibration(noAgreement));

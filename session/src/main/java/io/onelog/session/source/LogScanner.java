@@ -20,6 +20,7 @@ import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.RecordDecoder;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.shard.AppendTimes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -147,12 +148,16 @@ final class LogScanner {
 
     @Override
     public boolean visitEntry(Entry entry) {
+      long appendTimeMillis = AppendTimes.readAppendTime(entry);
       records.wrap(entry.sliceRecords(), startOffset);
       while (records.next() && records.getOffset() < stopOffset) {
         if (budget.isSpent() || messages.size() >= selection.maxMessages()) {
           stopOffset = records.getOffset();
         } else if (isSelected()) {
-          addMessage();
+          addMessage(
+              appendTimeMillis == AppendTimes.NO_APPEND_TIME
+                  ? records.getTimestamp()
+                  : appendTimeMillis);
         }
       }
       return entry.getEndOffset() < stopOffset;
@@ -178,15 +183,14 @@ final class LogScanner {
       return filter.acceptsAllKeys() || filter.acceptsKey(KeyHashes.hashKey(records.getKey()));
     }
 
-    private void addMessage() {
+    private void addMessage(long timestampMs) {
       MqttMessage message = RecordDecoder.decodeMessage(config.template(), records);
       if (message == null) {
         unmappableRecords.increment();
         return;
       }
       messages.add(
-          budget.admitMessage(
-              SourceMessage.of(config, records.getOffset(), records.getTimestamp(), message)));
+          budget.admitMessage(SourceMessage.of(config, records.getOffset(), timestampMs, message)));
     }
   }
 }

@@ -6,6 +6,9 @@ import java.nio.ByteBuffer;
 public interface CompactionLog {
   ChunkIndex getChunkIndex();
 
+  /** See {@link io.onelog.replication.ShardStateMachine#findOffsetAppendedSince}. */
+  long findOffsetAppendedSince(long timeMillis);
+
   /** Appends an entry whose state bytes end with {@code batch}, and returns its index. */
   long appendChunk(ByteBuffer batch);
 

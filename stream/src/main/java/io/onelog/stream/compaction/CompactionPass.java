@@ -52,6 +52,10 @@ final class CompactionPass {
   private final Runnable endListener;
   private final int leaderEpoch;
   private final long nowMillis;
+
+  /** The records from here on may have been appended within the retention time. */
+  private final long recentOffset;
+
   private final ChunkIndex previous;
   private final long endOffset;
   private final SupersededRecords superseded;
@@ -82,6 +86,7 @@ final class CompactionPass {
     this.endListener = endListener;
     leaderEpoch = replica.getLeaderEpoch();
     nowMillis = environment.loop().getClock().getAgreedMillis();
+    recentOffset = log.findOffsetAppendedSince(nowMillis - stream.retentionMs());
     this.previous = previous;
     superseded =
         new SupersededRecords(
@@ -164,7 +169,8 @@ final class CompactionPass {
     boolean isExpired =
         stream.cleanup().policy() == CleanupConfig.Policy.COMPACT_AND_DELETE
             && stream.retentionMs() != StreamConfig.UNLIMITED
-            && ageMillis > stream.retentionMs();
+            && ageMillis > stream.retentionMs()
+            && reader.getOffset() < recentOffset;
     return !isExpiredTombstone && !isExpired && !isSuperseded;
   }
 

@@ -38,7 +38,7 @@ public final class Compactor {
     long maxRecordCount = Math.min((long) Byte.SIZE * config.maxKeyBytes(), Integer.MAX_VALUE);
     long endOffset =
         Math.min(
-            findEndOffset(replica, previous, stream.cleanup()),
+            findEndOffset(replica, log, previous, stream.cleanup()),
             previous.endOffset() + maxRecordCount);
     if (endOffset <= previous.endOffset()) {
       return;
@@ -81,9 +81,11 @@ public final class Compactor {
    * if too few of their bytes are new since the last pass and none is overdue. An overdue last
    * segment counts too, except for its last committed record.
    */
-  private long findEndOffset(Replica replica, ChunkIndex compacted, CleanupConfig cleanup) {
+  private long findEndOffset(
+      Replica replica, CompactionLog log, ChunkIndex compacted, CleanupConfig cleanup) {
     long nowMillis = environment.loop().getClock().getAgreedMillis();
     long newestMillis = nowMillis - cleanup.minCompactionLagMs();
+    long recentOffset = log.findOffsetAppendedSince(newestMillis);
     long maxEndOffset = replica.getCommitOffset() - 1;
     boolean isOverdue = false;
     long endOffset = 0;
@@ -94,7 +96,8 @@ public final class Compactor {
           segment.endOffset() > segment.baseOffset()
               && nowMillis - segment.maxTimestamp() >= cleanup.maxCompactionLagMs() / 2;
       if ((segment.endOffset() > maxEndOffset && !isSegmentOverdue)
-          || (cleanup.minCompactionLagMs() > 0 && segment.maxTimestamp() > newestMillis)) {
+          || (cleanup.minCompactionLagMs() > 0
+              && (segment.maxTimestamp() > newestMillis || segment.endOffset() > recentOffset))) {
         break;
       }
       if (segment.endOffset() > compacted.endOffset()) {

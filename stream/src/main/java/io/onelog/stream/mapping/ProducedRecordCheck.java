@@ -24,6 +24,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   private final int shardIndex;
   private boolean isCompacted;
   private int retainedRecordCount;
+  private long minTimestamp;
 
   public ProducedRecordCheck(TopicResolver resolver, StreamInfo stream, int shardIndex) {
     this.resolver = resolver;
@@ -37,10 +38,12 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   public void startBatch(boolean isStreamCompacted) {
     isCompacted = isStreamCompacted;
     retainedRecordCount = 0;
+    minTimestamp = Long.MAX_VALUE;
   }
 
   @Override
   public void accept(RecordReader record) {
+    minTimestamp = Math.min(minTimestamp, record.getTimestamp());
     Slice key = record.getKey();
     if (isCompacted && key.isNull()) {
       throw createError("a record of a compacted topic needs a key");
@@ -63,6 +66,11 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
         checkHeader(header, record);
       }
     }
+  }
+
+  /** Returns the lowest record timestamp of the current batch. */
+  public long getMinTimestamp() {
+    return minTimestamp;
   }
 
   /** Returns whether a record had the RETAIN flag in the current batch. */

@@ -26,6 +26,7 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -222,16 +223,17 @@ public final class RetainedTable {
 
   /** Queues the change of each retained record that {@code records} has yet to read. */
   public void addRecords(RecordReader records, Policy policy) {
-    addRecords(records, policy, _ -> false, _ -> Publication.NO_CLIENT);
+    addRecords(records, policy, RecordReader::getTimestamp, _ -> false, _ -> Publication.NO_CLIENT);
   }
 
   /**
    * The same, except that a record whose offset {@code isUnretained} does not fit, and that {@code
-   * getClientKey} gives the publisher of each offset.
+   * getClientKey} gives the publisher of each offset. Expiry counts from {@code getPublishTime}.
    */
   public void addRecords(
       RecordReader records,
       Policy policy,
+      ToLongFunction<RecordReader> getPublishTime,
       LongPredicate isUnretained,
       LongUnaryOperator getClientKey) {
     while (records.next()) {
@@ -239,7 +241,7 @@ public final class RetainedTable {
           RecordDecoder.isRetained(records) ? RecordDecoder.decodeMessage(template, records) : null;
       if (message != null) {
         RetainedMessage retained =
-            new RetainedMessage(records.getOffset(), records.getTimestamp(), message);
+            new RetainedMessage(records.getOffset(), getPublishTime.applyAsLong(records), message);
         Stored stored = encodeMessage(retained, measureRecord(message.topic(), records));
         uncommittedChanges.add(
             new Update(

@@ -16,6 +16,11 @@ record ChunkAppender(Replica replica, ShardState state, EntryAppender appender)
   }
 
   @Override
+  public long findOffsetAppendedSince(long timeMillis) {
+    return state.findOffsetAppendedSince(timeMillis, replica);
+  }
+
+  @Override
   public long appendChunk(ByteBuffer batch) {
     return appendChange(log -> ShardState.logChunk(batch, log));
   }

@@ -1,5 +1,6 @@
 package io.onelog.stream.shard;
 
+import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.Replica;
@@ -25,6 +26,9 @@ final class EntryAppender {
   private final LongArrayQueue waiterIndexes = new LongArrayQueue(-1);
   private @Nullable EntryBuffer openEntry;
 
+  /** The logged append time of {@link #openEntry}, or {@link AppendTimes#NO_APPEND_TIME}. */
+  private long appendTimeMillis;
+
   EntryAppender(
       ShardContext context,
       Replica replica,
@@ -40,11 +44,29 @@ final class EntryAppender {
 
   /** Returns the entry that the next flush appends. It is valid until then. */
   EntryBuffer getOpenEntry() {
-    if (openEntry == null) {
-      openEntry = context.bufferPool().acquire(replica.getEndOffset(), replica.getLeaderEpoch());
-      replica.requestDeferredFlush();
+    // In holdover, a gateway's timestamps rest on one monotonic clock, which may be slow.
+    return openEntry == null ? startEntry(context.loop().getClock().isInHoldover()) : openEntry;
+  }
+
+  /** Flushes, and opens an entry whose records age from now, whatever their timestamps. */
+  void startEntryWithAppendTime() {
+    flush();
+    startEntry(true);
+  }
+
+  private EntryBuffer startEntry(boolean logsAppendTime) {
+    EntryBuffer entry =
+        context.bufferPool().acquire(replica.getEndOffset(), replica.getLeaderEpoch());
+    openEntry = entry;
+    appendTimeMillis = AppendTimes.NO_APPEND_TIME;
+    if (logsAppendTime) {
+      ClusterClock clock = context.loop().getClock();
+      appendTimeMillis =
+          Math.max(0, clock.isInHoldover() ? clock.getLatestMillis() : clock.getTimeMillis());
+      ShardState.logAppendTime(appendTimeMillis, entry.changes());
     }
-    return openEntry;
+    replica.requestDeferredFlush();
+    return entry;
   }
 
   /** Announces that the next record of the open entry, or a later one, may be retained. */
@@ -86,6 +108,13 @@ final class EntryAppender {
     // Retention would take records without timestamps for very old ones.
     if ((maxTimestamp < 0 || format.useLogAppendTime()) && batches.getRecordCount() > 0) {
       maxTimestamp = Math.max(maxTimestamp, nowMillis);
+    }
+    if (appendTimeMillis != AppendTimes.NO_APPEND_TIME && batches.getRecordCount() > 0) {
+      state.addAppendRange(
+          new AppendTimes.Range(
+              replica.getEndOffset(), batches.getEndOffset(), appendTimeMillis, appendTimeMillis),
+          state.getFirstKeptOffset(replica),
+          entry.changes());
     }
     onRecordsAppended.accept(records);
     replica.append(entry.changes().getView(), records, batches.getRecordCount(), maxTimestamp);

@@ -228,6 +228,14 @@ final class ProduceHandler {
           "shard " + replica.getShardId() + " has no memory for another idempotent producer");
       return;
     }
+    // Such a batch gets an entry of its own, so that its append time applies to no other record.
+    boolean needsAppendTime =
+        !batch.hasLogAppendTime()
+            && (recordCheck.getMinTimestamp() < nowMillis - AppendTimes.TOLERANCE_MILLIS
+                || maxTimestamp > nowMillis + AppendTimes.TOLERANCE_MILLIS);
+    if (needsAppendTime) {
+      appender.startEntryWithAppendTime();
+    }
     EntryBuffer entry = appender.getOpenEntry();
     long baseOffset = entry.batches().getEndOffset();
     long appendTimeMillis = batch.hasLogAppendTime() ? maxTimestamp : RecordBatch.NO_TIMESTAMP;
@@ -275,7 +283,7 @@ final class ProduceHandler {
             context,
             delayCallback(callback, replyDelay),
             ProduceResult.createSuccess(baseOffset, appendTimeMillis)));
-    if (appender.isFull()) {
+    if (needsAppendTime || appender.isFull()) {
       appender.flush();
     }
   }

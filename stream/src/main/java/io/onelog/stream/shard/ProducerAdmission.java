@@ -1,5 +1,6 @@
 package io.onelog.stream.shard;
 
+import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.capacity.StateBudget;
 import java.time.Duration;
 
@@ -49,7 +50,9 @@ final class ProducerAdmission {
       if (idleId < 0 || idleId == producerId || (needsRoom ? !isCrowded() : isTableSmall())) {
         break;
       }
-      state.expireProducer(idleId, appender.getOpenEntry().changes());
+      WireWriter changes = appender.getOpenEntry().changes();
+      state.boundUnknownTimestamps(idleId, context.loop().getClock().getTimeMillis(), changes);
+      state.expireProducer(idleId, changes);
       context.metrics().expiredProducers.increment();
     }
     if (needsRoom && expiredCount == 0 && !hasRoom()) {

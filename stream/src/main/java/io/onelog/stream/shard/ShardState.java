@@ -5,7 +5,9 @@ import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
+import io.onelog.replication.Replica;
 import io.onelog.replication.SlicedTask;
+import io.onelog.storage.Entry;
 import io.onelog.stream.compaction.ChunkIndex;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.SequenceList;
@@ -45,11 +47,13 @@ import org.jspecify.annotations.Nullable;
  * 21 CHUNK_INDEX      0, then a ChunkIndex
  * 30 PRODUCER_ADOPTED producerId (its first batch here has a sequence above 0)
  * 31 PRODUCER_TIMESTAMPED_BATCH as PRODUCER_BATCH, which it replaces, then int64 maxTimestamp
- * 32 EXPIRED_PRODUCER_RANGE     firstId, lastId, int64 maxTimestamp (only in snapshots)
+ * 32 EXPIRED_PRODUCER_RANGE     firstId, lastId, int64 maxTimestamp
  * 40 RETAINED_PUBLISHER offset, int64 clientKey (of a retained record of the entry)
  * 41 RETAINED_REMOVAL   0, then a RetainedTable.Removal
  * 42 RETAINED_CHANGE    0, then a RetainedTable.Change (only in snapshots)
  * 45 RETAINED_TRANSFER  0, then a RetainedTable.Change of a transfer or of tombstones
+ * 50 APPEND_TIME        timeMillis (the first change of its entry; changes nothing)
+ * 51 APPEND_RANGE       firstKeptOffset, then an AppendTimes.Range
  * </pre>
  */
 final class ShardState {
@@ -77,6 +81,11 @@ final class ShardState {
   private static final byte RETAINED_REMOVAL = 41;
   private static final byte RETAINED_CHANGE = 42;
   private static final byte RETAINED_TRANSFER = 45;
+  private static final byte APPEND_TIME = 50;
+  private static final byte APPEND_RANGE = 51;
+
+  private static final RecordCodec<AppendTimes.Range> APPEND_RANGE_CODEC =
+      RecordCodec.of(AppendTimes.Range.class);
 
   private static final RecordCodec<RetainedTable.Removal> REMOVAL_CODEC =
       RecordCodec.of(RetainedTable.Removal.class);
@@ -89,6 +98,10 @@ final class ShardState {
   private final ClientFences clientFences = new ClientFences();
   private final ProducerTable producers = new ProducerTable();
   private final RetainedTable retained;
+  private final AppendTimes appendTimes = new AppendTimes();
+
+  /** The last APPEND_RANGE, which gives the append time of its entry's retained records. */
+  private AppendTimes.Range lastAppendRange = new AppendTimes.Range(0, 0, 0, 0);
 
   /** Set from the current entry's RETAINED_RECORDS change until its records have been read. */
   private RetainedTable.@Nullable Policy retainedPolicy;
@@ -107,6 +120,41 @@ final class ShardState {
 
   RetainedTable getRetainedTable() {
     return retained;
+  }
+
+  /** {@code log} must be empty, so that a reader need not decode other changes. */
+  static void logAppendTime(long timeMillis, WireWriter log) {
+    startChange(APPEND_TIME, timeMillis, log);
+  }
+
+  static long readAppendTime(Entry entry) {
+    if (entry.getRecordCount() == 0
+        || entry.getStateLength() < 2
+        || entry.getBuffer().get(entry.getStatePosition() + 1) != APPEND_TIME) {
+      return AppendTimes.NO_APPEND_TIME;
+    }
+    WireReader input = openChanges(entry.sliceState());
+    input.skip(1);
+    return input.readUnsignedVarint();
+  }
+
+  void addAppendRange(AppendTimes.Range range, long firstKeptOffset, WireWriter log) {
+    applyAppendRange(range, firstKeptOffset);
+    APPEND_RANGE_CODEC.write(startChange(APPEND_RANGE, firstKeptOffset, log), range);
+  }
+
+  private void applyAppendRange(AppendTimes.Range range, long firstKeptOffset) {
+    lastAppendRange = range;
+    appendTimes.addRange(range, firstKeptOffset);
+  }
+
+  /** Returns the first offset of {@code log}, compacted records included. */
+  long getFirstKeptOffset(Replica log) {
+    return chunkIndex.coversLogStart(log) ? chunkIndex.startOffset() : log.getLogStartOffset();
+  }
+
+  long findOffsetAppendedSince(long timeMillis, Replica log) {
+    return appendTimes.findOffsetAppendedSince(timeMillis, getFirstKeptOffset(log));
   }
 
   /** Does nothing if the entry has been marked. The payloads stay in its records alone. */
@@ -162,6 +210,10 @@ final class ShardState {
     retained.addRecords(
         reader.wrap(records, firstRetainedOffset),
         Objects.requireNonNull(retainedPolicy),
+        record ->
+            record.getOffset() < lastAppendRange.endOffset()
+                ? lastAppendRange.maxTimeMillis()
+                : record.getTimestamp(),
         unretainedOffsets::contains,
         publishersByOffset::get);
     publishersByOffset.clear();
@@ -239,6 +291,15 @@ final class ShardState {
   void adoptProducer(long producerId, WireWriter log) {
     producers.adoptProducer(producerId);
     startChange(PRODUCER_ADOPTED, producerId, log);
+  }
+
+  /** Version 0.1.0 logged no timestamps, so {@code nowMillis} bounds those of its producers. */
+  void boundUnknownTimestamps(long producerId, long nowMillis, WireWriter log) {
+    if (producers.getMaxTimestamp(producerId) == ProducerTable.UNKNOWN_TIMESTAMP) {
+      ExpiredProducers.Range range = new ExpiredProducers.Range(producerId, producerId, nowMillis);
+      producers.getExpiredProducers().addRange(range);
+      logExpiredProducers(range, log);
+    }
   }
 
   void expireProducer(long producerId, WireWriter log) {
@@ -333,6 +394,8 @@ final class ShardState {
       case RETAINED_TRANSFER -> retained.addChange(RetainedTable.Change.CODEC.read(input));
       case RETAINED_CHANGE -> retained.applyChange(RetainedTable.Change.CODEC.read(input));
       case RETAINED_TABLE -> retained.readSnapshot(input);
+      case APPEND_TIME -> {}
+      case APPEND_RANGE -> applyAppendRange(APPEND_RANGE_CODEC.read(input), id);
       case CHUNK -> input.skip((int) id);
       case CHUNK_INDEX -> chunkIndex = ChunkIndex.CODEC.read(input);
       default -> throw new DecodeException("shard state change type=" + type + " is unknown");
@@ -364,9 +427,10 @@ final class ShardState {
       startChange(PRODUCER_EXPIRED, producers.getMaxExpiredProducerId(), log);
     }
     for (ExpiredProducers.Range range : producers.getExpiredProducers().listRanges()) {
-      startChange(EXPIRED_PRODUCER_RANGE, range.firstId(), log)
-          .writeUnsignedVarint(range.lastId())
-          .writeLong(range.maxTimestamp());
+      logExpiredProducers(range, log);
+    }
+    for (AppendTimes.Range range : appendTimes.listRanges()) {
+      APPEND_RANGE_CODEC.write(startChange(APPEND_RANGE, 0, log), range);
     }
     if (chunkIndex.endOffset() > 0) {
       setChunkIndex(chunkIndex, log);
@@ -503,6 +567,12 @@ final class ShardState {
     if (hasRefusals) {
       writer.refused().write(log);
     }
+  }
+
+  private static void logExpiredProducers(ExpiredProducers.Range range, WireWriter log) {
+    startChange(EXPIRED_PRODUCER_RANGE, range.firstId(), log)
+        .writeUnsignedVarint(range.lastId())
+        .writeLong(range.maxTimestamp());
   }
 
   private static void logProducerBatch(ProducerTable.Batch batch, WireWriter log) {

@@ -211,6 +211,11 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
   }
 
   @Override
+  public long findOffsetAppendedSince(long timeMillis) {
+    return state.findOffsetAppendedSince(timeMillis, replica);
+  }
+
+  @Override
   public long findLogStartLimit(StreamConfig config) {
     ChunkIndex compacted = state.getChunkIndex();
     long oldestKeptMillis = context.loop().getClock().getAgreedMillis() - config.retentionMs();

@@ -44,6 +44,21 @@ class ShardStateTest {
     }
   }
 
+  @Test
+  void shouldRecognizeRetryOfExpiredProducerThatVersion010Logged() {
+    state.addProducerBatch(
+        new ProducerTable.Batch(9, 0, 0, 1, 0, -1, 0, ProducerTable.UNKNOWN_TIMESTAMP), log);
+    state.boundUnknownTimestamps(9, 5000, log);
+    state.expireProducer(9, log);
+    ShardState follower = new ShardState(TopicTemplate.NONE);
+
+    follower.apply(log.getView());
+
+    ExpiredProducers expired = follower.getProducers().getExpiredProducers();
+    assertThat(expired.mayContainBatch(9, 5000)).isTrue();
+    assertThat(expired.mayContainBatch(9, 5001)).isFalse();
+  }
+
   @Property(seed = "1", tries = 200)
   void shouldEncodeStateAsOfBeginningWhileItChangesBetweenSlices(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);

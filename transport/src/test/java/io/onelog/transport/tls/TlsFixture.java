@@ -162,7 +162,7 @@ final class TlsFixture implements AutoCloseable {
   void setClusterTime(Duration offset, boolean hasBounds) {
     ClusterClock clock = loop.getClock();
     long offsetMillis = clock.getHostMillis() + offset.toMillis() - clock.getMonotonicMillis();
-    clock.setCalibration(new Calibration(offsetMillis, 0, 0, 0, 0, 0, hasBounds));
+    clock.setCalibration(new Calibration(offsetMillis, 0, 0, 0, 0, 0, hasBounds, false));
   }
 
   double getCount(String name, String... tags) {

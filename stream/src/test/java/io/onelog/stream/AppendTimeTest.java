@@ -1,0 +1,78 @@
+package io.onelog.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.time.Calibration;
+import io.onelog.core.time.ClusterClock;
+import io.onelog.stream.record.Compression;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.retained.RetainedSource;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The time from which a retained message expires, when the clock of its timestamp is wrong. */
+class AppendTimeTest {
+  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+
+  private final StreamCluster cluster = new StreamCluster(1);
+  private final int leaderId = cluster.waitForLeader();
+  private final ClusterClock clock =
+      cluster.metadata.getNode(leaderId).getEnvironment().loop().getClock();
+
+  @ParameterizedTest
+  @ValueSource(longs = {-86_400_000, -5_000, 1_800_000})
+  void shouldExpireFromAppendWhateverProducerClockShows(long errorMillis) {
+    long startMillis = clock.getTimeMillis();
+    produceRetained(createRecord("a", startMillis), createRecord("b", startMillis + errorMillis));
+    long endMillis = clock.getTimeMillis();
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    long laterMillis = clock.getTimeMillis() - 100;
+    produceRetained(createRecord("c", laterMillis));
+
+    for (int boot = 0; boot < 2; boot++) {
+      assertThat(getPublishTime(1)).isBetween(startMillis, endMillis);
+      assertThat(getPublishTime(2)).isEqualTo(laterMillis);
+      cluster.restartAllAfterPowerLoss();
+    }
+  }
+
+  @Test
+  void shouldExpireFromLatestPossibleTimeInHoldover() {
+    long trueMillis = clock.getTimeMillis();
+    long slowOffsetMillis = trueMillis - HOUR_MILLIS - clock.getMonotonicMillis();
+    clock.setCalibration(new Calibration(slowOffsetMillis, 0, 0, HOUR_MILLIS, 1, 0, true, true));
+
+    produceRetained(createRecord("a", clock.getTimeMillis()));
+
+    assertThat(getPublishTime(0)).isBetween(trueMillis, trueMillis + 1000);
+  }
+
+  private static SimpleRecord createRecord(String key, long timestamp) {
+    Header[] headers = {new RecordHeader("mqtt.retain", "1".getBytes(UTF_8))};
+    return new SimpleRecord(timestamp, key.getBytes(UTF_8), new byte[1], headers);
+  }
+
+  private void produceRetained(SimpleRecord... records) {
+    ByteBuffer batch = KafkaBatches.createBatch(Compression.NONE, records);
+    ProduceError error =
+        cluster.waitForResult(
+            done ->
+                cluster
+                    .getService(leaderId)
+                    .produce(cluster.shard, batch, result -> done.accept(result.error())));
+    assertThat(error).isEqualTo(ProduceError.NONE);
+  }
+
+  private long getPublishTime(long offset) {
+    var source = (RetainedSource) cluster.waitForLeaderReplica(cluster.shard).getStateMachine();
+    return requireNonNull(source.getRetainedTable().findMessage(offset)).timestampMs();
+  }
+}
