@@ -19,6 +19,7 @@ import io.onelog.kafka.fetch.FetchHandler;
 import io.onelog.kafka.fetch.LeaderEpochHandler;
 import io.onelog.kafka.fetch.ListOffsetsHandler;
 import io.onelog.kafka.group.GroupCoordinator;
+import io.onelog.kafka.group.LogEndQueries;
 import io.onelog.kafka.produce.ProduceHandler;
 import io.onelog.kafka.produce.ProducerIdHandler;
 import io.onelog.kafka.protocol.ApiRegistry;
@@ -31,6 +32,7 @@ import io.onelog.replication.ReadableReplicas;
 import io.onelog.security.Authorizer;
 import io.onelog.security.UserAuthenticator;
 import io.onelog.stream.BatchProducer;
+import io.onelog.transport.Messenger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,7 @@ public final class KafkaService {
   public KafkaService(
       Environment environment,
       KafkaConfig config,
+      Messenger messenger,
       MetadataClient metadata,
       ReadableReplicas replicas,
       BatchProducer producer,
@@ -58,7 +61,8 @@ public final class KafkaService {
     this.nodeId = metadata.getNodeId();
     this.view = replicas.getReadableView();
     EventLoop loop = environment.loop();
-    ClusterView cluster = new ClusterView(loop, metadata, view, config.isolationTimeout());
+    ClusterView cluster =
+        new ClusterView(loop, messenger, metadata, view, config.isolationTimeout());
     ShardResolver shards = new ShardResolver(cluster, replicas);
     ErrorCounter errors = new ErrorCounter(environment.metrics());
     GroupCoordinator coordinator = new GroupCoordinator(environment, config.groups(), cluster);
@@ -77,7 +81,8 @@ public final class KafkaService {
     new ConfigHandler(cluster, errors).registerApis(registry);
     new AlterConfigsHandler(cluster, errors).registerApis(registry);
     new DeleteRecordsHandler(loop, cluster, shards, errors).registerApis(registry);
-    coordinator.registerApis(registry, errors);
+    coordinator.registerApis(
+        registry, new LogEndQueries(loop, messenger, metadata, replicas), errors);
     new AclRefusalHandler(errors).registerApis(registry);
     new Guards(errors).registerGuards(registry, loop, cluster, config.topics());
 

@@ -1,20 +1,36 @@
 package io.onelog.metadata;
 
+import io.onelog.core.codec.AddedIn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One generation of a consumer group. */
+/**
+ * One generation of a consumer group.
+ *
+ * @param streamIdLimit in the classic protocol, the next stream id when the generation began. Its
+ *     assignments name topics, and refer only to streams with a lower id.
+ */
 public record GroupMembership(
     int generation,
     String protocolType,
     @Nullable String protocolName,
     @Nullable String leaderMemberId,
-    List<GroupMember> members) {
+    List<GroupMember> members,
+    @AddedIn(formatVersion = 4) int streamIdLimit) {
 
   /** The membership of a group that only stores offsets. */
   public static final GroupMembership EMPTY = new GroupMembership(0, "", null, null, List.of());
 
   public GroupMembership {
     members = List.copyOf(members);
+  }
+
+  public GroupMembership(
+      int generation,
+      String protocolType,
+      @Nullable String protocolName,
+      @Nullable String leaderMemberId,
+      List<GroupMember> members) {
+    this(generation, protocolType, protocolName, leaderMemberId, members, 0);
   }
 }

@@ -17,12 +17,6 @@ public interface MetadataClient extends MetadataView {
    */
   boolean isControllerReachable();
 
-  /**
-   * Returns whether the address of {@code nodeId} has refused a connection within the failure
-   * timeout, which means that its process is not running.
-   */
-  boolean isRefusingConnections(int nodeId);
-
   /** Returns the index of the last controller entry that the local images include. */
   long getReceivedVersion();
 

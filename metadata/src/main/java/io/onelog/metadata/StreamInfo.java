@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param inheritedProducerIdLimit producers with a lower id may have written to a deleted stream of
  *     this name
  * @param inheritedLeaderEpoch the greatest leader epoch of the streams that were deleted before
- *     this one was created, or 0. Every shard of this stream starts above it.
+ *     this one was created, or 0 if none of them can have had this name. Every shard of this stream
+ *     starts above it.
  */
 public record StreamInfo(
     int id,

@@ -101,6 +101,13 @@ public interface Replica extends RecordSource {
   void advanceLogStart(long offset, ResultCallback callback);
 
   /**
+   * Returns the offset below which this leader's retention is deleting records, or 0. A rewind may
+   * be too late to hold those records, so reads of them wait for the outcome. Without a responsive
+   * follower no outcome is near, and this returns 0 so that reads continue.
+   */
+  long getPendingLogStartOffset();
+
+  /**
    * Returns whether this is an intact member of the in-sync set, in any role, and so may serve
    * records below {@link #getCommitOffset}.
    */

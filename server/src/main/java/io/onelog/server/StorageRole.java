@@ -73,6 +73,7 @@ final class StorageRole {
         new KafkaService(
             environment,
             modules.kafka(),
+            messenger,
             metadata,
             replication,
             streams,

@@ -36,6 +36,16 @@ public interface Messenger {
    */
   <M extends Message> void register(Class<M> type, BiConsumer<Endpoint, M> handler);
 
+  /**
+   * Makes one attempt to connect to {@code nodeId}, unless a connection or an attempt exists.
+   *
+   * @param defaultAddress applies unless the node's address is already known
+   */
+  void probeNode(int nodeId, HostPort defaultAddress);
+
+  /** Returns whether {@code peer} is not connected, and refused the last attempt to connect. */
+  boolean isRefusingConnections(Endpoint peer);
+
   void addListener(PeerListener listener);
 
   /** Sets the only filter. Without one, every message is delivered. */

@@ -120,6 +120,20 @@ public final class NetworkMessenger implements Messenger {
   }
 
   @Override
+  public void probeNode(int nodeId, HostPort defaultAddress) {
+    if (nodeId != localEndpoint.nodeId()) {
+      addresses.putIfAbsent(nodeId, defaultAddress);
+      getLink(Endpoint.ofNode(nodeId), Lane.LIVE).ensureConnection();
+    }
+  }
+
+  @Override
+  public boolean isRefusingConnections(Endpoint peer) {
+    PeerLink link = links.get(new LinkKey(peer, Lane.LIVE));
+    return link != null && link.isRefused();
+  }
+
+  @Override
   public void addListener(PeerListener listener) {
     listeners.add(listener);
   }

@@ -22,6 +22,7 @@ final class PeerLink {
   private WireWriter pendingFrames = new WireWriter();
   private long sendGeneration;
   private boolean dialing;
+  private boolean isRefused;
   private long earliestDialNanos;
 
   PeerLink(NetworkMessenger messenger, Endpoint peer, Lane lane) {
@@ -32,6 +33,17 @@ final class PeerLink {
 
   Endpoint getPeer() {
     return peer;
+  }
+
+  /** Returns whether the last attempt was refused, and no connection has been opened since. */
+  boolean isRefused() {
+    return isRefused;
+  }
+
+  void ensureConnection() {
+    if (sendConnection == null) {
+      startDial();
+    }
   }
 
   void send(Message message) {
@@ -55,6 +67,7 @@ final class PeerLink {
       return;
     }
     sendConnection = connection;
+    isRefused = false;
     send(new Frames.Select(messenger.getBootId(), ++sendGeneration));
     Message handshake = messenger.createHandshakeMessage(peer);
     if (handshake != null) {
@@ -159,6 +172,7 @@ final class PeerLink {
     if (sendConnection != null) {
       return;
     }
+    isRefused = refused;
     if (pendingFrames.getSize() > 0) {
       pendingFrames = new WireWriter();
       reportLoss();

@@ -6,7 +6,10 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells which nodes are brokers, and whether this node has lost contact with the controller. */
 public final class ClusterView {
   private final EventLoop loop;
+  private final Messenger messenger;
   private final MetadataClient client;
   private final MetadataView readableView;
   private final long isolationTimeoutNanos;
@@ -30,9 +34,14 @@ public final class ClusterView {
    * @param isolationTimeout longer than an election of the controller's leader takes
    */
   public ClusterView(
-      EventLoop loop, MetadataClient client, MetadataView readableView, Duration isolationTimeout) {
+      EventLoop loop,
+      Messenger messenger,
+      MetadataClient client,
+      MetadataView readableView,
+      Duration isolationTimeout) {
     this.readableView = readableView;
     this.loop = loop;
+    this.messenger = messenger;
     this.client = client;
     this.isolationTimeoutNanos = isolationTimeout.toNanos();
     this.lastContactNanos = loop.getMonotonicNanos();
@@ -63,7 +72,17 @@ public final class ClusterView {
   public void checkControllerContact() {
     if (client.isControllerReachable()) {
       lastContactNanos = loop.getMonotonicNanos();
+    } else {
+      // isStopped needs connection attempts, and heartbeats cause them only for voters.
+      getMetadata().getNodes().stream()
+          .filter(node -> node.hasRole(NodeRole.STORAGE))
+          .forEach(node -> messenger.probeNode(node.id(), node.descriptor().clusterAddress()));
     }
+  }
+
+  /** Returns whether the host of {@code nodeId} reports that its process is not running. */
+  boolean isStopped(int nodeId) {
+    return messenger.isRefusingConnections(Endpoint.ofNode(nodeId));
   }
 
   /**
@@ -88,14 +107,17 @@ public final class ClusterView {
 
   /**
    * Picks the node that an isolated node names in its own stead. A client that can reach that node
-   * learns the majority's metadata there; a client that cannot asks again and comes back.
+   * learns the majority's metadata there; a client that cannot asks again and comes back. The
+   * result is a stopped node only if all others are stopped.
    */
   public int pickOtherBrokerId() {
     List<Broker> others =
         getBrokers().stream().filter(broker -> broker.id() != getNodeId()).toList();
-    return others.isEmpty()
+    List<Broker> running = others.stream().filter(broker -> !isStopped(broker.id())).toList();
+    List<Broker> candidates = running.isEmpty() ? others : running;
+    return candidates.isEmpty()
         ? getNodeId()
-        : others.get(loop.getRandom().nextInt(others.size())).id();
+        : candidates.get(loop.getRandom().nextInt(candidates.size())).id();
   }
 
   public @Nullable Broker findBroker(int nodeId) {

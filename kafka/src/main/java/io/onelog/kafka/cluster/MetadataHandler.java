@@ -106,8 +106,7 @@ public final class MetadataHandler {
     }
     // A stopped node leads no majority, and librdkafka may wait minutes for a leader that is down.
     boolean isRedirected =
-        request.getClientState().takeRedirectRequest()
-            && !cluster.getClient().isRefusingConnections(controllerId);
+        request.getClientState().takeRedirectRequest() && !cluster.isStopped(controllerId);
     int aliasId = isRedirected ? controllerId : cluster.getNodeId();
 
     Map<Integer, StreamInfo> streamsById = new LinkedHashMap<>();

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * that held several records and left none behind, the connection's next fetch sleeps until the
  * pacing interval is over, without watching commits. Any other fetch is answered as soon as it has
  * records.
+ *
+ * <p>A response without records tells the consumer that it has read everything. Its high watermarks
+ * therefore need a confirmation of the leadership that began after the request arrived.
  */
 final class FetchOperation {
   private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
@@ -39,21 +43,31 @@ final class FetchOperation {
   /** The consecutive empty responses after which an isolated node sends a consumer elsewhere. */
   private static final int MAX_EXHAUSTED_FETCHES = 3;
 
+  private enum Reconfirmation {
+    NOT_STARTED,
+    PENDING,
+    ENDED
+  }
+
   private final FetchContext context;
   private final Request request;
   private final FetchRequestData body;
   private final List<PartitionRead> reads = new ArrayList<>();
+  private final long receivedNanos;
   private final long deadlineNanos;
   private final int maxBytes;
   private @Nullable Cancellable timer;
   private boolean closed;
+  private Reconfirmation reconfirmation = Reconfirmation.NOT_STARTED;
+  private boolean awaitsReconfirmation;
 
   FetchOperation(FetchContext context, Request request, FetchRequestData body) {
     this.context = context;
     this.request = request;
     this.body = body;
     long waitMs = Math.clamp(body.maxWaitMs(), 0, context.config().maxWait().toMillis());
-    this.deadlineNanos = getNowNanos() + Duration.ofMillis(waitMs).toNanos();
+    this.receivedNanos = getNowNanos();
+    this.deadlineNanos = receivedNanos + Duration.ofMillis(waitMs).toNanos();
     this.maxBytes =
         Math.clamp(
             body.maxBytes(),
@@ -93,7 +107,13 @@ final class FetchOperation {
     int sizeBytes = inspectPartitions();
     if (reads.stream().anyMatch(read -> read.findUnconfirmedLeader() != null)) {
       stopWaiting();
-      confirmLeaders();
+      confirmLeaders(
+          PartitionRead::findUnconfirmedLeader,
+          () -> {
+            if (!closed) {
+              evaluate();
+            }
+          });
     } else if (hasStatus(Status.BEYOND_END)) {
       stopWaiting();
       confirmLogEnds();
@@ -104,8 +124,12 @@ final class FetchOperation {
         || getNowNanos() >= deadlineNanos
         || hasStatus(Status.FAILED)
         || hasBacklog()) {
-      stopWaiting();
-      respond();
+      if (sizeBytes > 0 || hasStatus(Status.FAILED) || reconfirmation == Reconfirmation.ENDED) {
+        stopWaiting();
+        respond();
+      } else {
+        awaitReconfirmation();
+      }
     } else if (sizeBytes > 0 && context.config().pacingInterval().isPositive()) {
       // Polling for min_bytes is cheaper than measuring the same entries at every commit.
       stopWaiting();
@@ -141,16 +165,28 @@ final class FetchOperation {
     completion.seal();
   }
 
-  private void confirmLeaders() {
-    CompletionCounter completion =
-        new CompletionCounter(
-            () -> {
-              if (!closed) {
-                evaluate();
-              }
-            });
+  /** Records that are committed meanwhile are sent without waiting for the outcome. */
+  private void awaitReconfirmation() {
+    context.waiters().addFetch(this);
+    awaitsReconfirmation = true;
+    if (reconfirmation == Reconfirmation.NOT_STARTED) {
+      reconfirmation = Reconfirmation.PENDING;
+      confirmLeaders(
+          read -> read.findLeaderToReconfirm(context.confirmations(), receivedNanos),
+          () -> {
+            reconfirmation = Reconfirmation.ENDED;
+            if (awaitsReconfirmation) {
+              evaluate();
+            }
+          });
+    }
+  }
+
+  private void confirmLeaders(
+      Function<PartitionRead, @Nullable Replica> selector, Runnable onDone) {
+    CompletionCounter completion = new CompletionCounter(onDone);
     for (PartitionRead read : reads) {
-      Replica leader = read.findUnconfirmedLeader();
+      Replica leader = selector.apply(read);
       if (leader != null) {
         completion.startOperation();
         context.confirmations().confirmLeadership(leader, completion::completeOperation);
@@ -211,6 +247,8 @@ final class FetchOperation {
         .setEarliestFetchResponseNanos(
             isPaced ? getNowNanos() + context.config().pacingInterval().toNanos() : 0);
     redirectIfExhausted(recordCount);
+    long confirmedSinceNanos =
+        recordCount == 0 ? receivedNanos : request.getClientState().getAcceptedAtNanos();
 
     FetchResponseData response = new FetchResponseData();
     Iterator<PartitionRead> remainingReads = reads.iterator();
@@ -220,7 +258,7 @@ final class FetchOperation {
       response.responses().add(topicResult);
       for (int count = topic.partitions().size(); count > 0; count--) {
         PartitionRead read = remainingReads.next();
-        PartitionData result = read.describeResult(context.errors());
+        PartitionData result = read.describeResult(context, confirmedSinceNanos);
         addLeaderHint(response, result, read.getLeaderHint());
         topicResult.partitions().add(result);
       }
@@ -288,6 +326,7 @@ final class FetchOperation {
   }
 
   private void stopWaiting() {
+    awaitsReconfirmation = false;
     context.waiters().removeFetch(this);
     if (timer != null) {
       timer.cancel();

@@ -13,6 +13,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.RecordReader;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -35,7 +36,10 @@ public final class ListOffsetsHandler {
   private static final long MAX_TIMESTAMP = -3;
   private static final int FIRST_VERSION_WITH_MAX_TIMESTAMP = 7;
   private static final int FIRST_VERSION_WITH_LEADER_EPOCH = 4;
+  private static final Duration DELETION_POLL_INTERVAL = Duration.ofMillis(10);
+  private static final int MAX_DELETION_POLL_COUNT = 100;
 
+  private final EventLoop loop;
   private final ClusterView cluster;
   private final ShardResolver shards;
   private final RecordReader reader;
@@ -48,6 +52,7 @@ public final class ListOffsetsHandler {
       ShardResolver shards,
       Decompressor decompressor,
       ErrorCounter errors) {
+    this.loop = loop;
     this.cluster = cluster;
     this.shards = shards;
     this.reader = new RecordReader(decompressor);
@@ -87,6 +92,7 @@ public final class ListOffsetsHandler {
     private final Request request;
     private final CompletionCounter completion;
     private final ListOffsetsPartitionResponse result;
+    private int deletionPollCount;
 
     Lookup(Request request, int partitionIndex, CompletionCounter completion) {
       this.request = request;
@@ -97,7 +103,9 @@ public final class ListOffsetsHandler {
 
     void start(ShardAccess.Granted access, long timestamp) {
       Replica replica = access.replica();
-      if (timestamp == EARLIEST_TIMESTAMP && !replica.isStateCurrent()) {
+      if (timestamp != LATEST_TIMESTAMP && replica.getPendingLogStartOffset() > 0) {
+        restartAfterDeletion(access, timestamp);
+      } else if (timestamp == EARLIEST_TIMESTAMP && !replica.isStateCurrent()) {
         // The replay may still raise the log start, or find compacted records below it.
         fail(Errors.LEADER_NOT_AVAILABLE);
       } else if (timestamp == EARLIEST_TIMESTAMP) {
@@ -119,6 +127,18 @@ public final class ListOffsetsHandler {
       } else {
         findRecord(access, timestamp, found -> completeSearch(access, found));
       }
+    }
+
+    private void restartAfterDeletion(ShardAccess.Granted access, long timestamp) {
+      loop.schedule(
+          DELETION_POLL_INTERVAL,
+          () -> {
+            if (++deletionPollCount < MAX_DELETION_POLL_COUNT && isStillGranted(access)) {
+              start(access, timestamp);
+            } else {
+              fail(Errors.LEADER_NOT_AVAILABLE);
+            }
+          });
     }
 
     private void findRecord(

@@ -8,7 +8,8 @@ import java.util.WeakHashMap;
 /**
  * Records when a quorum last confirmed each local leader. Consumers take the high watermark for the
  * end of the log, and a leader that is cut off learns only seconds later that it was replaced. So a
- * connection gets high watermarks only after a confirmation that began since it was accepted.
+ * connection gets high watermarks only after a confirmation that began since it was accepted, and a
+ * response without records only after one that began since its request arrived.
  */
 final class LogEndConfirmations {
   /** The outcome of the confirmations since some time. */

@@ -7,7 +7,6 @@ import io.onelog.core.ShardId;
 import io.onelog.core.net.Connection;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.fetch.LogEndConfirmations.Outcome;
-import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.StreamedRecords;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.EntryVisitor;
@@ -93,6 +92,15 @@ final class PartitionRead implements StreamedRecords {
   /** Returns the local leader if the response should wait for its first confirmation. */
   @Nullable Replica findUnconfirmedLeader() {
     return access != null && confirmation == Outcome.NONE ? access.replica() : null;
+  }
+
+  /** Returns the confirmed local leader if no confirmation has ended since {@code sinceNanos}. */
+  @Nullable Replica findLeaderToReconfirm(LogEndConfirmations confirmations, long sinceNanos) {
+    return access != null
+            && confirmation == Outcome.CONFIRMED
+            && confirmations.getOutcome(access.replica(), sinceNanos) == Outcome.NONE
+        ? access.replica()
+        : null;
   }
 
   long getRecordCount() {
@@ -192,15 +200,21 @@ final class PartitionRead implements StreamedRecords {
     error = newError;
   }
 
-  PartitionData describeResult(ErrorCounter errors) {
+  /**
+   * The result has a high watermark only after a confirmation that began since {@code sinceNanos}.
+   */
+  PartitionData describeResult(FetchContext context, long sinceNanos) {
     PartitionData result =
         new PartitionData()
             .setPartitionIndex(query.partition())
-            .setErrorCode(errors.recordError(error))
+            .setErrorCode(context.errors().recordError(error))
             .setHighWatermark(-1)
             .setRecords(this);
     if (error == Errors.NONE) {
-      long endOffset = confirmation == Outcome.CONFIRMED ? getReplica().getCommitOffset() : -1;
+      boolean isConfirmed =
+          confirmation == Outcome.CONFIRMED
+              && context.confirmations().getOutcome(getReplica(), sinceNanos) == Outcome.CONFIRMED;
+      long endOffset = isConfirmed ? getReplica().getCommitOffset() : -1;
       result
           .setHighWatermark(endOffset)
           .setLastStableOffset(endOffset)
@@ -248,6 +262,8 @@ final class PartitionRead implements StreamedRecords {
       fail(Errors.OFFSET_OUT_OF_RANGE);
     } else if (asyncError != null) {
       fail(asyncError);
+    } else if (offset < replica.getPendingLogStartOffset()) {
+      status = Status.WAITING;
     } else if (offset >= replica.getCommitOffset() && confirmation == Outcome.FAILED) {
       error = Errors.NOT_LEADER_OR_FOLLOWER;
       status = Status.WAITING;

@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.GroupMember;
 import io.onelog.metadata.GroupMembership;
@@ -58,9 +59,11 @@ final class ClassicGroup implements CoordinatedGroup {
   private final Environment environment;
   private final GroupConfig config;
   private final GroupWriter writer;
+  private final MetadataClient client;
   private final MemberTable members = new MemberTable();
   private GroupState state;
   private int generation;
+  private int streamIdLimit;
   private String protocolType;
   private @Nullable String protocolName;
   private @Nullable String leaderId;
@@ -72,6 +75,7 @@ final class ClassicGroup implements CoordinatedGroup {
       Environment environment, GroupConfig config, MetadataClient client, GroupInfo saved) {
     this.environment = environment;
     this.config = config;
+    this.client = client;
     this.writer =
         new GroupWriter(
             client,
@@ -80,6 +84,7 @@ final class ClassicGroup implements CoordinatedGroup {
             result -> failRequests(GroupWriter.toError(result)));
     GroupMembership membership = saved.membership();
     generation = membership.generation();
+    streamIdLimit = membership.streamIdLimit();
     protocolType = membership.protocolType();
     protocolName = saved.hasMembers() ? membership.protocolName() : null;
     leaderId = membership.leaderMemberId();
@@ -104,7 +109,8 @@ final class ClassicGroup implements CoordinatedGroup {
   public GroupMembership getMembership() {
     List<GroupMember> saved =
         members.getMembers().stream().map(member -> member.toSaved(protocolName)).toList();
-    return new GroupMembership(generation, protocolType, protocolName, leaderId, saved);
+    return new GroupMembership(
+        generation, protocolType, protocolName, leaderId, saved, streamIdLimit);
   }
 
   @Override
@@ -211,6 +217,19 @@ final class ClassicGroup implements CoordinatedGroup {
   @Override
   public int getCommitGeneration(OffsetCommitRequestData body) {
     return body.generationIdOrMemberEpoch();
+  }
+
+  @Override
+  public boolean mayBeAssigned(String memberId, ShardId shardId) {
+    return shardId.streamId() < streamIdLimit;
+  }
+
+  @Override
+  public Errors refuseStalePosition() {
+    if (state == STABLE) {
+      rebalance();
+    }
+    return Errors.REBALANCE_IN_PROGRESS;
   }
 
   /** Expires silent members and ends a rebalance phase whose time is up. */
@@ -386,6 +405,7 @@ final class ClassicGroup implements CoordinatedGroup {
   private void startGeneration(List<Member> joined) {
     state = COMPLETING_REBALANCE;
     generation++;
+    streamIdLimit = client.getMetadata().getNextStreamId();
     protocolName = members.selectProtocol();
     if (!joined.contains(members.findMember(leaderId))) {
       leaderId = joined.getFirst().getId();

@@ -189,6 +189,19 @@ final class ConsumerGroup implements CoordinatedGroup {
   }
 
   @Override
+  public boolean mayBeAssigned(String memberId, ShardId shardId) {
+    ConsumerMember member = members.get(memberId);
+    return member != null
+        && (member.assigned.contains(shardId) || member.revoking.contains(shardId));
+  }
+
+  /** Assignments have topic ids, so the deletion itself revokes the member's partitions. */
+  @Override
+  public Errors refuseStalePosition() {
+    return Errors.UNKNOWN_TOPIC_OR_PARTITION;
+  }
+
+  @Override
   public Errors leave(String memberId, @Nullable String instanceId) {
     if (patterns.isLoading()) {
       return Errors.COORDINATOR_LOAD_IN_PROGRESS;

@@ -1,5 +1,6 @@
 package io.onelog.kafka.group;
 
+import io.onelog.core.ShardId;
 import io.onelog.metadata.GroupMembership;
 import java.util.Set;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -29,6 +30,15 @@ sealed interface CoordinatedGroup permits ClassicGroup, ConsumerGroup {
 
   /** Returns the generation with which the controller fences a commit that has been checked. */
   int getCommitGeneration(OffsetCommitRequestData body);
+
+  /** Returns false if the assignment of {@code memberId} cannot refer to {@code shardId}. */
+  boolean mayBeAssigned(String memberId, ShardId shardId);
+
+  /**
+   * Ensures that a member with a position in a deleted topic gets a new assignment, and returns the
+   * error for its commit.
+   */
+  Errors refuseStalePosition();
 
   /** Removes a member. An administrator names a static member by {@code instanceId} alone. */
   Errors leave(String memberId, @Nullable String instanceId);

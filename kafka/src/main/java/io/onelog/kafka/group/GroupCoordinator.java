@@ -58,11 +58,11 @@ public final class GroupCoordinator {
   }
 
   /** Registers the handlers of all group APIs. */
-  public void registerApis(ApiRegistry registry, ErrorCounter errors) {
+  public void registerApis(ApiRegistry registry, LogEndQueries logEnds, ErrorCounter errors) {
     new MembershipHandler(this, config, errors).registerApis(registry);
     new ConsumerGroupHandler(this, config, cluster, errors, environment.loop().getRandom())
         .registerApis(registry);
-    new OffsetCommitHandler(this, config, cluster, errors, environment.loop())
+    new OffsetCommitHandler(this, config, cluster, logEnds, errors, environment.loop())
         .registerApis(registry);
     new OffsetFetchHandler(this, cluster, errors).registerApis(registry);
     new GroupAdminHandler(this, cluster, errors).registerApis(registry);

@@ -13,7 +13,6 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommitOrigin;
 import io.onelog.metadata.CommittedOffset;
-import io.onelog.metadata.StreamInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +36,7 @@ final class OffsetCommitHandler {
   private final GroupCoordinator coordinator;
   private final GroupConfig config;
   private final ClusterView cluster;
+  private final LogEndQueries logEnds;
   private final ErrorCounter errors;
   private final EventLoop loop;
 
@@ -44,11 +44,13 @@ final class OffsetCommitHandler {
       GroupCoordinator coordinator,
       GroupConfig config,
       ClusterView cluster,
+      LogEndQueries logEnds,
       ErrorCounter errors,
       EventLoop loop) {
     this.coordinator = coordinator;
     this.config = config;
     this.cluster = cluster;
+    this.logEnds = logEnds;
     this.errors = errors;
     this.loop = loop;
   }
@@ -64,7 +66,7 @@ final class OffsetCommitHandler {
   private void handleCommit(Request request, OffsetCommitRequestData body, CommitOrigin origin) {
     OffsetCommitResponseData response = new OffsetCommitResponseData();
     Map<ShardId, CommittedOffset> offsets = new TreeMap<>();
-    List<OffsetCommitResponsePartition> validPartitions = new ArrayList<>();
+    List<Map.Entry<ShardId, OffsetCommitResponsePartition>> validPartitions = new ArrayList<>();
     for (OffsetCommitRequestTopic topic : body.topics()) {
       OffsetCommitResponseTopic topicResult = new OffsetCommitResponseTopic().setName(topic.name());
       response.topics().add(topicResult);
@@ -79,12 +81,7 @@ final class OffsetCommitHandler {
         } else if (metadata.length() > config.maxOffsetMetadataLength()) {
           result.setErrorCode(errors.recordError(Errors.OFFSET_METADATA_TOO_LARGE));
         } else {
-          validPartitions.add(result);
-          // A position in a deleted stream is acknowledged as if it had been committed before the
-          // deletion. After an error the client would retry the same offset, or terminate.
-          if (isPositionInDeletedStream(topic.name(), partition)) {
-            continue;
-          }
+          validPartitions.add(Map.entry(shardId, result));
           offsets.put(
               shardId,
               new CommittedOffset(
@@ -92,28 +89,17 @@ final class OffsetCommitHandler {
         }
       }
     }
-    commitOffsets(
-        request,
-        body,
-        offsets,
+    StalePositionCheck positions = new StalePositionCheck(cluster, body, offsets);
+    Consumer<Errors> responder =
         error -> {
-          short errorCode = errors.recordError(error);
-          validPartitions.forEach(result -> result.setErrorCode(errorCode));
+          for (Map.Entry<ShardId, OffsetCommitResponsePartition> entry : validPartitions) {
+            Errors partitionError =
+                error == Errors.NONE ? positions.getError(entry.getKey()) : error;
+            entry.getValue().setErrorCode(errors.recordError(partitionError));
+          }
           request.respond(response);
-        });
-  }
-
-  /**
-   * Leader epochs start at 1, so a lower {@code committedLeaderEpoch} identifies no stream. Offset
-   * 0 skips no record, and a consumer commits it with its old epoch after validating its position.
-   */
-  private boolean isPositionInDeletedStream(
-      String topicName, OffsetCommitRequestPartition partition) {
-    StreamInfo stream = cluster.findStream(topicName);
-    return stream != null
-        && partition.committedOffset() > 0
-        && partition.committedLeaderEpoch() > 0
-        && partition.committedLeaderEpoch() <= stream.inheritedLeaderEpoch();
+        };
+    positions.checkLogs(logEnds, () -> commitOffsets(request, body, positions, responder));
   }
 
   /**
@@ -151,19 +137,24 @@ final class OffsetCommitHandler {
   private void commitOffsets(
       Request request,
       OffsetCommitRequestData body,
-      Map<ShardId, CommittedOffset> offsets,
+      StalePositionCheck positions,
       Consumer<Errors> callback) {
     Errors error = coordinator.checkWritable(body.groupId());
     if (error == Errors.NONE) {
       error =
           coordinator.maskUnprovenError(coordinator.loadGroup(body.groupId()).checkCommit(body));
     }
-    if (error != Errors.NONE || offsets.isEmpty()) {
+    if (error != Errors.NONE) {
       callback.accept(error);
       return;
     }
 
     CoordinatedGroup group = coordinator.loadGroup(body.groupId());
+    Map<ShardId, CommittedOffset> offsets = positions.selectOffsets(group);
+    if (offsets.isEmpty()) {
+      callback.accept(Errors.NONE);
+      return;
+    }
     cluster
         .getClient()
         .submit(

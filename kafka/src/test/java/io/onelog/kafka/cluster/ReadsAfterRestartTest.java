@@ -162,6 +162,7 @@ class ReadsAfterRestartTest {
     ClusterView view =
         new ClusterView(
             node.getEnvironment().loop(),
+            node.messenger(),
             node.metadataClient(),
             node.replication().getReadableView(),
             Duration.ZERO);

@@ -23,6 +23,7 @@ import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.WireClient;
 import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.transport.Endpoint;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.errors.RetriableException;
@@ -34,9 +35,10 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each test leaves one node running: the leader of partition 0, or one of its followers. */
+/** A node serves Kafka clients while the other nodes are stopped, or are cut off from it. */
 class ReadsWithoutQuorumTest {
   private final KafkaCluster cluster = new KafkaCluster();
   private final ShardInfo shard = cluster.getShard(0);
@@ -177,10 +179,58 @@ class ReadsWithoutQuorumTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void shouldReportNoStaleEndWhileMajorityCommits(int partition) {
+  @ValueSource(booleans = {false, true})
+  void shouldRedirectOnlyToRunningNodes(boolean restartsSurvivor) {
+    int nonVoterId = KafkaCluster.NODE_COUNT;
+    cluster.restartNode(nonVoterId);
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.getNodes().getMetadata().isAlive(nonVoterId)).isTrue();
+    cluster.crashNode(nonVoterId);
+    cluster.runFor(Duration.ofSeconds(5));
+    survivorId = shard.replicas().get(0);
+    int runningId = shard.replicas().get(1);
+    cluster.crashNode(shard.replicas().get(2));
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .partition(List.of(getHostName(survivorId)), List.of(getHostName(runningId)));
+    if (restartsSurvivor) {
+      cluster.crashNode(survivorId);
+      cluster.restartNode(survivorId);
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+    WireClient survivor = cluster.connect(survivorId);
+
+    for (int count = 0; count < 20; count++) {
+      assertError(listOffset(survivor, LATEST).errorCode(), Errors.LEADER_NOT_AVAILABLE);
+      assertThat(describeTopic(survivor, TOPIC).partitions().getFirst().leaderId())
+          .isEqualTo(runningId);
+    }
+  }
+
+  @Test
+  void shouldClearRefusalWhenNodeConnects() {
+    var messenger = cluster.getNodes().getNode(0).messenger();
+    cluster.crashNode(1);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(messenger.isRefusingConnections(Endpoint.ofNode(1))).isTrue();
+
+    cluster.restartNode(1);
+    cluster.runFor(MetadataConfig.DEFAULT.failureTimeout().dividedBy(2));
+
+    assertThat(messenger.isRefusingConnections(Endpoint.ofNode(1))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+  void shouldReportNoStaleEndWhileMajorityCommits(int partition, boolean hasFetchedBefore) {
     ShardInfo before = cluster.getShard(partition);
     WireClient isolated = cluster.connectToLeader(partition);
+    FetchRequestData request = createFetch(0, 100);
+    getQuery(request).setPartition(partition);
+    if (hasFetchedBefore) {
+      assertThat(fetch(isolated, request).highWatermark()).isZero();
+    }
     List<Integer> majorityIds =
         before.replicas().stream().filter(id -> id != before.leaderId()).toList();
     cluster
@@ -198,8 +248,6 @@ class ReadsWithoutQuorumTest {
       }
     }
 
-    FetchRequestData request = createFetch(0, 100);
-    getQuery(request).setPartition(partition);
     for (int count = 0; count < 50; count++) {
       assertThat(fetch(isolated, request).highWatermark()).as("fetch %d", count).isEqualTo(-1);
       cluster.runFor(Duration.ofMillis(100));

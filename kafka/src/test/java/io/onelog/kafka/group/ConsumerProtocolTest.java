@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.testing.GroupClient;
 import io.onelog.kafka.testing.KafkaCluster;
+import io.onelog.kafka.testing.Requests;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.StreamInfo;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -70,7 +74,10 @@ class ConsumerProtocolTest {
       var topic =
           new OffsetCommitRequestData.OffsetCommitRequestTopic()
               .setName(KafkaCluster.TOPIC)
-              .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition()));
+              .setPartitions(
+                  List.of(
+                      new OffsetCommitRequestData.OffsetCommitRequestPartition()
+                          .setCommittedOffset(42)));
       OffsetCommitResponseData response =
           callCoordinator(
               new OffsetCommitRequestData()
@@ -241,6 +248,29 @@ class ConsumerProtocolTest {
 
     assertThat(first.request.memberEpoch()).isEqualTo(epoch + 1);
     assertThat(first.partitions).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void shouldRefuseCommitUntilMemberIsAssignedTheRecreatedTopic() {
+    first.sendHeartbeat();
+    StreamInfo oldStream = cluster.getStream();
+    var metadata = cluster.getNodes().getMetadataCluster();
+    metadata.executeCommand(coordinatorId, new Command.DeleteStream(oldStream.id()));
+    metadata.executeCommand(
+        coordinatorId,
+        new Command.CreateStream(
+            oldStream.name(), oldStream.getShardCount(), oldStream.config(), false));
+    cluster.waitUntilWritable();
+    Requests.appendValues(
+        cluster.connectToLeader(0), Collections.nCopies(100, "new").toArray(String[]::new));
+
+    assertThat(first.commitOffset(first.request.memberEpoch()))
+        .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+
+    first.partitions = List.of();
+    first.sendHeartbeat();
+    first.sendHeartbeat();
+    assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.NONE);
   }
 
   private void replaceCoordinator() {

@@ -1,7 +1,10 @@
 package io.onelog.kafka.group;
 
 import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
+import static io.onelog.kafka.testing.Requests.EARLIEST;
+import static io.onelog.kafka.testing.Requests.appendValues;
 import static io.onelog.kafka.testing.Requests.assertError;
+import static io.onelog.kafka.testing.Requests.listOffset;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -15,16 +18,19 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.testing.SimulatedMetadataCluster;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The coordinator's stale image, or a client's position, refers to a deleted stream. */
@@ -45,11 +51,11 @@ class RecreatedTopicOffsetsTest {
     blockMetadataUpdates();
     recreateTopic();
 
-    assertError(commitWithStaleImage(42), Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertError(commitWithStaleImage(0), Errors.COORDINATOR_LOAD_IN_PROGRESS);
 
     assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(-1);
-    assertThat(client.commitOffset(42)).isEqualTo(Errors.NONE);
-    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(42);
+    assertThat(client.commitOffset(0)).isEqualTo(Errors.NONE);
+    assertThat(client.fetchOffset(0).committedOffset()).isZero();
   }
 
   @Test
@@ -87,20 +93,96 @@ class RecreatedTopicOffsetsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void shouldNotStorePositionInDeletedTopicForNewTopic(boolean isMember) {
+  void shouldRefuseOffsetWithLeaderEpochOfDeletedTopic(boolean isMember) {
     if (isMember) {
       GroupClient.formGroup(client);
     }
     int oldEpoch = getLeaderEpoch();
-    recreateTopic();
-    awaitCoordinatorImage();
+    recreateTopicWithRecords(50);
+    Errors expectedError = isMember ? Errors.REBALANCE_IN_PROGRESS : Errors.OFFSET_OUT_OF_RANGE;
 
-    assertError(commitWithLeaderEpoch(42, oldEpoch), Errors.NONE);
-    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(-1);
+    assertError(commitWithLeaderEpoch(42, oldEpoch), expectedError);
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(isMember ? 0 : -1);
 
     assertError(commitWithLeaderEpoch(3, getLeaderEpoch()), Errors.NONE);
-    assertError(commitWithLeaderEpoch(42, oldEpoch), Errors.NONE);
+    assertError(commitWithLeaderEpoch(42, oldEpoch), expectedError);
     assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, false", "50, false", "50, true"})
+  void shouldRestartMemberWithoutEpochAtStartOfNewTopic(int recordCount, boolean losesCoordinator) {
+    GroupClient.formGroup(client);
+    int oldGeneration = client.getGeneration();
+    recreateTopicWithRecords(recordCount);
+    if (losesCoordinator) {
+      replaceCoordinator();
+    }
+
+    assertThat(client.commitOffset(42)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+
+    assertThat(client.heartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    GroupClient.formGroup(client);
+    assertThat(client.getGeneration()).isGreaterThan(oldGeneration);
+    assertThat(client.fetchOffset(0).committedOffset()).isZero();
+    assertThat(client.commitOffset(recordCount)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void shouldAcceptAssignmentOfNewTopicAtNextCoordinator() {
+    recreateTopicWithRecords(5);
+    GroupClient.formGroup(client);
+    replaceCoordinator();
+
+    assertThat(client.commitOffset(5)).isEqualTo(Errors.NONE);
+    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void shouldNotReleaseRecordsThatAreWrittenAfterCommit() {
+    recreateTopicWithRecords(5);
+    assertThat(client.commitOffset(0)).isEqualTo(Errors.NONE);
+
+    Errors error = client.commitOffset(6);
+    appendValues(cluster.connectToLeader(0), "unread");
+    cluster.setTopicSetting(TOPIC, "retention.ms", "1000");
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(listOffset(cluster.connectToLeader(0), EARLIEST).offset()).isZero();
+    assertThat(error).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+  }
+
+  @Test
+  void shouldAnswerRetriablyWhileEndOfNewTopicIsUnknown() {
+    recreateTopicWithRecords(5);
+    cluster.crashAllExcept(coordinatorId);
+
+    assertThat(client.commitOffset(6)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(-1);
+    assertThat(client.commitOffset(5)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void shouldStoreImportedOffsetInTopicWithoutPredecessor() {
+    executeCommand(new Command.DeleteStream(oldStream.id()));
+    executeCommand(new Command.CreateStream("imported", 1, oldStream.config(), false));
+    awaitCoordinatorImage();
+    var commit = client.createCommit(42);
+    commit
+        .topics()
+        .getFirst()
+        .setName("imported")
+        .partitions()
+        .getFirst()
+        .setCommittedLeaderEpoch(1);
+    var query = GroupClient.createOffsetFetch(0);
+    query.topics().getFirst().setName("imported");
+
+    client.getConnection().call(commit, 8);
+
+    OffsetFetchResponseData response = client.getConnection().call(query, 7);
+    assertThat(response.topics().getFirst().partitions().getFirst().committedOffset())
+        .isEqualTo(42);
   }
 
   /** A consumer that has validated its position keeps the old epoch until it reads a record. */
@@ -118,8 +200,7 @@ class RecreatedTopicOffsetsTest {
   @ParameterizedTest
   @ValueSource(ints = {-1, 0})
   void shouldStoreOffsetWithUnknownLeaderEpoch(int leaderEpoch) {
-    recreateTopic();
-    awaitCoordinatorImage();
+    recreateTopicWithRecords(42);
 
     assertError(commitWithLeaderEpoch(42, leaderEpoch), Errors.NONE);
 
@@ -171,6 +252,20 @@ class RecreatedTopicOffsetsTest {
     executeCommand(new Command.DeleteStream(oldStream.id()));
     executeCommand(
         new Command.CreateStream(TOPIC, oldStream.getShardCount(), oldStream.config(), false));
+  }
+
+  private void recreateTopicWithRecords(int recordCount) {
+    recreateTopic();
+    cluster.waitUntilWritable();
+    appendValues(
+        cluster.connectToLeader(0), Collections.nCopies(recordCount, "new").toArray(String[]::new));
+    cluster.runFor(Duration.ofMillis(100));
+  }
+
+  private void replaceCoordinator() {
+    cluster.crashNode(coordinatorId);
+    cluster.runFor(Duration.ofSeconds(3));
+    client.connectVia(otherId);
   }
 
   private void executeCommand(Command command) {

@@ -181,7 +181,13 @@ public final class KafkaCluster {
                 environment.loop().getRandom())
             : null;
     new KafkaService(
-            environment, config, node.metadataClient(), node.replication(), streams, authenticator)
+            environment,
+            config,
+            node.messenger(),
+            node.metadataClient(),
+            node.replication(),
+            streams,
+            authenticator)
         .listen(node.process().getNetwork(), node.process().getHost().getAddress(KAFKA_PORT));
   }
 }

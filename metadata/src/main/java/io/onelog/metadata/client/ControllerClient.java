@@ -36,9 +36,7 @@ import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,7 +57,6 @@ public final class ControllerClient implements MetadataClient {
   private final CommandChannel groupChannel;
   private final VoteReporter voteReporter;
   private final Counter receivedParts;
-  private final Map<Integer, Long> refusalNanosByNode = new HashMap<>();
   private final MutableMetadataView view = new MutableMetadataView();
   private final List<Consumer<GroupDirectory>> groupListeners = new ArrayList<>();
 
@@ -116,11 +113,6 @@ public final class ControllerClient implements MetadataClient {
     messenger.addListener(
         new PeerListener() {
           @Override
-          public void onConnectionRefused(Endpoint peer) {
-            refusalNanosByNode.put(peer.nodeId(), loop.getMonotonicNanos());
-          }
-
-          @Override
           public void onConnected(Endpoint peer) {
             if (peer.isMain() && voterTracker.getVoters().contains(peer.nodeId())) {
               sendHeartbeat(peer.nodeId());
@@ -149,13 +141,6 @@ public final class ControllerClient implements MetadataClient {
   @Override
   public long getIncarnation() {
     return getMetadata().getIncarnation(node.id());
-  }
-
-  @Override
-  public boolean isRefusingConnections(int nodeId) {
-    Long refusalNanos = refusalNanosByNode.get(nodeId);
-    return refusalNanos != null
-        && loop.getMonotonicNanos() - refusalNanos < config.failureTimeout().toNanos();
   }
 
   @Override

@@ -46,6 +46,8 @@ final class ControllerState {
   /** The greatest leader epoch of any deleted stream. */
   int retiredLeaderEpoch;
 
+  DeletedStreamNames deletedStreamNames = new DeletedStreamNames(new byte[0]);
+
   /** The value of {@link #nextProducerId} when a stream was last deleted. */
   long retiredProducerIdLimit;
 
@@ -83,7 +85,8 @@ final class ControllerState {
       List<GroupInfo> groups,
       @AddedIn(formatVersion = 4) int retiredLeaderEpoch,
       @AddedIn(formatVersion = 4) long retiredProducerIdLimit,
-      @AddedIn(formatVersion = 4) long activityTimeMs) {}
+      @AddedIn(formatVersion = 4) long activityTimeMs,
+      @AddedIn(formatVersion = 4) byte[] deletedStreamNames) {}
 
   static ControllerState decodeSnapshot(byte[] bytes) {
     Snapshot snapshot = SNAPSHOT_CODEC.decode(bytes);
@@ -102,6 +105,7 @@ final class ControllerState {
     state.nextProducerId = snapshot.nextProducerId();
     state.nextStreamId = snapshot.nextStreamId();
     state.retiredLeaderEpoch = snapshot.retiredLeaderEpoch();
+    state.deletedStreamNames = new DeletedStreamNames(snapshot.deletedStreamNames());
     state.retiredProducerIdLimit = snapshot.retiredProducerIdLimit();
     state.accessControl = snapshot.accessControl();
     state.membership = snapshot.membership();
@@ -128,7 +132,8 @@ final class ControllerState {
             List.copyOf(groups.values()),
             retiredLeaderEpoch,
             retiredProducerIdLimit,
-            activityTimeMs);
+            activityTimeMs,
+            deletedStreamNames.toByteArray());
     return () -> SNAPSHOT_CODEC.encode(snapshot);
   }
 

@@ -81,6 +81,7 @@ final class StreamRules {
     state.removeStream(stream.id());
     GroupRules.removeStream(state, stream);
     if (command.retiresLeaderEpochs()) {
+      state.deletedStreamNames.addName(stream.name());
       state.retiredProducerIdLimit = state.nextProducerId;
       for (ShardInfo shard : stream.shards()) {
         state.retiredLeaderEpoch = Math.max(state.retiredLeaderEpoch, shard.leaderEpoch());
@@ -296,7 +297,7 @@ final class StreamRules {
             config,
             shards,
             state.retiredProducerIdLimit,
-            state.retiredLeaderEpoch));
+            state.deletedStreamNames.mayContainName(name) ? state.retiredLeaderEpoch : 0));
     return streamId;
   }
 

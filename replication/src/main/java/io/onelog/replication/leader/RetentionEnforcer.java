@@ -39,9 +39,8 @@ public final class RetentionEnforcer {
   private final DelayedOffset storedOffset = new DelayedOffset();
   private List<RetentionHold> holds = List.of();
   private boolean awaitsGuard;
-  private boolean awaitsBarrier;
   private boolean holdLogged;
-  private boolean advancing;
+  private long pendingLogStartOffset;
 
   public RetentionEnforcer(
       ReplicationContext context, Leadership leadership, RetentionGuard guard) {
@@ -56,9 +55,16 @@ public final class RetentionEnforcer {
     return holds;
   }
 
+  /** See {@link io.onelog.replication.Replica#getPendingLogStartOffset}. */
+  public long getPendingLogStartOffset() {
+    return pendingLogStartOffset > 0 && leadership.isAvailableForRemovals()
+        ? pendingLogStartOffset
+        : 0;
+  }
+
   /** Runs one check. Without the controller it does nothing, since it may not know every group. */
   public void enforceRetention(StreamConfig config) {
-    if (!canDelete()) {
+    if (!canDelete() || pendingLogStartOffset > 0) {
       return;
     }
     long storedEndOffset =
@@ -102,26 +108,32 @@ public final class RetentionEnforcer {
 
   /**
    * Another node may have acknowledged a new group, a rewind or a longer retention that this one
-   * has not received. So the groups and the settings are read again after a barrier.
+   * has not received. So the groups and the settings are read again after a barrier. A rewind that
+   * follows the barrier may be missed, so the records are hidden from readers before it.
    */
   private void prepareDeletion(Limits limits) {
     runWithinBudget(
         () -> {
-          if (!awaitsBarrier && updateHolds(limits) > log.getLogStartOffset()) {
-            awaitsBarrier = true;
+          long offset = canDelete() && pendingLogStartOffset == 0 ? updateHolds(limits) : 0;
+          if (offset > log.getLogStartOffset()) {
+            pendingLogStartOffset = offset;
             context.getControllerBarrier().awaitBarrier(result -> onBarrierResult(result, limits));
           }
         });
   }
 
   private void onBarrierResult(CommandResult result, Limits limits) {
-    awaitsBarrier = false;
     runWithinBudget(
         () -> {
           StreamInfo stream = context.getMetadata().getStream(log.getShardId().streamId());
-          if (result.isOk() && stream != null && stream.config().equals(limits.config())) {
-            advanceLogStart(updateHolds(limits), limits.sessions());
-          }
+          boolean isValid =
+              result.isOk()
+                  && canDelete()
+                  && stream != null
+                  && stream.config().equals(limits.config());
+          advanceLogStart(
+              isValid ? Math.min(pendingLogStartOffset, updateHolds(limits)) : 0,
+              limits.sessions());
         });
   }
 
@@ -129,15 +141,13 @@ public final class RetentionEnforcer {
   private void runWithinBudget(Runnable step) {
     if (context.getLoop().getWorkBudget().isExhausted()) {
       context.getLoop().executeInNextCycle(() -> runWithinBudget(step));
-    } else if (canDelete()) {
+    } else {
       step.run();
     }
   }
 
   private boolean canDelete() {
-    return leadership.isReady()
-        && !advancing
-        && context.getMetadataClient().isControllerReachable();
+    return leadership.isReady() && context.getMetadataClient().isControllerReachable();
   }
 
   /** Returns the log start offset that {@code limits} and the groups' current offsets allow. */
@@ -219,12 +229,12 @@ public final class RetentionEnforcer {
 
   private void advanceLogStart(long offset, List<Position> sessions) {
     long startOffset = log.getLogStartOffset();
+    pendingLogStartOffset = offset > startOffset ? offset : 0;
     if (offset > startOffset) {
-      advancing = true;
       leadership.advanceLogStart(
           offset,
           isCommitted -> {
-            advancing = false;
+            pendingLogStartOffset = 0;
             if (isCommitted) {
               for (Position session : sessions) {
                 leadership

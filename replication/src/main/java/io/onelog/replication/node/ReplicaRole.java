@@ -72,6 +72,10 @@ final class ReplicaRole {
     return retentionEnforcer == null ? List.of() : retentionEnforcer.getHolds();
   }
 
+  long getPendingLogStartOffset() {
+    return retentionEnforcer == null ? 0 : retentionEnforcer.getPendingLogStartOffset();
+  }
+
   boolean hasConnectedPeer() {
     return shard.replicas().stream()
         .anyMatch(id -> id != context.getNodeId() && services.isNodeConnected().test(id));

@@ -157,6 +157,11 @@ final class ShardReplica implements Replica {
   }
 
   @Override
+  public long getPendingLogStartOffset() {
+    return role.getPendingLogStartOffset();
+  }
+
+  @Override
   public void requestDeferredFlush() {
     Leadership leadership = role.getLeadership();
     if (leadership != null) {

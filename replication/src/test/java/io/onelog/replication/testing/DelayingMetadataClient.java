@@ -61,11 +61,6 @@ final class DelayingMetadataClient implements MetadataClient {
   }
 
   @Override
-  public boolean isRefusingConnections(int nodeId) {
-    return client.isRefusingConnections(nodeId);
-  }
-
-  @Override
   public boolean isControllerReachable() {
     return client.isControllerReachable();
   }

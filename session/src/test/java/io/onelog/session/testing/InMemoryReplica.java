@@ -141,6 +141,11 @@ final class InMemoryReplica implements Replica {
   }
 
   @Override
+  public long getPendingLogStartOffset() {
+    return 0;
+  }
+
+  @Override
   public long getLogStartOffset() {
     return shard.logStartOffset;
   }
