@@ -7,7 +7,7 @@ import static io.onelog.metadata.access.AccessOperation.DESCRIBE;
 import static io.onelog.metadata.access.AccessOperation.MANAGE;
 
 import io.onelog.kafka.protocol.ApiRegistry;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.access.AccessOperation;
 import java.util.ArrayList;
 import org.apache.kafka.common.config.ConfigResource;
@@ -33,7 +33,7 @@ final class ConfigGuards {
     registry.registerGuard(IncrementalAlterConfigsRequestData.class, this::guardIncrementalAlter);
   }
 
-  private void guardDescribe(Request request, DescribeConfigsRequestData body) {
+  private void guardDescribe(KafkaRequest request, DescribeConfigsRequestData body) {
     var denied =
         removeDenied(
             body.resources(),
@@ -55,7 +55,7 @@ final class ConfigGuards {
         });
   }
 
-  private void guardAlter(Request request, AlterConfigsRequestData body) {
+  private void guardAlter(KafkaRequest request, AlterConfigsRequestData body) {
     var denied =
         removeDenied(
             body.resources(),
@@ -76,7 +76,8 @@ final class ConfigGuards {
         });
   }
 
-  private void guardIncrementalAlter(Request request, IncrementalAlterConfigsRequestData body) {
+  private void guardIncrementalAlter(
+      KafkaRequest request, IncrementalAlterConfigsRequestData body) {
     var denied =
         removeDenied(
             body.resources(),
@@ -98,7 +99,7 @@ final class ConfigGuards {
   }
 
   private static boolean isAllowed(
-      Request request, AccessOperation operation, byte type, String name) {
+      KafkaRequest request, AccessOperation operation, byte type, String name) {
     return type == ConfigResource.Type.TOPIC.id()
         ? isStreamAllowed(request, operation, name)
         : isClusterAllowed(request, operation);

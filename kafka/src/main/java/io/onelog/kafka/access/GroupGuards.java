@@ -11,7 +11,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.access.Resource;
 import java.util.ArrayList;
@@ -100,7 +100,7 @@ final class GroupGuards {
   }
 
   /** The handler refuses every other key type. */
-  private void guardFindCoordinator(Request request, FindCoordinatorRequestData body) {
+  private void guardFindCoordinator(KafkaRequest request, FindCoordinatorRequestData body) {
     Predicate<String> isAllowed =
         key -> body.keyType() != GROUP_KEY_TYPE || isGroupAllowed(request, DESCRIBE, key);
     if (request.getVersion() < FIRST_VERSION_WITH_KEY_LIST && !isAllowed.test(body.key())) {
@@ -130,7 +130,8 @@ final class GroupGuards {
         });
   }
 
-  private void guardConsumerHeartbeat(Request request, ConsumerGroupHeartbeatRequestData body) {
+  private void guardConsumerHeartbeat(
+      KafkaRequest request, ConsumerGroupHeartbeatRequestData body) {
     List<String> names = requireNonNullElse(body.subscribedTopicNames(), List.of());
     if (!isGroupAllowed(request, READ, body.groupId())) {
       request.respond(new ConsumerGroupHeartbeatResponseData().setErrorCode(guards.denyGroup()));
@@ -151,7 +152,7 @@ final class GroupGuards {
     }
   }
 
-  private void guardConsumerDescribe(Request request, ConsumerGroupDescribeRequestData body) {
+  private void guardConsumerDescribe(KafkaRequest request, ConsumerGroupDescribeRequestData body) {
     List<String> denied =
         removeDenied(body.groupIds(), groupId -> isGroupAllowed(request, DESCRIBE, groupId));
     request.editResponse(
@@ -177,7 +178,7 @@ final class GroupGuards {
   }
 
   private void removeHiddenTopics(
-      Request request, ConsumerGroupDescribeResponseData.Member member) {
+      KafkaRequest request, ConsumerGroupDescribeResponseData.Member member) {
     member.setSubscribedTopicNames(
         member.subscribedTopicNames().stream()
             .filter(name -> isStreamAllowed(request, DESCRIBE, name))
@@ -187,12 +188,12 @@ final class GroupGuards {
     }
   }
 
-  private boolean isHidden(Request request, Uuid topicId) {
+  private boolean isHidden(KafkaRequest request, Uuid topicId) {
     StreamInfo stream = cluster.findStream(topicId);
     return stream != null && !isStreamAllowed(request, DESCRIBE, stream.name());
   }
 
-  private void guardDescribeGroups(Request request, DescribeGroupsRequestData body) {
+  private void guardDescribeGroups(KafkaRequest request, DescribeGroupsRequestData body) {
     List<String> denied =
         removeDenied(body.groups(), groupId -> isGroupAllowed(request, DESCRIBE, groupId));
     request.editResponse(
@@ -216,7 +217,7 @@ final class GroupGuards {
         });
   }
 
-  private static void guardListGroups(Request request) {
+  private static void guardListGroups(KafkaRequest request) {
     request.editResponse(
         ListGroupsResponseData.class,
         response ->
@@ -225,7 +226,7 @@ final class GroupGuards {
                 .removeIf(group -> !isGroupAllowed(request, DESCRIBE, group.groupId())));
   }
 
-  private void guardDeleteGroups(Request request, DeleteGroupsRequestData body) {
+  private void guardDeleteGroups(KafkaRequest request, DeleteGroupsRequestData body) {
     List<String> denied =
         removeDenied(body.groupsNames(), groupId -> isGroupAllowed(request, MANAGE, groupId));
     request.editResponse(

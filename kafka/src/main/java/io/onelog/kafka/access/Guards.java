@@ -13,7 +13,7 @@ import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.TopicDefaults;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import java.util.ArrayList;
@@ -39,15 +39,15 @@ public final class Guards {
     new OffsetGuards(this).registerGuards(registry);
   }
 
-  static boolean isStreamAllowed(Request request, AccessOperation operation, String name) {
+  static boolean isStreamAllowed(KafkaRequest request, AccessOperation operation, String name) {
     return request.getPermissions().isAllowed(operation, Resource.STREAM, name);
   }
 
-  static boolean isGroupAllowed(Request request, AccessOperation operation, String groupId) {
+  static boolean isGroupAllowed(KafkaRequest request, AccessOperation operation, String groupId) {
     return request.getPermissions().isAllowed(operation, Resource.GROUP, groupId);
   }
 
-  static boolean isClusterAllowed(Request request, AccessOperation operation) {
+  static boolean isClusterAllowed(KafkaRequest request, AccessOperation operation) {
     return request.getPermissions().isAllowed(operation, Resource.CLUSTER);
   }
 
@@ -59,7 +59,7 @@ public final class Guards {
   }
 
   /** Returns Kafka's bit set of the operations that are allowed on a resource. */
-  static int describeOperations(Request request, Resource resource, String name) {
+  static int describeOperations(KafkaRequest request, Resource resource, String name) {
     int bits = 0;
     for (AccessOperation operation : AccessOperation.values()) {
       if (resource.supports(operation)

@@ -8,7 +8,7 @@ import static io.onelog.metadata.access.AccessOperation.MANAGE;
 import static io.onelog.metadata.access.AccessOperation.READ;
 
 import io.onelog.kafka.protocol.ApiRegistry;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -56,7 +56,7 @@ final class OffsetGuards {
         });
   }
 
-  private void guardCommit(Request request, OffsetCommitRequestData body) {
+  private void guardCommit(KafkaRequest request, OffsetCommitRequestData body) {
     boolean isMember = isGroupAllowed(request, READ, body.groupId());
     var denied =
         removeDenied(
@@ -82,7 +82,7 @@ final class OffsetGuards {
     }
   }
 
-  private void guardDelete(Request request, OffsetDeleteRequestData body) {
+  private void guardDelete(KafkaRequest request, OffsetDeleteRequestData body) {
     if (!isGroupAllowed(request, MANAGE, body.groupId())) {
       request.respond(new OffsetDeleteResponseData().setErrorCode(guards.denyGroup()));
       return;
@@ -107,7 +107,7 @@ final class OffsetGuards {
   }
 
   /** Fetching offsets changes nothing, so only the response is edited. */
-  private void guardFetch(Request request, OffsetFetchRequestData body) {
+  private void guardFetch(KafkaRequest request, OffsetFetchRequestData body) {
     List<OffsetFetchRequestGroup> denied =
         removeDenied(body.groups(), group -> isGroupAllowed(request, DESCRIBE, group.groupId()));
     Set<String> listedGroupIds = new HashSet<>();
@@ -132,7 +132,7 @@ final class OffsetGuards {
         });
   }
 
-  private void hideTopics(Request request, OffsetFetchResponseGroup group, boolean listsAll) {
+  private void hideTopics(KafkaRequest request, OffsetFetchResponseGroup group, boolean listsAll) {
     var denied =
         removeDenied(group.topics(), topic -> isStreamAllowed(request, DESCRIBE, topic.name()));
     if (listsAll) {
@@ -151,7 +151,7 @@ final class OffsetGuards {
     }
   }
 
-  private void guardSingleGroupFetch(Request request, OffsetFetchRequestData body) {
+  private void guardSingleGroupFetch(KafkaRequest request, OffsetFetchRequestData body) {
     boolean isGroupVisible = isGroupAllowed(request, DESCRIBE, body.groupId());
     if (!isGroupVisible && request.getVersion() >= FIRST_VERSION_WITH_GROUP_ERROR) {
       request.respond(new OffsetFetchResponseData().setErrorCode(guards.denyGroup()));

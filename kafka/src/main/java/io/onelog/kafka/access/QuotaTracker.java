@@ -2,7 +2,7 @@ package io.onelog.kafka.access;
 
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.access.User;
 import java.time.Duration;
 import java.util.HashMap;
@@ -31,25 +31,25 @@ final class QuotaTracker {
     cluster.getClient().addListener(_ -> removeIdleUsers());
   }
 
-  static User.Quota getQuota(Request request) {
+  static User.Quota getQuota(KafkaRequest request) {
     User user = request.getPermissions().findUser();
     return user == null ? User.Quota.UNLIMITED : user.quota();
   }
 
   /** Returns the delay in milliseconds, for the response's {@code throttle_time_ms}. */
-  int chargeWrite(Request request, long bytes) {
+  int chargeWrite(KafkaRequest request, long bytes) {
     return chargeBytes(
         request, writesChargedUntilNanos, bytes, getQuota(request).writeBytesPerSecond());
   }
 
   /** Returns the delay in milliseconds, for the response's {@code throttle_time_ms}. */
-  int chargeRead(Request request, long bytes) {
+  int chargeRead(KafkaRequest request, long bytes) {
     return chargeBytes(
         request, readsChargedUntilNanos, bytes, getQuota(request).readBytesPerSecond());
   }
 
   private int chargeBytes(
-      Request request, Map<String, Long> chargedUntilNanos, long bytes, long bytesPerSecond) {
+      KafkaRequest request, Map<String, Long> chargedUntilNanos, long bytes, long bytesPerSecond) {
     if (bytesPerSecond == 0) {
       return 0;
     }

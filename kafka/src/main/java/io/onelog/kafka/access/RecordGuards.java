@@ -9,8 +9,8 @@ import static io.onelog.metadata.access.AccessOperation.WRITE;
 
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
-import io.onelog.kafka.protocol.CloseReason;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaCloseReason;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.access.Resource;
 import java.util.List;
@@ -65,7 +65,7 @@ final class RecordGuards {
     registry.registerGuard(DeleteRecordsRequestData.class, this::guardDeleteRecords);
   }
 
-  private void guardProduce(Request request, ProduceRequestData body) {
+  private void guardProduce(KafkaRequest request, ProduceRequestData body) {
     if (request.isAnonymous()) {
       return;
     }
@@ -73,7 +73,7 @@ final class RecordGuards {
         removeDenied(body.topicData(), topic -> isStreamAllowed(request, WRITE, topic.name()));
     if (body.acks() == 0 && !denied.isEmpty()) {
       request.closeConnection(
-          CloseReason.FAILED_UNACKNOWLEDGED_PRODUCE,
+          KafkaCloseReason.FAILED_UNACKNOWLEDGED_PRODUCE,
           "acks=0, error=" + Errors.forCode(guards.denyTopic()));
       return;
     }
@@ -100,7 +100,7 @@ final class RecordGuards {
     return result;
   }
 
-  private void guardInitProducerId(Request request, InitProducerIdRequestData body) {
+  private void guardInitProducerId(KafkaRequest request, InitProducerIdRequestData body) {
     if (!request.getPermissions().isAllowedOnAny(WRITE, Resource.STREAM)) {
       request.respond(
           new InitProducerIdResponseData()
@@ -109,7 +109,7 @@ final class RecordGuards {
     }
   }
 
-  private void guardFetch(Request request, FetchRequestData body) {
+  private void guardFetch(KafkaRequest request, FetchRequestData body) {
     if (request.isAnonymous()) {
       return;
     }
@@ -126,7 +126,8 @@ final class RecordGuards {
     request.editResponse(FetchResponseData.class, response -> editFetch(request, response, denied));
   }
 
-  private void editFetch(Request request, FetchResponseData response, List<FetchTopic> denied) {
+  private void editFetch(
+      KafkaRequest request, FetchResponseData response, List<FetchTopic> denied) {
     long sizeBytes = 0;
     for (FetchableTopicResponse topic : response.responses()) {
       // The rule may have been removed while the fetch waited for records.
@@ -153,7 +154,7 @@ final class RecordGuards {
   }
 
   /** The handler looks an unknown id up in the same image, and reports it. */
-  private boolean canFetch(Request request, String name, Uuid topicId) {
+  private boolean canFetch(KafkaRequest request, String name, Uuid topicId) {
     if (request.getVersion() < FIRST_FETCH_VERSION_WITH_TOPIC_IDS) {
       return isStreamAllowed(request, READ, name);
     }
@@ -169,7 +170,7 @@ final class RecordGuards {
         .setRecords(MemoryRecords.EMPTY);
   }
 
-  private void guardListOffsets(Request request, ListOffsetsRequestData body) {
+  private void guardListOffsets(KafkaRequest request, ListOffsetsRequestData body) {
     var denied =
         removeDenied(body.topics(), topic -> isStreamAllowed(request, DESCRIBE, topic.name()));
     request.editResponse(
@@ -190,7 +191,7 @@ final class RecordGuards {
         });
   }
 
-  private void guardLeaderEpoch(Request request, OffsetForLeaderEpochRequestData body) {
+  private void guardLeaderEpoch(KafkaRequest request, OffsetForLeaderEpochRequestData body) {
     var denied =
         removeDenied(body.topics(), topic -> isStreamAllowed(request, DESCRIBE, topic.topic()));
     request.editResponse(
@@ -211,7 +212,7 @@ final class RecordGuards {
         });
   }
 
-  private void guardDeleteRecords(Request request, DeleteRecordsRequestData body) {
+  private void guardDeleteRecords(KafkaRequest request, DeleteRecordsRequestData body) {
     var denied =
         removeDenied(body.topics(), topic -> isStreamAllowed(request, MANAGE, topic.name()));
     request.editResponse(

@@ -11,7 +11,7 @@ import io.onelog.kafka.admin.TopicHandler;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.TopicDefaults;
 import io.onelog.kafka.protocol.ApiRegistry;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.access.Resource;
@@ -61,7 +61,7 @@ final class TopicGuards {
     registry.registerGuard(CreatePartitionsRequestData.class, this::guardCreatePartitions);
   }
 
-  private void guardMetadata(Request request, MetadataRequestData body) {
+  private void guardMetadata(KafkaRequest request, MetadataRequestData body) {
     boolean listsAll =
         body.topics() == null || (request.getVersion() == 0 && body.topics().isEmpty());
     List<MetadataRequestTopic> denied =
@@ -90,7 +90,8 @@ final class TopicGuards {
         });
   }
 
-  private boolean canQuery(Request request, MetadataRequestData body, MetadataRequestTopic topic) {
+  private boolean canQuery(
+      KafkaRequest request, MetadataRequestData body, MetadataRequestTopic topic) {
     String name = topic.name();
     StreamInfo streamById = cluster.findStream(topic.topicId());
     if (streamById != null && !isStreamAllowed(request, DESCRIBE, streamById.name())) {
@@ -105,12 +106,12 @@ final class TopicGuards {
     return isStreamAllowed(request, createsTopic ? MANAGE : DESCRIBE, name);
   }
 
-  private static boolean isHidden(Request request, MetadataResponseTopic topic) {
+  private static boolean isHidden(KafkaRequest request, MetadataResponseTopic topic) {
     return topic.errorCode() == Errors.NONE.code()
         && !isStreamAllowed(request, DESCRIBE, topic.name());
   }
 
-  private MetadataResponseTopic denyMetadata(Request request, MetadataRequestTopic topic) {
+  private MetadataResponseTopic denyMetadata(KafkaRequest request, MetadataRequestTopic topic) {
     boolean needsName =
         topic.name() == null && request.getVersion() < FIRST_METADATA_VERSION_WITH_NULL_NAMES;
     return new MetadataResponseTopic()
@@ -120,7 +121,7 @@ final class TopicGuards {
   }
 
   /** Every authenticated client learns the brokers from Metadata anyway. */
-  private static void guardDescribeCluster(Request request, DescribeClusterRequestData body) {
+  private static void guardDescribeCluster(KafkaRequest request, DescribeClusterRequestData body) {
     if (body.includeClusterAuthorizedOperations()) {
       request.editResponse(
           DescribeClusterResponseData.class,
@@ -130,7 +131,7 @@ final class TopicGuards {
     }
   }
 
-  private void guardCreateTopics(Request request, CreateTopicsRequestData body) {
+  private void guardCreateTopics(KafkaRequest request, CreateTopicsRequestData body) {
     List<CreatableTopic> denied =
         removeDenied(body.topics(), topic -> isStreamAllowed(request, MANAGE, topic.name()));
     List<CreatableTopic> deniedTemplates =
@@ -170,7 +171,7 @@ final class TopicGuards {
         .anyMatch(entry -> !harmless.contains(entry.value()));
   }
 
-  private void guardDeleteTopics(Request request, DeleteTopicsRequestData body) {
+  private void guardDeleteTopics(KafkaRequest request, DeleteTopicsRequestData body) {
     List<DeleteTopicState> denied = removeDenied(body.topics(), topic -> canDelete(request, topic));
     removeDenied(body.topicNames(), name -> isStreamAllowed(request, MANAGE, name))
         .forEach(name -> denied.add(new DeleteTopicState().setName(name)));
@@ -190,7 +191,7 @@ final class TopicGuards {
   }
 
   /** The handler may find an id that is unknown here, because it first waits for a newer image. */
-  private boolean canDelete(Request request, DeleteTopicState topic) {
+  private boolean canDelete(KafkaRequest request, DeleteTopicState topic) {
     if (topic.name() != null) {
       return isStreamAllowed(request, MANAGE, topic.name());
     }
@@ -200,7 +201,7 @@ final class TopicGuards {
         : isStreamAllowed(request, MANAGE, stream.name());
   }
 
-  private void guardCreatePartitions(Request request, CreatePartitionsRequestData body) {
+  private void guardCreatePartitions(KafkaRequest request, CreatePartitionsRequestData body) {
     var denied =
         removeDenied(body.topics(), topic -> isStreamAllowed(request, MANAGE, topic.name()));
     request.editResponse(

@@ -4,7 +4,7 @@ import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.StreamConfig;
@@ -54,7 +54,8 @@ public final class AlterConfigsHandler {
     registry.register(AlterConfigsRequestData.class, 2, ApiKeys.ALTER_CONFIGS, this::handleAlter);
   }
 
-  private void handleIncrementalAlter(Request request, IncrementalAlterConfigsRequestData body) {
+  private void handleIncrementalAlter(
+      KafkaRequest request, IncrementalAlterConfigsRequestData body) {
     IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
     List<Alteration> alterations = new ArrayList<>();
     for (var resource : body.resources()) {
@@ -76,7 +77,7 @@ public final class AlterConfigsHandler {
     alterResources(alterations, body.validateOnly(), () -> request.respond(response));
   }
 
-  private void handleAlter(Request request, AlterConfigsRequestData body) {
+  private void handleAlter(KafkaRequest request, AlterConfigsRequestData body) {
     AlterConfigsResponseData response = new AlterConfigsResponseData();
     List<Alteration> alterations = new ArrayList<>();
     for (var resource : body.resources()) {

@@ -3,7 +3,7 @@ package io.onelog.kafka.admin;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
 import java.util.Arrays;
 import java.util.List;
@@ -37,7 +37,7 @@ public final class ConfigHandler {
         DescribeConfigsRequestData.class, 4, ApiKeys.DESCRIBE_CONFIGS, this::handleDescribeConfigs);
   }
 
-  private void handleDescribeConfigs(Request request, DescribeConfigsRequestData body) {
+  private void handleDescribeConfigs(KafkaRequest request, DescribeConfigsRequestData body) {
     request.respond(
         new DescribeConfigsResponseData()
             .setResults(body.resources().stream().distinct().map(this::describeResource).toList()));

@@ -9,7 +9,7 @@ import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.stream.compaction.CompactedRecords;
@@ -48,7 +48,7 @@ public final class DeleteRecordsHandler {
         DeleteRecordsRequestData.class, 2, ApiKeys.DELETE_RECORDS, this::handleDeleteRecords);
   }
 
-  private void handleDeleteRecords(Request request, DeleteRecordsRequestData body) {
+  private void handleDeleteRecords(KafkaRequest request, DeleteRecordsRequestData body) {
     DeleteRecordsResponseData response = new DeleteRecordsResponseData();
     CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
     for (DeleteRecordsTopic topic : body.topics()) {

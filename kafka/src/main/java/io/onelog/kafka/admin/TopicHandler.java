@@ -5,7 +5,7 @@ import io.onelog.kafka.cluster.TopicDefaults;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
@@ -62,7 +62,7 @@ public final class TopicHandler {
         this::handleCreatePartitions);
   }
 
-  private void handleCreateTopics(Request request, CreateTopicsRequestData body) {
+  private void handleCreateTopics(KafkaRequest request, CreateTopicsRequestData body) {
     CreateTopicsResponseData response = new CreateTopicsResponseData();
     CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
     for (CreatableTopic topic : body.topics()) {
@@ -156,7 +156,7 @@ public final class TopicHandler {
     }
   }
 
-  private void handleDeleteTopics(Request request, DeleteTopicsRequestData body) {
+  private void handleDeleteTopics(KafkaRequest request, DeleteTopicsRequestData body) {
     List<DeleteTopicState> topics = new ArrayList<>(body.topics());
     body.topicNames().forEach(name -> topics.add(new DeleteTopicState().setName(name)));
     DeleteTopicsResponseData response = new DeleteTopicsResponseData();
@@ -196,7 +196,7 @@ public final class TopicHandler {
     return result;
   }
 
-  private void handleCreatePartitions(Request request, CreatePartitionsRequestData body) {
+  private void handleCreatePartitions(KafkaRequest request, CreatePartitionsRequestData body) {
     CreatePartitionsResponseData response = new CreatePartitionsResponseData();
     CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
     for (CreatePartitionsTopic topic : body.topics()) {

@@ -4,7 +4,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.CompletionCounter;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.ShardInfo;
@@ -50,7 +50,7 @@ public final class MetadataHandler {
         DescribeClusterRequestData.class, 1, ApiKeys.DESCRIBE_CLUSTER, this::handleDescribeCluster);
   }
 
-  private void handleMetadata(Request request, MetadataRequestData body) {
+  private void handleMetadata(KafkaRequest request, MetadataRequestData body) {
 
     CompletionCounter completion =
         new CompletionCounter(
@@ -85,7 +85,7 @@ public final class MetadataHandler {
     completion.seal();
   }
 
-  private void sendMetadata(Request request, MetadataRequestData body) {
+  private void sendMetadata(KafkaRequest request, MetadataRequestData body) {
 
     List<Broker> brokers = cluster.getBrokers();
     // Any broker forwards administrative requests, so each names itself unless it is isolated.
@@ -173,7 +173,7 @@ public final class MetadataHandler {
     return topic;
   }
 
-  private void handleDescribeCluster(Request request, DescribeClusterRequestData body) {
+  private void handleDescribeCluster(KafkaRequest request, DescribeClusterRequestData body) {
     DescribeClusterResponseData response = new DescribeClusterResponseData();
     if (body.endpointType() != BROKER_ENDPOINT_TYPE) {
       request.respond(

@@ -5,7 +5,7 @@ import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.replication.ReplicaManager;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -45,7 +45,7 @@ public final class FetchHandler {
     registry.register(FetchRequestData.class, 16, ApiKeys.FETCH, this::handleFetch);
   }
 
-  private void handleFetch(Request request, FetchRequestData body) {
+  private void handleFetch(KafkaRequest request, FetchRequestData body) {
     if (body.sessionEpoch() > 0) {
       short errorCode = context.errors().recordError(Errors.FETCH_SESSION_ID_NOT_FOUND);
       request.respond(new FetchResponseData().setErrorCode(errorCode));

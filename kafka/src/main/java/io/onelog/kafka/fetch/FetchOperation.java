@@ -5,9 +5,9 @@ import io.onelog.core.loop.Cancellable;
 import io.onelog.kafka.cluster.Broker;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.fetch.PartitionRead.Status;
-import io.onelog.kafka.protocol.ClientState;
 import io.onelog.kafka.protocol.CompletionCounter;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaConnectionState;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import java.time.Duration;
@@ -50,7 +50,7 @@ final class FetchOperation {
   }
 
   private final FetchContext context;
-  private final Request request;
+  private final KafkaRequest request;
   private final FetchRequestData body;
   private final List<PartitionRead> reads = new ArrayList<>();
   private final long receivedNanos;
@@ -61,7 +61,7 @@ final class FetchOperation {
   private Reconfirmation reconfirmation = Reconfirmation.NOT_STARTED;
   private boolean awaitsReconfirmation;
 
-  FetchOperation(FetchContext context, Request request, FetchRequestData body) {
+  FetchOperation(FetchContext context, KafkaRequest request, FetchRequestData body) {
     this.context = context;
     this.request = request;
     this.body = body;
@@ -268,7 +268,7 @@ final class FetchOperation {
 
   /** Sends away a consumer that has read all that an isolated node has, as more may exist. */
   private void redirectIfExhausted(long recordCount) {
-    ClientState client = request.getClientState();
+    KafkaConnectionState client = request.getClientState();
     boolean isExhausted = recordCount == 0 && context.cluster().isIsolated();
     int exhaustedCount = isExhausted ? client.getExhaustedFetchCount() + 1 : 0;
     client.setExhaustedFetchCount(exhaustedCount % MAX_EXHAUSTED_FETCHES);

@@ -5,7 +5,7 @@ import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
@@ -45,7 +45,8 @@ public final class LeaderEpochHandler {
         this::handleOffsetForLeaderEpoch);
   }
 
-  private void handleOffsetForLeaderEpoch(Request request, OffsetForLeaderEpochRequestData body) {
+  private void handleOffsetForLeaderEpoch(
+      KafkaRequest request, OffsetForLeaderEpochRequestData body) {
     OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
     for (OffsetForLeaderTopic topic : body.topics()) {
       OffsetForLeaderTopicResult result = new OffsetForLeaderTopicResult().setTopic(topic.topic());

@@ -8,7 +8,7 @@ import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.stream.record.Decompressor;
@@ -65,7 +65,7 @@ public final class ListOffsetsHandler {
         ListOffsetsRequestData.class, 7, ApiKeys.LIST_OFFSETS, this::handleListOffsets);
   }
 
-  private void handleListOffsets(Request request, ListOffsetsRequestData body) {
+  private void handleListOffsets(KafkaRequest request, ListOffsetsRequestData body) {
     ListOffsetsResponseData response = new ListOffsetsResponseData();
     CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
     Set<ShardId> seenShards = new HashSet<>();
@@ -89,12 +89,12 @@ public final class ListOffsetsHandler {
 
   /** The lookup in one partition. It ends with {@link #succeed} or {@link #fail}. */
   private final class Lookup {
-    private final Request request;
+    private final KafkaRequest request;
     private final CompletionCounter completion;
     private final ListOffsetsPartitionResponse result;
     private int deletionPollCount;
 
-    Lookup(Request request, int partitionIndex, CompletionCounter completion) {
+    Lookup(KafkaRequest request, int partitionIndex, CompletionCounter completion) {
       this.request = request;
       this.completion = completion;
       this.result = new ListOffsetsPartitionResponse().setPartitionIndex(partitionIndex);

@@ -4,7 +4,7 @@ import io.onelog.core.ShardId;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -62,7 +62,7 @@ final class ConsumerGroupHandler {
         this::handleDescribe);
   }
 
-  private void handleHeartbeat(Request request, ConsumerGroupHeartbeatRequestData body) {
+  private void handleHeartbeat(KafkaRequest request, ConsumerGroupHeartbeatRequestData body) {
     String memberId =
         body.memberId().isEmpty()
             ? new UUID(random.nextLong(), random.nextLong()).toString()
@@ -137,7 +137,7 @@ final class ConsumerGroupHandler {
   }
 
   private void respond(
-      Request request, String groupId, String memberId, ConsumerHeartbeat.Reply reply) {
+      KafkaRequest request, String groupId, String memberId, ConsumerHeartbeat.Reply reply) {
     Errors error = coordinator.maskUnprovenError(reply.error());
     ConsumerGroupHeartbeatResponseData response =
         new ConsumerGroupHeartbeatResponseData().setErrorCode(errors.recordError(error));
@@ -166,7 +166,7 @@ final class ConsumerGroupHandler {
     request.respond(response);
   }
 
-  private void handleDescribe(Request request, ConsumerGroupDescribeRequestData body) {
+  private void handleDescribe(KafkaRequest request, ConsumerGroupDescribeRequestData body) {
     request.respond(
         new ConsumerGroupDescribeResponseData()
             .setGroups(body.groupIds().stream().distinct().map(this::describeGroup).toList()));

@@ -5,7 +5,7 @@ import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.GroupMember;
@@ -62,7 +62,7 @@ final class GroupAdminHandler {
         OffsetDeleteRequestData.class, 0, ApiKeys.OFFSET_DELETE, this::handleDeleteOffsets);
   }
 
-  private void handleDescribeGroups(Request request, DescribeGroupsRequestData body) {
+  private void handleDescribeGroups(KafkaRequest request, DescribeGroupsRequestData body) {
     request.respond(
         new DescribeGroupsResponseData()
             .setGroups(body.groups().stream().distinct().map(this::describeGroup).toList()));
@@ -97,7 +97,7 @@ final class GroupAdminHandler {
         .setProtocolData(isStable ? membership.protocolName() : "");
   }
 
-  private void handleListGroups(Request request, ListGroupsRequestData body) {
+  private void handleListGroups(KafkaRequest request, ListGroupsRequestData body) {
     ListGroupsResponseData response = new ListGroupsResponseData();
     if (!cluster.isRegistered()) {
       request.respond(response.setErrorCode(errors.recordError(Errors.COORDINATOR_NOT_AVAILABLE)));
@@ -129,7 +129,7 @@ final class GroupAdminHandler {
     return value -> accepted.isEmpty() || accepted.contains(value);
   }
 
-  private void handleDeleteGroups(Request request, DeleteGroupsRequestData body) {
+  private void handleDeleteGroups(KafkaRequest request, DeleteGroupsRequestData body) {
     // A client may wait exactly a session timeout for the last member to expire.
     coordinator.checkTimeouts();
     DeleteGroupsResponseData response = new DeleteGroupsResponseData();
@@ -149,7 +149,7 @@ final class GroupAdminHandler {
     completion.seal();
   }
 
-  private void handleDeleteOffsets(Request request, OffsetDeleteRequestData body) {
+  private void handleDeleteOffsets(KafkaRequest request, OffsetDeleteRequestData body) {
     OffsetDeleteResponseData response = new OffsetDeleteResponseData();
     Errors groupError = checkExistingGroup(body.groupId());
     Set<String> subscribedTopics =

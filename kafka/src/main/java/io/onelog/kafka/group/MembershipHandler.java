@@ -3,7 +3,7 @@ package io.onelog.kafka.group;
 import io.onelog.kafka.cluster.Broker;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
@@ -45,7 +45,7 @@ final class MembershipHandler {
     registry.register(LeaveGroupRequestData.class, 5, ApiKeys.LEAVE_GROUP, this::handleLeave);
   }
 
-  private void handleFindCoordinator(Request request, FindCoordinatorRequestData body) {
+  private void handleFindCoordinator(KafkaRequest request, FindCoordinatorRequestData body) {
     FindCoordinatorResponseData response = new FindCoordinatorResponseData();
     if (request.getVersion() >= FIRST_VERSION_WITH_KEY_LIST) {
       body.coordinatorKeys()
@@ -77,7 +77,7 @@ final class MembershipHandler {
         : result.setNodeId(broker.id()).setHost(broker.host()).setPort(broker.port());
   }
 
-  private void handleJoin(Request request, JoinGroupRequestData body) {
+  private void handleJoin(KafkaRequest request, JoinGroupRequestData body) {
     JoinAttempt attempt =
         new JoinAttempt(
             body,
@@ -121,7 +121,7 @@ final class MembershipHandler {
         : error;
   }
 
-  private void handleSync(Request request, SyncGroupRequestData body) {
+  private void handleSync(KafkaRequest request, SyncGroupRequestData body) {
     Consumer<SyncGroupResponseData> callback =
         response -> {
           errors.recordError(Errors.forCode(response.errorCode()));
@@ -137,7 +137,7 @@ final class MembershipHandler {
     }
   }
 
-  private void handleHeartbeat(Request request, HeartbeatRequestData body) {
+  private void handleHeartbeat(KafkaRequest request, HeartbeatRequestData body) {
     Errors error = coordinator.checkReadable(body.groupId());
     if (error == Errors.NONE) {
       error =
@@ -149,7 +149,7 @@ final class MembershipHandler {
     request.respond(new HeartbeatResponseData().setErrorCode(errors.recordError(error)));
   }
 
-  private void handleLeave(Request request, LeaveGroupRequestData body) {
+  private void handleLeave(KafkaRequest request, LeaveGroupRequestData body) {
     LeaveGroupResponseData response = new LeaveGroupResponseData();
     Errors error = coordinator.checkWritable(body.groupId());
     if (error == Errors.NONE) {

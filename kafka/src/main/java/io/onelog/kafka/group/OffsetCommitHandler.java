@@ -6,9 +6,9 @@ import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
-import io.onelog.kafka.protocol.CloseReason;
 import io.onelog.kafka.protocol.ErrorCounter;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaCloseReason;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommitOrigin;
@@ -63,7 +63,8 @@ final class OffsetCommitHandler {
         (request, body) -> handleCommit(request, body, createOrigin(request, body)));
   }
 
-  private void handleCommit(Request request, OffsetCommitRequestData body, CommitOrigin origin) {
+  private void handleCommit(
+      KafkaRequest request, OffsetCommitRequestData body, CommitOrigin origin) {
     OffsetCommitResponseData response = new OffsetCommitResponseData();
     Map<ShardId, CommittedOffset> offsets = new TreeMap<>();
     List<Map.Entry<ShardId, OffsetCommitResponsePartition>> validPartitions = new ArrayList<>();
@@ -107,10 +108,10 @@ final class OffsetCommitHandler {
    * the former is followed by the close of its connection.
    */
   private void handleSupersededCommit(
-      Request request, OffsetCommitRequestData body, String detail) {
+      KafkaRequest request, OffsetCommitRequestData body, String detail) {
     if (body.generationIdOrMemberEpoch() >= 0) {
       // An error would be retried on this connection. A live client retries on a new one.
-      request.closeConnection(CloseReason.SUPERSEDED_COMMIT, detail);
+      request.closeConnection(KafkaCloseReason.SUPERSEDED_COMMIT, detail);
       return;
     }
     long refusedAtVersion = cluster.getClient().getReceivedVersion();
@@ -118,7 +119,7 @@ final class OffsetCommitHandler {
         CLOSE_TIMEOUT,
         () -> {
           if (request.isAbandoned()) {
-            request.closeConnection(CloseReason.SUPERSEDED_COMMIT, detail);
+            request.closeConnection(KafkaCloseReason.SUPERSEDED_COMMIT, detail);
           } else {
             request.getClientState().setAcceptedAtVersion(refusedAtVersion);
             CommitOrigin origin = createOrigin(request, body);
@@ -130,12 +131,12 @@ final class OffsetCommitHandler {
         });
   }
 
-  private static CommitOrigin createOrigin(Request request, OffsetCommitRequestData body) {
+  private static CommitOrigin createOrigin(KafkaRequest request, OffsetCommitRequestData body) {
     return request.getClientState().createCommitOrigin(body.generationIdOrMemberEpoch());
   }
 
   private void commitOffsets(
-      Request request,
+      KafkaRequest request,
       OffsetCommitRequestData body,
       StalePositionCheck positions,
       Consumer<Errors> callback) {

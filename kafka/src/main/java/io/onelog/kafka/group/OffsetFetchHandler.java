@@ -6,7 +6,7 @@ import io.onelog.core.ShardId;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.GroupInfo;
@@ -55,7 +55,7 @@ final class OffsetFetchHandler {
     registry.register(OffsetFetchRequestData.class, 9, ApiKeys.OFFSET_FETCH, this::handleFetch);
   }
 
-  private void handleFetch(Request request, OffsetFetchRequestData body) {
+  private void handleFetch(KafkaRequest request, OffsetFetchRequestData body) {
     if (cluster.isIsolated()) {
       respond(request, body, false);
     } else {
@@ -65,7 +65,7 @@ final class OffsetFetchHandler {
     }
   }
 
-  private void respond(Request request, OffsetFetchRequestData body, boolean isCurrent) {
+  private void respond(KafkaRequest request, OffsetFetchRequestData body, boolean isCurrent) {
     if (request.getVersion() < FIRST_VERSION_WITH_GROUP_LIST) {
       OffsetFetchResponseGroup result = describeGroup(toGroupRequest(body), isCurrent);
       request.respond(toSingleGroupResponse(result));

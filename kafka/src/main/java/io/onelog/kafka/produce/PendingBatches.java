@@ -1,7 +1,7 @@
 package io.onelog.kafka.produce;
 
 import io.onelog.core.ShardId;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.kafka.protocol.RequestScheduler;
 import io.onelog.stream.record.BatchCost;
 import io.onelog.stream.record.Decompressor;
@@ -17,13 +17,13 @@ import java.util.Queue;
 final class PendingBatches {
   private record Batch(ShardId shardId, ByteBuffer bytes, ProduceCallback callback) {}
 
-  private final Request request;
+  private final KafkaRequest request;
   private final RequestScheduler scheduler;
   private final BatchDispatcher dispatcher;
   private final Decompressor decompressor;
   private final Queue<Batch> waitingBatches = new ArrayDeque<>(0);
 
-  PendingBatches(Request request, BatchDispatcher dispatcher, Decompressor decompressor) {
+  PendingBatches(KafkaRequest request, BatchDispatcher dispatcher, Decompressor decompressor) {
     this.request = request;
     this.scheduler = request.getScheduler();
     this.dispatcher = dispatcher;

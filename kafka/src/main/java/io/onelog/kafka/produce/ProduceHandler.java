@@ -11,11 +11,11 @@ import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.protocol.ApiRegistry;
-import io.onelog.kafka.protocol.CloseReason;
 import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.ErrorMessages;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaCloseReason;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.stream.BatchProducer;
 import io.onelog.stream.record.Decompressor;
@@ -78,7 +78,7 @@ public final class ProduceHandler {
 
   /** One request. Each partition's result reads {@code REQUEST_TIMED_OUT} until it is known. */
   private final class Operation {
-    private final Request request;
+    private final KafkaRequest request;
     private final short acks;
     private final PendingBatches batches;
     private final ProduceResponseData response = new ProduceResponseData();
@@ -87,7 +87,7 @@ public final class ProduceHandler {
     private @Nullable Cancellable timer;
     private int recordErrorCount;
 
-    Operation(Request request, short acks) {
+    Operation(KafkaRequest request, short acks) {
       this.request = request;
       this.acks = acks;
       this.batches = new PendingBatches(request, dispatcher, decompressor);
@@ -222,7 +222,7 @@ public final class ProduceHandler {
         request.complete();
       } else {
         request.closeConnection(
-            CloseReason.FAILED_UNACKNOWLEDGED_PRODUCE, "acks=0, error=" + lastError);
+            KafkaCloseReason.FAILED_UNACKNOWLEDGED_PRODUCE, "acks=0, error=" + lastError);
       }
     }
   }

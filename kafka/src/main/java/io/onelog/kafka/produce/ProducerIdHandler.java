@@ -4,7 +4,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
-import io.onelog.kafka.protocol.Request;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import java.time.Duration;
@@ -33,7 +33,7 @@ public final class ProducerIdHandler {
   private final ErrorCounter errors;
 
   /** Holds at most one request per connection. */
-  private final Set<Request> waitingRequests = new LinkedHashSet<>();
+  private final Set<KafkaRequest> waitingRequests = new LinkedHashSet<>();
 
   private long nextId;
   private long endId;
@@ -53,7 +53,7 @@ public final class ProducerIdHandler {
         InitProducerIdRequestData.class, 4, ApiKeys.INIT_PRODUCER_ID, this::handleInitProducerId);
   }
 
-  private void handleInitProducerId(Request request, InitProducerIdRequestData body) {
+  private void handleInitProducerId(KafkaRequest request, InitProducerIdRequestData body) {
     if (body.transactionalId() == null) {
       assignId(request);
     } else {
@@ -61,7 +61,7 @@ public final class ProducerIdHandler {
     }
   }
 
-  private void assignId(Request request) {
+  private void assignId(KafkaRequest request) {
     boolean isBlockRecent = loop.getMonotonicNanos() - allocatedAtNanos < MAX_BLOCK_AGE.toNanos();
     if ((nextId < endId && isBlockRecent) || cluster.isIsolated()) {
       assignIdFromBlock(request);
@@ -78,7 +78,7 @@ public final class ProducerIdHandler {
 
   private void completeAllocation(CommandResult result) {
     allocating = false;
-    List<Request> requests = List.copyOf(waitingRequests);
+    List<KafkaRequest> requests = List.copyOf(waitingRequests);
     waitingRequests.clear();
     if (result.isOk()) {
       nextId = result.value();
@@ -90,7 +90,7 @@ public final class ProducerIdHandler {
     }
   }
 
-  private void assignIdFromBlock(Request request) {
+  private void assignIdFromBlock(KafkaRequest request) {
     if (nextId < endId) {
       request.respond(new InitProducerIdResponseData().setProducerId(nextId++));
     } else {
@@ -98,7 +98,7 @@ public final class ProducerIdHandler {
     }
   }
 
-  private void refuse(Request request, Errors error) {
+  private void refuse(KafkaRequest request, Errors error) {
     request.respond(
         new InitProducerIdResponseData()
             .setErrorCode(errors.recordError(error))

@@ -25,7 +25,7 @@ final class AdminAudit {
   private AdminAudit() {}
 
   /** Logs the outcome of {@code body}, which its guard has reduced to the authorized items. */
-  static void auditRequest(Request request, ApiMessage body) {
+  static void auditRequest(KafkaRequest request, ApiMessage body) {
     if (isChange(body)) {
       String userName = request.getPermissions().getPrincipal().name();
       request.setResponseListener(response -> logOutcome(userName, body, response));

@@ -26,7 +26,7 @@ public final class ApiRegistry {
       return version >= key.oldestVersion() && version <= maxVersion;
     }
 
-    private void handleRequest(Request request, ApiMessage body) {
+    private void handleRequest(KafkaRequest request, ApiMessage body) {
       handler.handleRequest(request, bodyType.cast(body));
     }
   }
@@ -68,12 +68,12 @@ public final class ApiRegistry {
   }
 
   /** The only path to a handler. */
-  void dispatchRequest(Api<?> api, Request request, ApiMessage body) {
+  void dispatchRequest(Api<?> api, KafkaRequest request, ApiMessage body) {
     RequestGuard<ApiMessage> guard = guardsByBodyType.get(api.bodyType());
     if (guard != null) {
       guard.authorizeRequest(request, body);
     } else if (!request.getPermissions().isUnrestricted()) {
-      request.closeConnection(CloseReason.UNAUTHORIZED_REQUEST, "api=" + api.key());
+      request.closeConnection(KafkaCloseReason.UNAUTHORIZED_REQUEST, "api=" + api.key());
     }
     if (request.isPending()) {
       AdminAudit.auditRequest(request, body);

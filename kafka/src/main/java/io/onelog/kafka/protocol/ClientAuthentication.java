@@ -36,7 +36,7 @@ final class ClientAuthentication {
 
   private static final int MAX_REQUEST_COUNT = 8;
 
-  private final ClientConnection connection;
+  private final KafkaConnection connection;
   private final Connection socket;
   private final Authorizer authorizer;
   private final @Nullable UserAuthenticator authenticator;
@@ -49,7 +49,7 @@ final class ClientAuthentication {
   private int requestCount;
 
   ClientAuthentication(
-      ClientConnection connection,
+      KafkaConnection connection,
       Connection socket,
       Authorizer authorizer,
       @Nullable UserAuthenticator authenticator) {
@@ -98,11 +98,11 @@ final class ClientAuthentication {
     return isRawFramePending;
   }
 
-  void handleHandshake(Request request, SaslHandshakeRequestData body) {
+  void handleHandshake(KafkaRequest request, SaslHandshakeRequestData body) {
     SaslHandshakeResponseData response = new SaslHandshakeResponseData();
     if (authenticator == null || !acceptsHandshake) {
       request.respond(response.setErrorCode(Errors.ILLEGAL_SASL_STATE.code()));
-      connection.close(CloseReason.AUTHENTICATION_FAILED, "unexpected SaslHandshake");
+      connection.close(KafkaCloseReason.AUTHENTICATION_FAILED, "unexpected SaslHandshake");
       return;
     }
     acceptsHandshake = false;
@@ -113,20 +113,21 @@ final class ClientAuthentication {
     if (exchange == null) {
       request.respond(response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code()));
       connection.close(
-          CloseReason.AUTHENTICATION_FAILED, "expected a mechanism in " + response.mechanisms());
+          KafkaCloseReason.AUTHENTICATION_FAILED,
+          "expected a mechanism in " + response.mechanisms());
     } else {
       request.respond(response);
     }
   }
 
-  void handleAuthenticate(Request request, SaslAuthenticateRequestData body) {
+  void handleAuthenticate(KafkaRequest request, SaslAuthenticateRequestData body) {
     SaslAuthenticateResponseData response = new SaslAuthenticateResponseData();
     if (exchange == null) {
       request.respond(
           response
               .setErrorCode(Errors.ILLEGAL_SASL_STATE.code())
               .setErrorMessage("SaslAuthenticate must follow SaslHandshake"));
-      connection.close(CloseReason.AUTHENTICATION_FAILED, "unexpected SaslAuthenticate");
+      connection.close(KafkaCloseReason.AUTHENTICATION_FAILED, "unexpected SaslAuthenticate");
       return;
     }
     processMessage(
@@ -165,10 +166,12 @@ final class ClientAuthentication {
               AuthenticationResult result = step.result();
               if (result == Refused.UNAVAILABLE) {
                 // Clients give up after an error code, but retry after a closed connection.
-                connection.close(CloseReason.AUTHENTICATION_OVERLOADED, "too many password checks");
+                connection.close(
+                    KafkaCloseReason.AUTHENTICATION_OVERLOADED, "too many password checks");
               } else if (result == Refused.BAD_CREDENTIALS) {
                 sendFailure.run();
-                connection.close(CloseReason.AUTHENTICATION_FAILED, "wrong user name or password");
+                connection.close(
+                    KafkaCloseReason.AUTHENTICATION_FAILED, "wrong user name or password");
               } else {
                 if (result instanceof Accepted accepted) {
                   exchange = null;

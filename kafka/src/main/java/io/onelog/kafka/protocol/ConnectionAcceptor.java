@@ -32,7 +32,7 @@ public final class ConnectionAcceptor {
   private final MetadataClient metadata;
   private final Authorizer authorizer;
   private final @Nullable UserAuthenticator authenticator;
-  private final Set<ClientConnection> connections = new LinkedHashSet<>();
+  private final Set<KafkaConnection> connections = new LinkedHashSet<>();
   private final Map<ApiKeys, Counter> requestCounters = new EnumMap<>(ApiKeys.class);
   private final Cancellable idleTimer;
   private final MemoryBudget memory;
@@ -55,7 +55,7 @@ public final class ConnectionAcceptor {
       @Nullable UserAuthenticator authenticator) {
     this.authorizer = authorizer;
     this.authenticator = authenticator;
-    authorizer.addChangeListener(() -> connections.forEach(ClientConnection::closeIfRevoked));
+    authorizer.addChangeListener(() -> connections.forEach(KafkaConnection::closeIfRevoked));
     this.environment = environment;
     this.limits = limits;
     this.registry = registry;
@@ -81,11 +81,12 @@ public final class ConnectionAcceptor {
 
   /** Returns the handler of a newly accepted {@code socket}. */
   public ConnectionHandler acceptConnection(Connection socket) {
-    ClientConnection connection = new ClientConnection(this, socket, limits);
+    KafkaConnection connection = new KafkaConnection(this, socket, limits);
     if (connections.size() < limits.maxConnections()) {
       connections.add(connection);
     } else {
-      connection.close(CloseReason.CONNECTION_LIMIT, "maxConnections=" + limits.maxConnections());
+      connection.close(
+          KafkaCloseReason.CONNECTION_LIMIT, "maxConnections=" + limits.maxConnections());
     }
     return connection;
   }
@@ -97,21 +98,21 @@ public final class ConnectionAcceptor {
   }
 
   public void closeConnections() {
-    connections.forEach(ClientConnection::close);
+    connections.forEach(KafkaConnection::close);
   }
 
   ApiRegistry getRegistry() {
     return registry;
   }
 
-  ClientState createClientState() {
-    return new ClientState(
+  KafkaConnectionState createClientState() {
+    return new KafkaConnectionState(
         environment.loop().getRandom().nextLong(),
         metadata.getReceivedVersion(),
         environment.loop().getMonotonicNanos());
   }
 
-  ClientAuthentication createAuthentication(ClientConnection connection, Connection socket) {
+  ClientAuthentication createAuthentication(KafkaConnection connection, Connection socket) {
     return new ClientAuthentication(connection, socket, authorizer, authenticator);
   }
 
@@ -150,7 +151,7 @@ public final class ConnectionAcceptor {
     return environment.loop().getMonotonicNanos();
   }
 
-  void removeConnection(ClientConnection connection) {
+  void removeConnection(KafkaConnection connection) {
     connections.remove(connection);
   }
 
@@ -158,10 +159,10 @@ public final class ConnectionAcceptor {
     requestCounters.computeIfAbsent(key, this::createRequestCounter).increment();
   }
 
-  void recordClose(Connection socket, CloseReason reason, String detail) {
+  void recordClose(Connection socket, KafkaCloseReason reason, String detail) {
     String tag = reason.name().toLowerCase(Locale.ROOT);
     environment.metrics().counter("onelog.kafka.connections.closed", "reason", tag).increment();
-    if (reason != CloseReason.IDLE_TIMEOUT && getMonotonicNanos() >= earliestLogNanos) {
+    if (reason != KafkaCloseReason.IDLE_TIMEOUT && getMonotonicNanos() >= earliestLogNanos) {
       earliestLogNanos = getMonotonicNanos() + MIN_LOG_INTERVAL.toNanos();
       LOG.warn("Closed Kafka connection from {}: {}: {}", socket.getRemoteAddress(), tag, detail);
     }

@@ -16,10 +16,10 @@ final class MemoryBudget {
   private static final int RESPONSE_SHARE_DIVISOR = 8;
 
   private final long maxBytes;
-  private final Set<ClientConnection> connections;
+  private final Set<KafkaConnection> connections;
   private long usedBytes;
 
-  MemoryBudget(long maxBytes, Set<ClientConnection> connections) {
+  MemoryBudget(long maxBytes, Set<KafkaConnection> connections) {
     this.maxBytes = maxBytes;
     this.connections = connections;
   }
@@ -43,12 +43,12 @@ final class MemoryBudget {
   /** Closes connections until the usage is within the limit. */
   void enforceLimit() {
 
-    connections.forEach(ClientConnection::measureMemory);
+    connections.forEach(KafkaConnection::measureMemory);
     while (isExceeded()) {
-      Collections.max(
-              connections, Comparator.comparingDouble(ClientConnection::getStalledByteNanos))
+      Collections.max(connections, Comparator.comparingDouble(KafkaConnection::getStalledByteNanos))
           .close(
-              CloseReason.MEMORY_LIMIT, "usedBytes=" + usedBytes + ", maxMemoryBytes=" + maxBytes);
+              KafkaCloseReason.MEMORY_LIMIT,
+              "usedBytes=" + usedBytes + ", maxMemoryBytes=" + maxBytes);
     }
   }
 }

@@ -7,8 +7,8 @@ import org.apache.kafka.common.protocol.ApiMessage;
 public interface RequestGuard<T extends ApiMessage> {
   /**
    * Removes from {@code body} whatever the client may not do, and arranges with {@link
-   * Request#editResponse} for the response to report it. It may instead complete {@code request} or
-   * close the connection, and the handler is then not called.
+   * KafkaRequest#editResponse} for the response to report it. It may instead complete {@code
+   * request} or close the connection, and the handler is then not called.
    */
-  void authorizeRequest(Request request, T body);
+  void authorizeRequest(KafkaRequest request, T body);
 }

@@ -9,5 +9,5 @@ public interface RequestHandler<T extends ApiMessage> {
    * Starts serving {@code body} and completes {@code request} exactly once, now or later. Record
    * batches in {@code body} are borrowed; every other field is owned.
    */
-  void handleRequest(Request request, T body);
+  void handleRequest(KafkaRequest request, T body);
 }

@@ -3,7 +3,7 @@ package io.onelog.kafka.protocol;
 import io.onelog.metadata.CommitOrigin;
 
 /** What handlers remember about a connection from one request to the next. */
-public final class ClientState {
+public final class KafkaConnectionState {
   private final long connectionId;
   private long acceptedAtVersion;
   private final long acceptedAtNanos;
@@ -12,7 +12,7 @@ public final class ClientState {
   private boolean redirectRequested;
 
   /** {@code acceptedAtVersion} is the last controller version that this node has received. */
-  ClientState(long connectionId, long acceptedAtVersion, long acceptedAtNanos) {
+  KafkaConnectionState(long connectionId, long acceptedAtVersion, long acceptedAtNanos) {
     this.connectionId = connectionId;
     this.acceptedAtVersion = acceptedAtVersion;
     this.acceptedAtNanos = acceptedAtNanos;

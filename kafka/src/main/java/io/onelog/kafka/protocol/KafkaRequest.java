@@ -15,8 +15,8 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
 /** A request that has been started and the means to complete it. */
-public final class Request {
-  private final ClientConnection connection;
+public final class KafkaRequest {
+  private final KafkaConnection connection;
   private final RequestHeaderData header;
   private final int frameBytes;
   private int memoryBytes;
@@ -26,7 +26,8 @@ public final class Request {
   private @Nullable Consumer<ApiMessage> responseListener;
   private boolean completed;
 
-  Request(ClientConnection connection, RequestHeaderData header, int frameBytes, int memoryBytes) {
+  KafkaRequest(
+      KafkaConnection connection, RequestHeaderData header, int frameBytes, int memoryBytes) {
     this.frameBytes = frameBytes;
     this.memoryBytes = memoryBytes;
     this.connection = connection;
@@ -45,7 +46,7 @@ public final class Request {
     return connection.getRemoteHost();
   }
 
-  public ClientState getClientState() {
+  public KafkaConnectionState getClientState() {
     return connection.getClientState();
   }
 
@@ -126,7 +127,7 @@ public final class Request {
   }
 
   /** Closes the connection, and so discards the requests that follow this one. */
-  public void closeConnection(CloseReason reason, String detail) {
+  public void closeConnection(KafkaCloseReason reason, String detail) {
     connection.close(reason, detail);
   }
 

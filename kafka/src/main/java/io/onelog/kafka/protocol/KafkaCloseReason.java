@@ -1,7 +1,7 @@
 package io.onelog.kafka.protocol;
 
 /** Why the server closed a connection; the {@code reason} tag of its counter. */
-public enum CloseReason {
+public enum KafkaCloseReason {
   MALFORMED_REQUEST,
   OVERSIZED_REQUEST,
   UNSUPPORTED_REQUEST,

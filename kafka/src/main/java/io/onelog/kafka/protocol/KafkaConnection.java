@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * int32 size | int16 apiKey | int16 apiVersion | int32 correlationId | rest of header | body
  * </pre>
  */
-final class ClientConnection implements ConnectionHandler {
+final class KafkaConnection implements ConnectionHandler {
   private static final int API_VERSION_OFFSET = 2;
   private static final int CORRELATION_ID_OFFSET = 4;
   private static final int MIN_REQUEST_BYTES = 8;
@@ -46,8 +46,8 @@ final class ClientConnection implements ConnectionHandler {
   private final RateLimiter rateLimiter;
   private final RequestScheduler scheduler;
   private final ClientAuthentication authentication;
-  private final ClientState clientState;
-  private final Deque<Request> startedRequests = new ArrayDeque<>();
+  private final KafkaConnectionState clientState;
+  private final Deque<KafkaRequest> startedRequests = new ArrayDeque<>();
   private long lastActivityNanos;
   private long stalledSinceNanos;
   private long receivedBytes;
@@ -66,7 +66,7 @@ final class ClientConnection implements ConnectionHandler {
   private boolean nextIsProduce;
   private boolean closed;
 
-  ClientConnection(ConnectionAcceptor acceptor, Connection socket, ConnectionLimits limits) {
+  KafkaConnection(ConnectionAcceptor acceptor, Connection socket, ConnectionLimits limits) {
     this.acceptor = acceptor;
     this.socket = socket;
     this.limits = limits;
@@ -96,7 +96,9 @@ final class ClientConnection implements ConnectionHandler {
               : limits.maxRequestBytes();
       if (size < minBytes || size > maxBytes) {
         close(
-            size < minBytes ? CloseReason.MALFORMED_REQUEST : CloseReason.OVERSIZED_REQUEST,
+            size < minBytes
+                ? KafkaCloseReason.MALFORMED_REQUEST
+                : KafkaCloseReason.OVERSIZED_REQUEST,
             "size=" + size + ", maxRequestBytes=" + maxBytes);
         return;
       }
@@ -177,7 +179,7 @@ final class ClientConnection implements ConnectionHandler {
     return socket.getRemoteAddress().host();
   }
 
-  ClientState getClientState() {
+  KafkaConnectionState getClientState() {
     return clientState;
   }
 
@@ -202,7 +204,7 @@ final class ClientConnection implements ConnectionHandler {
   void closeIfRevoked() {
     Permissions permissions = authentication.getPermissions();
     if (permissions != null && permissions.isRevoked()) {
-      close(CloseReason.CREDENTIAL_REVOKED, "user=" + permissions.getPrincipal().name());
+      close(KafkaCloseReason.CREDENTIAL_REVOKED, "user=" + permissions.getPrincipal().name());
     }
   }
 
@@ -228,7 +230,7 @@ final class ClientConnection implements ConnectionHandler {
 
   void writeCompletedResponses() {
     while (!startedRequests.isEmpty() && startedRequests.getFirst().isCompleted()) {
-      Request request = startedRequests.removeFirst();
+      KafkaRequest request = startedRequests.removeFirst();
       requestBytes -= request.getMemoryBytes();
       pipelinedFrameBytes -= request.getFrameBytes();
       try {
@@ -236,7 +238,7 @@ final class ClientConnection implements ConnectionHandler {
         wasLastRequestExpensive |=
             scheduler.recordWork(responseBytes / RESPONSE_BYTES_PER_WORK_UNIT);
       } catch (RuntimeException e) { // A value that the request's version cannot represent.
-        close(CloseReason.UNENCODABLE_RESPONSE, e.toString());
+        close(KafkaCloseReason.UNENCODABLE_RESPONSE, e.toString());
       }
       lastActivityNanos = acceptor.getMonotonicNanos();
     }
@@ -251,14 +253,14 @@ final class ClientConnection implements ConnectionHandler {
   void closeIfIdle(long nowNanos) {
     if (startedRequests.isEmpty()
         && nowNanos - lastActivityNanos > limits.idleTimeout().toNanos()) {
-      close(CloseReason.IDLE_TIMEOUT, "idleTimeout=" + limits.idleTimeout());
+      close(KafkaCloseReason.IDLE_TIMEOUT, "idleTimeout=" + limits.idleTimeout());
     }
   }
 
-  void close(CloseReason reason, String detail) {
+  void close(KafkaCloseReason reason, String detail) {
     if (!closed) {
       acceptor.recordClose(socket, reason, detail);
-      if (reason == CloseReason.MEMORY_LIMIT) {
+      if (reason == KafkaCloseReason.MEMORY_LIMIT) {
         socket.abort();
       }
       close();
@@ -315,7 +317,7 @@ final class ClientConnection implements ConnectionHandler {
     rateLimiter.countPacket(
         apiId == ApiKeys.PRODUCE.id || apiId == ApiKeys.FETCH.id, frame.remaining());
     if (!authentication.admitRequest(apiId)) {
-      close(CloseReason.UNAUTHENTICATED_REQUEST, "apiKey=" + apiId);
+      close(KafkaCloseReason.UNAUTHENTICATED_REQUEST, "apiKey=" + apiId);
       return;
     }
     ApiRegistry.Api<?> api = acceptor.getRegistry().findApi(apiId);
@@ -331,7 +333,7 @@ final class ClientConnection implements ConnectionHandler {
       RepeatedKeyCheck.checkRequest(api.key(), version, frame, limits.maxRequestFields());
       body.read(reader, version);
     } catch (RuntimeException e) { // The codec reports invalid input as plain RuntimeException.
-      close(CloseReason.MALFORMED_REQUEST, api.key() + " v" + version + ": " + e);
+      close(KafkaCloseReason.MALFORMED_REQUEST, api.key() + " v" + version + ": " + e);
       return;
     } finally {
       scheduler.getBudget().charge(reader.estimateWorkUnits());
@@ -341,8 +343,8 @@ final class ClientConnection implements ConnectionHandler {
       largestCheapRequestBytes = Math.max(largestCheapRequestBytes, frame.limit());
     }
     // The batches of a Produce request are borrowed; other requests copy their bytes.
-    Request request =
-        new Request(
+    KafkaRequest request =
+        new KafkaRequest(
             this,
             header,
             frame.limit(),
@@ -360,7 +362,7 @@ final class ClientConnection implements ConnectionHandler {
       ApiMessage versions = acceptor.getRegistry().describeVersions(Errors.UNSUPPORTED_VERSION);
       ResponseWriter.writeResponse(socket, correlationId, versions, (short) 0);
     } else {
-      close(CloseReason.UNSUPPORTED_REQUEST, "apiKey=" + apiId + ", apiVersion=" + version);
+      close(KafkaCloseReason.UNSUPPORTED_REQUEST, "apiKey=" + apiId + ", apiVersion=" + version);
     }
   }
 }
