@@ -46,4 +46,30 @@ class DelayedClosedConnectTest {
 
     assertThat(delayed.closeReason).isEqualTo(isAccepted ? null : CloseReason.SERVER_BUSY);
   }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "3, 0", "0, 5000"})
+  void shouldRefuseAfterLeaderHasForgottenNewerConnection(int failoverCount, int otherClientCount) {
+    cluster.settle();
+    delayed.clientState = ClientState.CLOSED;
+    delayed.cleanStart = true;
+    cluster.getGateway(0).getProcess().pause();
+    delayed.startConnect(0);
+    cluster.settle();
+    other.connect(1).disconnect();
+    for (int count = 0; count < failoverCount; count++) {
+      cluster.failOver(cluster.getSessionShard("d1"), 0);
+      cluster.settle();
+    }
+    for (int index = 0; index < otherClientCount; index++) {
+      new Device(cluster, "c" + index).startConnect(1);
+    }
+    cluster.runForSeconds(1);
+
+    cluster.getGateway(0).getProcess().resume();
+    cluster.runUntil(() -> delayed.session != null || delayed.closeReason != null);
+
+    assertThat(delayed.closeReason).isEqualTo(CloseReason.SERVER_BUSY);
+    assertThat(other.connect(1).session.sessionPresent()).isTrue();
+  }
 }

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 
 class SessionMemoryTest {
   private static final int SHARE_BYTES = 20_000;
+  private static final int BROADCAST_STREAM_COUNT = 300;
+  private static final int BROADCAST_MESSAGE_COUNT = 8 * BROADCAST_STREAM_COUNT;
 
   private final SessionCluster cluster = new SessionCluster();
 
@@ -50,6 +52,22 @@ class SessionMemoryTest {
         .mapToObj(index -> "c" + index)
         .filter(id -> target.getSessionShard(id).equals(target.getSessionShard(clientId)))
         .toList();
+  }
+
+  /** Returns devices of one session shard. The last one also subscribes to its own commands. */
+  private static List<Device> broadcastToOfflineDevices(SessionCluster target, int deviceCount) {
+    List<Device> devices =
+        listClientIdsInShardOf(target, "d0").stream()
+            .limit(deviceCount)
+            .map(id -> new Device(target, id).connect(0).subscribe("wide/#", 1))
+            .toList();
+    devices.getLast().subscribe("devices/c/commands", 1);
+    devices.forEach(Device::disconnect);
+    for (int index = 0; index < BROADCAST_MESSAGE_COUNT; index++) {
+      target.publish("wide/" + index % BROADCAST_STREAM_COUNT + "/a", 1, "m" + index);
+    }
+    target.runForSeconds(2);
+    return devices;
   }
 
   private static Will createWill(int payloadBytes) {
@@ -165,23 +183,12 @@ class SessionMemoryTest {
 
   @Test
   void shouldDelayABroadcastBacklogButNoCommandWhileCursorsExceedTheBudget() {
-    int streamCount = 300;
-    SessionCluster tiny = createClusterWithStreams(streamCount);
-    List<Device> devices =
-        IntStream.range(0, 100)
-            .mapToObj(index -> "d" + index)
-            .filter(id -> tiny.getSessionShard(id).equals(tiny.getSessionShard("d0")))
-            .limit(2)
-            .map(id -> new Device(tiny, id).connect(0).subscribe("wide/#", 1))
-            .toList();
+    SessionCluster tiny = createClusterWithStreams(BROADCAST_STREAM_COUNT);
+    List<Device> devices = broadcastToOfflineDevices(tiny, 12);
     Device stalled = devices.getFirst();
-    Device waiting = devices.getLast().subscribe("devices/c/commands", 1);
-    devices.forEach(Device::disconnect);
-    for (int index = 0; index < 8 * streamCount; index++) {
-      tiny.publish("wide/" + index % streamCount + "/a", 1, "m" + index);
-    }
-    tiny.runForSeconds(2);
+    Device waiting = devices.getLast();
     tiny.setShareBytes(HeapShare.SESSIONS, 52_000);
+
     stalled.acknowledging = false;
     // A new subscription gives the session a cursor in each source that has queued records.
     assertThat(stalled.connect(0).subscribe(Subscription.of("other", 1)))
@@ -189,16 +196,39 @@ class SessionMemoryTest {
     tiny.setShareBytes(HeapShare.SESSIONS, 1 << 20);
     stalled.subscribe("other", 1);
     tiny.setShareBytes(HeapShare.SESSIONS, 52_000);
-    tiny.runForSeconds(1);
-
+    List<Device> stalledDevices = devices.subList(0, devices.size() - 1);
+    for (Device device : stalledDevices.subList(1, stalledDevices.size())) {
+      device.acknowledging = false;
+      device.connect(0);
+    }
     waiting.connect(0);
     tiny.publish("devices/c/commands", 1, "stop");
     tiny.runForSeconds(1);
-
     assertThat(waiting.payloads).containsExactly("stop");
-    stalled.dropConnection();
-    endSession(stalled);
-    tiny.runUntil(() -> waiting.payloads.size() == 8 * streamCount + 1);
+
+    stalledDevices.forEach(Device::dropConnection);
+    stalledDevices.forEach(SessionMemoryTest::endSession);
+    tiny.runUntil(() -> waiting.payloads.size() == BROADCAST_MESSAGE_COUNT + 1);
+  }
+
+  @Test
+  void shouldServeResumingBroadcastReadersWhileAnOfflineSessionKeepsCursorsAboveTheBudget() {
+    SessionCluster tiny = createClusterWithStreams(BROADCAST_STREAM_COUNT);
+    List<Device> devices = broadcastToOfflineDevices(tiny, 8);
+    // The readers that are admitted first never free their cursors either.
+    devices.subList(0, 6).forEach(device -> device.acknowledging = false);
+    devices.getFirst().connect(0).subscribe("other", 1).dropConnection();
+    tiny.setShareBytes(HeapShare.SESSIONS, 1);
+
+    devices.subList(1, 8).forEach(device -> device.connect(0));
+    tiny.runForSeconds(30);
+
+    assertThat(devices.subList(6, 8))
+        .allSatisfy(
+            device ->
+                assertThat(device.payloads)
+                    .hasSize(BROADCAST_MESSAGE_COUNT)
+                    .doesNotHaveDuplicates());
   }
 
   @Test

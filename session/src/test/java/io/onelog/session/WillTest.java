@@ -3,6 +3,7 @@ package io.onelog.session;
 import static io.onelog.session.testing.SessionCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.MessageProperties;
@@ -139,6 +140,45 @@ class WillTest {
     cluster.getStreams().setWillsBlocked(false);
     cluster.runUntil(() -> !device.handle.arePublishesHeld());
     assertThat(wills).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldResumeWithOneBlockedWillWhileSessionsExceedTheBudget(boolean isTakeover) {
+    cluster.getStreams().setWillsBlocked(true);
+    connectWithWill(0);
+    device.subscribe("devices/d1/commands", 1);
+    cluster.setShareBytes(HeapShare.SESSIONS, 1);
+    if (!isTakeover) {
+      device.dropConnection();
+      cluster.settle();
+    }
+
+    Device successor = new Device(cluster, "d1");
+    successor.will = device.will;
+    successor.startConnect(1);
+    cluster.runForSeconds(1);
+    cluster.publish("devices/d1/commands", 1, "stop");
+    cluster.runForSeconds(1);
+
+    assertThat(successor.payloads).containsExactly("stop");
+  }
+
+  @Test
+  void shouldBoundBlockedWillsOfRepeatedTakeovers() {
+    cluster.getStreams().setWillsBlocked(true);
+    connectWithWill(0);
+    for (int count = 0; count < 100; count++) {
+      Device successor = new Device(cluster, "d1");
+      successor.will = device.will;
+      successor.startConnect(count % 2);
+      cluster.runForSeconds(1);
+    }
+
+    cluster.getStreams().setWillsBlocked(false);
+    cluster.runForSeconds(10);
+
+    assertThat(wills).hasSizeBetween(1, 34);
   }
 
   @Test

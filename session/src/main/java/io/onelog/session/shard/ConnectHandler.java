@@ -24,6 +24,12 @@ final class ConnectHandler {
   /** Bounds the due wills of a reconnect loop. Each connection adds a wait and a will. */
   private static final int MAX_TASKS_AT_CONNACK = 16;
 
+  /** Bounds the due wills of a client that reconnects without waiting for CONNACK. */
+  private static final int MAX_TASKS_AT_CONNECT = 64;
+
+  /** The same bound while memory is exhausted: one connection's drain or wait, and its will. */
+  private static final int MAX_TASKS_WITHOUT_MEMORY = 2;
+
   private final ShardContext context;
   private final Replica replica;
   private final ShardState state;
@@ -72,6 +78,9 @@ final class ConnectHandler {
       CloseReason refusal = context.access().checkConnect(options, credential, session);
       if (refusal == null && !memory.admitConnect(options, session)) {
         refusal = CloseReason.MEMORY_LIMIT;
+      }
+      if (refusal == null && options.will() != null && hasTooManyDueWills(options.clientId())) {
+        refusal = CloseReason.SERVER_BUSY;
       }
       if (refusal != null) {
         refuseConnect(channel, connectionId, refusal);
@@ -177,6 +186,11 @@ final class ConnectHandler {
             sendClosed(channel, connectionId, confirmed ? reason : CloseReason.SERVER_BUSY);
           }
         });
+  }
+
+  private boolean hasTooManyDueWills(String clientId) {
+    return tasks.getTaskCount(clientId)
+        > (memory.hasRoomForDueWills() ? MAX_TASKS_AT_CONNECT : MAX_TASKS_WITHOUT_MEMORY);
   }
 
   private CloseReason explainLoss(String clientId, @Nullable Session session) {
@@ -291,8 +305,7 @@ final class ConnectHandler {
 
     private void onTimeout() {
       if (attachment.isActive()
-          && tasks.getTaskCount(attachment.session.getClientId()) <= MAX_TASKS_AT_CONNACK
-          && memory.hasRoomForDueWills()) {
+          && tasks.getTaskCount(attachment.session.getClientId()) <= MAX_TASKS_AT_CONNACK) {
         isAnswered = true;
         sendConnectedAfterCommit(attachment, info, true);
       }

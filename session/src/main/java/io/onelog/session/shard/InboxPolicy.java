@@ -2,7 +2,6 @@ package io.onelog.session.shard;
 
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.session.SessionConfig;
-import io.onelog.session.state.FilterQueues;
 import io.onelog.session.state.Session;
 import io.onelog.session.state.ShardState;
 
@@ -58,9 +57,8 @@ final class InboxPolicy {
         && session.getInbox().getSpan() <= getCapacity(session) / 2;
   }
 
-  /** Returns whether the shard has memory for the cursors that a dequeue may add. */
-  boolean hasRoomForQueuedRanges(Session session) {
-    return memory.hasRoomForBroadcastCursors() || !FilterQueues.needsNewCursor(session);
+  MemoryAdmission getMemoryAdmission() {
+    return memory;
   }
 
   /** Returns how many more references the inbox takes, which may be negative. */

@@ -5,6 +5,7 @@ import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.routing.CursorReserve;
+import io.onelog.session.state.FilterQueues;
 import io.onelog.session.state.Session;
 import io.onelog.session.state.ShardState;
 import io.onelog.session.state.StateSize;
@@ -38,6 +39,9 @@ final class MemoryAdmission {
   /** The part of the reserve that is open to sessions with many subscriptions. */
   private static final int LOW_PRIORITY_CURSOR_RESERVE_PERCENT = 45;
 
+  /** The allowance of {@link RangeAdmission}, which is in addition to the others. */
+  private static final int RANGE_ALLOWANCE_PERCENT = 1;
+
   private static final int MAX_ESSENTIAL_WILL_BYTES = 1024;
   private static final int MIN_LIMITED_CURSOR_BYTES = 32 << 10;
   private static final int MAX_ORDINARY_SUBSCRIPTIONS = 4;
@@ -48,11 +52,13 @@ final class MemoryAdmission {
   private final ShardState state;
   private final StateBudget.Account account;
   private final ShardContext context;
+  private final RangeAdmission ranges;
 
   MemoryAdmission(ShardContext context, ShardState state, StateBudget.Account account) {
     this.context = context;
     this.state = state;
     this.account = account;
+    ranges = new RangeAdmission(state);
   }
 
   /** An {@code existing} session is admitted unless its will has grown. */
@@ -147,6 +153,23 @@ final class MemoryAdmission {
     return maxCursorBytes <= state.getSizeBytes() / 3
         || maxCursorBytes <= Math.max(MIN_LIMITED_CURSOR_BYTES, account.getEqualPartBytes() / 2)
         || account.hasRoom(1, BROADCAST_CURSOR_PERCENT);
+  }
+
+  /** Decides on the cursors that {@code session} adds by taking its queued records. */
+  boolean admitQueuedRanges(Session session) {
+    return hasRoomForBroadcastCursors()
+        || !FilterQueues.needsNewCursor(session)
+        || ranges.admitSession(
+            session,
+            Math.max(
+                MIN_LIMITED_CURSOR_BYTES,
+                account.getEqualPartBytes() * RANGE_ALLOWANCE_PERCENT / 100),
+            context.loop().getMonotonicNanos());
+  }
+
+  /** Frees the allowance of the sessions that have read their ranges. */
+  void releaseReadRanges() {
+    ranges.removeFinishedSessions();
   }
 
   /** Returns whether a client may connect, and so add a will, while its earlier ones are due. */

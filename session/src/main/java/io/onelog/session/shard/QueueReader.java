@@ -77,6 +77,7 @@ final class QueueReader {
 
   /** Gives some of the connections that lacked memory for their cursors another turn. */
   void retryWaitingConnections() {
+    policy.getMemoryAdmission().releaseReadRanges();
     for (int count = 0; count < SLICE_RECORDS && !waitingForMemory.isEmpty(); count++) {
       requestTurn(waitingForMemory.removeFirst());
     }
@@ -109,7 +110,7 @@ final class QueueReader {
 
   private void takeRecords(Attachment attachment, int maxCount) {
     Session session = attachment.session;
-    if (!policy.hasRoomForQueuedRanges(session)) {
+    if (!policy.getMemoryAdmission().admitQueuedRanges(session)) {
       context.loop().getWorkBudget().charge(TURN_RECORDS);
       waitingForMemory.add(attachment);
       return;
