@@ -293,15 +293,31 @@ class CompactionTest {
         .containsExactly(0L, 1L, 2L);
   }
 
-  @Test
-  void shouldStoreRecordWithExpiredTimestampForOneMinute() {
-    createTopic("cleanup.policy", "delete");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldKeepRecordWithOldTimestampForTheRetentionTime(boolean losesLeader) {
+    createTopic("cleanup.policy", "delete", "retention.ms", "200000");
     write(List.of(new Write("a", "x", 1)));
+    cluster.runFor(Duration.ofSeconds(100));
+    if (losesLeader) {
+      cluster.crashNode(getLeaderId());
+    }
 
-    cluster.runFor(Duration.ofSeconds(55));
+    cluster.runFor(Duration.ofSeconds(95));
     assertThat(listOffset(Requests.EARLIEST)).isZero();
-    cluster.runFor(Duration.ofSeconds(80));
+    cluster.runFor(Duration.ofSeconds(20));
     assertThat(listOffset(Requests.EARLIEST)).isEqualTo(1);
+  }
+
+  @Test
+  void shouldCountCompactionLagFromAppendOfRecordWithOldTimestamp() {
+    createTopic(
+        "min.compaction.lag.ms", "3600000", "segment.ms", "1", "min.cleanable.dirty.ratio", "0");
+    write(List.of(new Write("a", "x", 1), new Write("a", "y", 1)));
+    closeSegment("b");
+    closeSegment("c");
+
+    assertThat(readAll()).isEqualTo(history);
   }
 
   @Test

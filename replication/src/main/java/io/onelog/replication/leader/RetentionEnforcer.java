@@ -20,9 +20,6 @@ import org.slf4j.LoggerFactory;
 public final class RetentionEnforcer {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetentionEnforcer.class);
 
-  /** Gives readers time for records whose timestamps had expired when they were written. */
-  private static final long MIN_STORAGE_MS = 60_000;
-
   /** Bounds a node's report. The slowest holders of each shard are the ones that it names. */
   private static final int MAX_HOLD_COUNT = 32;
 
@@ -36,7 +33,6 @@ public final class RetentionEnforcer {
   private final Leadership leadership;
   private final ReplicaLog log;
   private final RetentionGuard guard;
-  private final DelayedOffset storedOffset = new DelayedOffset();
   private List<RetentionHold> holds = List.of();
   private boolean awaitsGuard;
   private boolean holdLogged;
@@ -67,16 +63,11 @@ public final class RetentionEnforcer {
     if (!canDelete() || pendingLogStartOffset > 0) {
       return;
     }
-    long storedEndOffset =
-        storedOffset.updateOffset(
-            log.getCommitOffset(),
-            Math.clamp(config.retentionMs() / 2, 0, MIN_STORAGE_MS),
-            context.getTickNanos());
     long expiredOffset =
         config.cleanup().isCompacted()
             ? log.getStateMachine().compactLog(config)
             : Math.min(
-                findExpiredOffset(config.retentionMs(), config.retentionBytes(), storedEndOffset),
+                findExpiredOffset(config.retentionMs(), config.retentionBytes()),
                 log.getStateMachine().findLogStartLimit(config));
     if (expiredOffset <= log.getLogStartOffset()) {
       holds = List.of();
@@ -88,8 +79,7 @@ public final class RetentionEnforcer {
         config.deleteUnread()
             ? expiredOffset
             : Math.min(
-                expiredOffset,
-                findExpiredOffset(config.maxUnreadMs(), config.maxUnreadBytes(), storedEndOffset));
+                expiredOffset, findExpiredOffset(config.maxUnreadMs(), config.maxUnreadBytes()));
     if (awaitsGuard) {
       // The last query got no answer, so a session may need any record.
       List<Position> sessions = List.of(new Position(RetentionHold.SESSIONS, 0));
@@ -208,8 +198,9 @@ public final class RetentionEnforcer {
   }
 
   /** Returns the end of the oldest segments that are too old, or that the size limit can spare. */
-  private long findExpiredOffset(long maxAgeMs, long maxBytes, long storedEndOffset) {
+  private long findExpiredOffset(long maxAgeMs, long maxBytes) {
     long oldestKeptMillis = context.getLoop().getClock().getAgreedMillis() - maxAgeMs;
+    long recentOffset = log.getStateMachine().findOffsetAppendedSince(oldestKeptMillis);
     long remainingBytes = log.getStoredLog().getSizeBytes();
     long expiredOffset = 0;
     for (SegmentSummary segment : log.getStoredLog().getSegments()) {
@@ -217,7 +208,7 @@ public final class RetentionEnforcer {
       boolean isTooOld =
           maxAgeMs != StreamConfig.UNLIMITED
               && segment.maxTimestamp() < oldestKeptMillis
-              && segment.endOffset() <= storedEndOffset;
+              && segment.endOffset() <= recentOffset;
       boolean isOverSize = maxBytes != StreamConfig.UNLIMITED && remainingBytes >= maxBytes;
       if (!isTooOld && !isOverSize) {
         break;
