@@ -40,12 +40,17 @@ public final class LatencySampler {
   private long windowStartNanos;
 
   public LatencySampler(Environment environment, String name) {
-    loop = environment.loop();
-    windowStartNanos = loop.getMonotonicNanos();
-    timer =
+    this(
+        environment.loop(),
         Timer.builder(name)
             .serviceLevelObjectives(BUCKET_BOUNDS.toArray(Duration[]::new))
-            .register(environment.metrics());
+            .register(environment.metrics()));
+  }
+
+  LatencySampler(EventLoop loop, Timer timer) {
+    this.loop = loop;
+    this.timer = timer;
+    windowStartNanos = loop.getMonotonicNanos();
   }
 
   /** Counts one event, and returns whether the caller should measure it. */

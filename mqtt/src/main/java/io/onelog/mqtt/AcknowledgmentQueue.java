@@ -71,6 +71,10 @@ final class AcknowledgmentQueue {
     }
   }
 
+  int getHeadToken() {
+    return headToken;
+  }
+
   boolean isHeadReady() {
     return size > 0 && getHead() < ONE_COMMIT;
   }

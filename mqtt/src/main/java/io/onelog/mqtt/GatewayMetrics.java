@@ -4,6 +4,8 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.Environment;
 import io.onelog.core.LatencySampler;
+import io.onelog.core.Stage;
+import io.onelog.core.StageSampler;
 import io.onelog.mqtt.codec.ReasonCode;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -29,6 +31,8 @@ final class GatewayMetrics {
   /** From the append of a QoS 1 or 2 publish to the news of its commit. */
   final LatencySampler acknowledgmentLatency;
 
+  final StageSampler acknowledgeStage;
+
   private final MeterRegistry registry;
   private final Map<CloseCause, Counter> closedConnections = new EnumMap<>(CloseCause.class);
   private final Map<ReasonCode, Counter> invalidPackets = new EnumMap<>(ReasonCode.class);
@@ -36,6 +40,7 @@ final class GatewayMetrics {
   GatewayMetrics(Environment environment) {
     registry = environment.metrics();
     acknowledgmentLatency = new LatencySampler(environment, PREFIX + "acknowledgment.latency");
+    acknowledgeStage = new StageSampler(environment, Stage.PUBLISH_ACKNOWLEDGE);
     acceptedConnections = registry.counter(PREFIX + "connections.accepted");
     establishedConnections = registry.counter(PREFIX + "connections.established");
     throttledConnections = registry.counter(PREFIX + "connections.throttled");

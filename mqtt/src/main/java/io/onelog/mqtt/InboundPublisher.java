@@ -278,6 +278,7 @@ final class InboundPublisher implements PublishListener {
         acknowledgments.setReason(token, ReasonCode.QUOTA_EXCEEDED);
       }
       acknowledgments.complete(token);
+      context.metrics.acknowledgeStage.startStage(acknowledgments, token);
       sendReadyAcknowledgments();
       if (isWaitingForWindow && !isWindowFull()) {
         isWaitingForWindow = false;
@@ -514,6 +515,7 @@ final class InboundPublisher implements PublishListener {
       }
       output.sendAcknowledgment(
           type, acknowledgments.getHeadPacketId(), acknowledgments.getHeadReason());
+      context.metrics.acknowledgeStage.finishStage(acknowledgments, acknowledgments.getHeadToken());
       acknowledgments.removeHead();
     }
     if (acknowledgments.getSize() > 0 && acknowledgments.getSize() < sizeBefore) {

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
+import io.onelog.core.LoopCounter;
+import io.onelog.core.Stage;
+import io.onelog.core.StageSampler;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
@@ -34,6 +37,8 @@ public final class ReplicationContext {
   private final ControllerBarrier controllerBarrier;
   private final Map<ReplicationEvent, Counter> counters = new EnumMap<>(ReplicationEvent.class);
   private final UnreadRecordTotals unreadDeletions;
+  private final LoopCounter appendedEntries;
+  private final StageSampler syncStage;
   private long tickNanos;
 
   public ReplicationContext(
@@ -47,6 +52,9 @@ public final class ReplicationContext {
         new SliceScheduler(loop, Math.ceilDiv(config.limits().chunkBytes(), SLICES_PER_CHUNK));
     this.config = config;
     this.unreadDeletions = new UnreadRecordTotals(loop);
+    this.appendedEntries =
+        LoopCounter.register(environment.metrics(), "onelog.replication.appended.entries");
+    this.syncStage = new StageSampler(environment, Stage.LOG_SYNC);
     this.store = store;
     this.messenger = messenger;
     this.metadataClient = metadataClient;
@@ -128,6 +136,15 @@ public final class ReplicationContext {
 
   public UnreadRecordTotals getUnreadDeletions() {
     return unreadDeletions;
+  }
+
+  /** Returns the counter of the entries that this node appends as a leader. */
+  public LoopCounter getAppendedEntries() {
+    return appendedEntries;
+  }
+
+  public StageSampler getSyncStage() {
+    return syncStage;
   }
 
   public void countEvent(ReplicationEvent event) {

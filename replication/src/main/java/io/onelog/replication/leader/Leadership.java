@@ -237,6 +237,7 @@ public final class Leadership {
 
   /** Commits what a quorum holds. Entries of earlier epochs commit only with the epoch start. */
   public void advanceCommit() {
+    context.getSyncStage().finishStage(this, storedLog.getDurableIndex());
     long quorumIndex =
         inSyncSet.findQuorumValue(storedLog.getDurableIndex(), FollowerLink::getDurableIndex);
     long releasedIndex = Math.max(log.getCommitIndex(), epochStartIndex - 1);
@@ -367,6 +368,8 @@ public final class Leadership {
     uncommittedEntries.addLong(encodedEntry.getEndOffset());
     uncommittedEntries.addLong(encodedEntry.getLength());
     uncommittedBytes += encodedEntry.getLength();
+    context.getAppendedEntries().increment();
+    context.getSyncStage().startStage(this, encodedEntry.getIndex());
     if (timedIndex == 0 && ready) {
       timedIndex = encodedEntry.getIndex();
       timedSinceNanos = context.getLoop().getMonotonicNanos();

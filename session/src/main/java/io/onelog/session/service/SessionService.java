@@ -90,7 +90,7 @@ public final class SessionService {
             clock,
             new StartOffsetResolver(
                 environment.loop(), config.timeouts(), messenger, metadataView, clock),
-            new EventSender(environment.loop(), messenger),
+            new EventSender(environment, messenger),
             shareTransport,
             fenceClients,
             new MessageCache.Capacity(config.limits().messageCacheBytes()),

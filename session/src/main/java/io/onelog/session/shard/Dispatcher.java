@@ -58,7 +58,9 @@ final class Dispatcher {
 
   /** Takes the {@code message} of the entry that was just added to the inbox. */
   void addRoutedMessage(Attachment attachment, SourceMessage message) {
-    cache.offerMessage(attachment, attachment.session.getInbox().getEndSequence() - 1, message);
+    long sequence = attachment.session.getInbox().getEndSequence() - 1;
+    cache.offerMessage(attachment, sequence, message);
+    context.metrics().commitStage.startStage(attachment, sequence);
     dispatchAfterCommit(attachment);
     LatencySampler latency = context.metrics().deliveryLatency;
     if (latency.selectEvent()) {
@@ -76,6 +78,7 @@ final class Dispatcher {
     log.runAfterCommit(
         () -> {
           attachment.committedSequence = endSequence;
+          context.metrics().commitStage.finishStage(attachment, endSequence - 1);
           dispatchInbox(attachment);
         });
   }

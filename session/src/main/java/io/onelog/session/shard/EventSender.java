@@ -1,5 +1,8 @@
 package io.onelog.session.shard;
 
+import io.onelog.core.Environment;
+import io.onelog.core.Stage;
+import io.onelog.core.StageSampler;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.protocol.FrameBatcher;
@@ -14,11 +17,14 @@ import java.util.List;
 public final class EventSender {
   private final FrameBatcher<ShardFrame.Section> batcher;
   private final CoalescingTimer timer;
+  private final StageSampler sendStage;
   private final LargeDeliverySender largeDeliveries;
   private final List<GatewayChannel> channelsToFlush = new ArrayList<>();
 
   /** Creates a sender that writes to {@code messenger}. */
-  public EventSender(EventLoop loop, Messenger messenger) {
+  public EventSender(Environment environment, Messenger messenger) {
+    EventLoop loop = environment.loop();
+    sendStage = new StageSampler(environment, Stage.DELIVERY_SEND);
     batcher = new FrameBatcher<>(messenger, ShardFrame::new);
     largeDeliveries = new LargeDeliverySender(loop, messenger);
     timer = new CoalescingTimer(loop, Duration.ZERO, this::sendFrames);
@@ -33,6 +39,7 @@ public final class EventSender {
   /** Calls {@link GatewayChannel#flushSection} at the end of this loop cycle. */
   void scheduleFlush(GatewayChannel channel) {
     channelsToFlush.add(channel);
+    sendStage.startStage(this, 0);
     timer.request();
   }
 
@@ -55,5 +62,6 @@ public final class EventSender {
     channelsToFlush.forEach(GatewayChannel::flushSection);
     channelsToFlush.clear();
     batcher.sendFrames();
+    sendStage.finishStage(this, 0);
   }
 }

@@ -4,6 +4,8 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.Environment;
 import io.onelog.core.LatencySampler;
+import io.onelog.core.Stage;
+import io.onelog.core.StageSampler;
 
 /** The counters of all session shards that a node leads. */
 public final class SessionMetrics {
@@ -33,10 +35,13 @@ public final class SessionMetrics {
   /** From a record's timestamp to the commit of its reference for a connected device. */
   final LatencySampler deliveryLatency;
 
-  /** Registers the counters and the histogram. */
+  final StageSampler commitStage;
+
+  /** Registers the counters and the histograms. */
   public SessionMetrics(Environment environment) {
     MeterRegistry registry = environment.metrics();
     deliveryLatency = new LatencySampler(environment, "onelog.session.delivery.latency");
+    commitStage = new StageSampler(environment, Stage.DELIVERY_COMMIT);
     createdSessions = registry.counter("onelog.session.started");
     resumedSessions = registry.counter("onelog.session.resumed");
     expiredSessions = registry.counter("onelog.session.expired");

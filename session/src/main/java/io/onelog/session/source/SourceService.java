@@ -1,6 +1,8 @@
 package io.onelog.session.source;
 
 import io.onelog.core.Environment;
+import io.onelog.core.Stage;
+import io.onelog.core.StageSampler;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
@@ -48,6 +50,7 @@ public final class SourceService {
   private final RetainedReader retainedReader;
   private final FrameBatcher<ReadFrame.Result> results;
   private final CoalescingTimer resultTimer;
+  private final StageSampler pollStage;
 
   /** Each peer has at most {@code maxReadsInFlight} reads here, and those that have timed out. */
   private final Queue<QueuedRead> queuedReads = new ArrayDeque<>();
@@ -69,6 +72,7 @@ public final class SourceService {
     this.replicas = replicas;
     scanner = new LogScanner(environment.metrics(), config, metadataView, decompressor);
     pollWindow = new PollWindow(config, environment.metrics());
+    pollStage = new StageSampler(environment, Stage.DELIVERY_POLL);
     retainedReader = new RetainedReader(metadataView);
     results = new FrameBatcher<>(messenger, ReadFrame.Reply::new);
     resultTimer = new CoalescingTimer(loop, Duration.ZERO, results::sendFrames);
@@ -129,7 +133,10 @@ public final class SourceService {
             scanner,
             pollWindow.openReservation(),
             deadlineNanos,
-            reply -> messenger.send(peer, reply));
+            reply -> {
+              pollStage.finishStage(peer, 0);
+              messenger.send(peer, reply);
+            });
     readers.put(peer, new Reader(poll.filterVersion(), filter, pending));
     pending.start();
   }
@@ -141,6 +148,7 @@ public final class SourceService {
       Map<Endpoint, Reader> readers = readersByStreamId.get(streamId);
       if (readers != null && streamId != previousStreamId && replica.isLeader()) {
         previousStreamId = streamId;
+        readers.keySet().forEach(peer -> pollStage.startStage(peer, 0));
         readers.values().forEach(reader -> reader.poll().scanShards());
       }
     }

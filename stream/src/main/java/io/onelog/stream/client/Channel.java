@@ -54,6 +54,7 @@ final class Channel {
   /** Adds the operation that was written since {@link #startOperation}. */
   void finishOperation(PublishListener listener, int token) {
     int previousBytes = buffer.getSizeBytes();
+    dispatcher.sendStage.startStage(this, buffer.getEndSequence());
     buffer.finishOperation(listener, token);
     writer.addBufferedBytes(buffer.getSizeBytes() - previousBytes);
     requestSend();
@@ -101,6 +102,7 @@ final class Channel {
       new Section(id, attempt, firstSequence, sendSequence, buffer.sliceRun(sendSequence, end))
           .write(dispatcher.startSection(leader));
       sendSequence = end;
+      dispatcher.sendStage.finishStage(this, end - 1, dispatcher.roundTripStage);
     }
   }
 
@@ -146,6 +148,7 @@ final class Channel {
       return;
     }
     lastProgressNanos = dispatcher.getLoop().getMonotonicNanos();
+    dispatcher.roundTripStage.finishStage(this, result.endSequence() - 1);
     sendSequence = Math.max(sendSequence, result.endSequence());
     windowBytes =
         Math.min(

@@ -6,6 +6,8 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.Environment;
+import io.onelog.core.Stage;
+import io.onelog.core.StageSampler;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.loop.CoalescingTimer;
@@ -33,6 +35,9 @@ import org.agrona.collections.Long2ObjectHashMap;
  * batch interval, routes results to their channels, and runs one timer while any channel is active.
  */
 public final class WriteDispatcher {
+  final StageSampler sendStage;
+  final StageSampler roundTripStage;
+
   private final EventLoop loop;
   private final MeterRegistry metrics;
   private final PublishConfig config;
@@ -57,6 +62,8 @@ public final class WriteDispatcher {
     this.metrics = environment.metrics();
     this.config = config;
     this.view = view;
+    sendStage = new StageSampler(environment, Stage.PUBLISH_SEND);
+    roundTripStage = new StageSampler(environment, Stage.PUBLISH_ROUND_TRIP);
     Endpoint endpoint = messenger.getLocalEndpoint();
     nodeId = endpoint.nodeId();
     isGateway = !endpoint.isMain();

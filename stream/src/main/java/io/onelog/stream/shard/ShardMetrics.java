@@ -2,10 +2,13 @@ package io.onelog.stream.shard;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.onelog.core.Environment;
+import io.onelog.core.Stage;
+import io.onelog.core.StageSampler;
 import io.onelog.stream.record.ProduceError;
 import java.util.Locale;
 
-/** The counters that all stream shards of a node share. */
+/** The counters and samplers that all stream shards of a node share. */
 final class ShardMetrics {
   final Counter receivedFrames;
   final Counter appendedEntries;
@@ -17,6 +20,10 @@ final class ShardMetrics {
   final Counter expiredProducers;
   final Counter refusedRetainedMessages;
   final Counter unretainedWills;
+  final StageSampler publishAppendStage;
+  final StageSampler publishCommitStage;
+  final StageSampler produceAppendStage;
+  final StageSampler produceCommitStage;
   private final MeterRegistry registry;
 
   /** Why a section was not accepted. */
@@ -27,8 +34,12 @@ final class ShardMetrics {
     SEQUENCE_GAP
   }
 
-  ShardMetrics(MeterRegistry registry) {
-    this.registry = registry;
+  ShardMetrics(Environment environment) {
+    registry = environment.metrics();
+    publishAppendStage = new StageSampler(environment, Stage.PUBLISH_APPEND);
+    publishCommitStage = new StageSampler(environment, Stage.PUBLISH_COMMIT);
+    produceAppendStage = new StageSampler(environment, Stage.PRODUCE_APPEND);
+    produceCommitStage = new StageSampler(environment, Stage.PRODUCE_COMMIT);
     refusedRetainedMessages = registry.counter("onelog.stream.refused.retained");
     unretainedWills = registry.counter("onelog.stream.unretained.wills");
     receivedFrames = registry.counter("onelog.stream.received.frames");

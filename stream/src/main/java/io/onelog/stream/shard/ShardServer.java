@@ -60,7 +60,7 @@ public final class ShardServer {
         new ShardContext(
             environment.loop(),
             config,
-            new ShardMetrics(environment.metrics()),
+            new ShardMetrics(environment),
             new EntryBufferPool(),
             view,
             new BatchValidator(

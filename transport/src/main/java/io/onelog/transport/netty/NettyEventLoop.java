@@ -8,6 +8,9 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import io.onelog.core.Environment;
+import io.onelog.core.Stage;
+import io.onelog.core.StageSampler;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.ContinuationQueue;
 import io.onelog.core.loop.EventLoop;
@@ -42,6 +45,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final IoEventLoop nettyLoop;
   private final Consumer<Throwable> failureHandler;
   private @Nullable CycleTimer cycleTimer;
+  private @Nullable StageSampler writeStage;
 
   /**
    * {@code failureHandler} gets whatever escapes a task or a handler, and should stop the process.
@@ -115,7 +119,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Reports the loop's cycles to {@code metrics} from now on, so as to exclude its start-up. */
   public void startCycleMetrics(MeterRegistry metrics) {
-    execute(() -> cycleTimer = new CycleTimer(threadName, metrics));
+    execute(
+        () -> {
+          cycleTimer = new CycleTimer(threadName, metrics);
+          writeStage = new StageSampler(new Environment(this, metrics), Stage.SOCKET_WRITE);
+        });
   }
 
   /** Replaces the constructor's {@code busyPollInterval}. Call it on this loop. */
@@ -170,6 +178,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private boolean hasUnfinishedWork() {
     return !continuations.isEmpty() || clientSockets.hasDeferredSockets();
+  }
+
+  /** Returns null before {@link #startCycleMetrics}. */
+  @Nullable StageSampler getWriteStage() {
+    return writeStage;
   }
 
   ClientSocketScheduler getClientSocketScheduler() {

@@ -6,7 +6,6 @@ import io.netty.channel.unix.Buffer;
 import io.netty.channel.unix.IovArray;
 import io.netty.channel.unix.Limits;
 import io.netty.channel.unix.Socket;
-import io.onelog.core.loop.EventLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -24,7 +23,7 @@ import org.agrona.collections.IntArrayList;
 final class OutputStaging {
   static final int NO_FRAGMENT = -1;
 
-  private final EventLoop loop;
+  private final NettyEventLoop loop;
   private final ByteBuffer buffer;
   private final ByteBuf bufferView;
   private final long bufferAddress;
@@ -36,7 +35,7 @@ final class OutputStaging {
   private final Runnable cycleEnd = this::endCycle;
   private boolean cycleEndScheduled;
 
-  OutputStaging(EventLoop loop, int capacity) {
+  OutputStaging(NettyEventLoop loop, int capacity) {
     this.loop = loop;
     this.buffer = ByteBuffer.allocateDirect(capacity);
     this.bufferView = Unpooled.wrappedBuffer(buffer.duplicate());
@@ -61,6 +60,9 @@ final class OutputStaging {
     int fragment = fragmentStarts.size();
     if (lastFragment == NO_FRAGMENT) {
       writers.add(writer);
+      if (loop.getWriteStage() != null) {
+        loop.getWriteStage().startStage(writer, 0);
+      }
       scheduleCycleEnd();
     } else if (lastFragment == fragment - 1) {
       return lastFragment;
@@ -125,6 +127,9 @@ final class OutputStaging {
   private void flushWriters() {
     for (SocketConnection writer : writers) {
       writer.sendStagedBytes();
+      if (loop.getWriteStage() != null) {
+        loop.getWriteStage().finishStage(writer, 0);
+      }
       flushedWriters.add(writer);
     }
     writers.clear();
