@@ -81,12 +81,14 @@ final class ClientConnection implements ConnectionHandler {
   private int pendingRequestBytes;
 
   private long arrivalNanos;
+  private long turnStartNanos;
   private long lastPacketNanos;
   private long suspendedSinceNanos;
   private boolean isSuspended;
   private boolean isWaitingForTurn;
   private boolean isReading = true;
   private boolean isSocketClosed;
+  private boolean hasDeferredDisconnect;
 
   ClientConnection(GatewayContext context, Connection socket) {
     this.context = context;
@@ -124,15 +126,20 @@ final class ClientConnection implements ConnectionHandler {
     return arrivalNanos;
   }
 
-  void setArrivalNanos(long arrivalNanos) {
-    this.arrivalNanos = arrivalNanos;
+  long getTurnStartNanos() {
+    return turnStartNanos;
+  }
+
+  void setTurnStartNanos(long turnStartNanos) {
+    this.turnStartNanos = turnStartNanos;
   }
 
   /** Returns whether the sender of the CONNECT is still there. */
   ClientState pollClientState() {
+    ClientState openState = hasDeferredDisconnect ? ClientState.DISCONNECTING : ClientState.WAITING;
     return switch (isSocketClosed ? InputState.CLOSED : socket.pollInputState()) {
-      case IDLE -> ClientState.WAITING;
-      case READABLE -> isReading ? ClientState.UNDETERMINED : ClientState.WAITING;
+      case IDLE -> openState;
+      case READABLE -> isReading ? ClientState.UNDETERMINED : openState;
       case CLOSED -> deferred == null ? ClientState.UNDETERMINED : ClientState.CLOSED;
     };
   }
@@ -454,7 +461,8 @@ final class ClientConnection implements ConnectionHandler {
     state = State.AWAITING_ADMISSION;
     suspend();
     context.connections.requestCheck(this);
-    arrivalNanos = context.pauseDetector.getEarliestArrivalNanos();
+    arrivalNanos = context.pauseDetector.getEarliestArrivalNanos(socket);
+    turnStartNanos = arrivalNanos;
     context.sequencer.addConnection(queuedRequest.clientId(), this);
   }
 
@@ -462,6 +470,7 @@ final class ClientConnection implements ConnectionHandler {
     if (deferred == null) {
       deferred = new DeferredPackets(context.deferralBudget);
     }
+    hasDeferredDisconnect |= FixedHeader.getType(data) == PacketType.DISCONNECT;
     deferred.add(data, packetBytes);
     context.bufferBudget.addBytes(packetBytes);
     context.metrics.deferredPackets.increment();

@@ -219,6 +219,11 @@ final class ClientSession implements SessionListener {
   }
 
   @Override
+  public long getTurnStartNanos() {
+    return connection.getTurnStartNanos();
+  }
+
+  @Override
   public ClientState pollClientState() {
     return connection.pollClientState();
   }

@@ -44,7 +44,7 @@ final class ConnectSequencer {
     queue.remove(connection);
     if (wasStarted && connection.isEstablished() && !queue.isEmpty()) {
       // The next one follows every connection that this one follows.
-      queue.element().setArrivalNanos(loop.getMonotonicNanos());
+      queue.element().setTurnStartNanos(loop.getMonotonicNanos());
       loop.execute(queue.element()::requestAdmission);
     } else if (wasStarted) {
       // Connects without a valid credential must not hold up a client id one after another.

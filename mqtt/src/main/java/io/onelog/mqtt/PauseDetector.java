@@ -1,6 +1,7 @@
 package io.onelog.mqtt;
 
 import io.onelog.core.loop.EventLoop;
+import io.onelog.core.net.Connection;
 import java.time.Duration;
 
 /**
@@ -47,8 +48,18 @@ final class PauseDetector {
     return wasPaused;
   }
 
+  /**
+   * Returns the earliest time at which the last input of {@code socket} may have arrived. Only
+   * after a stall does that need a system call.
+   */
+  long getEarliestArrivalNanos(Connection socket) {
+    long maxAgeNanos = lastCheckNanos - getEarliestArrivalNanos();
+    return lastCheckNanos
+        - (maxAgeNanos == 0 ? 0 : Math.min(maxAgeNanos, socket.pollInputAgeNanos()));
+  }
+
   /** Returns the earliest time at which input that is read at the last check may have arrived. */
-  long getEarliestArrivalNanos() {
+  private long getEarliestArrivalNanos() {
     return lastCheckNanos < stallBacklogEndNanos ? stallStartNanos : lastCheckNanos;
   }
 

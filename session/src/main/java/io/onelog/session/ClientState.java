@@ -4,6 +4,9 @@ package io.onelog.session;
 public enum ClientState {
   /** No close of the connection has reached this host. */
   WAITING,
+
+  /** The socket is open, but the client has sent DISCONNECT without waiting for CONNACK. */
+  DISCONNECTING,
   /**
    * The client has closed the connection, but sent packets after CONNECT that are to be handled.
    */

@@ -22,6 +22,12 @@ public interface SessionListener {
   /** Returns the earliest monotonic time at which the CONNECT may have reached this host. */
   long getArrivalNanos();
 
+  /**
+   * Returns when the connection behind which this CONNECT was queued in the gateway was
+   * established, or {@link #getArrivalNanos} if there was none.
+   */
+  long getTurnStartNanos();
+
   /** Checks the client's socket. It is called before each transmission of the CONNECT. */
   ClientState pollClientState();
 

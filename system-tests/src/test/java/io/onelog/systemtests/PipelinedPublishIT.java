@@ -112,7 +112,6 @@ class PipelinedPublishIT {
         publishAndClose(context, clientId, usesWebSocket, prefix + index);
         expected.add(prefix + index);
 
-        // The next connection could overtake this one, whose message would then be fenced.
         await()
             .atMost(TIMEOUT.dividedBy(4))
             .pollInterval(Duration.ofMillis(2))
@@ -126,12 +125,10 @@ class PipelinedPublishIT {
     }
   }
 
-  /** Only a counted refusal or fence may explain a missing message, and none is stored twice. */
   private static void verifyOverlappingConnections(
       Program consumer, SSLContext context, String clientId, boolean usesWebSocket)
       throws Exception {
     String prefix = "overlapping-" + clientId + "-" + usesWebSocket + "-";
-    long initialRefusalCount = countRefusals();
     for (int index = 0; index < CONNECTION_COUNT; index++) {
       publishAndClose(context, clientId, usesWebSocket, prefix + index);
     }
@@ -141,19 +138,8 @@ class PipelinedPublishIT {
             () ->
                 assertThat(consumer.readOutput())
                     .filteredOn(value -> value.startsWith(prefix))
-                    .isNotEmpty()
                     .doesNotHaveDuplicates()
-                    .hasSizeGreaterThanOrEqualTo(
-                        CONNECTION_COUNT - (int) (countRefusals() - initialRefusalCount)));
-  }
-
-  private static long countRefusals() throws IOException, InterruptedException {
-    double count =
-        CLUSTER.getNode(0).fetchMetric("onelog_mqtt_connections_closed_total", "connect_overload");
-    for (var node : CLUSTER.getNodes()) {
-      count += node.fetchMetric("onelog_stream_fenced_operations_total");
-    }
-    return Math.round(count);
+                    .hasSize(CONNECTION_COUNT));
   }
 
   private static void publishAndClose(

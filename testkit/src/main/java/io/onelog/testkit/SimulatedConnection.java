@@ -39,6 +39,8 @@ final class SimulatedConnection implements Connection {
   private SimulatedConnection peer = this;
   private @Nullable ConnectionHandler handler;
   private int unreadByPeerBytes;
+  private long receivedByteCount;
+  private long lastInputNanos;
   private boolean flushScheduled;
   private boolean readEnabled = true;
   private boolean closing;
@@ -113,6 +115,13 @@ final class SimulatedConnection implements Connection {
   @Override
   public HostPort getRemoteAddress() {
     return remoteAddress;
+  }
+
+  @Override
+  public long pollInputAgeNanos() {
+    return closed || receivedByteCount >= simulator.getNetwork().getWindowBytes()
+        ? Long.MAX_VALUE
+        : simulator.getNowNanos() - lastInputNanos;
   }
 
   @Override
@@ -219,6 +228,10 @@ final class SimulatedConnection implements Connection {
       sendClose();
     } else {
       received.add(bytes);
+      if (bytes.length > 0) {
+        receivedByteCount += bytes.length;
+        lastInputNanos = simulator.getNowNanos();
+      }
       process.execute(this::readSegments);
     }
   }

@@ -39,6 +39,15 @@ public interface Connection {
     return InputState.IDLE;
   }
 
+  /**
+   * Returns an upper bound on the time since the peer's last bytes reached this host. It is {@link
+   * Long#MAX_VALUE} if that is unknown, or if flow control may have delayed them. It may cost a
+   * system call.
+   */
+  default long pollInputAgeNanos() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns whether TLS protects the bytes. The answer never changes. */
   default boolean isEncrypted() {
     return false;

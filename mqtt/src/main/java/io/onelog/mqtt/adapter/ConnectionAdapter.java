@@ -61,6 +61,11 @@ abstract class ConnectionAdapter implements Connection, ConnectionHandler {
   }
 
   @Override
+  public long pollInputAgeNanos() {
+    return socket.pollInputAgeNanos();
+  }
+
+  @Override
   public InputState pollInputState() {
     return socket.pollInputState();
   }

@@ -80,10 +80,10 @@ final class ClientConnection implements SessionHandle {
     this.options = options;
     hasWill = options.will() != null;
     this.listener = listener;
-    long arrivalNanos = listener.getArrivalNanos();
+    long turnStartNanos = listener.getTurnStartNanos();
     pendingConnect =
         new PendingConnect(
-            channel.findEpochLimit(arrivalNanos), arrivalNanos, loop.getMonotonicNanos());
+            channel.findEpochLimit(turnStartNanos), turnStartNanos, loop.getMonotonicNanos());
   }
 
   long getConnectionId() {
@@ -310,8 +310,8 @@ final class ClientConnection implements SessionHandle {
               connectionId,
               options,
               pendingConnect.startTransmission(nowNanos),
-              state == ClientState.WAITING,
-              pendingConnect.getAgeNanos(nowNanos)));
+              state,
+              nowNanos - listener.getArrivalNanos()));
     }
   }
 

@@ -9,10 +9,11 @@ import java.time.Duration;
  * The <em>epoch limit</em> of an unanswered CONNECT. The session shard accepts the request only if
  * every connection of its client id has a lower epoch.
  *
- * <p>The limit starts at an epoch that the gateway knew when the CONNECT arrived. After a conflict
- * it may be raised, and the request then reports the client's state anew. A client that is still
- * waiting cannot have abandoned this CONNECT for a connection below the limit. The timeouts here
- * only refuse more, for clients whose state proves nothing. See journal/36-connection-order.md.
+ * <p>The limit starts at an epoch that the gateway knew when the CONNECT's turn started. After a
+ * conflict it may be raised, and the request then reports the client's state anew. A client that is
+ * still waiting cannot have abandoned this CONNECT for a connection below the limit. The timeouts
+ * here only refuse more, for clients whose state proves nothing. See
+ * journal/36-connection-order.md.
  */
 final class PendingConnect {
   /** Beyond this, the client may have given up, with a close that the network has lost. */
@@ -21,31 +22,36 @@ final class PendingConnect {
   /** How often a request is repeated because its round-trip time left the order undetermined. */
   private static final int MAX_ORDER_RETRY_COUNT = 3;
 
-  /** How long a closed client's request waits for the end of a connection below its limit. */
+  /**
+   * How long a closed client's request waits for the end of an established connection below its
+   * limit.
+   */
   private static final long MAX_BLOCKED_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final long arrivalNanos;
+  private final long turnStartNanos;
   private long epochLimit;
   private long limitSetAtNanos;
   private long requestedAtNanos;
+  private long blockedSinceNanos;
   private long sentAtNanos;
   private int orderRetryCount;
   private boolean isAwaitingAnswer;
   private boolean mayHaveBeenAccepted;
 
-  PendingConnect(long epochLimit, long arrivalNanos, long nowNanos) {
+  PendingConnect(long epochLimit, long turnStartNanos, long nowNanos) {
     this.epochLimit = epochLimit;
-    this.arrivalNanos = arrivalNanos;
-    this.limitSetAtNanos = arrivalNanos;
+    this.turnStartNanos = turnStartNanos;
+    this.limitSetAtNanos = turnStartNanos;
     this.requestedAtNanos = nowNanos;
+    this.blockedSinceNanos = nowNanos;
   }
 
   long getWaitNanos(long nowNanos) {
     return nowNanos - requestedAtNanos;
   }
 
-  long getAgeNanos(long nowNanos) {
-    return nowNanos - arrivalNanos;
+  private long getAgeNanos(long nowNanos) {
+    return nowNanos - turnStartNanos;
   }
 
   /** Records a transmission of the request, and returns its limit. */
@@ -63,31 +69,37 @@ final class PendingConnect {
       return true;
     }
     if (conflict.connectionEpoch() < epochLimit) {
-      return getWaitNanos(nowNanos) <= MAX_BLOCKED_NANOS;
+      if (conflict.isOwnerPending()) {
+        blockedSinceNanos = nowNanos;
+      }
+      // The conflict proves a block at sentAtNanos, however late it is handled.
+      return state != ClientState.CLOSED || sentAtNanos - blockedSinceNanos <= MAX_BLOCKED_NANOS;
     }
     if (!canRaiseLimit(conflict, state, nowNanos)) {
       // The leader measured orderAgeNanos between sentAtNanos and nowNanos.
       orderRetryCount++;
-      return state == ClientState.CLOSED
+      return state != ClientState.WAITING
           && orderRetryCount <= MAX_ORDER_RETRY_COUNT
           && getAgeNanos(sentAtNanos) <= conflict.orderAgeNanos();
     }
     epochLimit = conflict.connectionEpoch() + 1;
     limitSetAtNanos = nowNanos;
     requestedAtNanos = nowNanos;
+    blockedSinceNanos = nowNanos;
     return true;
   }
 
   private boolean canRaiseLimit(Event.ConnectConflict conflict, ClientState state, long nowNanos) {
     // A request that was accepted, at its limit or later, must not take the session a second time.
     boolean mayHaveBeenDisplaced = mayHaveBeenAccepted && conflict.connectionEpoch() > epochLimit;
-    if (state == ClientState.CLOSED) {
-      return !mayHaveBeenDisplaced
-          && (nowNanos - limitSetAtNanos <= Request.Connect.UNORDERED_WINDOW_NANOS
-              || getAgeNanos(nowNanos) <= conflict.orderAgeNanos());
-    }
-
-    return !conflict.hasSession()
-        || (!mayHaveBeenDisplaced && getWaitNanos(nowNanos) <= WAITING_RENEWAL_NANOS);
+    boolean hasNoSuccessor =
+        !mayHaveBeenDisplaced
+            && (nowNanos - limitSetAtNanos <= Request.Connect.UNORDERED_WINDOW_NANOS
+                || getAgeNanos(nowNanos) <= conflict.orderAgeNanos());
+    boolean isOpenSocketSufficient =
+        !conflict.hasSession()
+            || (!mayHaveBeenDisplaced && getWaitNanos(nowNanos) <= WAITING_RENEWAL_NANOS);
+    return (state != ClientState.WAITING && hasNoSuccessor)
+        || (state != ClientState.CLOSED && isOpenSocketSufficient);
   }
 }

@@ -53,14 +53,19 @@ public sealed interface Event {
 
   /**
    * The {@link Request.Connect} had no effect, because of the client id's connection {@code
-   * connectionEpoch}. Unless the client id {@code hasSession}, that epoch is only an upper bound.
-   * The gateway repeats or cancels the request.
+   * connectionEpoch} or an earlier CONNECT. Unless the client id {@code hasSession}, that epoch is
+   * only an upper bound. The gateway repeats or cancels the request.
    *
    * @param orderAgeNanos no connection of the client id supersedes a CONNECT of at most this age
+   * @param isOwnerPending whether the session's connection is still waiting for its CONNACK
    */
   @TypeId(8)
   record ConnectConflict(
-      long connectionId, long connectionEpoch, boolean hasSession, long orderAgeNanos)
+      long connectionId,
+      long connectionEpoch,
+      boolean hasSession,
+      long orderAgeNanos,
+      boolean isOwnerPending)
       implements Event {}
 
   /** The earlier connections of the client id have no publish or will left to wait for. */

@@ -2,6 +2,7 @@ package io.onelog.session.protocol;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.TypeId;
+import io.onelog.session.ClientState;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.Subscription;
 import java.time.Duration;
@@ -18,8 +19,8 @@ public sealed interface Request {
    *
    * @param epochLimit the request has no effect if the client id has had a connection at or above
    *     this epoch
-   * @param isClientWaiting whether the client's socket was open after the gateway had learned
-   *     {@code epochLimit}. If not, the request displaces no connection.
+   * @param clientState the state after the gateway had learned {@code epochLimit}, never {@link
+   *     ClientState#UNDETERMINED}. The request of a closed client displaces no connection.
    * @param ageNanos the time since the earliest possible arrival of the CONNECT at the gateway
    */
   @TypeId(1)
@@ -27,7 +28,7 @@ public sealed interface Request {
       long connectionId,
       ConnectOptions options,
       long epochLimit,
-      boolean isClientWaiting,
+      ClientState clientState,
       long ageNanos)
       implements Request {
     /** Within this, a client that does not wait for CONNACK has no order between gateways. */

@@ -89,6 +89,7 @@ final class ConnectHandler {
       if (reportConflict(channel, request)) {
         return;
       }
+      lifecycle.getConnectOrder().removeRequest(channel, connectionId, options.clientId());
       Session resumed = session == null ? null : takeOver(session, options.cleanStart());
       session = connectSession(resumed, channel, request);
     }
@@ -102,7 +103,7 @@ final class ConnectHandler {
    * Answers {@code request} and returns true if a connection of its client id conflicts with it.
    */
   boolean reportConflict(GatewayChannel channel, Request.Connect request) {
-    return lifecycle.getConnectOrder().reportConflict(channel, request);
+    return lifecycle.getConnectOrder().reportConflict(channel, request, attachments);
   }
 
   void handleDrain(GatewayChannel channel, Request.Drain request) {
@@ -160,6 +161,10 @@ final class ConnectHandler {
               ? session.getExpirySeconds()
               : limitExpiry(request.expirySeconds());
       lifecycle.disconnectSession(session, request.publishWill(), expirySeconds);
+    } else {
+      lifecycle
+          .getConnectOrder()
+          .removeRequest(channel, request.connectionId(), request.clientId());
     }
     sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
   }

@@ -1,6 +1,7 @@
 package io.onelog.session.shard;
 
 import io.onelog.core.loop.EventLoop;
+import io.onelog.session.ClientState;
 import io.onelog.session.protocol.Event;
 import io.onelog.session.protocol.Request;
 import io.onelog.session.state.Session;
@@ -15,6 +16,7 @@ final class ConnectOrder {
   private final ShardState state;
   private final EventLoop loop;
   private final ConnectTimes connectTimes;
+  private final ConnectQueues queues = new ConnectQueues();
 
   /**
    * By hash of the client id, an upper bound on the epoch of its latest connection, once its
@@ -37,7 +39,8 @@ final class ConnectOrder {
   /**
    * Answers {@code request} and returns true if a connection of its client id conflicts with it.
    */
-  boolean reportConflict(GatewayChannel channel, Request.Connect request) {
+  boolean reportConflict(
+      GatewayChannel channel, Request.Connect request, AttachmentTable attachments) {
     String clientId = request.options().clientId();
     Session session = state.findSession(clientId);
     if (session != null && session.isOwnedBy(channel.getGatewayId(), request.connectionId())) {
@@ -45,19 +48,35 @@ final class ConnectOrder {
     }
     long latestEpoch =
         session == null ? maxEpochs[getBucketIndex(clientId)] : session.getConnectionEpoch();
-    boolean isConflict =
-        (latestEpoch > 0 && latestEpoch >= request.epochLimit())
-            || (session != null && session.isConnected() && !request.isClientWaiting());
     long nowNanos = loop.getMonotonicNanos();
+    boolean hasPredecessor =
+        request.clientState() != ClientState.WAITING
+            && queues.enqueueRequest(channel, request, nowNanos);
+    boolean isConflict =
+        hasPredecessor
+            || (latestEpoch > 0 && latestEpoch >= request.epochLimit())
+            || (session != null
+                && session.isConnected()
+                && request.clientState() == ClientState.CLOSED);
     if (isConflict) {
       long orderAgeNanos = nowNanos - connectTimes.getOrderNanos(clientId);
+      Attachment owner = session == null ? null : attachments.findActiveAttachment(session);
       channel.sendEvent(
           new Event.ConnectConflict(
-              request.connectionId(), latestEpoch, session != null, orderAgeNanos));
+              request.connectionId(),
+              latestEpoch,
+              session != null,
+              orderAgeNanos,
+              owner != null && !owner.established));
     } else {
       connectTimes.recordConnect(request, nowNanos);
     }
     return isConflict;
+  }
+
+  /** Ends the wait of later CONNECTs for one that has been accepted or canceled. */
+  void removeRequest(GatewayChannel channel, long connectionId, String clientId) {
+    queues.removeRequest(channel, connectionId, clientId);
   }
 
   private static int getBucketIndex(String clientId) {

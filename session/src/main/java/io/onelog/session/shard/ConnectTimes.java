@@ -1,5 +1,6 @@
 package io.onelog.session.shard;
 
+import io.onelog.session.ClientState;
 import io.onelog.session.protocol.Request;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -23,7 +24,7 @@ final class ConnectTimes {
 
   void recordConnect(Request.Connect request, long nowNanos) {
     long orderNanos =
-        request.isClientWaiting()
+        request.clientState() == ClientState.WAITING
             ? nowNanos
             : nowNanos - request.ageNanos() - Request.Connect.UNORDERED_WINDOW_NANOS;
     String clientId = request.options().clientId();

@@ -13,6 +13,7 @@ import io.onelog.session.SessionListener;
 import io.onelog.session.SubscribeResult;
 import io.onelog.session.Subscription;
 import io.onelog.session.Will;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +41,12 @@ public final class Device {
 
   /** What the gateway knows about the socket while a CONNECT is unanswered. */
   public ClientState clientState = ClientState.WAITING;
+
+  /** How long the CONNECT has waited behind earlier ones in its gateway. */
+  public Duration queueTime = Duration.ZERO;
+
+  /** How long its authentication has taken after that. */
+  public Duration authenticationTime = Duration.ZERO;
 
   public boolean hasPendingPublishes;
 
@@ -99,15 +106,20 @@ public final class Device {
   }
 
   private final class Connection implements SessionListener {
-    private final long arrivalNanos;
+    private final long turnStartNanos;
 
-    Connection(long arrivalNanos) {
-      this.arrivalNanos = arrivalNanos;
+    Connection(long nowNanos) {
+      turnStartNanos = nowNanos - authenticationTime.toNanos();
     }
 
     @Override
     public long getArrivalNanos() {
-      return arrivalNanos;
+      return turnStartNanos - queueTime.toNanos();
+    }
+
+    @Override
+    public long getTurnStartNanos() {
+      return turnStartNanos;
     }
 
     @Override

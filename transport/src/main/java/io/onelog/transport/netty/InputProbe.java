@@ -10,12 +10,15 @@ import io.onelog.core.net.InputState;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Asks the kernel whether a socket has unread input, or a FIN or reset behind that input.
+ * Asks the kernel whether a socket has unread input, or a FIN or reset behind that input, and when
+ * its last input arrived.
  *
  * <pre>
  * struct pollfd: int32 descriptor, int16 requested events, int16 returned events
+ * struct tcp_info: uint32 tcpi_last_data_recv (ms ago) at 52, uint64 tcpi_bytes_received at 128
  * </pre>
  */
 final class InputProbe {
@@ -23,13 +26,45 @@ final class InputProbe {
   private static final short POLLRDHUP = 0x2000;
   private static final int REQUESTED_EVENTS_OFFSET = 4;
   private static final int RETURNED_EVENTS_OFFSET = 6;
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_INFO = 11;
+  private static final int LAST_DATA_RECV_OFFSET = 52;
+  private static final int BYTES_RECEIVED_OFFSET = 128;
+  private static final int TCP_INFO_BYTES = BYTES_RECEIVED_OFFSET + Long.BYTES;
+
+  /** The kernel measures the age in jiffies, which last at most this long. */
+  private static final int MAX_JIFFY_MS = 10;
+
+  /** Well below the initial receive window of 64 KiB, beyond which input waits at the peer. */
+  private static final int MAX_UNDELAYED_BYTES = 16 * 1024;
 
   /** With a timeout of 0 the call never blocks, so it may be given heap memory. */
   private static final NativeFunction POLL =
       new NativeFunction(
           "poll", List.of(ADDRESS, JAVA_LONG, JAVA_INT), Linker.Option.critical(true));
 
+  private static final NativeFunction GETSOCKOPT =
+      new NativeFunction(
+          "getsockopt",
+          List.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS),
+          Linker.Option.critical(true));
+
   private InputProbe() {}
+
+  static long readInputAgeNanos(int descriptor) {
+    MemorySegment info = MemorySegment.ofArray(new long[TCP_INFO_BYTES / Long.BYTES]);
+    MemorySegment length = MemorySegment.ofArray(new int[] {TCP_INFO_BYTES});
+    if (GETSOCKOPT.call(descriptor, IPPROTO_TCP, TCP_INFO, info, length) < 0
+        || length.get(JAVA_INT, 0) < TCP_INFO_BYTES) {
+      return Long.MAX_VALUE;
+    }
+    long receivedBytes = info.get(JAVA_LONG, BYTES_RECEIVED_OFFSET);
+    if (receivedBytes == 0 || receivedBytes > MAX_UNDELAYED_BYTES) {
+      return Long.MAX_VALUE;
+    }
+    long ageMs = Integer.toUnsignedLong(info.get(JAVA_INT, LAST_DATA_RECV_OFFSET));
+    return TimeUnit.MILLISECONDS.toNanos(ageMs + MAX_JIFFY_MS);
+  }
 
   static InputState pollSocket(int descriptor) {
     MemorySegment request = MemorySegment.ofArray(new int[] {descriptor, 0});

@@ -252,6 +252,11 @@ final class SocketConnection extends SocketHandle implements Connection {
   }
 
   @Override
+  public long pollInputAgeNanos() {
+    return socket.isOpen() ? InputProbe.readInputAgeNanos(socket.intValue()) : Long.MAX_VALUE;
+  }
+
+  @Override
   public InputState pollInputState() {
     return closing ? InputState.CLOSED : InputProbe.pollSocket(socket.intValue());
   }

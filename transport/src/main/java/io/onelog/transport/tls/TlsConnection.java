@@ -224,6 +224,11 @@ final class TlsConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public long pollInputAgeNanos() {
+    return socket.pollInputAgeNanos();
+  }
+
+  @Override
   public InputState pollInputState() {
     return isInputEnded ? InputState.CLOSED : socket.pollInputState();
   }

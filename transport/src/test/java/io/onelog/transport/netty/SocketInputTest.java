@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,30 @@ class SocketInputTest implements ConnectionHandler {
 
     client.close();
     assertThat(waitForStateOtherThan(InputState.READABLE)).isEqualTo(InputState.CLOSED);
+  }
+
+  @Test
+  void shouldReportAgeOfLastInput() throws Exception {
+    long delayNanos = TimeUnit.MILLISECONDS.toNanos(100);
+    TimeUnit.NANOSECONDS.sleep(delayNanos);
+    long sendNanos = System.nanoTime();
+    client.getOutputStream().write(1);
+    waitForStateOtherThan(InputState.IDLE);
+    TimeUnit.NANOSECONDS.sleep(delayNanos);
+
+    long ageNanos = loop.call(connection::pollInputAgeNanos);
+
+    assertThat(ageNanos).isBetween(delayNanos, System.nanoTime() - sendNanos + delayNanos / 2);
+  }
+
+  @Test
+  void shouldNotReportAgeOfInputThatFlowControlMayHaveDelayed() throws IOException {
+    client.getOutputStream().write(new byte[17_000]);
+    waitForStateOtherThan(InputState.IDLE);
+    client.close();
+    waitForStateOtherThan(InputState.READABLE);
+
+    assertThat(loop.call(connection::pollInputAgeNanos)).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test

@@ -1,0 +1,152 @@
+package io.onelog.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.session.testing.Device;
+import io.onelog.session.testing.SessionCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Overlapping connections of one client id, each of which disconnects once it is accepted. */
+class OverlappingConnectsTest {
+  private final SessionCluster cluster = new SessionCluster();
+  private final List<Device> connections = new ArrayList<>();
+  private final List<Integer> acceptedIndexes = new ArrayList<>();
+
+  @BeforeEach
+  void openChannels() {
+    cluster.settle();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CLOSED, 100", "CLOSED, 400", "DISCONNECTING, 100", "DISCONNECTING, 400"})
+  void shouldAcceptAllInArrivalOrderAfterSlowCommit(ClientState oddState, int intervalMs) {
+    cluster.getSessionShard("d1").setCommitsHeld(true);
+    for (int index = 0; index < 8; index++) {
+      startConnect(index % 2, index % 2 == 0 ? ClientState.CLOSED : oddState);
+      runForMillis(intervalMs);
+    }
+
+    cluster.getSessionShard("d1").setCommitsHeld(false);
+    runForMillis(1000);
+
+    assertThat(acceptedIndexes).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
+  }
+
+  @Test
+  void shouldKeepQueuePositionDuringShortPause() {
+    pauseGatewayOfQueuedConnect();
+    startConnect(1, ClientState.CLOSED);
+    runForMillis(300);
+
+    resumeGateway();
+
+    assertThat(acceptedIndexes).containsExactly(0, 1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CLOSED, 600", "WAITING, 20"})
+  void shouldRefuseQueuedConnectThatWasOvertakenDuringPause(ClientState state, int maxWaitMs) {
+    pauseGatewayOfQueuedConnect();
+    startConnect(1, state);
+    runForMillis(maxWaitMs);
+    assertThat(acceptedIndexes).containsExactly(0, 2);
+
+    resumeGateway();
+
+    assertThat(connections.get(1).closeReason).isEqualTo(CloseReason.SERVER_BUSY);
+  }
+
+  /** The leader cannot queue a CONNECT whose authentication has not finished. */
+  @ParameterizedTest
+  @CsvSource({
+    "CLOSED, 240, true",
+    "CLOSED, 260, false",
+    "DISCONNECTING, 240, true",
+    "DISCONNECTING, 260, false"
+  })
+  void shouldRefuseDelayedRequestOnlyBeyondUnorderedWindow(
+      ClientState successorState, int intervalMs, boolean isAccepted) {
+    startConnect(1, successorState);
+    runForMillis(500);
+
+    startConnect(0, ClientState.CLOSED, Duration.ofMillis(500 + intervalMs), Duration.ZERO);
+    runForMillis(100);
+
+    assertThat(acceptedIndexes.contains(1)).isEqualTo(isAccepted);
+  }
+
+  @Test
+  void shouldNotTreatConnectAsNewerBecauseItsTurnStartedLater() {
+    cluster.runForSeconds(1);
+    startConnect(1, ClientState.CLOSED, Duration.ZERO, Duration.ofMillis(600));
+    runForMillis(100);
+
+    startConnect(0, ClientState.CLOSED, Duration.ofMillis(600), Duration.ZERO);
+    runForMillis(100);
+
+    assertThat(acceptedIndexes).containsExactly(0, 1);
+  }
+
+  @Test
+  void shouldTakeOverForDisconnectingClientOnceQueuedConnectIsRefused() {
+    Device owner = new Device(cluster, "d1").connect(0);
+    startConnect(0, ClientState.CLOSED);
+    runForMillis(5);
+
+    startConnect(1, ClientState.DISCONNECTING);
+    runForMillis(1200);
+
+    assertThat(acceptedIndexes).containsExactly(1);
+    assertThat(owner.closeReason).isEqualTo(CloseReason.TAKEN_OVER);
+  }
+
+  private void pauseGatewayOfQueuedConnect() {
+    cluster.getSessionShard("d1").setCommitsHeld(true);
+    startConnect(1, ClientState.CLOSED);
+    runForMillis(10);
+    startConnect(0, ClientState.CLOSED);
+    runForMillis(10);
+    cluster.getGateway(0).getProcess().pause();
+    runForMillis(10);
+    cluster.getSessionShard("d1").setCommitsHeld(false);
+    runForMillis(300);
+  }
+
+  private void resumeGateway() {
+    cluster.getGateway(0).getProcess().resume();
+    runForMillis(200);
+  }
+
+  private void startConnect(int gatewayIndex, ClientState state) {
+    startConnect(gatewayIndex, state, Duration.ZERO, Duration.ZERO);
+  }
+
+  private void startConnect(
+      int gatewayIndex, ClientState state, Duration authenticationTime, Duration queueTime) {
+    Device connection = new Device(cluster, "d1");
+    connection.clientState = state;
+    connection.expirySeconds = 0;
+    connection.authenticationTime = authenticationTime;
+    connection.queueTime = queueTime;
+    connection.startConnect(gatewayIndex);
+    connections.add(connection);
+  }
+
+  private void runForMillis(int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+      cluster.getSimulator().runFor(Duration.ofMillis(1));
+      for (int index = 0; index < connections.size(); index++) {
+        if (connections.get(index).session != null && !acceptedIndexes.contains(index)) {
+          acceptedIndexes.add(index);
+          connections.get(index).dropConnection();
+        }
+      }
+    }
+  }
+}
