@@ -106,4 +106,24 @@ Eight new cases of `ClockSynchronizerTest` and three of `UnsynchronizedClockTest
 monotonic clock. Half of the seeds, up from a quarter, step several clocks, since only they make cluster time itself step; the other half is
 needed because `TimeChecker` assumes one wrong clock. Nothing was added per reading.
 
-A producer's old timestamp still ages its record. It cannot be told from a backfill, Kafka treats it alike, and 0.1.0 documents it.
+This review left a producer's old timestamp to age its record, because it cannot be told from a backfill and Kafka treats it alike.
+
+## A producer's clock
+
+That was still one clock deciding a deletion. A producer 6 hours behind had its acknowledged commands dropped by a 15-minute expiry. A backfill need not be told
+from a wrong clock, since keeping either for the retention time loses nothing. The first four verdicts are reasoned.
+
+| Option | Verdict |
+|---|---|
+| `LogAppendTime` by default | It destroys event times. |
+| Refuse old timestamps | It breaks backfills and Kafka Streams. |
+| Raise the entry's greatest timestamp to the append time | One line, but that field is the time index. Every timestamp search in a backfill would scan the log. |
+| A field in the entry's header, and in each segment's summary | New versions of stored formats, and 8 bytes in every entry |
+| **A state change, only where a timestamp is over 1 s off** | Chosen. Expiry reads it from the entry, and retention from 32 merged ranges in the shard's state. |
+
+Such a batch gets an entry of its own. Otherwise an MQTT command that an outage had delayed would share the append time of a delayed batch, and be delivered after its expiry.
+In holdover every entry logs the latest time that may be right, which also removes the early expiry under a slow monotonic clock. Before the first agreement it does not,
+because a clock that the continuous one has overruled would then hold retention. The minimum storage time of one minute from [entry 29](29-compatibility.md) is gone, since this covers it.
+
+`CompactionTest` expected a record of 1970 to be deleted after that minute, and by the first `compact,delete` pass. Both cases now require it to stay for the retention time, and to go after it.
+The reasoned cost is one comparison per Kafka record, one volatile read per entry, and about 100 bytes for each such batch. A backfill stays on the disks for the whole retention time.
