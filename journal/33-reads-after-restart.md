@@ -143,3 +143,25 @@ records, no exit without a quorum, and an exit with one. The simulator rejects a
 | The survivor was paused while 20 more records were committed | 23 of 40, and no end |
 
 `strace` on a voter during an election showed a sync of `current/` after the renames of `raft-meta`, `raft-meta.conf` and the open segment.
+
+## The end of the log on an older connection
+
+`shouldReportNoStaleEndWhileMajorityCommits` had never fetched before the partition. With one such Fetch, its 3 new cases got a high watermark of 0 after the majority had acknowledged a record.
+The simulator checks the high watermarks of sole survivors only, and still does. These verdicts are reasoned.
+
+| Option | Verdict |
+|---|---|
+| A lease | Safety would depend on clocks, and each election would have to wait for it. |
+| Confirm every Fetch | It adds a round trip to every response with records. |
+| Send -1 with records unless a confirmation happens to be recent | Clients compute their lag from that field. |
+| Confirm before a response without records | Chosen. That request has already waited for `fetch.max.wait.ms`, and new records still end the wait at once. |
+
+An idle consumer now costs one empty section and acknowledgment per shard, follower and long poll, without a disk write. Consumers of a shard share them.
+A response with records still gives lower bounds, also for its partitions that have none. librdkafka can therefore raise an end-of-partition event for such a partition
+while it reads another one's backlog from a leader that was just cut off. Its position is unaffected.
+
+## Redirects to stopped nodes
+
+`shouldRedirectOnlyToRunningNodes` and `shouldClearRefusalWhenNodeConnects` failed first. The redirect chose a node and then checked it. A refusal was remembered for the failure timeout, even after a
+new connection, and only heartbeats to voters renewed it. The link to each peer now keeps the outcome of its last attempt, a node without the controller probes all storage nodes at each timeout check,
+and the choice is among the running ones. `AccessEnforcer` keeps using the event instead of that state, because it needs a refusal that follows its request.

@@ -160,7 +160,7 @@ The coordinator does not store an offset above 0 whose epoch is between 1 and th
 
 Offset 0 is stored with any epoch, because OffsetForLeaderEpoch gives a validating consumer that offset together with its old epoch. The reasoned cost is one integer per stream and one lookup per committed partition.
 
-These cases remain:
+These cases remained until [the last revision](#stale-positions-and-rewinds-during-a-deletion):
 
 - A commit without an epoch (-1, or 0, which no shard has) is stored as before, so retention can still delete the unread records below it. That includes OffsetCommit before version 6 and
   programs that commit a bare offset, such as Java's `new OffsetAndMetadata(offset)`. Such consumers must stop before the re-creation. The request has nothing else that identifies the stream.
@@ -255,3 +255,50 @@ A fast clock can only protect a group early. It costs a few bytes per controller
 
 A rewind that is concurrent with a deletion can still lose to it. Ordering the two needs the controller to record each shard's intended log start. The late commit of a consumer outside any group is still
 recognized only by the close of its connection, since `shouldRewindRepeatedlyOnConnectionThatIsOlderThanTheConsumers` sends the same requests and must succeed.
+
+## Stale positions, and rewinds during a deletion
+
+### Positions without a leader epoch
+
+On three processes, a KafkaJS and a kafka-python member each read 20 records and were suspended with SIGSTOP. Their topics were created again with 50 records.
+On 678c74c each then read 30 of the 50. With the rules below each read all 50, and 30 of them twice. This was one run of each build.
+
+| Option (reasoned) | Verdict |
+|---|---|
+| Start the new topic's offsets above the old ends | Programs expect a new topic to start at 0, and the controller knows no ends. |
+| Compare every commit with the log end | All commits would depend on leaders, and Kafka lets a tool import offsets before records. |
+| Compare with the log end only where the name was used before | Chosen, but not enough: the run above has a position within the new log. |
+| Compare a member's commit with the streams that existed when its generation began | Chosen too. The generation saves the next stream id, so a new coordinator knows it. |
+| Only refuse, and rebalance | The member would restart by `auto.offset.reset`, by default at the end. So the group gets offset 0 if it has none. |
+| A retriable error outside a group | The retry would succeed once the log had grown. The error is final. |
+| A list of the last deleted names | It forgets a name silently. A Bloom filter errs toward checking: after 1,000 deleted names, in 0.4% of new topics. |
+
+No commit is acknowledged without being stored any more. An imported offset with any epoch is stored in a topic with a new name, and refused with an error if a reused name makes its epoch ambiguous.
+
+Eight cases of `RecreatedTopicOffsetsTest` failed first. In `shouldNotReleaseRecordsThatAreWrittenAfterCommit`, retention deleted 6 of 6 unread records, and
+`shouldStoreImportedOffsetInTopicWithoutPredecessor` fetched -1 after committing 42. The other six got `NONE`. The case in `ConsumerProtocolTest` was written after the fix.
+Two older tests committed 42 in an empty new topic, and now use offsets within the log. The simulator missed this because each round of `GroupLifecycleClient` used a new group and
+valid offsets. It now also commits a position beyond the end of each re-created topic. It still has no member that outlives its topic.
+
+The reasoned cost falls on topics with a reused name, for commits without an epoch. They need one round trip per partition unless the coordinator's own replica has the offset,
+and get a retriable error for that partition after at most 0.5 s if its leader does not answer.
+
+### A rewind during a deletion
+
+Three cases of `RewindDuringDeletionTest` failed first. After the acknowledgment of a rewind, Fetch and ListOffsets returned offset 0, although its deletion was already in the leader's log.
+The simulator's rewinding client never reads afterwards, so it could not see this, and still cannot.
+
+| Option (reasoned) | Verdict |
+|---|---|
+| The controller records each intended log start, as proposed above | It adds stored state per shard, and must still accept a rewind to deleted records, as Kafka does. |
+| The coordinator waits for the leader before it acknowledges a rewind | The retry of a stored rewind no longer looks like one, so every commit would have to wait. A join would still race. |
+| The leader hides the records before it submits its barrier | Chosen. A commit before the barrier cancels the deletion, and one after it cannot see the records. It needs no message and no stored state. |
+
+`retention.pml` verifies the rule. It also needs the limit that the leader deletes no more than it has hidden; the old code could raise the offset after the barrier.
+Reads of expired records, and offset queries other than for the latest, wait for one barrier and one commit per deletion. A leader without a responsive follower stops hiding,
+or a survivor would refuse the earliest offset for the whole outage. Such a node, like a deposed leader, can serve records that are then deleted.
+
+### What no server can decide
+
+`commit-ambiguity.pml` searches pairs of histories for equal observations that require opposite decisions. It finds the late commit whose close is delayed, and the position
+without an epoch from outside a group. With a timely close and an epoch it finds none.

@@ -98,7 +98,11 @@ public final class Leadership {
     return ready
         && !succession.isHandingOver()
         && uncommittedBytes < 2L * context.getLimits().uncommittedBytes()
-        && inSyncSet.getIntactMembers().stream().anyMatch(FollowerLink::isResponsive);
+        && hasResponsiveMember();
+  }
+
+  boolean hasResponsiveMember() {
+    return inSyncSet.getIntactMembers().stream().anyMatch(FollowerLink::isResponsive);
   }
 
   boolean mayUseReserve() {

@@ -53,7 +53,7 @@ public final class RetentionEnforcer {
 
   /** See {@link io.onelog.replication.Replica#getPendingLogStartOffset}. */
   public long getPendingLogStartOffset() {
-    return pendingLogStartOffset > 0 && leadership.isAvailableForRemovals()
+    return pendingLogStartOffset > 0 && leadership.hasResponsiveMember()
         ? pendingLogStartOffset
         : 0;
   }

@@ -39,6 +39,9 @@ public final class GroupLifecycleClient implements Client {
   private static final int BATCH_COUNT = 3;
   private static final long REWOUND_OFFSET = 1;
 
+  /** A position in the previous round's topic, beyond the end of any new one. */
+  private static final long STALE_OFFSET = 1_000_000;
+
   private final ClientContext context;
   private final Brokers brokers;
   private final Deque<Runnable> steps = new ArrayDeque<>();
@@ -58,6 +61,7 @@ public final class GroupLifecycleClient implements Client {
   private boolean hasUnansweredCommit;
 
   private boolean hasUnansweredProduce;
+  private boolean hasRefusedRewind;
 
   public GroupLifecycleClient(ClientContext context) {
     this.context = context;
@@ -76,6 +80,7 @@ public final class GroupLifecycleClient implements Client {
     }
     group = new GroupRequests("ledger-" + roundCount++);
     hasUnansweredCommit = false;
+    hasRefusedRewind = false;
     if (producerId == RecordBatch.NO_PRODUCER_ID || hasUnansweredProduce) {
       steps.add(this::initProducer);
     }
@@ -84,6 +89,9 @@ public final class GroupLifecycleClient implements Client {
     steps.add(() -> commitOffset(LedgerRequests.PARTITIONS.getFirst(), 0));
     for (int count = 0; count < BATCH_COUNT; count++) {
       addStepPerPartition(this::produceBatch);
+    }
+    if (roundCount > 1) {
+      steps.add(() -> commitOffset(LedgerRequests.PARTITIONS.getFirst(), STALE_OFFSET));
     }
     steps.add(this::stopGroup);
     addStepPerPartition(this::checkLogStart);
@@ -241,15 +249,27 @@ public final class GroupLifecycleClient implements Client {
               9,
               OffsetCommitResponseData.class,
               response ->
-                  finishStep(
-                      response.topics().getFirst().partitions().getFirst().errorCode(),
-                      Errors.NONE),
+                  finishCommit(
+                      offset, response.topics().getFirst().partitions().getFirst().errorCode()),
               () -> {
                 hasUnansweredCommit = true;
                 context.coverage().increment("kafka.unanswered_rewinds");
                 retryStep();
               });
         });
+  }
+
+  private void finishCommit(long offset, short errorCode) {
+    require(
+        offset != STALE_OFFSET || errorCode != Errors.NONE.code(),
+        "a new topic accepted offset=" + offset + ", which is beyond its end");
+    // After an unanswered Produce, later batches may have been refused, so the log may be short.
+    boolean mayExceedEnd = offset == STALE_OFFSET || hasUnansweredProduce;
+    if (errorCode == Errors.OFFSET_OUT_OF_RANGE.code()) {
+      context.coverage().increment("kafka.refused_stale_offsets");
+      hasRefusedRewind |= offset == REWOUND_OFFSET;
+    }
+    finishStep(errorCode, mayExceedEnd ? Errors.OFFSET_OUT_OF_RANGE : Errors.NONE);
   }
 
   private void checkRewind(TopicPartition partition) {
@@ -259,7 +279,9 @@ public final class GroupLifecycleClient implements Client {
         7,
         OffsetFetchResponseData.class,
         response -> {
-          if (response.errorCode() == Errors.NONE.code() && !hasUnansweredCommit) {
+          if (response.errorCode() == Errors.NONE.code()
+              && !hasUnansweredCommit
+              && !hasRefusedRewind) {
             long offset = response.topics().getFirst().partitions().getFirst().committedOffset();
             require(
                 offset == REWOUND_OFFSET, "a rewind of " + partition + " left offset=" + offset);
