@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
+import io.onelog.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,21 @@ class OverlappingConnectsTest {
     runForMillis(1000);
 
     assertThat(acceptedIndexes).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
+  }
+
+  @Test
+  void shouldAcceptConnectsThatWaitedForPausedLeader() {
+    SimulatedProcess leader = cluster.getNodeProcess(cluster.getSessionShard("d1").getLeaderId());
+    leader.pause();
+    startConnect(0, ClientState.CLOSED);
+    runForMillis(10);
+    startConnect(1, ClientState.CLOSED);
+    runForMillis(700);
+
+    leader.resume();
+    runForMillis(200);
+
+    assertThat(acceptedIndexes).containsExactlyInAnyOrder(0, 1);
   }
 
   @Test

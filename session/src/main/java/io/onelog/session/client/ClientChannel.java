@@ -181,6 +181,7 @@ final class ClientChannel {
             channelId,
             nextSendSequence++,
             receivedBytes,
+            loop.getMonotonicNanos(),
             heartbeatDue,
             requests),
         requestBytes);

@@ -304,14 +304,13 @@ final class ClientConnection implements SessionHandle {
     if (state == ClientState.UNDETERMINED) {
       scheduleConnect(pendingConnect);
     } else {
-      long nowNanos = loop.getMonotonicNanos();
       channel.sendRequest(
           new Request.Connect(
               connectionId,
               options,
-              pendingConnect.startTransmission(nowNanos),
+              pendingConnect.startTransmission(loop.getMonotonicNanos()),
               state,
-              nowNanos - listener.getArrivalNanos()));
+              listener.getArrivalNanos()));
     }
   }
 

@@ -86,6 +86,7 @@ final class PendingConnect {
     limitSetAtNanos = nowNanos;
     requestedAtNanos = nowNanos;
     blockedSinceNanos = nowNanos;
+    orderRetryCount = 0;
     return true;
   }
 

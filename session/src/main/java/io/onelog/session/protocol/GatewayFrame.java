@@ -21,6 +21,7 @@ public record GatewayFrame(long gatewayId, List<Section> sections) implements Me
    * @param leaderEpoch the epoch of the leader that the gateway expects
    * @param sequence counts the channel's sections. Section 0 opens it and is empty.
    * @param receivedBytes the last {@link ShardFrame.Section#sentBytes} that the gateway processed
+   * @param sentAtNanos the gateway's monotonic time
    * @param heartbeat whether the shard must answer even if it has no event
    */
   public record Section(
@@ -29,6 +30,7 @@ public record GatewayFrame(long gatewayId, List<Section> sections) implements Me
       long channelId,
       long sequence,
       long receivedBytes,
+      long sentAtNanos,
       boolean heartbeat,
       List<Request> requests) {}
 }

@@ -21,7 +21,8 @@ public sealed interface Request {
    *     this epoch
    * @param clientState the state after the gateway had learned {@code epochLimit}, never {@link
    *     ClientState#UNDETERMINED}. The request of a closed client displaces no connection.
-   * @param ageNanos the time since the earliest possible arrival of the CONNECT at the gateway
+   * @param arrivalNanos the earliest possible arrival of the CONNECT, in the gateway's monotonic
+   *     time
    */
   @TypeId(1)
   record Connect(
@@ -29,7 +30,7 @@ public sealed interface Request {
       ConnectOptions options,
       long epochLimit,
       ClientState clientState,
-      long ageNanos)
+      long arrivalNanos)
       implements Request {
     /** Within this, a client that does not wait for CONNACK has no order between gateways. */
     public static final long UNORDERED_WINDOW_NANOS = Duration.ofMillis(250).toNanos();

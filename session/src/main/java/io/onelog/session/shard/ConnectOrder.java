@@ -49,9 +49,10 @@ final class ConnectOrder {
     long latestEpoch =
         session == null ? maxEpochs[getBucketIndex(clientId)] : session.getConnectionEpoch();
     long nowNanos = loop.getMonotonicNanos();
+    long arrivalNanos = channel.getClock().toLeaderNanos(request.arrivalNanos());
     boolean hasPredecessor =
         request.clientState() != ClientState.WAITING
-            && queues.enqueueRequest(channel, request, nowNanos);
+            && queues.enqueueRequest(channel, request, arrivalNanos, nowNanos);
     boolean isConflict =
         hasPredecessor
             || (latestEpoch > 0 && latestEpoch >= request.epochLimit())
@@ -69,7 +70,7 @@ final class ConnectOrder {
               orderAgeNanos,
               owner != null && !owner.established));
     } else {
-      connectTimes.recordConnect(request, nowNanos);
+      connectTimes.recordConnect(request, arrivalNanos, nowNanos);
     }
     return isConflict;
   }

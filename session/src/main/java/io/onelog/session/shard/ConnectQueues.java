@@ -33,16 +33,13 @@ final class ConnectQueues {
   private final SequencedMap<Long, List<Entry>> queues = new LinkedHashMap<>();
 
   /** Adds or renews the entry of {@code request}, and returns whether another one precedes it. */
-  boolean enqueueRequest(GatewayChannel channel, Request.Connect request, long nowNanos) {
+  boolean enqueueRequest(
+      GatewayChannel channel, Request.Connect request, long arrivalNanos, long nowNanos) {
     long clientKey = ClientKeys.computeClientKey(request.options().clientId());
-    long arrivalNanos = nowNanos - request.ageNanos();
     long earliestOtherNanos = Long.MAX_VALUE;
     List<Entry> queue = new ArrayList<>(1);
     for (Entry entry : queues.getOrDefault(clientKey, List.of())) {
-      if (entry.isFor(channel, request.connectionId())) {
-        // The transit time of a request makes its arrival seem later.
-        arrivalNanos = Math.min(arrivalNanos, entry.arrivalNanos());
-      } else if (entry.expiryNanos() > nowNanos) {
+      if (!entry.isFor(channel, request.connectionId()) && entry.expiryNanos() > nowNanos) {
         earliestOtherNanos = Math.min(earliestOtherNanos, entry.arrivalNanos());
         queue.add(entry);
       }

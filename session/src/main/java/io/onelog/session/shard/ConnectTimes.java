@@ -22,11 +22,11 @@ final class ConnectTimes {
     floorNanos = nowNanos;
   }
 
-  void recordConnect(Request.Connect request, long nowNanos) {
+  void recordConnect(Request.Connect request, long arrivalNanos, long nowNanos) {
     long orderNanos =
         request.clientState() == ClientState.WAITING
             ? nowNanos
-            : nowNanos - request.ageNanos() - Request.Connect.UNORDERED_WINDOW_NANOS;
+            : arrivalNanos - Request.Connect.UNORDERED_WINDOW_NANOS;
     String clientId = request.options().clientId();
     orderTimes.putLast(clientId.hashCode(), Math.max(orderNanos, getOrderNanos(clientId)));
     if (orderTimes.size() > MAX_ENTRY_COUNT) {

@@ -30,6 +30,7 @@ final class GatewayChannel {
   private final SequencedSet<Attachment> waitingForWindow = new LinkedHashSet<>();
   private final SequencedSet<Attachment> queueReaders = new LinkedHashSet<>();
   private final DeferredRequests deferredRequests = new DeferredRequests();
+  private final GatewayClock clock = new GatewayClock();
 
   private long nextReceiveSequence;
   private long nextSendSequence;
@@ -78,6 +79,10 @@ final class GatewayChannel {
 
   DeferredRequests getDeferredRequests() {
     return deferredRequests;
+  }
+
+  GatewayClock getClock() {
+    return clock;
   }
 
   boolean isOpen() {

@@ -159,6 +159,7 @@ public final class ShardLeader {
     if (channel == null || channel.getChannelId() != section.channelId()) {
       context.eventSender().sendReset(gateway, section.shardIndex(), section.channelId());
     } else if (channel.acceptSection(section)) {
+      channel.getClock().recordSample(section.sentAtNanos(), context.loop().getMonotonicNanos());
       section.requests().forEach(request -> admitRequest(channel, request));
       dispatcher.resumeChannel(channel);
     } else {

@@ -49,7 +49,8 @@ class SectionQueueTest {
     return new GatewayFrame(
         1,
         LongStream.range(0, sectionCount)
-            .mapToObj(sequence -> new GatewayFrame.Section(0, 1, 1, sequence, 0, false, List.of()))
+            .mapToObj(
+                sequence -> new GatewayFrame.Section(0, 1, 1, sequence, 0, 0, false, List.of()))
             .toList());
   }
 }

@@ -20,6 +20,7 @@ import io.onelog.session.protocol.ClientIdPartitioner;
 import io.onelog.session.protocol.CredentialRequest;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
 import io.onelog.transport.Endpoint;
 import java.time.Duration;
@@ -94,6 +95,10 @@ public final class SessionCluster {
 
   public Gateway getGateway(int index) {
     return gateways.get(index);
+  }
+
+  public SimulatedProcess getNodeProcess(int nodeId) {
+    return nodes.get(nodeId).getProcess();
   }
 
   public InMemoryShard getShard(ShardId shardId) {
