@@ -2,6 +2,7 @@ package io.onelog.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.onelog.bench.cluster.ClusterFile;
 import io.onelog.bench.security.DeviceTls;
 import io.onelog.bench.workload.Credentials;
 import io.onelog.bench.workload.Credentials.DeviceLogin;
@@ -97,7 +98,7 @@ final class CredentialOptions {
     return require(
         httpAddress != null
             ? httpAddress
-            : cluster.httpAddresses().stream().findFirst().orElse(null),
+            : cluster.collectField(ClusterFile.Node::http).stream().findFirst().orElse(null),
         "--http");
   }
 

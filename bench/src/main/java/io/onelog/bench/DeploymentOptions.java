@@ -2,6 +2,8 @@ package io.onelog.bench;
 
 import static io.onelog.core.Ranges.checkRange;
 
+import io.onelog.bench.cluster.ClusterFile;
+import io.onelog.bench.cluster.MetricScraper;
 import io.onelog.bench.control.Deployment;
 import io.onelog.bench.security.PasswordImport;
 import io.onelog.bench.workload.Addresses;
@@ -44,6 +46,14 @@ public final class DeploymentOptions {
   private List<String> kafkaAddresses = new ArrayList<>();
 
   @Option(
+      names = "--metrics",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "HTTP listeners whose metrics the report summarizes; replaces those of --cluster.")
+  private List<String> metricsAddresses = new ArrayList<>();
+
+  @Option(
       names = "--workers",
       paramLabel = "N",
       description =
@@ -72,6 +82,14 @@ public final class DeploymentOptions {
   @Mixin private final CredentialOptions credentialOptions = new CredentialOptions();
   @Mixin private final MonitorOptions monitorOptions = new MonitorOptions();
 
+  private ClusterFile startedCluster = ClusterFile.EMPTY;
+
+  /** Sets the cluster that is used in the absence of {@code --cluster}. */
+  DeploymentOptions setStartedCluster(ClusterFile startedCluster) {
+    this.startedCluster = startedCluster;
+    return this;
+  }
+
   public DeploymentOptions setClusterFile(Path clusterFile) {
     this.clusterFile = clusterFile;
     return this;
@@ -99,8 +117,10 @@ public final class DeploymentOptions {
 
   RunPlan createPlan(int runId, Workload workload) throws IOException {
     ClusterFile cluster = readClusterFile();
-    List<String> mqtt = mqttAddresses.isEmpty() ? cluster.mqttAddresses() : mqttAddresses;
-    List<String> kafka = kafkaAddresses.isEmpty() ? cluster.kafkaAddresses() : kafkaAddresses;
+    List<String> mqtt =
+        mqttAddresses.isEmpty() ? cluster.collectField(ClusterFile.Node::mqtt) : mqttAddresses;
+    List<String> kafka =
+        kafkaAddresses.isEmpty() ? cluster.collectField(ClusterFile.Node::kafka) : kafkaAddresses;
     if (workload.hasDevices()) {
       checkAddresses("--mqtt", mqtt);
     }
@@ -128,6 +148,21 @@ public final class DeploymentOptions {
     }
   }
 
+  MetricScraper createScraper(Workload workload, Consumer<String> progress) throws IOException {
+    metricsAddresses.forEach(Addresses::resolve);
+    return new MetricScraper(
+        workload,
+        createCredentials(),
+        metricsAddresses.isEmpty()
+            ? readClusterFile().collectField(ClusterFile.Node::http)
+            : metricsAddresses,
+        progress);
+  }
+
+  Credentials createCredentials() throws IOException {
+    return credentialOptions.createCredentials(readClusterFile());
+  }
+
   Deployment createDeployment() throws IOException {
     checkRange("--workers", remoteWorkerCount, 0, MAX_REMOTE_WORKERS);
     checkRange("--devices-per-worker", devicesPerWorker, 1, Integer.MAX_VALUE);
@@ -136,12 +171,12 @@ public final class DeploymentOptions {
         remoteWorkerCount,
         Addresses.resolve(listenAddress),
         devicesPerWorker,
-        monitorOptions.createMonitor(readClusterFile().pidFiles()),
+        monitorOptions.createMonitor(readClusterFile().collectField(ClusterFile.Node::pidFile)),
         Duration.ofSeconds(timeoutSeconds));
   }
 
   ClusterFile readClusterFile() throws IOException {
-    return clusterFile == null ? ClusterFile.EMPTY : ClusterFile.read(clusterFile);
+    return clusterFile == null ? startedCluster : ClusterFile.read(clusterFile);
   }
 
   private static void checkAddresses(String option, List<String> addresses) {

@@ -2,6 +2,7 @@ package io.onelog.bench;
 
 import static io.onelog.core.Ranges.checkRange;
 
+import io.onelog.bench.cluster.ClusterFile;
 import io.onelog.bench.interference.InterferenceKind;
 import io.onelog.bench.interference.InterferenceRunner;
 import io.onelog.bench.workload.RunPlan;
@@ -36,7 +37,7 @@ final class InterferenceOptions {
     }
     checkRange("--interference-scale", scale, 1, MAX_SCALE);
     RunPlan plan = deployment.createPlan(ThreadLocalRandom.current().nextInt(), workload);
-    List<String> httpAddresses = deployment.readClusterFile().httpAddresses();
+    List<String> httpAddresses = deployment.readClusterFile().collectField(ClusterFile.Node::http);
     if (httpAddresses.isEmpty() || plan.credentials().caPem() != null) {
       throw new IllegalArgumentException(
           "--interference needs the --cluster file of a cluster without TLS");

@@ -2,6 +2,7 @@ package io.onelog.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.onelog.bench.workload.GeneratorMode;
 import io.onelog.bench.workload.Workload;
 import io.onelog.bench.workload.WorkloadKind;
 import org.jspecify.annotations.Nullable;
@@ -172,6 +173,13 @@ public final class WorkloadOptions {
       description = "The batch.size of producers and dispatch. Default: ${DEFAULT-VALUE}.")
   private int batchBytes = 131_072;
 
+  @Option(
+      names = "--generator",
+      paramLabel = "MODE",
+      description =
+          "poll: busy devices read their sockets on a timer. epoll: they sleep until a packet arrives. Default: ${DEFAULT-VALUE}.")
+  private GeneratorMode generator = GeneratorMode.POLL;
+
   public WorkloadOptions setDeviceCount(int deviceCount) {
     this.deviceCount = deviceCount;
     return this;
@@ -252,6 +260,7 @@ public final class WorkloadOptions {
         retentionBytes,
         producerCount,
         lingerMs,
-        batchBytes);
+        batchBytes,
+        generator);
   }
 }

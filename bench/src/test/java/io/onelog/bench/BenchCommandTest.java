@@ -50,7 +50,7 @@ class BenchCommandTest {
     int exitCode =
         execute(
             SMALL_FLEET
-                + " --devices-per-worker=20 --cluster="
+                + " --generator=epoll --devices-per-worker=20 --cluster="
                 + clusterFile
                 + " --json="
                 + reportFile);
@@ -60,6 +60,7 @@ class BenchCommandTest {
     JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
     assertThat(report.at("/audit/readings/acknowledged_count").asInt()).isEqualTo(400);
     assertThat(report.at("/latencies/acknowledgment/count").asInt()).isEqualTo(400);
+    assertThat(report.at("/plan/workload/generator").asText()).isEqualTo("epoll");
     assertThat(report.at("/counts/sessions_resumed").asInt()).isEqualTo(40);
     assertThat(report.at("/timeline/0/second").asInt(-1)).isZero();
     assertThat(broker.getSessionCount()).isZero();

@@ -56,7 +56,8 @@ public final class DeviceTask implements LoadTask {
           @Override
           protected IoEventLoop newChild(
               Executor executor, IoHandlerFactory handlers, Object... arguments) {
-            return new PollingEventLoop(this, executor, handlers, rate / loopCount);
+            return new PollingEventLoop(
+                this, executor, handlers, workload.generator(), rate / loopCount);
           }
         };
     for (DeviceRange part : range.split(loopCount)) {

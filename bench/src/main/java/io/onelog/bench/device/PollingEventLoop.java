@@ -3,11 +3,13 @@ package io.onelog.bench.device;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.onelog.bench.workload.GeneratorMode;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * A device loop that, at a high rate, sleeps on a timer between polls instead of on its sockets.
+ * A device loop that, at a high rate and in {@link GeneratorMode#POLL}, sleeps on a timer between
+ * polls instead of on its sockets.
  *
  * <p>Over loopback, the sender of a packet pays for waking its receiver, so a broker would be
  * charged for the generator's thread wake-ups, which real devices do not cause. The timer adds up
@@ -36,9 +38,10 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
       IoEventLoopGroup group,
       Executor executor,
       IoHandlerFactory handlers,
+      GeneratorMode mode,
       long readingsPerSecond) {
     super(group, executor, handlers);
-    usesTimer = readingsPerSecond >= SLOW_READINGS_PER_SECOND;
+    usesTimer = mode == GeneratorMode.POLL && readingsPerSecond >= SLOW_READINGS_PER_SECOND;
     intervalNanos = chooseIntervalNanos(readingsPerSecond);
   }
 

@@ -1,13 +1,10 @@
 package io.onelog.bench.interference;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import io.onelog.bench.cluster.ApiClient;
+import io.onelog.bench.cluster.ClusterState;
+import io.onelog.bench.cluster.MetricValues;
+import io.onelog.bench.workload.Credentials;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,8 +26,7 @@ public final class ClusterObserver {
     static final Changes NONE = new Changes(0, 0, 0);
   }
 
-  private record NodeSample(
-      String address, long startTimeSeconds, long controllerTermCount, Map<String, Long> epochs) {}
+  private record NodeSample(String address, ClusterState state, MetricValues metrics) {}
 
   /** Takes the first sample. */
   ClusterObserver(List<String> httpAddresses) throws IOException, InterruptedException {
@@ -46,16 +42,15 @@ public final class ClusterObserver {
     for (NodeSample before : initialSamples) {
       try {
         NodeSample after = sampleNode(before.address());
-        boolean restarted = after.startTimeSeconds() != before.startTimeSeconds();
+        boolean restarted = !after.metrics().isSameProcess(before.metrics());
         nodeExitCount += restarted ? 1 : 0;
         controllerElectionCount +=
-            after.controllerTermCount() - (restarted ? 0 : before.controllerTermCount());
-        before
-            .epochs()
-            .forEach(
-                (shard, epoch) ->
-                    epochIncreases.merge(
-                        shard, after.epochs().getOrDefault(shard, epoch) - epoch, Math::max));
+            after.metrics().countControllerTerms()
+                - (restarted ? 0 : before.metrics().countControllerTerms());
+        for (String shard : before.state().shards().keySet()) {
+          epochIncreases.merge(
+              shard, before.state().countElections(shard, after.state()), Math::max);
+        }
       } catch (IOException e) {
         nodeExitCount++;
       }
@@ -65,43 +60,9 @@ public final class ClusterObserver {
   }
 
   private static NodeSample sampleNode(String address) throws IOException, InterruptedException {
-    Map<String, Long> epochs = new HashMap<>();
-    JsonNode cluster = new ObjectMapper().readTree(fetchResource(address, "/v1/cluster"));
-    for (JsonNode stream : cluster.path("streams")) {
-      JsonNode shards = stream.path("shards");
-      for (int index = 0; index < shards.size(); index++) {
-        epochs.put(
-            stream.path("name").asText() + "/" + index, shards.get(index).path("epoch").asLong());
-      }
-    }
-    String metrics = fetchResource(address, "/metrics");
-    return new NodeSample(
-        address,
-        parseMetric(metrics, "process_start_time_seconds"),
-        parseMetric(metrics, "onelog_metadata_controller_terms_total"),
-        epochs);
-  }
-
-  private static long parseMetric(String metrics, String name) {
-    return metrics
-        .lines()
-        .filter(line -> line.startsWith(name + " "))
-        .mapToLong(line -> (long) Double.parseDouble(line.substring(name.length())))
-        .sum();
-  }
-
-  private static String fetchResource(String address, String path)
-      throws IOException, InterruptedException {
-    URI uri = URI.create("http://" + address + path);
-    try (HttpClient client = HttpClient.newHttpClient()) {
-      HttpResponse<String> response =
-          client.send(
-              HttpRequest.newBuilder(uri).timeout(REQUEST_TIMEOUT).build(),
-              HttpResponse.BodyHandlers.ofString());
-      if (response.statusCode() != HttpURLConnection.HTTP_OK) {
-        throw new IOException(uri + " answered " + response.statusCode());
-      }
-      return response.body();
+    try (ApiClient client = new ApiClient(Credentials.NONE, REQUEST_TIMEOUT)) {
+      return new NodeSample(
+          address, client.fetchClusterState(address), client.fetchMetrics(address));
     }
   }
 }

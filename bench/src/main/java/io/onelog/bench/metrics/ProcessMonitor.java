@@ -1,5 +1,6 @@
 package io.onelog.bench.metrics;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the usage of the broker processes on this machine from Linux's {@code /proc}. Pid files are
@@ -24,10 +26,12 @@ public final class ProcessMonitor {
   // The first line of /proc/stat has the label, seven kinds of time, and then the steal time.
   private static final int STEAL_FIELD = 8;
 
+  private record TaskSample(String name, ThreadUsage usage, long residentBytes) {}
+
   private final Path procDirectory;
   private final List<Long> pids;
   private final List<Path> pidFiles;
-  private final Map<String, Long> previousTicks = new HashMap<>();
+  private final Map<String, Long> previousTotals = new HashMap<>();
 
   /** Creates a monitor of {@code pids} and of the processes that {@code pidFiles} name. */
   public ProcessMonitor(List<Long> pids, List<Path> pidFiles) {
@@ -45,7 +49,7 @@ public final class ProcessMonitor {
     Usage usage = Usage.NONE;
     Set<String> brokerPids = findBrokerPids();
     for (String pid : brokerPids) {
-      usage = usage.add(sampleProcess(pid));
+      usage = usage.add(sampleProcess(pid)).add(new Usage(0, 0, 0, 0, 0, 0, sampleThreads(pid)));
     }
     if (!brokerPids.isEmpty()) {
       usage = usage.add(sampleMachine());
@@ -65,22 +69,59 @@ public final class ProcessMonitor {
   }
 
   private Usage sampleProcess(String pid) {
-    String stat = readIfPresent(procDirectory.resolve(pid, "stat"));
-    if (stat.isEmpty()) {
-      return Usage.NONE;
+    TaskSample process = sampleTask(procDirectory.resolve(pid));
+    return process == null
+        ? Usage.NONE
+        : new Usage(
+            process.usage().userTicks(),
+            process.usage().systemTicks(),
+            process.residentBytes(),
+            0,
+            0,
+            0);
+  }
+
+  private Map<String, ThreadUsage> sampleThreads(String pid) {
+    Map<String, ThreadUsage> groups = new HashMap<>();
+    File[] directories = procDirectory.resolve(pid, "task").toFile().listFiles();
+    for (File directory : directories == null ? new File[0] : directories) {
+      TaskSample thread = sampleTask(directory.toPath());
+      if (thread != null && !thread.usage().equals(ThreadUsage.NONE)) {
+        groups.merge(ThreadUsage.getGroupName(thread.name()), thread.usage(), ThreadUsage::add);
+      }
     }
-    String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
-    // The start time distinguishes processes that had the same pid.
-    String process = pid + "@" + fields[START_TIME_FIELD];
-    long userTicks = computeIncrease(process + " user", Long.parseLong(fields[USER_FIELD]));
-    long systemTicks = computeIncrease(process + " system", Long.parseLong(fields[SYSTEM_FIELD]));
-    long residentKib =
-        readIfPresent(procDirectory.resolve(pid, "status"))
-            .lines()
-            .filter(line -> line.startsWith("VmRSS:"))
-            .mapToLong(line -> Long.parseLong(line.replaceAll("[^0-9]", "")))
-            .sum();
-    return new Usage(userTicks, systemTicks, residentKib * 1024, 0, 0, 0);
+    return groups;
+  }
+
+  /** Samples the process or thread of {@code directory}, or returns null if it has exited. */
+  private @Nullable TaskSample sampleTask(Path directory) {
+    String stat = readIfPresent(directory.resolve("stat"));
+    String status = readIfPresent(directory.resolve("status"));
+    if (stat.isEmpty() || status.isEmpty()) {
+      return null;
+    }
+    int nameEnd = stat.lastIndexOf(')');
+    String[] fields = stat.substring(nameEnd + 2).split(" ", -1);
+    // The start time distinguishes tasks that had the same id.
+    String task = directory + "@" + fields[START_TIME_FIELD];
+    return new TaskSample(
+        stat.substring(stat.indexOf('(') + 1, nameEnd),
+        new ThreadUsage(
+            computeIncrease(task + " user", Long.parseLong(fields[USER_FIELD])),
+            computeIncrease(task + " system", Long.parseLong(fields[SYSTEM_FIELD])),
+            computeIncrease(
+                task + " voluntary", parseStatusField(status, "voluntary_ctxt_switches:")),
+            computeIncrease(
+                task + " involuntary", parseStatusField(status, "nonvoluntary_ctxt_switches:"))),
+        parseStatusField(status, "VmRSS:") * 1024);
+  }
+
+  private static long parseStatusField(String status, String label) {
+    return status
+        .lines()
+        .filter(line -> line.startsWith(label))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("[^0-9]", "")))
+        .sum();
   }
 
   private Usage sampleMachine() {
@@ -94,9 +135,9 @@ public final class ProcessMonitor {
     return new Usage(0, 0, 0, stealTicks, computeIncrease("machine", totalTicks), 0);
   }
 
-  private long computeIncrease(String key, long ticks) {
-    Long previous = previousTicks.put(key, ticks);
-    return previous == null ? ticks : ticks - previous;
+  private long computeIncrease(String key, long total) {
+    Long previous = previousTotals.put(key, total);
+    return previous == null ? total : total - previous;
   }
 
   /** Returns an empty string if the file is unreadable, as it is after its process has exited. */

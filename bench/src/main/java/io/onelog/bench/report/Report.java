@@ -15,6 +15,7 @@ import java.util.Map;
  *
  * @param failedGates the labels of the latencies above their gate, and "audit" if it is not clean
  * @param throughput averaged over the seconds after the warm-up and before the drain
+ * @param readingCosts by broker thread group, over the same seconds
  * @param latencies of all messages scheduled after the warm-up, however late they ended
  * @param histograms the same latencies in microseconds, in HdrHistogram's Base64 encoding
  * @param longestStallsMs by MQTT address, "reconnecting", "producers" or "dispatch"
@@ -25,6 +26,7 @@ public record Report(
     AuditResult audit,
     List<String> failedGates,
     Throughput throughput,
+    Map<String, ReadingCost> readingCosts,
     Map<Latency, LatencySummary> latencies,
     Map<Latency, String> histograms,
     Map<String, Double> longestStallsMs,
@@ -51,17 +53,14 @@ public record Report(
             failedGates.add(latency.getLabel());
           }
         });
-    Throughput throughput =
-        Throughput.average(
-            timeline.stream()
-                .skip(workload.warmupSeconds())
-                .limit(workload.durationSeconds())
-                .toList());
+    List<Timeline.Entry> measuredEntries =
+        timeline.stream().skip(workload.warmupSeconds()).limit(workload.durationSeconds()).toList();
     return new Report(
         plan,
         audit,
         failedGates,
-        throughput,
+        Throughput.average(measuredEntries),
+        ReadingCost.computeByGroup(measuredEntries),
         latencies,
         histograms.encode(),
         longestStallsMs,

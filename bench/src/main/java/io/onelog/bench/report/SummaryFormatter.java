@@ -4,8 +4,10 @@ import io.onelog.bench.audit.AuditResult;
 import io.onelog.bench.audit.Finding;
 import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.metrics.Counter;
+import io.onelog.bench.metrics.Latency;
 import io.onelog.bench.workload.Workload;
 import java.util.Formatter;
+import java.util.List;
 import java.util.Locale;
 
 /** Formats a report for a terminal. The last line holds the main figures, for scripts. */
@@ -21,12 +23,19 @@ public final class SummaryFormatter {
 
   /** Returns the summary, which ends with a line separator. */
   public static String format(Report report) {
+    return format(report, BrokerActivity.summarize(List.of()));
+  }
+
+  /** As {@link #format(Report)}, with the tables of {@code activity}. */
+  public static String format(Report report, BrokerActivity activity) {
     SummaryFormatter formatter = new SummaryFormatter(report);
     formatter.appendWorkload();
     formatter.appendAudit();
     formatter.appendLatencies();
     formatter.appendEvents();
     formatter.appendThroughput();
+    ProfileFormatter.appendCosts(formatter.output, report.readingCosts());
+    ProfileFormatter.appendActivity(formatter.output, activity);
     formatter.appendResult();
     return formatter.output.toString();
   }
@@ -147,7 +156,23 @@ public final class SummaryFormatter {
     if (throughput.brokerCores() > 0) {
       output.format(", %.0f readings per CPU-second", throughput.readingsPerCpuSecond());
     }
+    if (throughput.readingsPerCpuSecond() > 0) {
+      output.format(", %.1f us per reading", 1e6 / throughput.readingsPerCpuSecond());
+    }
+    output.format(
+        ", p99 ms: ack %s command %s consumer %s, steal %.1f%%",
+        formatP99(Latency.ACKNOWLEDGMENT),
+        formatP99(Latency.COMMAND),
+        formatP99(Latency.CONSUMER),
+        throughput.stealPercent());
     output.format("%n");
+  }
+
+  private String formatP99(Latency latency) {
+    LatencySummary summary = report.latencies().get(latency);
+    return summary == null || summary.count() == 0
+        ? "-"
+        : String.format(Locale.ROOT, "%.1f", summary.p99Ms());
   }
 
   private long countFaults(AuditResult.Reader reader, FindingKind fault) {

@@ -1,22 +1,15 @@
 package io.onelog.bench.security;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.onelog.bench.workload.Credentials;
+import io.onelog.bench.cluster.ApiClient;
 import io.onelog.bench.workload.RunPlan;
-import io.onelog.transport.tls.JdkTls;
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.function.Consumer;
 
 /** Registers the passwords of a run's devices through the HTTP API. */
@@ -32,23 +25,12 @@ public final class PasswordImport {
   public static void importPasswords(
       RunPlan plan, String httpAddress, Duration timeout, Consumer<String> progress)
       throws IOException, InterruptedException {
-    Credentials credentials = plan.credentials();
-    Credentials.User user = requireNonNull(credentials.user());
-    HttpClient.Builder builder = HttpClient.newBuilder();
-    if (credentials.caPem() != null) {
-      builder.sslContext(
-          JdkTls.createContext(
-              null, JdkTls.createTrustManager(DeviceTls.parseAuthorities(credentials))));
-    }
-    String scheme = credentials.caPem() == null ? "http://" : "https://";
-    byte[] login = (user.name() + ":" + user.password()).getBytes(UTF_8);
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(scheme + httpAddress + "/v1/devices/import"))
-            .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(login))
-            .header("Content-Type", "application/json")
-            .timeout(timeout);
     int deviceCount = plan.workload().deviceCount();
-    try (HttpClient client = builder.build()) {
+    try (ApiClient client = new ApiClient(plan.credentials(), timeout)) {
+      HttpRequest.Builder request =
+          client
+              .createRequest(httpAddress, "/v1/devices/import")
+              .header("Content-Type", "application/json");
       for (int start = 0; start < deviceCount; start += BATCH_SIZE) {
         int end = Math.min(deviceCount, start + BATCH_SIZE);
         request.POST(HttpRequest.BodyPublishers.ofByteArray(encodeBatch(plan, start, end)));
@@ -73,16 +55,11 @@ public final class PasswordImport {
     return MAPPER.writeValueAsBytes(body);
   }
 
-  private static void sendBatch(HttpClient client, HttpRequest request, Duration timeout)
+  private static void sendBatch(ApiClient client, HttpRequest request, Duration timeout)
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
-      HttpResponse<String> response;
-      try {
-        response = client.send(request, HttpResponse.BodyHandlers.ofString());
-      } catch (IOException e) {
-        throw new IOException("cannot reach " + request.uri() + ": " + e, e);
-      }
+      HttpResponse<String> response = client.sendRequest(request);
       int status = response.statusCode();
       if (status == HttpURLConnection.HTTP_OK) {
         return;

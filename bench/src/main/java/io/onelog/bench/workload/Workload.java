@@ -36,7 +36,8 @@ public record Workload(
     long retentionBytes,
     int producerCount,
     int lingerMs,
-    int batchBytes) {
+    int batchBytes,
+    GeneratorMode generator) {
   private static final int MAX_PAYLOAD_BYTES = 16 << 20;
   private static final int MAX_SECONDS = 7 * 24 * 3600;
 

@@ -8,6 +8,7 @@ import io.onelog.bench.metrics.Counter;
 import io.onelog.bench.metrics.Histograms;
 import io.onelog.bench.metrics.Latency;
 import io.onelog.bench.metrics.Sample;
+import io.onelog.bench.metrics.ThreadUsage;
 import io.onelog.bench.metrics.Usage;
 import io.onelog.bench.workload.WorkloadKind;
 import java.util.List;
@@ -39,6 +40,31 @@ class ReportTest {
 
     assertThat(SummaryFormatter.format(createReport()))
         .contains("Result: audit clean, gates missed [acknowledgment]");
+  }
+
+  @Test
+  void shouldDivideUsageOfThreadGroupsByReadings() {
+    Map<String, ThreadUsage> groups =
+        Map.of(
+            "main",
+            new ThreadUsage(100, 200, 5_000, 1_000),
+            "identity",
+            new ThreadUsage(1, 0, 0, 0));
+    for (int second = 0; second < 3; second++) {
+      timeline.addSample(
+          new Sample(
+              second, Map.of(Counter.READINGS_ACKNOWLEDGED, 100_000L), Map.of(), Usage.NONE));
+      timeline.addSample(
+          new Sample(second, Map.of(), Map.of(), new Usage(110, 200, 0, 0, 0, 0, groups)));
+    }
+
+    assertThat(createReport().readingCosts())
+        .containsExactly(
+            Map.entry("main", new ReadingCost(10, 20, 0.05, 0.01)),
+            Map.entry("other", new ReadingCost(0.1, 0, 0, 0)),
+            Map.entry("total", new ReadingCost(11, 20, 0.05, 0.01)));
+    assertThat(SummaryFormatter.format(createReport()))
+        .endsWith("31.0 us per reading, p99 ms: ack - command - consumer -, steal 0.0%\n");
   }
 
   private Report createReport() {
