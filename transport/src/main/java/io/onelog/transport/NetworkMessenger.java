@@ -4,6 +4,7 @@ import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.Environment;
 import io.onelog.core.HostPort;
+import io.onelog.core.LoopCounter;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
@@ -34,6 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NetworkMessenger implements Messenger {
   private static final Logger LOGGER = LoggerFactory.getLogger(NetworkMessenger.class);
+  private static final String FRAMES_METER = "onelog.transport.frames.sent";
   private static final Duration MIN_LOG_INTERVAL = Duration.ofSeconds(5);
 
   private record LinkKey(Endpoint peer, Lane lane) {}
@@ -57,6 +59,8 @@ public final class NetworkMessenger implements Messenger {
   private final List<PeerListener> listeners = new ArrayList<>();
   private final WireWriter frameWriter = new WireWriter();
   private final LoopbackQueue loopback;
+  private final LoopCounter localFrames;
+  private final LoopCounter remoteFrames;
   private long earliestLogNanos;
   private @Nullable PeerFilter peerFilter;
 
@@ -67,6 +71,8 @@ public final class NetworkMessenger implements Messenger {
     this.localEndpoint = localEndpoint;
     this.config = config;
     this.bootId = environment.loop().getRandom().nextLong();
+    this.localFrames = LoopCounter.register(environment.metrics(), FRAMES_METER, "peer", "local");
+    this.remoteFrames = LoopCounter.register(environment.metrics(), FRAMES_METER, "peer", "remote");
     this.loopback =
         new LoopbackQueue(
             environment.loop(),
@@ -104,6 +110,7 @@ public final class NetworkMessenger implements Messenger {
 
   @Override
   public void send(Endpoint peer, Lane lane, Message message) {
+    (peer.nodeId() == localEndpoint.nodeId() ? localFrames : remoteFrames).increment();
     if (peer.equals(localEndpoint)) {
       loopback.add(message);
     } else {
