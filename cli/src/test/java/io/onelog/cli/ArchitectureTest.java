@@ -87,7 +87,7 @@ class ArchitectureTest {
   @CsvSource({
     "org.apache.kafka.., kafka bench",
     "org.apache.ratis.., metadata.ratis",
-    "io.netty.., transport.netty transport.tls bench"
+    "io.netty.., transport.netty transport.tls server.http bench"
   })
   void shouldKeepLibraryBehindItsModule(String libraryPackage, String users) {
     noClasses()

@@ -123,7 +123,7 @@ public final class Server implements AutoCloseable {
         config.http(),
         httpConfig,
         new HttpApi.Security(
-            networks.createHttpsConfigurator(), createHttpAuthenticator(config, calls), logins),
+            networks.createHttpsSetup(), createHttpAuthenticator(config, calls), logins),
         ApiRoutes.createRoutes(new ApiContext(config, node, calls, queries, metrics, logins)),
         metrics);
   }

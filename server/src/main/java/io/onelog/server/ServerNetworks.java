@@ -86,7 +86,7 @@ final class ServerNetworks implements AutoCloseable {
   }
 
   /** Returns null if the HTTP listener uses plaintext. */
-  @Nullable HttpsSetup createHttpsConfigurator() {
+  @Nullable HttpsSetup createHttpsSetup() {
     return httpEndpoint == null
         ? null
         : new HttpsSetup(httpEndpoint, config.limits().http().connectionsPerSecond());

@@ -1,6 +1,6 @@
 package io.onelog.server.http;
 
-import com.sun.net.httpserver.Headers;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.onelog.server.http.ApiException.Code;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -25,16 +25,16 @@ final class CrossSiteGuard {
     this.advertisedHost = advertisedHost;
   }
 
-  void checkRequest(Headers headers) {
-    String host = headers.getFirst("Host");
+  void checkRequest(HttpHeaders headers) {
+    String host = headers.get("Host");
     if (isAnonymous && host != null && !isOwnHost(host)) {
       throw new ApiException(
           Code.FORBIDDEN,
           "without authentication, Host must be localhost, an IP address or the host of"
               + " http.advertise");
     }
-    String site = headers.getFirst("Sec-Fetch-Site");
-    String origin = headers.getFirst("Origin");
+    String site = headers.get("Sec-Fetch-Site");
+    String origin = headers.get("Origin");
     // Sec-Fetch-Site comes first because it stays correct behind a proxy that rewrites Host.
     boolean isSameOrigin =
         site != null

@@ -1,15 +1,23 @@
 package io.onelog.server.http;
 
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsServer;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.PreferHeapByteBufAllocator;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.onelog.server.config.ListenerAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.util.concurrent.Executors;
+import java.nio.channels.UnresolvedAddressException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP listener. */
@@ -22,11 +30,19 @@ public final class HttpApi implements AutoCloseable {
   public record Security(
       @Nullable HttpsSetup tls, HttpAuthenticator authenticator, Logins logins) {}
 
-  /** The server keeps an evicted connection until its handler returns, so it needs spare slots. */
-  private static final int SERVER_SLOTS_PER_CONNECTION = 2;
+  /** An evicted connection keeps its thread until its handler returns, so spare ones are needed. */
+  private static final int THREADS_PER_CONNECTION = 2;
 
-  private final HttpServer server;
-  private final ConnectionRelay relay;
+  private static final int READ_BYTES = 16 << 10;
+
+  private final EventLoopGroup loop =
+      new MultiThreadIoEventLoopGroup(
+          1, Thread.ofPlatform().daemon().name("http").factory(), NioIoHandler.newFactory());
+  private final HttpConfig config;
+  private final @Nullable HttpsSetup tls;
+  private final RequestDispatcher dispatcher;
+  private final ConnectionAdmission admission;
+  private final Semaphore threadSlots;
 
   /** Binds {@code address} and starts serving {@code routes}. */
   public HttpApi(
@@ -35,62 +51,79 @@ public final class HttpApi implements AutoCloseable {
       Security security,
       Routes routes,
       MeterRegistry metrics) {
-    setServerLimits(config);
-    InetSocketAddress serverAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    ServerSocket listener;
-    try {
-      listener =
-          new ServerSocket(
-              address.bind().port(),
-              config.maxConnections(),
-              InetAddress.getByName(address.bind().host()));
-      if (security.tls() == null) {
-        server = HttpServer.create(serverAddress, config.maxConnections());
-      } else {
-        HttpsServer secureServer = HttpsServer.create(serverAddress, config.maxConnections());
-        secureServer.setHttpsConfigurator(security.tls());
-        server = secureServer;
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(
-          "cannot listen on " + address.bind() + ": " + e.getMessage(), e);
-    }
+    this.config = config;
+    tls = security.tls();
     CrossSiteGuard guard =
         new CrossSiteGuard(
             security.authenticator().equals(HttpAuthenticator.ANONYMOUS),
             address.advertised().host());
-    server.createContext(
-        "/",
+    dispatcher =
         new RequestDispatcher(
-            config, routes, security.authenticator(), security.logins(), guard, metrics));
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.start();
+            config, routes, security.authenticator(), security.logins(), guard, metrics);
     int connectionsPerSecond =
-        security.tls() == null
-            ? ConnectionAdmission.UNLIMITED_RATE
-            : security.tls().getConnectionsPerSecond();
-    relay =
-        new ConnectionRelay(
-            listener,
-            server.getAddress(),
-            new ConnectionAdmission(config, connectionsPerSecond, metrics));
+        tls == null ? ConnectionAdmission.UNLIMITED_RATE : tls.getConnectionsPerSecond();
+    admission = new ConnectionAdmission(config, connectionsPerSecond, metrics);
+    threadSlots = new Semaphore(THREADS_PER_CONNECTION * config.maxConnections());
+    Throwable failure =
+        createBootstrap()
+            .bind(address.bind().host(), address.bind().port())
+            .awaitUninterruptibly()
+            .cause();
+    if (failure != null) {
+      close();
+      String reason =
+          failure instanceof UnresolvedAddressException ? "unknown host" : failure.getMessage();
+      throw new UncheckedIOException(
+          "cannot listen on " + address.bind() + ": " + reason, new IOException(failure));
+    }
   }
 
-  /** The JDK's server reads its limits from system properties, once per process. */
-  private static void setServerLimits(HttpConfig config) {
-    System.setProperty(
-        "jdk.httpserver.maxConnections",
-        "" + SERVER_SLOTS_PER_CONNECTION * config.maxConnections());
-    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "" + config.maxHeaderBytes());
-    System.setProperty("sun.net.httpserver.maxReqTime", "" + config.requestTimeout().toSeconds());
-    System.setProperty("sun.net.httpserver.maxRspTime", "" + config.responseTimeout().toSeconds());
-    // Headers and body are separate writes; Nagle's algorithm would delay the body by 40 ms.
-    System.setProperty("sun.net.httpserver.nodelay", "true");
+  private ServerBootstrap createBootstrap() {
+    return new ServerBootstrap()
+        .group(loop)
+        .channel(NioServerSocketChannel.class)
+        .option(ChannelOption.SO_BACKLOG, config.maxConnections())
+        .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+        .childOption(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(READ_BYTES))
+        // Direct memory is budgeted for the log and for the other listeners.
+        .childOption(
+            ChannelOption.ALLOCATOR,
+            new PreferHeapByteBufAllocator(new UnpooledByteBufAllocator(false)))
+        .childHandler(
+            new ChannelInitializer<SocketChannel>() {
+              @Override
+              protected void initChannel(SocketChannel channel) {
+                if (!acceptConnection(channel)) {
+                  var _ = channel.close();
+                }
+              }
+            });
   }
 
+  private boolean acceptConnection(SocketChannel channel) {
+    HttpConnection connection = new HttpConnection(channel, config, tls, dispatcher);
+    // Only the event loop takes thread slots.
+    if (threadSlots.availablePermits() == 0
+        || !admission.admitConnection(connection, System.nanoTime())) {
+      return false;
+    }
+    connection.initializePipeline();
+    threadSlots.acquireUninterruptibly();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            connection.serveRequests();
+          } finally {
+            admission.releaseConnection(connection);
+            threadSlots.release();
+          }
+        });
+    return true;
+  }
+
+  /** Closes the listener and every connection. */
   @Override
   public void close() {
-    relay.close();
-    server.stop(0);
+    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }

@@ -1,21 +1,19 @@
 package io.onelog.server.http;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsExchange;
-import com.sun.net.httpserver.HttpsParameters;
-import com.sun.net.httpserver.HttpsServer;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
 import io.onelog.core.net.PeerIdentity;
 import io.onelog.transport.tls.JdkEndpoint;
+import java.net.InetSocketAddress;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares each HTTPS connection for its handshake. Thread-safe. */
-public final class HttpsSetup extends HttpsConfigurator {
+public final class HttpsSetup {
   private final JdkEndpoint endpoint;
   private final int connectionsPerSecond;
 
   public HttpsSetup(JdkEndpoint endpoint, int connectionsPerSecond) {
-    super(endpoint.createContext());
     this.endpoint = endpoint;
     this.connectionsPerSecond = connectionsPerSecond;
   }
@@ -24,17 +22,33 @@ public final class HttpsSetup extends HttpsConfigurator {
     return connectionsPerSecond;
   }
 
-  /** Returns the identity in the caller's verified certificate, or null if there is none. */
-  public static @Nullable PeerIdentity readPeerIdentity(HttpExchange exchange) {
-    return exchange instanceof HttpsExchange secure
-            && exchange.getHttpContext().getServer() instanceof HttpsServer server
-            && server.getHttpsConfigurator() instanceof HttpsSetup setup
-        ? setup.endpoint.readIdentity(secure.getSSLSession())
-        : null;
+  /**
+   * Returns a handler that computes its handshake outside the event loop and counts the outcome.
+   */
+  SslHandler createHandler(InetSocketAddress peer) {
+    long startMillis = System.currentTimeMillis();
+    SslHandler handler = new SslHandler(endpoint.createEngine(), Thread::startVirtualThread);
+    // HttpConfig.requestTimeout includes the handshake.
+    handler.setHandshakeTimeoutMillis(0);
+    var _ =
+        handler
+            .handshakeFuture()
+            .addListener(
+                handshake -> {
+                  if (handshake.isSuccess()) {
+                    endpoint.recordHandshake(
+                        handler.engine().getSession().getCreationTime() < startMillis);
+                  } else if (handshake.cause() instanceof NotSslRecordException) {
+                    endpoint.recordPlaintextPeer(peer);
+                  } else if (handshake.cause() instanceof SSLException error) {
+                    endpoint.recordFailedHandshake(peer, error);
+                  }
+                });
+    return handler;
   }
 
-  @Override
-  public void configure(HttpsParameters parameters) {
-    parameters.setSSLParameters(endpoint.createParameters());
+  /** Returns the identity in the caller's verified certificate, or null if there is none. */
+  @Nullable PeerIdentity readPeerIdentity(SslHandler handler) {
+    return endpoint.readIdentity(handler.engine().getSession());
   }
 }

@@ -2,11 +2,11 @@ package io.onelog.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpsExchange;
+import io.netty.handler.codec.http.HttpRequest;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.HttpAuthenticator.Credentials;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.URLDecoder;
 import java.util.Base64;
 import java.util.HashMap;
@@ -18,6 +18,15 @@ import org.jspecify.annotations.Nullable;
 /** Decodes a request's path, query and credentials. */
 final class RequestParser {
   private RequestParser() {}
+
+  static URI parseUri(HttpRequest head) {
+    try {
+      return new URI(head.uri());
+    } catch (URISyntaxException e) {
+      throw new ApiException(
+          Code.INVALID_REQUEST, "the request target is not a valid URI: " + e.getReason());
+    }
+  }
 
   /** Splits before decoding, so that a segment may contain an encoded slash. */
   static List<String> parsePath(URI uri) {
@@ -41,7 +50,7 @@ final class RequestParser {
 
   /** Returns the value of the Authorization header if it has {@code scheme}, otherwise null. */
   static @Nullable String findAuthorization(HttpExchange exchange, String scheme) {
-    String header = exchange.getRequestHeaders().getFirst("Authorization");
+    String header = exchange.getHead().headers().get("Authorization");
     return header != null && header.regionMatches(true, 0, scheme + " ", 0, scheme.length() + 1)
         ? header.substring(scheme.length()).strip()
         : null;
@@ -53,8 +62,8 @@ final class RequestParser {
     return new Credentials(
         parts == null ? null : parts[0],
         parts == null ? null : parts[1],
-        HttpsSetup.readPeerIdentity(exchange),
-        exchange instanceof HttpsExchange);
+        exchange.readPeerIdentity(),
+        exchange.isEncrypted());
   }
 
   private static String[] decodeBasicCredentials(String encoded) {

@@ -15,8 +15,8 @@ public final class Routes {
   @FunctionalInterface
   public interface Handler {
     /**
-     * Returns a {@link ApiResponse}, or any other object to be sent as JSON with status 200. Throws
-     * {@link ApiException} to refuse.
+     * Returns an {@link ApiResponse}, or any other object to be sent as JSON with status 200.
+     * Throws {@link ApiException} to refuse.
      */
     Object handleRequest(ApiRequest request);
   }

@@ -51,8 +51,7 @@ class ResourceBudgetTest {
   @Test
   void shouldLeaveDescriptorsForDataFilesWhenEveryListenerIsFull() {
     NodeConfig config = parseConfig(SMALL, "");
-    // The relay adds two descriptors to each HTTP connection.
-    int httpDescriptorCount = 3 * HttpConfig.DEFAULT.maxConnections();
+    int httpDescriptorCount = HttpConfig.DEFAULT.maxConnections();
 
     assertThat(
             config.limits().kafka().maxDescriptor()

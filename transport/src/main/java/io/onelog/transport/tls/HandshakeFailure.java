@@ -37,9 +37,7 @@ record HandshakeFailure(Reason reason, String detail) {
       return refusal.getFailure();
     }
     String message = String.valueOf(error.getMessage());
-    if (message.contains("plaintext connection")) {
-      return new HandshakeFailure(Reason.PLAINTEXT, message);
-    } else if (message.contains("Empty client certificate chain")) {
+    if (message.contains("Empty client certificate chain")) {
       return new HandshakeFailure(Reason.NO_CERTIFICATE, message);
     }
     return new HandshakeFailure(

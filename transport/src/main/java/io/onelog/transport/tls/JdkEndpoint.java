@@ -6,21 +6,16 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.net.PeerIdentity;
 import io.onelog.core.time.ClusterClock;
 import java.io.IOException;
-import java.security.SecureRandom;
+import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
-import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLContextSpi;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.SSLServerSocketFactory;
 import javax.net.ssl.SSLSession;
-import javax.net.ssl.SSLSessionContext;
-import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
@@ -49,13 +44,29 @@ public final class JdkEndpoint {
     reloader.checkFiles();
   }
 
-  /** Returns a context whose engines use the files that are current when they are created. */
-  public SSLContext createContext() {
-    return new SSLContext(new DelegatingSpi(), getCurrentContext().getProvider(), "TLS") {};
+  /** Returns a server's engine that uses the current files. */
+  public SSLEngine createEngine() {
+    SSLEngine engine = getCurrentContext().createSSLEngine();
+    engine.setUseClientMode(false);
+    engine.setSSLParameters(createParameters());
+    return engine;
+  }
+
+  public void recordHandshake(boolean isResumed) {
+    handshakeMetrics.recordSuccess(isResumed);
+  }
+
+  public void recordFailedHandshake(InetSocketAddress peer, SSLException error) {
+    handshakeMetrics.recordFailure(peer, HandshakeFailure.fromJdkError(error));
+  }
+
+  public void recordPlaintextPeer(InetSocketAddress peer) {
+    handshakeMetrics.recordFailure(
+        peer, new HandshakeFailure(HandshakeFailure.Reason.PLAINTEXT, "not a TLS record"));
   }
 
   /** Returns the versions, cipher suites and client authentication that each engine must use. */
-  public SSLParameters createParameters() {
+  private SSLParameters createParameters() {
     SSLParameters parameters = getCurrentContext().getDefaultSSLParameters();
     parameters.setProtocols(new String[] {"TLSv1.3", "TLSv1.2"});
     parameters.setCipherSuites(
@@ -110,42 +121,5 @@ public final class JdkEndpoint {
 
   private SSLContext getCurrentContext() {
     return requireNonNull(installation).context();
-  }
-
-  private final class DelegatingSpi extends SSLContextSpi {
-    @Override
-    protected void engineInit(KeyManager[] keys, TrustManager[] trust, SecureRandom random) {
-      throw new UnsupportedOperationException("the context is initialized from its files");
-    }
-
-    @Override
-    protected SSLEngine engineCreateSSLEngine() {
-      return new MeteredEngine(getCurrentContext().createSSLEngine(), handshakeMetrics);
-    }
-
-    @Override
-    protected SSLEngine engineCreateSSLEngine(String host, int port) {
-      return new MeteredEngine(getCurrentContext().createSSLEngine(host, port), handshakeMetrics);
-    }
-
-    @Override
-    protected SSLSocketFactory engineGetSocketFactory() {
-      return getCurrentContext().getSocketFactory();
-    }
-
-    @Override
-    protected SSLServerSocketFactory engineGetServerSocketFactory() {
-      return getCurrentContext().getServerSocketFactory();
-    }
-
-    @Override
-    protected SSLSessionContext engineGetServerSessionContext() {
-      return getCurrentContext().getServerSessionContext();
-    }
-
-    @Override
-    protected SSLSessionContext engineGetClientSessionContext() {
-      return getCurrentContext().getClientSessionContext();
-    }
   }
 }

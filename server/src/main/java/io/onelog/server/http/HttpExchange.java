@@ -1,0 +1,19 @@
+package io.onelog.server.http;
+
+import io.netty.handler.codec.http.HttpRequest;
+import io.onelog.core.net.PeerIdentity;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** A request whose head has arrived, and whose body has not been read. */
+interface HttpExchange {
+  HttpRequest getHead();
+
+  boolean isEncrypted();
+
+  /** Returns the identity in the caller's verified certificate, or null if there is none. */
+  @Nullable PeerIdentity readPeerIdentity();
+
+  /** Blocks until the body has arrived. Call it at most once, with the checked Content-Length. */
+  byte[] readBody(int bodyBytes) throws IOException;
+}
