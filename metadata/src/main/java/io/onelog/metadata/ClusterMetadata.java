@@ -126,6 +126,11 @@ public final class ClusterMetadata {
     return nodesById.get(nodeId);
   }
 
+  /** Returns the members of the in-sync set of {@code shard} that are alive and have their data. */
+  public List<Integer> listLiveInSyncReplicas(ShardInfo shard) {
+    return shard.isr().stream().filter(id -> isAlive(id) && shard.isIntactIsrMember(id)).toList();
+  }
+
   public boolean isAlive(int nodeId) {
     NodeInfo node = getNode(nodeId);
     return node != null && node.alive();

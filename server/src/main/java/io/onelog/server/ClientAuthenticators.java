@@ -29,7 +29,6 @@ final class ClientAuthenticators {
     if (!config.authenticatesMqtt()) {
       return null;
     }
-    JwtAuthenticator.registerFailedReloads(environment);
     JwtConfig jwt = config.devices().jwt();
     return new ClientAuthenticator(
         environment,

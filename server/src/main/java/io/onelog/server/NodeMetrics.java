@@ -51,11 +51,7 @@ final class NodeMetrics {
         "onelog.cluster.shards.leaderless", (cluster, shard) -> !cluster.isAlive(shard.leaderId()));
     metrics.addShardGauge(
         "onelog.cluster.shards.without.spare.replica",
-        (cluster, shard) ->
-            shard.isr().stream()
-                    .filter(id -> cluster.isAlive(id) && shard.isIntactIsrMember(id))
-                    .count()
-                <= ShardInfo.MIN_ISR_SIZE);
+        (cluster, shard) -> cluster.listLiveInSyncReplicas(shard).size() <= ShardInfo.MIN_ISR_SIZE);
   }
 
   private void addShardGauge(String name, BiPredicate<ClusterMetadata, ShardInfo> condition) {

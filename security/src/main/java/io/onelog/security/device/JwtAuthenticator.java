@@ -55,15 +55,10 @@ public final class JwtAuthenticator {
     this.loop = environment.loop();
     this.config = config;
     this.workers = workers;
-    failedReloads = registerFailedReloads(environment);
+    failedReloads = environment.metrics().counter("onelog.security.jwt.reloads.failed");
     keys = loadKeys(config, keysReader, null);
     logSkippedKeys();
     scheduleReload();
-  }
-
-  /** Returns the counter of failed reloads, which a gateway without tokens exports too. */
-  public static Counter registerFailedReloads(Environment environment) {
-    return environment.metrics().counter("onelog.security.jwt.reloads.failed");
   }
 
   /** Throws {@link IllegalArgumentException} if the key file is unreadable or invalid. */

@@ -38,10 +38,7 @@ public record ClusterStatus(
   private static StreamStatus describeStream(ClusterMetadata metadata, StreamInfo stream) {
     List<ShardStatus> shards = new ArrayList<>();
     for (ShardInfo shard : stream.shards()) {
-      List<Integer> inSync =
-          shard.isr().stream()
-              .filter(id -> metadata.isAlive(id) && shard.isIntactIsrMember(id))
-              .toList();
+      List<Integer> inSync = metadata.listLiveInSyncReplicas(shard);
       shards.add(new ShardStatus(shard.leaderId(), shard.leaderEpoch(), shard.replicas(), inSync));
     }
     return new StreamStatus(stream.name(), stream.config().template().toString(), shards);

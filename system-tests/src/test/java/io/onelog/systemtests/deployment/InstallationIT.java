@@ -203,7 +203,8 @@ class InstallationIT {
 
   /**
    * Every metric that an alert or a panel names must exist. Two have series only while a group is
-   * stopped, and {@code GroupProtectionIT} checks those.
+   * stopped, and {@code GroupProtectionIT} checks those. A third exists only where tokens are
+   * configured, and {@code JwtTest} checks it.
    */
   private void verifyMetricNames() throws Exception {
     String exported =
@@ -214,7 +215,9 @@ class InstallationIT {
                     .collect(joining(" ")));
     assertThat(
             findMetricNames(
-                exported + "\nonelog_group_idle_lag_records\nonelog_retention_holder_bytes"))
+                exported
+                    + "\nonelog_group_idle_lag_records\nonelog_retention_holder_bytes"
+                    + "\nonelog_security_jwt_reloads_failed_total"))
         .containsAll(findMetricNames(shell.readFile("onelog/deploy/prometheus/alerts.yml")))
         .containsAll(findMetricNames(shell.readFile("onelog/deploy/grafana/onelog.json")));
   }
