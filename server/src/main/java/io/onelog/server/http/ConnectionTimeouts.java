@@ -69,7 +69,7 @@ final class ConnectionTimeouts extends ChannelInboundHandlerAdapter {
     isIdle = true;
   }
 
-  /** Closes the socket at once, without waiting to send a TLS alert. */
+  /** Closes the socket at once. Unlike a timeout, it does not wait to send a TLS alert. */
   void closeSocket() {
     var _ = requireNonNull(socket).close();
   }
@@ -80,7 +80,9 @@ final class ConnectionTimeouts extends ChannelInboundHandlerAdapter {
     ChannelHandlerContext context = requireNonNull(socket);
     if (context.channel().isOpen()) {
       timer =
-          context.executor().schedule(this::closeSocket, timeout.toNanos(), TimeUnit.NANOSECONDS);
+          context
+              .executor()
+              .schedule(() -> context.channel().close(), timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
   }
 
