@@ -68,7 +68,7 @@ class ArchitectureTest {
       security,    core metadata stream
       session,     core transport storage metadata replication stream security
       mqtt,        core metadata stream security session
-      kafka,       core storage metadata replication stream security
+      kafka,       core transport storage metadata replication stream security
       server,      core transport storage metadata replication stream security session mqtt kafka
       bench,       core transport
       """)
