@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.net.PeerIdentity;
 import io.onelog.core.time.ClusterClock;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -49,6 +50,12 @@ public final class JdkEndpoint {
     SSLEngine engine = getCurrentContext().createSSLEngine();
     engine.setUseClientMode(false);
     engine.setSSLParameters(createParameters());
+    try {
+      // Otherwise an engine that is closed before its first whole record sends no alert.
+      engine.beginHandshake();
+    } catch (SSLException e) {
+      throw new UncheckedIOException("cannot start a TLS handshake", e);
+    }
     return engine;
   }
 
