@@ -1,8 +1,6 @@
 package io.onelog.cli.admin;
 
-import io.onelog.cli.client.ExitCodes;
 import io.onelog.cli.client.Output;
-import io.onelog.kafka.KafkaDecompressor;
 import io.onelog.server.api.Bytes;
 import io.onelog.server.api.RecordView;
 import io.onelog.storage.log.OfflineStore;
@@ -36,25 +34,17 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
   @Override
   int runCommand(OfflineStore store, List<OfflineStore.LogSummary> logs, Output output)
       throws IOException {
-    List<String> problems = new ArrayList<>(store.listStoreProblems());
-    RecordReader reader = new RecordReader(new KafkaDecompressor());
-    for (OfflineStore.LogSummary log : logs) {
-      problems.addAll(
-          store.scanLog(
-              log.shardId(),
-              firstOffset,
-              entry -> {
-                reader.wrap(entry.sliceRecords());
-                while (reader.next()) {
-                  if (reader.getOffset() >= firstOffset) {
-                    output.printJson(describeRecord(reader, log, entry.getIndex()));
-                  }
-                }
-                return !output.isClosed();
-              }));
-    }
-    problems.forEach(problem -> output.printDiagnostic("onelog: " + problem));
-    return problems.isEmpty() ? ExitCodes.OK : ExitCodes.FAILURE;
+    return printEntries(
+        store,
+        logs,
+        firstOffset,
+        (log, entry, records) -> {
+          while (records.next()) {
+            if (records.getOffset() >= firstOffset) {
+              output.printJson(describeRecord(records, log, entry.getIndex()));
+            }
+          }
+        });
   }
 
   private static ExportedRecord describeRecord(

@@ -39,6 +39,11 @@ import picocli.CommandLine.Parameters;
       ExportControllerCommand.class
     })
 public final class LogCommand {
+  @FunctionalInterface
+  interface EntryPrinter {
+    void printEntry(OfflineStore.LogSummary log, Entry entry, RecordReader records);
+  }
+
   /** Opens the directory for a subcommand. */
   abstract static class OfflineCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DATA_DIR", description = "The node's data_dir.")
@@ -57,6 +62,32 @@ public final class LogCommand {
 
     boolean hasShardOption() {
       return shardName != null;
+    }
+
+    /**
+     * Passes the entries of {@code logs} from {@code firstOffset} on to {@code printer}, reports
+     * any damage to the store or to those logs, and returns the exit code.
+     */
+    int printEntries(
+        OfflineStore store,
+        List<OfflineStore.LogSummary> logs,
+        long firstOffset,
+        EntryPrinter printer)
+        throws IOException {
+      List<String> problems = new ArrayList<>(store.listStoreProblems());
+      RecordReader reader = new RecordReader(new KafkaDecompressor());
+      for (OfflineStore.LogSummary log : logs) {
+        problems.addAll(
+            store.scanLog(
+                log.shardId(),
+                firstOffset,
+                entry -> {
+                  printer.printEntry(log, entry, reader.wrap(entry.sliceRecords()));
+                  return !output.isClosed();
+                }));
+      }
+      problems.forEach(problem -> output.printDiagnostic("onelog: " + problem));
+      return problems.isEmpty() ? ExitCodes.OK : ExitCodes.FAILURE;
     }
 
     @Override
@@ -105,25 +136,17 @@ public final class LogCommand {
     @Override
     int runCommand(OfflineStore store, List<OfflineStore.LogSummary> logs, Output output)
         throws IOException {
-      List<String> problems = new ArrayList<>(store.listStoreProblems());
       if (!showsEntries) {
-        output.printResult(new Listing(problems, logs), () -> printLogs(logs, output));
-      } else if (hasShardOption()) {
-        OfflineStore.LogSummary log = logs.getFirst();
-        RecordReader reader = new RecordReader(new KafkaDecompressor());
-        problems.addAll(
-            store.scanLog(
-                log.shardId(),
-                firstOffset,
-                entry -> {
-                  printEntry(describeEntry(entry, log, reader), output);
-                  return !output.isClosed();
-                }));
-      } else {
+        output.printResult(
+            new Listing(store.listStoreProblems(), logs), () -> printLogs(logs, output));
+      } else if (!hasShardOption()) {
         throw new CommandException(ExitCodes.USAGE, "--entries needs --shard");
       }
-      problems.forEach(problem -> output.printDiagnostic("onelog: " + problem));
-      return problems.isEmpty() ? ExitCodes.OK : ExitCodes.FAILURE;
+      return printEntries(
+          store,
+          showsEntries ? logs : List.of(),
+          firstOffset,
+          (log, entry, records) -> printEntry(describeEntry(entry, log, records), output));
     }
 
     private void printLogs(List<OfflineStore.LogSummary> logs, Output output) {
@@ -173,7 +196,6 @@ public final class LogCommand {
     private static EntryView describeEntry(
         Entry entry, OfflineStore.LogSummary log, RecordReader reader) {
       List<StoredRecord> records = new ArrayList<>();
-      reader.wrap(entry.sliceRecords());
       while (reader.next()) {
         records.add(
             new StoredRecord(
