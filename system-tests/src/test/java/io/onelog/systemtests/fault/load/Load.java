@@ -24,10 +24,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -163,18 +165,14 @@ public final class Load implements AutoCloseable {
         settings.createConsumer(Map.of("max.poll.records", 100_000))) {
       consumer.assign(commandShards);
       commandShards.forEach(shard -> consumer.seek(shard, 0));
-      LongSupplier recordCount = () -> commandShards.stream().mapToLong(consumer::position).sum();
-      await("the last available command for " + reader)
-          .atMost(LocalCluster.TIMEOUT)
-          .during(SCAN_IDLE_TIMEOUT)
-          .pollInSameThread()
-          .pollInterval(Duration.ofMillis(1))
-          .until(
-              () -> {
-                long previousCount = recordCount.getAsLong();
-                recorder.pollRecords(consumer, reader, reader);
-                return previousCount > 0 && previousCount == recordCount.getAsLong();
-              });
+      readUntilIdle(
+          reader,
+          Duration.ofMillis(1),
+          () -> {
+            recorder.pollRecords(consumer, reader, reader);
+            return commandShards.stream().mapToLong(consumer::position).sum();
+          },
+          recordCount -> recordCount > 0);
     }
     history.record(new ScanEnded(reader, COMMANDS));
   }
@@ -215,19 +213,28 @@ public final class Load implements AutoCloseable {
             .map(shard -> shard.partition() + ",")
             .distinct()
             .toList();
-    AtomicInteger lineCount = new AtomicInteger();
     try (Program kcat = new Program(command)) {
-      return await("the last available command for kcat")
-          .atMost(LocalCluster.TIMEOUT)
-          .during(SCAN_IDLE_TIMEOUT)
-          .until(
-              kcat::readOutput,
-              lines ->
-                  lineCount.getAndSet(lines.size()) == lines.size()
-                      && prefixes.stream()
-                          .allMatch(
-                              prefix -> lines.stream().anyMatch(line -> line.startsWith(prefix))));
+      return readUntilIdle(
+          "kcat",
+          Duration.ofMillis(100),
+          kcat::readOutput,
+          lines ->
+              prefixes.stream()
+                  .allMatch(prefix -> lines.stream().anyMatch(line -> line.startsWith(prefix))));
     }
+  }
+
+  /** Returns the result of {@code read} once it is complete and has stopped changing. */
+  private static <T> T readUntilIdle(
+      String reader, Duration pollInterval, Callable<T> read, Predicate<T> isComplete) {
+    AtomicReference<T> previous = new AtomicReference<>();
+    return await("the last available command for " + reader)
+        .atMost(LocalCluster.TIMEOUT)
+        .during(SCAN_IDLE_TIMEOUT)
+        .pollInSameThread()
+        .pollInterval(pollInterval)
+        .until(
+            read, result -> result.equals(previous.getAndSet(result)) && isComplete.test(result));
   }
 
   /** Stops every client. Scans remain possible. */
