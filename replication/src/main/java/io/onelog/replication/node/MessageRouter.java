@@ -27,12 +27,18 @@ import org.jspecify.annotations.Nullable;
 final class MessageRouter implements PeerListener {
   private final ReplicationContext context;
   private final ReplicaTable replicas;
+  private final ReplicaOpener opener;
   private final GroupCommit groupCommit;
   private final IntHashSet connectedNodeIds = new IntHashSet();
 
-  MessageRouter(ReplicationContext context, ReplicaTable replicas, GroupCommit groupCommit) {
+  MessageRouter(
+      ReplicationContext context,
+      ReplicaTable replicas,
+      ReplicaOpener opener,
+      GroupCommit groupCommit) {
     this.context = context;
     this.replicas = replicas;
+    this.opener = opener;
     this.groupCommit = groupCommit;
   }
 
@@ -128,6 +134,10 @@ final class MessageRouter implements PeerListener {
 
   private @Nullable ShardReplica findReplica(ShardId shardId) {
     ShardReplica replica = replicas.getReplica(shardId);
+    if (replica == null) {
+      opener.openForMessage(shardId);
+      replica = replicas.getReplica(shardId);
+    }
     if (replica == null) {
       context.countEvent(ReplicationEvent.IGNORED_MESSAGES);
     }

@@ -51,6 +51,7 @@ public final class ReplicationService implements ReadableReplicas {
   private final MessageRouter router;
   private final ReplicationGauges gauges;
   private final LogScrubber scrubber;
+  private final ReplicaOpener opener;
   private final ReplicaRemover remover;
   private final ReadOnlyReplicas readOnlyReplicas;
   private long retentionCheckedAtNanos;
@@ -70,7 +71,8 @@ public final class ReplicationService implements ReadableReplicas {
     commitDispatcher = new CommitDispatcher(environment.loop());
     gauges = new ReplicationGauges(environment.metrics());
     scrubber = new LogScrubber(context, config.scrub(), replicas);
-    router = new MessageRouter(context, replicas, groupCommit);
+    opener = new ReplicaOpener(context, this::openIfAssigned);
+    router = new MessageRouter(context, replicas, opener, groupCommit);
     remover = new ReplicaRemover(context, replicas);
     readOnlyReplicas = new ReadOnlyReplicas(context);
     router.registerWith(messenger);
@@ -183,23 +185,36 @@ public final class ReplicationService implements ReadableReplicas {
       for (int index = 0; index < stream.getShardCount(); index++) {
         ShardInfo shard = stream.shards().get(index);
         ShardId shardId = new ShardId(stream.id(), index);
-        if (shard.replicas().contains(context.getNodeId()) && !remover.isSuspended(shardId)) {
-          openReplica(stream, shardId).getRole().onShardChanged(shard);
+        if (isAssigned(shardId, shard)) {
+          updateReplica(shardId, shard);
         }
       }
     }
-    if (context.getStore().isDamaged()) {
-      context.getStore().clearDamaged();
+    opener.openPendingReplicas();
+  }
+
+  private boolean isAssigned(ShardId shardId, ShardInfo shard) {
+    return shard.replicas().contains(context.getNodeId()) && !remover.isSuspended(shardId);
+  }
+
+  private void updateReplica(ShardId shardId, ShardInfo shard) {
+    ShardReplica replica = replicas.getReplica(shardId);
+    if (replica == null) {
+      opener.addShard(shardId);
+    } else {
+      replica.getRole().onShardChanged(shard);
     }
   }
 
-  private ShardReplica openReplica(StreamInfo stream, ShardId shardId) {
-    ShardReplica replica = replicas.getReplica(shardId);
-    if (replica == null) {
-      replica = new ShardReplica(requireNonNull(services), stream, shardId);
+  /** The shard may have been moved or deleted since an image assigned it to this node. */
+  private void openIfAssigned(ShardId shardId) {
+    ShardInfo shard = appliedImage.getShard(shardId);
+    if (shard != null && isAssigned(shardId, shard)) {
+      StreamInfo stream = requireNonNull(appliedImage.getStream(shardId.streamId()));
+      ShardReplica replica = new ShardReplica(requireNonNull(services), stream, shardId);
       replicas.addReplica(replica);
+      replica.getRole().onShardChanged(shard);
     }
-    return replica;
   }
 
   /** Deletes only what the metadata proves deleted, never what it merely does not mention. */

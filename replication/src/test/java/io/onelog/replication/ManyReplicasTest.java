@@ -1,0 +1,48 @@
+package io.onelog.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.metadata.Command;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class ManyReplicasTest {
+  private static final int SHARD_COUNT = 300;
+  private static final int MAX_REPLICAS_PER_TASK = 50;
+
+  private final TestCluster cluster = new TestCluster(Options.DEFAULT);
+
+  @Test
+  void shouldOpenReplicasInSeveralTasksAfterCreationAndRestart() {
+    int expectedCount = getReplicaCount() + SHARD_COUNT;
+    Command creation =
+        new Command.CreateStream("wide", SHARD_COUNT, StreamConfig.createDefault("wide"), false);
+    var node = cluster.getCluster().getMetadataCluster().getNode(0);
+
+    node.process().execute(() -> node.getClient().submit(creation, _ -> {}));
+    verifyIncrementalOpening(expectedCount);
+
+    cluster.crashNode(0);
+    cluster.getCluster().startNode(0);
+    verifyIncrementalOpening(expectedCount);
+  }
+
+  private void verifyIncrementalOpening(int expectedCount) {
+    AtomicInteger previousCount = new AtomicInteger(getReplicaCount());
+    cluster.runUntil(
+        () -> {
+          int count = getReplicaCount();
+          assertThat(count - previousCount.getAndSet(count))
+              .as("replicas opened by one task")
+              .isLessThanOrEqualTo(MAX_REPLICAS_PER_TASK);
+          return count == expectedCount;
+        });
+    cluster.getCluster().waitUntilHealthy();
+  }
+
+  private int getReplicaCount() {
+    return cluster.getNode(0).replication().getReplicas().size();
+  }
+}
