@@ -13,12 +13,14 @@ import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.protocol.ConnectionEpochs;
 import io.onelog.stream.record.Compression;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.retained.RetainedSource;
 import io.onelog.stream.shard.ProduceResult;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -148,6 +150,29 @@ class StreamMemoryTest {
       var replica = (RetainedSource) cluster.getReplica(nodeId).getStateMachine();
       assertThat(replica.getRetainedTable().getCount()).isOne();
     }
+  }
+
+  @Test
+  void shouldKeepRecentFencesWhileNewClientIdsExceedTheBudget() {
+    int maxFenceCount = 2000;
+    int laggingConnectCount = maxFenceCount / 3;
+    shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(maxFenceCount * 32L));
+    List<StreamCluster.Connection> connections = new ArrayList<>();
+    long epoch = 0;
+
+    for (int index = 0; index < 2 * maxFenceCount; index++) {
+      epoch = ConnectionEpochs.getNextEpoch(epoch, 0);
+      connections.add(
+          cluster.new Connection(StreamCluster.FIRST_GATEWAY, epoch, epoch)
+              .setClientKey(index + 1));
+      connections.getLast().submitPublish("first", PublishClient.NO_PACKET_ID, _ -> {});
+      var earlier = connections.get(Math.max(0, index - laggingConnectCount));
+      assertThat(earlier.publish("second", PublishClient.NO_PACKET_ID))
+          .isEqualTo(PublishOutcome.COMMITTED);
+    }
+
+    assertThat(connections.get(maxFenceCount / 2).publish("late", PublishClient.NO_PACKET_ID))
+        .isEqualTo(PublishOutcome.OWNERSHIP_EXPIRED);
   }
 
   private void shrinkFollower(long heapBytes) {

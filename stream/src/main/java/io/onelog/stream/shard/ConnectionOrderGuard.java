@@ -19,6 +19,7 @@ final class ConnectionOrderGuard {
   static final int FENCE_BYTES = 32;
 
   private static final int MIN_GENERATION_FENCE_COUNT = 256;
+  private static final long NEWER_GENERATION_PERCENT = 50;
 
   /** Longer than a gateway holds a publish, and than a connection outlives a lost gateway. */
   private static final long GENERATION_NANOS = Duration.ofMinutes(1).toNanos();
@@ -36,9 +37,18 @@ final class ConnectionOrderGuard {
     this.maxGenerationCount = maxGenerationCount;
   }
 
-  /** While the budget is exhausted, the two generations of a shard share its part of it. */
-  static int computeMaxGenerationCount(StateBudget.Account account) {
-    return account.getFreeBytes() > 0
+  /**
+   * Limits a generation to half of the shard's part of the budget, once the node's newer
+   * generations take {@link #NEWER_GENERATION_PERCENT} of it, as estimated from this shard's
+   * proportions. Waiting for a full budget would need two collections in quick succession, because
+   * the first frees nothing.
+   */
+  static int computeMaxGenerationCount(StateBudget.Account account, ClientFences fences) {
+    long percent =
+        NEWER_GENERATION_PERCENT
+            * fences.getFenceCount()
+            / Math.max(1, fences.getNewerFenceCount());
+    return account.hasRoom(FENCE_BYTES, (int) Math.min(percent, 100))
         ? MAX_GENERATION_FENCE_COUNT
         : Math.clamp(
             account.getEqualPartBytes() / 2 / FENCE_BYTES,

@@ -61,7 +61,10 @@ final class SectionHandler {
     this.appender = appender;
     this.orderGuard =
         new ConnectionOrderGuard(
-            state, () -> ConnectionOrderGuard.computeMaxGenerationCount(accounts.clientFences()));
+            state,
+            () ->
+                ConnectionOrderGuard.computeMaxGenerationCount(
+                    accounts.clientFences(), state.getClientFences()));
   }
 
   void handleSection(Endpoint sender, Section section) {
