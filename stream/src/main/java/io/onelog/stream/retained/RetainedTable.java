@@ -43,6 +43,9 @@ public final class RetainedTable {
   /** The heap cost of a message beyond its topic and record. */
   private static final int OVERHEAD_BYTES = 200;
 
+  /** The expired messages that one task removes or counts, at about two work units each. */
+  private static final int EXPIRY_BATCH_COUNT = 512;
+
   private static final long NEVER = Long.MAX_VALUE;
   private static final RecordCodec<RetainedMessage> MESSAGE_CODEC =
       RecordCodec.of(RetainedMessage.class);
@@ -52,7 +55,7 @@ public final class RetainedTable {
   /**
    * The conditions under which the leader accepted a retained record.
    *
-   * @param nowMs messages that had expired by then are removed first
+   * @param nowMs messages that had expired by then make room for the record
    * @param maxBytes the size of the table above which the record is not stored. {@link
    *     RetainedQuota} lets only wills reach it.
    */
@@ -135,6 +138,17 @@ public final class RetainedTable {
     }
   }
 
+  /**
+   * Removes the earliest {@link #EXPIRY_BATCH_COUNT} messages that expired before {@code nowMs}.
+   */
+  @TypeId(8)
+  public record Expiry(long endOffset, long nowMs) implements Change {
+    @Override
+    public long getOffset() {
+      return endOffset - 1;
+    }
+  }
+
   private final NavigableMap<Integer, Transfer> transfersByStreamId = new TreeMap<>();
   private final Tombstones tombstones = new Tombstones();
   private final NavigableMap<String, Stored> messagesByTopic = new TreeMap<>();
@@ -151,6 +165,7 @@ public final class RetainedTable {
   private RetainedUsage expiredUsage;
 
   private @Nullable Stored lastExpired;
+  private int expiredCount;
 
   public RetainedTable(TopicTemplate template) {
     this.template = template;
@@ -174,6 +189,10 @@ public final class RetainedTable {
     return messagesByTopic.containsKey(topic);
   }
 
+  public boolean hasExpiryBefore(long timeMs) {
+    return !expiringMessages.isEmpty() && expiringMessages.first().expiresAtMs() < timeMs;
+  }
+
   RetainedUsage getUsage() {
     return usage;
   }
@@ -190,19 +209,20 @@ public final class RetainedTable {
     return stored == null ? 0 : stored.sizeBytes();
   }
 
-  /** Returns the size of the messages that a change at {@code nowMs} removes as expired. */
+  /** Returns the size of the messages that an {@link Expiry} at {@code nowMs} would remove. */
   RetainedUsage getExpiredUsage(long nowMs) {
     if (lastExpired != null && lastExpired.expiresAtMs() >= nowMs) {
       resetExpiredUsage();
     }
     for (Stored stored :
         lastExpired == null ? expiringMessages : expiringMessages.tailSet(lastExpired, false)) {
-      if (stored.expiresAtMs() >= nowMs) {
+      if (stored.expiresAtMs() >= nowMs || expiredCount == EXPIRY_BATCH_COUNT) {
         break;
       }
       expiredUsage.addBytes(
           stored.topic(), clientKeysByOffset.get(stored.offset()), stored.sizeBytes());
       lastExpired = stored;
+      expiredCount++;
     }
     return expiredUsage;
   }
@@ -210,6 +230,7 @@ public final class RetainedTable {
   private void resetExpiredUsage() {
     if (lastExpired != null) {
       lastExpired = null;
+      expiredCount = 0;
       expiredUsage = new RetainedUsage(template);
     }
   }
@@ -426,6 +447,14 @@ public final class RetainedTable {
             .forEach(topic -> deleteTopic(topic, removal));
         yield true;
       }
+      case Expiry expiry -> {
+        for (int count = 0;
+            count < EXPIRY_BATCH_COUNT && hasExpiryBefore(expiry.nowMs());
+            count++) {
+          deleteTopic(expiringMessages.first().topic(), expiry);
+        }
+        yield true;
+      }
       case Transfer transfer -> {
         transfersByStreamId.putIfAbsent(transfer.streamId(), transfer);
         yield true;
@@ -475,12 +504,9 @@ public final class RetainedTable {
 
   /** A message that does not fit still removes its predecessor, which would otherwise be stale. */
   private boolean applyUpdate(Update change) {
-    while (!expiringMessages.isEmpty()
-        && expiringMessages.first().expiresAtMs() < change.policy().nowMs()) {
-      deleteTopic(expiringMessages.first().topic(), change);
-    }
     Stored stored = change.stored();
     removeMessage(stored.topic());
+    reclaimExpiredBytes(change);
     if (stored.encoded().length == 0) {
       deleteTopic(stored.topic(), change);
       return true;
@@ -491,6 +517,19 @@ public final class RetainedTable {
     }
     putMessage(stored, change.clientKey());
     return true;
+  }
+
+  /** Removes expired messages of the size of {@code update}, and more if it does not fit yet. */
+  private void reclaimExpiredBytes(Update update) {
+    long sizeBytes = update.stored().sizeBytes();
+    long maxBytes = update.policy().maxBytes();
+    long targetBytes = Math.min(getSizeBytes(), maxBytes) - sizeBytes;
+    while (sizeBytes <= maxBytes
+        && sizeBytes > 0
+        && getSizeBytes() > targetBytes
+        && hasExpiryBefore(update.policy().nowMs())) {
+      deleteTopic(expiringMessages.first().topic(), update);
+    }
   }
 
   private void putMessage(Stored stored, long clientKey) {

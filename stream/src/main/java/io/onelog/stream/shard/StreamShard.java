@@ -46,7 +46,8 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
       ProduceHandler batches,
       RetainedQuota retainedQuota,
       RetainedTransfers retainedTransfers,
-      TombstoneCollector tombstoneCollector) {}
+      TombstoneCollector tombstoneCollector,
+      RetainedExpirer retainedExpirer) {}
 
   private record RemovalWaiter(Consumer<Boolean> callback) implements CommitWaiter {
     @Override
@@ -172,8 +173,10 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
                 new ProducerAdmission(context, state, appender, accounts.producers())),
             quota,
             new RetainedTransfers(state, appender),
-            new TombstoneCollector(context, replica, state, appender));
+            new TombstoneCollector(context, replica, state, appender),
+            new RetainedExpirer(context.loop(), replica, state, appender));
     leadership.tombstoneCollector().startCollectionIfDue();
+    leadership.retainedExpirer().scheduleCheckIfNeeded();
     updateRetainedTransfers();
     leadershipListener.run();
   }
@@ -184,6 +187,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
     leadership = null;
     if (lost != null) {
       lost.tombstoneCollector().endCollection();
+      lost.retainedExpirer().close();
       lost.appender().abortWaiters();
     }
   }
@@ -196,6 +200,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
     }
     if (leadership != null) {
       leadership.tombstoneCollector().startCollectionIfDue();
+      leadership.retainedExpirer().scheduleCheckIfNeeded();
     }
     updateRetainedTransfers();
   }
