@@ -72,7 +72,7 @@ public final class PacketEncoder {
     switch (toConnAckReason(reason)) {
       case UNSUPPORTED_PROTOCOL_VERSION -> body.writeByte(1);
       case CLIENT_IDENTIFIER_NOT_VALID -> body.writeByte(2);
-      case SERVER_UNAVAILABLE, SERVER_BUSY -> body.writeByte(3);
+      case SERVER_UNAVAILABLE, SERVER_BUSY, QUOTA_EXCEEDED -> body.writeByte(3);
       case BAD_USER_NAME_OR_PASSWORD -> body.writeByte(4);
       case NOT_AUTHORIZED -> body.writeByte(5);
       default -> {
