@@ -94,7 +94,7 @@ template:
         lifecycle:
           preStop:
             exec:
-              command: [bash, /config/wait-until-stoppable.sh, "https://127.0.0.1:8080"]
+              command: [bash, /config/wait-until-stoppable.sh, "https://127.0.0.1:8080", {{ include "onelog.domain" .root | quote }}]
         {{- end }}
         resources:
           {{- toYaml .settings.resources | nindent 10 }}

@@ -6,14 +6,21 @@ import static org.awaitility.Awaitility.await;
 import io.onelog.systemtests.cluster.ClusterNode;
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The probes of load balancers and of the Helm chart, on five storage nodes and a gateway. */
 class ProbesIT {
   private static final int STORAGE_NODE_COUNT = 5;
+  private static final String API_SERVICE = "kubernetes.default.svc";
+  private static final String RELEASE_SERVICE = "onelog.grid.svc";
 
   @RegisterExtension static final LocalCluster CLUSTER = new LocalCluster(1);
 
@@ -22,6 +29,17 @@ class ProbesIT {
   }
 
   private final ClusterNode gateway = CLUSTER.getNode(STORAGE_NODE_COUNT);
+  private Path mockDirectory;
+
+  @BeforeEach
+  void createMockResolver(@TempDir Path directory) throws IOException {
+    mockDirectory = directory;
+    Path getent =
+        Files.writeString(
+            directory.resolve("getent"), "#!/bin/sh\ngrep -qxF \"$2\" \"$0.names\"\n");
+    Files.setPosixFilePermissions(getent, PosixFilePermissions.fromString("rwx------"));
+    setResolvableNames(API_SERVICE, RELEASE_SERVICE);
+  }
 
   @Test
   void shouldStayReadyAndDelayStopWhileSomeShardsAreDown() throws Exception {
@@ -52,6 +70,25 @@ class ProbesIT {
   }
 
   @Test
+  void shouldEndStopDelayOnlyWhenDnsShowsThatReleaseIsUninstalled() throws Exception {
+    CLUSTER.getNode(2).kill();
+    await()
+        .atMost(LocalCluster.TIMEOUT)
+        .until(() -> CLUSTER.getNode(0).fetchMetric("onelog_cluster_nodes_dead") == 1);
+    setResolvableNames();
+
+    Process hook = startPreStopHook(CLUSTER.getNode(0));
+    try {
+      assertThat(hook.waitFor(Duration.ofSeconds(12))).as("exited during a DNS outage").isFalse();
+      setResolvableNames(API_SERVICE);
+      assertThat(hook.waitFor(LocalCluster.TIMEOUT)).isTrue();
+      assertThat(hook.exitValue()).isZero();
+    } finally {
+      hook.destroy();
+    }
+  }
+
+  @Test
   void shouldStayReadyWithoutControllerUntilNoSessionShardAnswers() throws Exception {
     CLUSTER.getNode(0).kill();
     CLUSTER.getNode(1).kill();
@@ -70,11 +107,19 @@ class ProbesIT {
     return new Api(node.getHttpAddress()).sendRequest("GET /health/" + probe, "").status();
   }
 
-  private static Process startPreStopHook(ClusterNode node) throws IOException {
+  private void setResolvableNames(String... names) throws IOException {
+    Files.write(mockDirectory.resolve("getent.names"), List.of(names));
+  }
+
+  private Process startPreStopHook(ClusterNode node) throws IOException {
     Path script =
         Path.of(System.getProperty("onelog.launcher"))
             .getParent()
             .resolveSibling("deploy/helm/onelog/files/wait-until-stoppable.sh");
-    return new ProcessBuilder("bash", script.toString(), "http://" + node.getHttpAddress()).start();
+    ProcessBuilder hook =
+        new ProcessBuilder(
+            "bash", script.toString(), "http://" + node.getHttpAddress(), RELEASE_SERVICE);
+    hook.environment().put("PATH", mockDirectory + ":" + System.getenv("PATH"));
+    return hook.start();
   }
 }
