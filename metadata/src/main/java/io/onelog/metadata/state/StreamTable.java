@@ -9,9 +9,10 @@ import io.onelog.metadata.TopicTemplate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +21,18 @@ import org.jspecify.annotations.Nullable;
  * changes of a stream's shards share one copy of its shard list until the stream is next read.
  */
 final class StreamTable {
-  private final SortedMap<Integer, StreamInfo> streams = new TreeMap<>();
+  private final NavigableMap<Integer, StreamInfo> streams = new TreeMap<>();
 
   /** By stream id, the shard lists that supersede those in {@link #streams}. */
   private final Map<Integer, List<ShardInfo>> changedShardLists = new TreeMap<>();
 
   private final Map<String, Integer> clientStreamIdsByName = new HashMap<>();
 
-  /** The client streams' templates, by {@link TopicTemplate#beforeKey()} and then by stream id. */
-  private final SortedMap<String, Map<Integer, TopicTemplate>> templatesByPrefix = new TreeMap<>();
+  /**
+   * The client streams' templates, by the text before the key, the text after it, and stream id.
+   */
+  private final NavigableMap<String, NavigableMap<String, Map<Integer, TopicTemplate>>>
+      templatesByPrefix = new TreeMap<>();
 
   private final StreamTotals totals = new StreamTotals();
 
@@ -58,18 +62,16 @@ final class StreamTable {
     if (template.equals(TopicTemplate.NONE)) {
       return null;
     }
-    // Of two overlapping templates, one prefix starts with the other.
-    String prefix = template.beforeKey();
+    // Of two overlapping templates, one prefix starts with the other. With equal prefixes, the same
+    // holds for the suffixes.
     List<Map<Integer, TopicTemplate>> candidates = new ArrayList<>();
-    for (var entry : templatesByPrefix.tailMap(prefix).entrySet()) {
-      if (!entry.getKey().startsWith(prefix)) {
-        break;
-      }
-      candidates.add(entry.getValue());
-    }
-    for (int length = 0; length < prefix.length(); length++) {
-      candidates.add(templatesByPrefix.getOrDefault(prefix.substring(0, length), Map.of()));
-    }
+    findPrefixMatches(templatesByPrefix, template.beforeKey())
+        .forEach(
+            (prefix, bySuffix) ->
+                candidates.addAll(
+                    prefix.equals(template.beforeKey())
+                        ? findPrefixMatches(bySuffix, template.afterKey()).values()
+                        : bySuffix.values()));
     return candidates.stream()
         .flatMap(templates -> templates.entrySet().stream())
         .filter(entry -> template.overlaps(entry.getValue()))
@@ -77,6 +79,21 @@ final class StreamTable {
         .min(Comparator.naturalOrder())
         .map(this::getStream)
         .orElse(null);
+  }
+
+  /** Returns the entries whose key starts with {@code text} or is a prefix of it. */
+  private static <V> Map<String, V> findPrefixMatches(NavigableMap<String, V> map, String text) {
+    Map<String, V> matches = new LinkedHashMap<>();
+    for (var entry : map.tailMap(text).entrySet()) {
+      if (!entry.getKey().startsWith(text)) {
+        break;
+      }
+      matches.put(entry.getKey(), entry.getValue());
+    }
+    for (int length = 0; length < text.length(); length++) {
+      matches.computeIfAbsent(text.substring(0, length), map::get);
+    }
+    return matches;
   }
 
   /** Adds or replaces {@code stream}, and returns the previous one with its id. */
@@ -89,6 +106,7 @@ final class StreamTable {
       clientStreamIdsByName.put(stream.name(), stream.id());
       templatesByPrefix
           .computeIfAbsent(template.beforeKey(), _ -> new TreeMap<>())
+          .computeIfAbsent(template.afterKey(), _ -> new TreeMap<>())
           .put(stream.id(), template);
     }
     return previous;
@@ -100,14 +118,20 @@ final class StreamTable {
     if (stream != null) {
       totals.countStream(stream, -1);
       clientStreamIdsByName.remove(stream.name(), streamId);
-      templatesByPrefix.computeIfPresent(
-          stream.config().template().beforeKey(),
-          (_, templates) -> {
-            templates.remove(streamId);
-            return templates.isEmpty() ? null : templates;
-          });
+      if (!stream.isInternal()) {
+        removeTemplate(streamId, stream.config().template());
+      }
     }
     return stream;
+  }
+
+  private void removeTemplate(int streamId, TopicTemplate template) {
+    var bySuffix = requireNonNull(templatesByPrefix.get(template.beforeKey()));
+    requireNonNull(bySuffix.get(template.afterKey())).remove(streamId);
+    bySuffix.remove(template.afterKey(), Map.of());
+    if (bySuffix.isEmpty()) {
+      templatesByPrefix.remove(template.beforeKey());
+    }
   }
 
   @Nullable ShardInfo getShard(ShardId shardId) {
