@@ -2,6 +2,7 @@ package io.onelog.metadata.controller;
 
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
+import io.onelog.core.loop.WorkBudget;
 import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.consensus.ConsensusLog;
 import io.onelog.metadata.identity.DiskIdentity;
@@ -12,6 +13,7 @@ import io.onelog.metadata.protocol.Heartbeat;
 import io.onelog.metadata.protocol.LogEndReport;
 import io.onelog.metadata.protocol.UpdatePart;
 import io.onelog.metadata.state.ControllerEntry;
+import io.onelog.metadata.state.ControllerRecord.CommandBatch;
 import io.onelog.metadata.state.ControllerStateMachine;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -31,6 +33,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Controller implements ConsensusLog.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
+  /** The cost of creating a stream. Most commands are cheaper, so an entry's sum is capped. */
+  private static final int UNITS_PER_COMMAND = 50;
 
   private final Environment environment;
   private final MetadataConfig config;
@@ -149,6 +154,17 @@ public final class Controller implements ConsensusLog.Listener {
       active.applyEntry(index, entry);
     }
     onApplied(index);
+    chargeEntry(entry, bytes.length);
+  }
+
+  private void chargeEntry(ControllerEntry entry, int sizeBytes) {
+    WorkBudget budget = environment.loop().getWorkBudget();
+    budget.chargeBytes(sizeBytes);
+    long commandCount =
+        entry.records().stream()
+            .mapToLong(record -> record instanceof CommandBatch batch ? batch.commands().size() : 1)
+            .sum();
+    budget.charge(Math.min(commandCount * UNITS_PER_COMMAND, WorkBudget.DEFAULT_LIMIT));
   }
 
   @Override

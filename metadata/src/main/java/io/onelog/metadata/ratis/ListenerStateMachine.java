@@ -43,6 +43,7 @@ final class ListenerStateMachine extends BaseStateMachine {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
 
   private final EventLoop loop;
+  private final ListenerExecutor executor;
   private final ConsensusLog.Listener listener;
   private final Events events;
   private final VoterStorage voterStorage;
@@ -57,7 +58,7 @@ final class ListenerStateMachine extends BaseStateMachine {
 
     void onLeaderStopped();
 
-    /** A configuration in which this voter has a vote is committed. */
+    /** A configuration in which this voter has a vote is committed. It may overtake entries. */
     void onAdmitted();
 
     /** A write has failed. Ratis fails all later ones too, but leaves its server running. */
@@ -65,9 +66,14 @@ final class ListenerStateMachine extends BaseStateMachine {
   }
 
   ListenerStateMachine(
-      EventLoop loop, ConsensusLog.Listener listener, Events events, VoterStorage voterStorage) {
+      EventLoop loop,
+      ListenerExecutor executor,
+      ConsensusLog.Listener listener,
+      Events events,
+      VoterStorage voterStorage) {
     this.voterStorage = voterStorage;
     this.loop = loop;
+    this.executor = executor;
     this.listener = listener;
     this.events = events;
   }
@@ -116,7 +122,7 @@ final class ListenerStateMachine extends BaseStateMachine {
     }
     LogEntryProto entry = transaction.getLogEntry();
     byte[] data = entry.getStateMachineLogEntry().getLogData().toByteArray();
-    loop.execute(() -> listener.onCommitted(entry.getIndex(), data));
+    executor.execute(() -> listener.onCommitted(entry.getIndex(), data));
     limitQueuedBytes(data.length);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
@@ -129,7 +135,7 @@ final class ListenerStateMachine extends BaseStateMachine {
   public long takeSnapshot() throws IOException {
     TermIndex applied = getLastAppliedTermIndex();
     CompletableFuture<Supplier<byte[]>> capture = new CompletableFuture<>();
-    loop.execute(() -> capture.complete(listener.captureSnapshot()));
+    executor.execute(() -> capture.complete(listener.captureSnapshot()));
     byte[] snapshot = Futures.awaitResult(capture, CAPTURE_TIMEOUT, "capturing the state").get();
 
     Path path = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
@@ -157,25 +163,25 @@ final class ListenerStateMachine extends BaseStateMachine {
   @Override
   public void notifyLeaderReady() {
     long term = configurationTerm;
-    loop.execute(() -> events.onLeaderReady(term));
+    executor.execute(() -> events.onLeaderReady(term));
   }
 
   @Override
   public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
-    loop.execute(events::onLeaderStopped);
+    executor.execute(events::onLeaderStopped);
   }
 
   @Override
   public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
-    loop.execute(() -> events.onLogFailed(cause));
+    executor.execute(() -> events.onLogFailed(cause));
   }
 
-  /** A replay would otherwise queue the whole log ahead of the loop's sockets and timers. */
+  /** A replay would otherwise queue the whole log in memory. */
   private void limitQueuedBytes(int entryBytes) {
     if (queuedBytes.addAndGet(entryBytes) >= MAX_QUEUED_BYTES) {
       queuedBytes.set(0);
       CompletableFuture<Boolean> drained = new CompletableFuture<>();
-      loop.execute(() -> loop.executeInNextCycle(() -> drained.complete(true)));
+      executor.execute(() -> drained.complete(true));
       // The loop may itself be waiting for this server to close.
       drained.completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
     }
@@ -194,6 +200,6 @@ final class ListenerStateMachine extends BaseStateMachine {
     }
     voterStorage.syncSnapshots();
     setLastAppliedTermIndex(info.getTermIndex());
-    loop.execute(listener.decodeSnapshot(info.getIndex(), snapshot));
+    executor.execute(listener.decodeSnapshot(info.getIndex(), snapshot));
   }
 }

@@ -37,6 +37,7 @@ public final class RatisConsensusLog implements ConsensusLog {
   private static final int MAX_JOIN_TIMEOUTS = 16;
 
   private final EventLoop loop;
+  private final ListenerExecutor listenerExecutor;
   private final Messenger messenger;
   private final RatisConfig config;
   private final VoterDirectories directories;
@@ -73,6 +74,7 @@ public final class RatisConsensusLog implements ConsensusLog {
   private RatisConsensusLog(
       Environment environment, Messenger messenger, Path directory, RatisConfig config) {
     this.loop = environment.loop();
+    this.listenerExecutor = new ListenerExecutor(loop);
     this.messenger = messenger;
     this.config = config;
     this.directories = new VoterDirectories(directory);
@@ -397,7 +399,7 @@ public final class RatisConsensusLog implements ConsensusLog {
 
     /** Runs {@code callback} on the main loop, unless this voter id has been replaced by then. */
     private void executeIfCurrent(Runnable callback) {
-      loop.execute(
+      listenerExecutor.execute(
           () -> {
             if (equals(run)) {
               callback.run();
@@ -416,7 +418,7 @@ public final class RatisConsensusLog implements ConsensusLog {
                 messenger.getLocalEndpoint().nodeId(),
                 membership,
                 channel,
-                new ListenerStateMachine(loop, listener, this, storage));
+                new ListenerStateMachine(loop, listenerExecutor, listener, this, storage));
         return true;
       } catch (IOException | RuntimeException failure) {
         LOG.warn("Cannot start the voter in {}: {}", directory, failure.toString());

@@ -87,6 +87,19 @@ class RatisConsensusLogTest {
   }
 
   @Test
+  void shouldRunTimersBetweenEntriesThatExhaustTheWorkBudget() {
+    commitEntries(8);
+    waitForConvergence();
+    stopVoter(2);
+
+    TestVoter voter = startVoter(2, 12, 0);
+    voter.entryDuration = Duration.ofMillis(20);
+    waitForConvergence();
+
+    assertThat(voter.maxCycleEntryCount).hasValue(1);
+  }
+
+  @Test
   void shouldKeepCommittedEntriesThatNewLeaderLacks() throws IOException {
     commitEntries(1);
     waitForConvergence();

@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -32,7 +34,9 @@ final class TestVoter implements ConsensusLog.Listener {
 
   final long voterId;
   final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  final AtomicInteger maxCycleEntryCount = new AtomicInteger();
   volatile State state = new State(0, List.of());
+  volatile Duration entryDuration = Duration.ZERO;
   volatile boolean isOpen;
   volatile boolean isLeader;
   volatile boolean isDamaged;
@@ -44,6 +48,7 @@ final class TestVoter implements ConsensusLog.Listener {
   private final NettyEventLoop loop;
   private final ConsensusLog log;
   private volatile boolean isMuted;
+  private int cycleEntryCount;
 
   TestVoter(
       int nodeId, List<HostPort> addresses, Path directory, ConsensusLog.Membership membership) {
@@ -164,6 +169,7 @@ final class TestVoter implements ConsensusLog.Listener {
   /** Ignores an entry that a retry has repeated, as the controller does. */
   @Override
   public void onCommitted(long index, byte[] entry) {
+    countEntryInCycle();
     state =
         new State(
             index,
@@ -171,6 +177,14 @@ final class TestVoter implements ConsensusLog.Listener {
                     state.entries().stream(), Stream.of(new String(entry, StandardCharsets.UTF_8)))
                 .distinct()
                 .toList());
+  }
+
+  /** Charges a whole budget, and counts the entries until a timer gets to run. */
+  private void countEntryInCycle() {
+    LockSupport.parkNanos(entryDuration.toNanos());
+    loop.getWorkBudget().exhaust();
+    maxCycleEntryCount.accumulateAndGet(++cycleEntryCount, Math::max);
+    loop.schedule(Duration.ofNanos(1), () -> cycleEntryCount = 0);
   }
 
   @Override

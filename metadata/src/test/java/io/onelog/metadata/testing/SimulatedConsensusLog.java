@@ -3,6 +3,7 @@ package io.onelog.metadata.testing;
 import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.codec.TypeId;
+import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.net.Listener;
 import io.onelog.metadata.ShardInfo;
@@ -113,6 +114,8 @@ final class SimulatedConsensusLog implements ConsensusLog, PeerListener {
     private int leaderId = ShardInfo.NO_NODE;
     private long leaderDeadlineNanos;
     private int appliedIndex;
+    private int commitIndex;
+    private final BudgetedJob replay = new BudgetedJob(loop, this::replayNextEntry);
 
     /** The term that this voter believes it leads, or 0. */
     private long leadingTerm;
@@ -164,7 +167,8 @@ final class SimulatedConsensusLog implements ConsensusLog, PeerListener {
         stepDown();
         leaderId = sender.nodeId();
         renewLeaderDeadline();
-        applyCommitted();
+        commitIndex = group.committed.size();
+        replay.runSteps();
       }
       if (!received.isCandidate() || isLeaderOverdue()) {
         messenger.send(sender, new Support(received.round(), membership.voterId()));
@@ -250,16 +254,29 @@ final class SimulatedConsensusLog implements ConsensusLog, PeerListener {
     }
 
     private void applyCommitted() {
+      while (appliedIndex < group.committed.size()) {
+        applyNextEntry();
+      }
+    }
+
+    private boolean replayNextEntry() {
+      if (!equals(voter) || appliedIndex >= commitIndex) {
+        return false;
+      }
+      applyNextEntry();
+      return true;
+    }
+
+    private void applyNextEntry() {
       if (appliedIndex + 1 < group.snapshotIndex) {
         appliedIndex = group.snapshotIndex;
         listener.onSnapshot(appliedIndex, group.snapshot);
+        return;
       }
-      while (appliedIndex < group.committed.size()) {
-        byte[] entry = group.committed.get(appliedIndex++);
-        listener.onCommitted(appliedIndex, entry);
-        if (appliedIndex % SNAPSHOT_INTERVAL_ENTRIES == 0) {
-          compareOrStoreSnapshot(listener.captureSnapshot().get());
-        }
+      byte[] entry = group.committed.get(appliedIndex++);
+      listener.onCommitted(appliedIndex, entry);
+      if (appliedIndex % SNAPSHOT_INTERVAL_ENTRIES == 0) {
+        compareOrStoreSnapshot(listener.captureSnapshot().get());
       }
     }
 
