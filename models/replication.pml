@@ -174,7 +174,7 @@ inline find_held_index(node, members) {
   skip
 }
 
-/* Leadership.advanceCommit */
+/* LeaderState.advanceCommit */
 inline advance_commit(node) {
   find_held_index(node, replicas[node].known_isr);
   quorum_index = (HAS_RULE(RECORDED_QUORUM) || replicas[node].open_proposals == 0 ->
@@ -278,7 +278,7 @@ inline change_isr(node, members) {
   fi
 }
 
-/* Followership.onAppend: the log is cut only where an entry of the leader differs. */
+/* FollowerState.onAppend: the log is cut only where an entry of the leader differs. */
 inline receive_entry(node, sender_epoch) {
   d_step {
     IS_SERVING(node) && sender_epoch >= replicas[node].known_epoch &&
@@ -291,7 +291,7 @@ inline receive_entry(node, sender_epoch) {
   }
 }
 
-/* Followership.sendMatchedAck and FollowerLink.onMatched. An ack arrives at once or never. */
+/* FollowerState.sendMatchedAck and FollowerLink.onMatched. An ack arrives at once or never. */
 inline acknowledge_entries(node, leading_node) {
   d_step {
     IS_SERVING(node) && replicas[leading_node].is_leading &&

@@ -30,14 +30,14 @@ final class FollowerLink {
   }
 
   private final ReplicationContext context;
-  private final Leadership leadership;
+  private final LeaderState leaderState;
   private final ShardLog log;
   private final PeerChannel channel;
   private final LagTracker lagTracker;
   private final Entry cachedEntry = new Entry();
 
-  /** For each section in flight on the live lane: its last index, then its length. */
-  private final LongArrayQueue inFlightSections = new LongArrayQueue();
+  /** For each append in flight on the live lane: its last index, then its length. */
+  private final LongArrayQueue inFlightAppends = new LongArrayQueue();
 
   private Mode mode = Mode.PROBING;
   private @Nullable BulkTransfer transfer;
@@ -56,10 +56,10 @@ final class FollowerLink {
   private long waitingSinceNanos;
   private long unresponsiveSinceNanos;
 
-  FollowerLink(ReplicationContext context, Leadership leadership, PeerChannel channel) {
+  FollowerLink(ReplicationContext context, LeaderState leaderState, PeerChannel channel) {
     this.context = context;
-    this.leadership = leadership;
-    this.log = leadership.getLog().getStoredLog();
+    this.leaderState = leaderState;
+    this.log = leaderState.getLog().getStoredLog();
     this.channel = channel;
     this.lagTracker = new LagTracker(context);
     this.unresponsiveSinceNanos = context.getTickNanos();
@@ -109,7 +109,7 @@ final class FollowerLink {
   }
 
   private boolean hasDiskSpace() {
-    return channel.getWriteCapacity().admitsWrite(leadership.mayUseReserve());
+    return channel.getWriteCapacity().admitsWrite(leaderState.mayUseReserve());
   }
 
   /**
@@ -131,7 +131,7 @@ final class FollowerLink {
   /** Forgets the progress and probes from the log's end at the next group commit. */
   void restartProbing() {
     beginProbing(log.getLastIndex());
-    requestSection();
+    requestAppend();
   }
 
   /** Restarts probing if the follower's node has booted again. */
@@ -145,7 +145,7 @@ final class FollowerLink {
   void onConnected() {
     if (mode == Mode.PROBING) {
       probingSlowly = false;
-      requestSection();
+      requestAppend();
     }
   }
 
@@ -174,7 +174,7 @@ final class FollowerLink {
   }
 
   /** Like {@link #markPending}, but also requests that group commit and also covers a probe. */
-  void requestSection() {
+  void requestAppend() {
     enqueue();
     channel.requestSend();
   }
@@ -216,14 +216,14 @@ final class FollowerLink {
       onDisconnected();
       waitingSinceNanos = context.getTickNanos();
       probingSlowly = true;
-      requestSection();
+      requestAppend();
     } else if (mode == Mode.PROBING && !probingSlowly) {
-      requestSection();
+      requestAppend();
     }
   }
 
-  /** Adds this follower's section to {@code frame}, if there is anything to tell it. */
-  void writeSection(WireWriter frame) {
+  /** Adds this follower's append to {@code frame}, if there is anything to tell it. */
+  void writeAppend(WireWriter frame) {
     pending = false;
     if (mode == Mode.STREAMING && nextIndex <= log.getLastIndex()) {
       if (!maySendEntries()) {
@@ -236,9 +236,9 @@ final class FollowerLink {
         enqueue();
       }
     }
-    boolean hasNews = sentCommitIndex < log.getCommitIndex() || sentRound < leadership.getRound();
+    boolean hasNews = sentCommitIndex < log.getCommitIndex() || sentRound < leaderState.getRound();
     if (mode == Mode.PROBING || (mode == Mode.STREAMING && hasNews)) {
-      Append.endSection(frame, createHeader().beginSection(frame));
+      Append.endAppend(frame, createHeader().beginAppend(frame));
     }
   }
 
@@ -248,48 +248,48 @@ final class FollowerLink {
   }
 
   private void writeEntries(WireWriter frame) {
-    int entriesPosition = createHeader().beginSection(frame);
+    int entriesPosition = createHeader().beginAppend(frame);
     int maxPosition = entriesPosition + context.getLimits().frameBytes();
     do {
       cachedEntry.copyTo(frame.reserve(cachedEntry.getLength()));
       nextIndex++;
     } while (frame.getSize() < maxPosition && log.readCached(nextIndex, cachedEntry));
-    int length = Append.endSection(frame, entriesPosition);
-    inFlightSections.addLong(nextIndex - 1);
-    inFlightSections.addLong(length);
+    int length = Append.endAppend(frame, entriesPosition);
+    inFlightAppends.addLong(nextIndex - 1);
+    inFlightAppends.addLong(length);
     channel.acquireWindow(length);
     if (nextIndex <= log.getLastIndex()) {
-      requestSection();
+      requestAppend();
     }
   }
 
   private Append createHeader() {
-    sentRound = leadership.getRound();
+    sentRound = leaderState.getRound();
     sentCommitIndex = log.getCommitIndex();
     return new Append(
         log.getShardId(),
-        leadership.getEpoch(),
+        leaderState.getEpoch(),
         sentRound,
         mode == Mode.PROBING,
         nextIndex - 1,
         log.getEpochAt(nextIndex - 1),
         sentCommitIndex,
         log.getCommitOffset(),
-        leadership.getLog().getLogStartOffset());
+        leaderState.getLog().getLogStartOffset());
   }
 
   /**
    * A new leader's first probe names its epoch-start entry, so it always fails. If the leader has
    * the entry that the follower names instead, the logs are equal up to there, and a second probe
-   * would only delay the failover. The follower checks each section in any case.
+   * would only delay the failover. The follower checks each append in any case.
    */
   private void onMismatched(long followerIndex, int followerEpoch) {
     long possibleMatch = EpochHistories.findPossibleMatch(log, followerIndex, followerEpoch);
     beginProbing(possibleMatch);
-    requestSection();
+    requestAppend();
     if (!hasMismatched
-        && !leadership.isReady()
-        && leadership.isIntactMember(this)
+        && !leaderState.isReady()
+        && leaderState.isIntactMember(this)
         && possibleMatch == followerIndex
         && log.getEpochAt(possibleMatch) == followerEpoch) {
       chooseLane();
@@ -299,8 +299,8 @@ final class FollowerLink {
 
   private void onMatched(long matchedIndex, long followerDurableIndex) {
     durableIndex = followerDurableIndex;
-    while (!inFlightSections.isEmpty() && inFlightSections.peekLong() <= durableIndex) {
-      releaseSection();
+    while (!inFlightAppends.isEmpty() && inFlightAppends.peekLong() <= durableIndex) {
+      releaseAppend();
     }
     if (mode == Mode.STREAMING) {
       nextIndex = Math.max(nextIndex, matchedIndex + 1);
@@ -321,7 +321,7 @@ final class FollowerLink {
     long lagEntries = log.getLastIndex() + 1 - nextIndex;
     boolean isNearEnd =
         lagEntries <= context.getLimits().liveLagEntries()
-            || leadership.isIntactMember(this)
+            || leaderState.isIntactMember(this)
             || (transfer != null && transfer.hasReachedLogEnd());
     if (lagEntries > 0 && !maySendEntries()) {
       if (mode != Mode.PROBING) {
@@ -332,7 +332,7 @@ final class FollowerLink {
       mode = Mode.STREAMING;
       lagTracker.restartTracking();
       lagTracker.recordProgress(durableIndex, log.getLastIndex());
-      requestSection();
+      requestAppend();
     } else {
       beginTransfer(nextIndex < log.getFirstIndex());
     }
@@ -344,21 +344,21 @@ final class FollowerLink {
    * can commit and free space.
    */
   private boolean maySendEntries() {
-    return hasDiskSpace() || leadership.isRequiredForCommit(this);
+    return hasDiskSpace() || leaderState.isRequiredForCommit(this);
   }
 
   private void beginTransfer(boolean isSnapshot) {
     releaseResources();
     mode = Mode.TRANSFERRING;
     if (isSnapshot) {
-      minimumRound = leadership.beginRound();
+      minimumRound = leaderState.beginRound();
       nextIndex = log.getFirstIndex();
       durableIndex = 0;
     }
     transfer =
         new BulkTransfer(
             context,
-            leadership.getLog(),
+            leaderState.getLog(),
             channel,
             createHeader(),
             isSnapshot,
@@ -373,7 +373,7 @@ final class FollowerLink {
     nextIndex = probedIndex + 1;
     durableIndex = 0;
     admissionIndex = log.getLastIndex();
-    minimumRound = leadership.beginRound();
+    minimumRound = leaderState.beginRound();
     waitingSinceNanos = context.getTickNanos();
   }
 
@@ -399,14 +399,14 @@ final class FollowerLink {
     }
   }
 
-  private void releaseSection() {
-    inFlightSections.pollLong();
-    channel.releaseWindow(inFlightSections.pollLong());
+  private void releaseAppend() {
+    inFlightAppends.pollLong();
+    channel.releaseWindow(inFlightAppends.pollLong());
   }
 
   private void releaseResources() {
-    while (!inFlightSections.isEmpty()) {
-      releaseSection();
+    while (!inFlightAppends.isEmpty()) {
+      releaseAppend();
     }
     if (transfer != null) {
       transfer.end();

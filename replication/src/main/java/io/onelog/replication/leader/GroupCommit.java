@@ -25,9 +25,9 @@ public final class GroupCommit {
   private final List<PeerChannel> channels = new ArrayList<>();
   private final WireWriter entryWriter = new WireWriter();
   private final WireWriter frameWriter = new WireWriter();
-  private List<Leadership> flushQueue = new ArrayList<>();
-  private List<Leadership> spareFlushQueue = new ArrayList<>();
-  private final List<Leadership> deferredQueue = new ArrayList<>();
+  private List<LeaderState> flushQueue = new ArrayList<>();
+  private List<LeaderState> spareFlushQueue = new ArrayList<>();
+  private final List<LeaderState> deferredQueue = new ArrayList<>();
   private @Nullable Cancellable deferralTimer;
   private long deferralEndNanos;
   private boolean endingDeferral;
@@ -58,8 +58,8 @@ public final class GroupCommit {
     return entryWriter.clear().reserve(length);
   }
 
-  void requestFlush(Leadership leadership) {
-    flushQueue.add(leadership);
+  void requestFlush(LeaderState leaderState) {
+    flushQueue.add(leaderState);
     if (!endingDeferral) {
       timer.request();
     }
@@ -71,8 +71,8 @@ public final class GroupCommit {
         < context.getMaxFlushDeferral().toNanos();
   }
 
-  void requestDeferredFlush(Leadership leadership) {
-    deferredQueue.add(leadership);
+  void requestDeferredFlush(LeaderState leaderState) {
+    deferredQueue.add(leaderState);
     if (deferralTimer == null) {
       long delayNanos = deferralEndNanos - context.getLoop().getMonotonicNanos();
       if (delayNanos > 0) {
@@ -125,7 +125,7 @@ public final class GroupCommit {
                 deferredQueue.size() * DEFERRAL_NANOS_PER_ENTRY,
                 context.getMaxFlushDeferral().toNanos());
     endingDeferral = true;
-    deferredQueue.forEach(Leadership::onDeferralEnded);
+    deferredQueue.forEach(LeaderState::onDeferralEnded);
     endingDeferral = false;
     deferredQueue.clear();
   }
@@ -133,11 +133,11 @@ public final class GroupCommit {
   private void run() {
     long nowNanos = context.getLoop().getMonotonicNanos();
     endDeferralIfDue(nowNanos);
-    List<Leadership> leaderships = flushQueue;
+    List<LeaderState> leaderships = flushQueue;
     flushQueue = spareFlushQueue;
     spareFlushQueue = leaderships;
     flushing = true;
-    leaderships.forEach(leadership -> leadership.onFlushDue(nowNanos));
+    leaderships.forEach(leaderState -> leaderState.onFlushDue(nowNanos));
     leaderships.clear();
     flushing = false;
     if (syncRequired) {

@@ -48,7 +48,7 @@ public final class PeerChannel {
     return nodeId;
   }
 
-  /** Makes the next group commit call {@link FollowerLink#writeSection}, without requesting it. */
+  /** Makes the next group commit call {@link FollowerLink#writeAppend}, without requesting it. */
   void addPendingLink(FollowerLink link) {
     pendingLinks.add(link);
   }
@@ -82,7 +82,7 @@ public final class PeerChannel {
   void sendFrames() {
     frame.clear();
     for (int remaining = pendingLinks.size(); remaining > 0; remaining--) {
-      pendingLinks.remove().writeSection(frame);
+      pendingLinks.remove().writeAppend(frame);
       if (frame.getSize() >= context.getLimits().frameBytes()) {
         sendFrame(Lane.LIVE);
       }
@@ -94,8 +94,8 @@ public final class PeerChannel {
 
   void sendCatchUpChunk(Append header, ByteBuffer entries) {
     context.countEvents(ReplicationEvent.CATCH_UP_BYTES, entries.remaining());
-    int entriesPosition = header.beginSection(frame.clear());
-    Append.endSection(frame.writeRaw(entries), entriesPosition);
+    int entriesPosition = header.beginAppend(frame.clear());
+    Append.endAppend(frame.writeRaw(entries), entriesPosition);
     sendFrame(Lane.BULK);
   }
 

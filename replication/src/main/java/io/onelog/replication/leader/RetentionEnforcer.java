@@ -30,7 +30,7 @@ public final class RetentionEnforcer {
       StreamConfig config, List<Position> sessions, long forcedOffset, long expiredOffset) {}
 
   private final ReplicationContext context;
-  private final Leadership leadership;
+  private final LeaderState leaderState;
   private final ReplicaLog log;
   private final RetentionGuard guard;
   private List<RetentionHold> holds = List.of();
@@ -39,10 +39,10 @@ public final class RetentionEnforcer {
   private long pendingLogStartOffset;
 
   public RetentionEnforcer(
-      ReplicationContext context, Leadership leadership, RetentionGuard guard) {
+      ReplicationContext context, LeaderState leaderState, RetentionGuard guard) {
     this.context = context;
-    this.leadership = leadership;
-    this.log = leadership.getLog();
+    this.leaderState = leaderState;
+    this.log = leaderState.getLog();
     this.guard = guard;
   }
 
@@ -53,7 +53,7 @@ public final class RetentionEnforcer {
 
   /** See {@link io.onelog.replication.Replica#getPendingLogStartOffset}. */
   public long getPendingLogStartOffset() {
-    return pendingLogStartOffset > 0 && leadership.hasResponsiveMember()
+    return pendingLogStartOffset > 0 && leaderState.hasResponsiveMember()
         ? pendingLogStartOffset
         : 0;
   }
@@ -137,7 +137,7 @@ public final class RetentionEnforcer {
   }
 
   private boolean canDelete() {
-    return leadership.isReady() && context.getMetadataClient().isControllerReachable();
+    return leaderState.isReady() && context.getMetadataClient().isControllerReachable();
   }
 
   /** Returns the log start offset that {@code limits} and the groups' current offsets allow. */
@@ -222,13 +222,13 @@ public final class RetentionEnforcer {
     long startOffset = log.getLogStartOffset();
     pendingLogStartOffset = offset > startOffset ? offset : 0;
     if (offset > startOffset) {
-      leadership.advanceLogStart(
+      leaderState.advanceLogStart(
           offset,
           isCommitted -> {
             pendingLogStartOffset = 0;
             if (isCommitted) {
               for (Position session : sessions) {
-                leadership
+                leaderState
                     .getUnreadDeletions()
                     .countForHolder(
                         session.holder(), offset - Math.max(startOffset, session.offset()));

@@ -5,7 +5,7 @@ import io.onelog.core.codec.WireReader;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.leader.GroupCommit;
-import io.onelog.replication.leader.Leadership;
+import io.onelog.replication.leader.LeaderState;
 import io.onelog.replication.log.EntryCursor;
 import io.onelog.replication.protocol.Ack;
 import io.onelog.replication.protocol.AckFrame;
@@ -75,7 +75,7 @@ final class MessageRouter implements PeerListener {
     if (peer.isMain()) {
       connectedNodeIds.add(peer.nodeId());
     }
-    notifyLeaders(peer, Leadership::onConnected);
+    notifyLeaders(peer, LeaderState::onConnected);
   }
 
   @Override
@@ -83,26 +83,26 @@ final class MessageRouter implements PeerListener {
     if (peer.isMain()) {
       connectedNodeIds.remove(peer.nodeId());
     }
-    notifyLeaders(peer, Leadership::onDisconnected);
+    notifyLeaders(peer, LeaderState::onDisconnected);
   }
 
   @Override
   public void onBulkDisconnected(Endpoint peer) {
-    notifyLeaders(peer, Leadership::onBulkDisconnected);
+    notifyLeaders(peer, LeaderState::onBulkDisconnected);
   }
 
-  private void notifyLeaders(Endpoint peer, ObjIntConsumer<Leadership> event) {
+  private void notifyLeaders(Endpoint peer, ObjIntConsumer<LeaderState> event) {
     if (peer.isMain()) {
-      replicas.streamLeaderships().forEach(leadership -> event.accept(leadership, peer.nodeId()));
+      replicas.streamLeaderships().forEach(leaderState -> event.accept(leaderState, peer.nodeId()));
     }
   }
 
   /**
-   * A section with a bad checksum is dropped; the leader's timeout or next section repairs that.
+   * An append with a bad checksum is dropped; the leader's timeout or next append repairs that.
    */
   private void onAppendFrame(Endpoint sender, AppendFrame frame) {
     connectedNodeIds.add(sender.nodeId());
-    WireReader reader = new WireReader(frame.sections());
+    WireReader reader = new WireReader(frame.appends());
     while (reader.hasRemaining()) {
       Append append = Append.read(reader);
       ByteBuffer entries = Append.readEntries(reader);

@@ -7,10 +7,10 @@ import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.RetentionHold;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
-import io.onelog.replication.follower.Followership;
+import io.onelog.replication.follower.FollowerState;
 import io.onelog.replication.follower.SnapshotInstaller;
 import io.onelog.replication.leader.DelayedOffset;
-import io.onelog.replication.leader.Leadership;
+import io.onelog.replication.leader.LeaderState;
 import io.onelog.replication.leader.RetentionEnforcer;
 import io.onelog.replication.log.ReplicaLog;
 import io.onelog.replication.log.SnapshotWriter;
@@ -42,9 +42,9 @@ final class ReplicaRole {
   private int votedEpoch;
   private long votedIncarnation;
   private boolean resigning;
-  private @Nullable Leadership leadership;
+  private @Nullable LeaderState leaderState;
   private @Nullable RetentionEnforcer retentionEnforcer;
-  private @Nullable Followership followership;
+  private @Nullable FollowerState followerState;
 
   ReplicaRole(NodeServices services, ReplicaLog log, ShardInfo shard) {
     this.services = services;
@@ -64,8 +64,8 @@ final class ReplicaRole {
     return leaderId;
   }
 
-  @Nullable Leadership getLeadership() {
-    return leadership;
+  @Nullable LeaderState getLeadership() {
+    return leaderState;
   }
 
   List<RetentionHold> getRetentionHolds() {
@@ -100,8 +100,8 @@ final class ReplicaRole {
     if (shard.leaderEpoch() < epoch) {
       return;
     }
-    if (leadership != null) {
-      leadership.onShardChanged(shard);
+    if (leaderState != null) {
+      leaderState.onShardChanged(shard);
     } else if (shard.leaderId() == context.getNodeId()) {
       beginLeadership();
     } else if (shard.hasLeader()) {
@@ -112,7 +112,7 @@ final class ReplicaRole {
   }
 
   void onAppend(int senderId, Append append, ByteBuffer entries, boolean isCatchUp) {
-    Followership following = acceptLeader(senderId, append.epoch());
+    FollowerState following = acceptLeader(senderId, append.epoch());
     if (following != null && damageReporter.isSnapshotRequired()) {
       following.requestSnapshot(append);
     } else if (following != null) {
@@ -121,7 +121,7 @@ final class ReplicaRole {
   }
 
   void onSnapshotChunk(int senderId, SnapshotChunk chunk) {
-    Followership following = acceptLeader(senderId, chunk.epoch());
+    FollowerState following = acceptLeader(senderId, chunk.epoch());
     if (following != null) {
       following.onSnapshotChunk(chunk, damageReporter.isSnapshotRequired());
     }
@@ -129,16 +129,16 @@ final class ReplicaRole {
 
   void onAck(int senderId, long incarnation, Ack ack) {
     enterEpoch(ack.epoch());
-    if (leadership != null && ack.epoch() == epoch) {
-      leadership.onAck(senderId, incarnation, ack);
+    if (leaderState != null && ack.epoch() == epoch) {
+      leaderState.onAck(senderId, incarnation, ack);
     }
   }
 
   void onDurable() {
-    if (leadership != null) {
-      leadership.advanceCommit();
-    } else if (followership != null) {
-      followership.onDurable();
+    if (leaderState != null) {
+      leaderState.advanceCommit();
+    } else if (followerState != null) {
+      followerState.onDurable();
     } else {
       voteIfDue();
     }
@@ -148,11 +148,11 @@ final class ReplicaRole {
     log.getDriver().onTick();
     log.getRepairer().onTick();
     log.getSnapshotWriter().writeCommittedSnapshot();
-    if (leadership == null) {
+    if (leaderState == null) {
       onShardChanged(shard);
     } else {
       damageReporter.reportDamage(shard);
-      leadership.onTick();
+      leaderState.onTick();
     }
   }
 
@@ -162,8 +162,8 @@ final class ReplicaRole {
     if (!writer.isSnapshotDue() || installer.isInstalling()) {
       return 0;
     }
-    if (leadership != null) {
-      leadership.flushStateMachine();
+    if (leaderState != null) {
+      leaderState.flushStateMachine();
     }
     return writer.takeSnapshot();
   }
@@ -179,7 +179,7 @@ final class ReplicaRole {
       log.deleteObsoleteSegments(
           deletableOffset.updateOffset(
               log.getLogStartOffset(), config.segments().deleteDelayMs(), nowNanos),
-          leadership == null ? Long.MAX_VALUE : leadership.getRetainedIndex());
+          leaderState == null ? Long.MAX_VALUE : leaderState.getRetainedIndex());
     }
   }
 
@@ -203,15 +203,15 @@ final class ReplicaRole {
   }
 
   private void endRole() {
-    if (leadership != null) {
-      leadership.close();
+    if (leaderState != null) {
+      leaderState.close();
     }
-    if (followership != null) {
-      followership.close();
+    if (followerState != null) {
+      followerState.close();
     }
-    leadership = null;
+    leaderState = null;
     retentionEnforcer = null;
-    followership = null;
+    followerState = null;
     leaderId = ShardInfo.NO_NODE;
   }
 
@@ -224,8 +224,8 @@ final class ReplicaRole {
       return;
     }
     leaderId = context.getNodeId();
-    leadership = new Leadership(context, services.groupCommit(), log, shard);
-    retentionEnforcer = new RetentionEnforcer(context, leadership, services.retentionGuard());
+    leaderState = new LeaderState(context, services.groupCommit(), log, shard);
+    retentionEnforcer = new RetentionEnforcer(context, leaderState, services.retentionGuard());
   }
 
   /** An earlier boot led this epoch, and may have sent entries that this disk never got. */
@@ -238,7 +238,7 @@ final class ReplicaRole {
   }
 
   /** Returns the role that handles a message from the leader of {@code senderEpoch}, if any. */
-  private @Nullable Followership acceptLeader(int senderId, int senderEpoch) {
+  private @Nullable FollowerState acceptLeader(int senderId, int senderEpoch) {
     if (senderEpoch < epoch) {
       context.countEvent(ReplicationEvent.STALE_EPOCH_MESSAGES);
       Ack refusal = new Ack(log.getShardId(), epoch, -1, Ack.Status.MISMATCHED, 0, 0);
@@ -246,16 +246,16 @@ final class ReplicaRole {
       return null;
     }
     enterEpoch(senderEpoch);
-    if (leadership != null || damageReporter.isSilenced() || installer.isInstalling()) {
+    if (leaderState != null || damageReporter.isSilenced() || installer.isInstalling()) {
       context.countEvent(ReplicationEvent.IGNORED_MESSAGES);
       return null;
     }
-    if (followership == null) {
+    if (followerState == null) {
       leaderId = senderId;
-      followership =
-          new Followership(context, log, services.ackSender(), installer, senderId, epoch);
+      followerState =
+          new FollowerState(context, log, services.ackSender(), installer, senderId, epoch);
     }
-    return followership;
+    return followerState;
   }
 
   /** Reports the log end once it is durable, so that the vote stays true after a power loss. */
@@ -264,7 +264,7 @@ final class ReplicaRole {
     if (shard.hasLeader()
         || shard.leaderEpoch() != epoch
         || (votedEpoch == epoch && votedIncarnation == incarnation)
-        || followership != null
+        || followerState != null
         || !isIntactMember()
         || installer.isInstalling()) {
       return;

@@ -1,7 +1,7 @@
 package io.onelog.replication.node;
 
 import io.onelog.core.ShardId;
-import io.onelog.replication.leader.Leadership;
+import io.onelog.replication.leader.LeaderState;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -23,7 +23,7 @@ final class ReplicaTable {
     return sortedReplicas.values();
   }
 
-  Stream<Leadership> streamLeaderships() {
+  Stream<LeaderState> streamLeaderships() {
     return getReplicas().stream()
         .map(replica -> replica.getRole().getLeadership())
         .filter(Objects::nonNull);

@@ -3,7 +3,7 @@ package io.onelog.replication.node;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.replication.RetentionHold;
-import io.onelog.replication.leader.Leadership;
+import io.onelog.replication.leader.LeaderState;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
@@ -36,8 +36,8 @@ final class ReplicationGauges {
 
   /** Takes a sample. The time to catch up is extrapolated from the last fall of the lag. */
   void takeSample(ReplicaTable replicas, List<RetentionHold> holds) {
-    List<Leadership> leaderships = replicas.streamLeaderships().toList();
-    long lagEntries = leaderships.stream().mapToLong(Leadership::getCatchUpEntries).sum();
+    List<LeaderState> leaderships = replicas.streamLeaderships().toList();
+    long lagEntries = leaderships.stream().mapToLong(LeaderState::getCatchUpEntries).sum();
     double entriesPerSecond =
         (double) (sample.lagEntries() - lagEntries) / SAMPLE_INTERVAL.toSeconds();
     double catchUpSeconds = entriesPerSecond > 0 ? lagEntries / entriesPerSecond : Double.NaN;
@@ -45,7 +45,7 @@ final class ReplicationGauges {
         new Sample(
             replicas.getReplicas().size(),
             leaderships.size(),
-            leaderships.stream().filter(leadership -> !leadership.isWritable()).count(),
+            leaderships.stream().filter(leaderState -> !leaderState.isWritable()).count(),
             replicas.getReplicas().stream()
                 .filter(replica -> replica.getRole().isOutOfSync())
                 .count(),

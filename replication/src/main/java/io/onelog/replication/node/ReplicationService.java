@@ -20,7 +20,7 @@ import io.onelog.replication.UnreadRecords;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.follower.AckSender;
 import io.onelog.replication.leader.GroupCommit;
-import io.onelog.replication.leader.Leadership;
+import io.onelog.replication.leader.LeaderState;
 import io.onelog.storage.LogStore;
 import io.onelog.storage.ShardLog;
 import io.onelog.transport.Messenger;
@@ -150,10 +150,10 @@ public final class ReplicationService implements ReadableReplicas {
   private void pollHandovers(long startNanos, Runnable completion) {
     boolean isWaiting = false;
     for (ShardReplica replica : replicas.getReplicas()) {
-      Leadership leadership = replica.getRole().getLeadership();
+      LeaderState leaderState = replica.getRole().getLeadership();
       isWaiting |=
-          leadership != null
-              ? leadership.handOver()
+          leaderState != null
+              ? leaderState.handOver()
               : replica.getRole().getLeaderId() == ShardInfo.NO_NODE;
     }
     if (isWaiting && !context.isResponseOverdue(startNanos)) {

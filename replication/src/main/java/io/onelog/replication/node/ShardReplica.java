@@ -13,9 +13,9 @@ import io.onelog.replication.Replica.EpochEnd;
 import io.onelog.replication.ResultCallback;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.context.ReplicationContext;
-import io.onelog.replication.leader.Leadership;
+import io.onelog.replication.leader.LeaderState;
 import io.onelog.replication.log.EpochHistories;
-import io.onelog.replication.log.RecordReader;
+import io.onelog.replication.log.CommittedLogReader;
 import io.onelog.replication.log.ReplicaLog;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.SegmentSummary;
@@ -32,7 +32,7 @@ final class ShardReplica implements Replica {
   private final ReplicationContext context;
   private final ShardStateMachine stateMachine;
   private final ReplicaLog log;
-  private final RecordReader reader;
+  private final CommittedLogReader reader;
   private final ReplicaRole role;
   private boolean progressQueued;
   private boolean closed;
@@ -48,7 +48,7 @@ final class ShardReplica implements Replica {
         new ReplicaLog(
             context, context.getStore().openLog(shardId), stateMachine, this::queueProgress);
     log.getStoredLog().setSegmentBytes(stream.config().segments().sizeBytes());
-    this.reader = new RecordReader(context.getLoop(), log);
+    this.reader = new CommittedLogReader(context.getLoop(), log);
     this.role = new ReplicaRole(services, log, stream.shards().get(shardId.index()));
     log.getDriver().restoreState();
   }
@@ -67,9 +67,9 @@ final class ShardReplica implements Replica {
     if (closed) {
       return false;
     }
-    Leadership leadership = role.getLeadership();
-    if (leadership != null) {
-      leadership.checkReadiness();
+    LeaderState leaderState = role.getLeadership();
+    if (leaderState != null) {
+      leaderState.checkReadiness();
     }
     long commitIndex = log.getCommitIndex();
     if (commitIndex != appliedCommitIndex && log.getDriver().isCurrent()) {
@@ -110,20 +110,20 @@ final class ShardReplica implements Replica {
 
   @Override
   public boolean isWritable() {
-    Leadership leadership = role.getLeadership();
-    return leadership != null && leadership.isWritable();
+    LeaderState leaderState = role.getLeadership();
+    return leaderState != null && leaderState.isWritable();
   }
 
   @Override
   public boolean isAvailableForRemovals() {
-    Leadership leadership = role.getLeadership();
-    return leadership != null && leadership.isAvailableForRemovals();
+    LeaderState leaderState = role.getLeadership();
+    return leaderState != null && leaderState.isAvailableForRemovals();
   }
 
   @Override
   public boolean isAvailableForWrites() {
-    Leadership leadership = role.getLeadership();
-    return leadership != null && leadership.isAvailableForWrites();
+    LeaderState leaderState = role.getLeadership();
+    return leaderState != null && leaderState.isAvailableForWrites();
   }
 
   @Override
@@ -163,49 +163,49 @@ final class ShardReplica implements Replica {
 
   @Override
   public void requestDeferredFlush() {
-    Leadership leadership = role.getLeadership();
-    if (leadership != null) {
-      leadership.requestDeferredFlush();
+    LeaderState leaderState = role.getLeadership();
+    if (leaderState != null) {
+      leaderState.requestDeferredFlush();
     }
   }
 
   @Override
   public void requestFlush() {
-    Leadership leadership = role.getLeadership();
-    if (leadership != null) {
-      leadership.requestFlush();
+    LeaderState leaderState = role.getLeadership();
+    if (leaderState != null) {
+      leaderState.requestFlush();
     }
   }
 
   @Override
   public long append(ByteBuffer state, ByteBuffer records, int recordCount, long maxTimestamp) {
-    Leadership leadership = role.getLeadership();
+    LeaderState leaderState = role.getLeadership();
     checkInvariant(
-        leadership != null,
+        leaderState != null,
         "append of recordCount=%d in epoch=%d without leadership, shardId=%s",
         recordCount,
         role.getEpoch(),
         shardId);
-    return requireNonNull(leadership).appendData(state, records, recordCount, maxTimestamp);
+    return requireNonNull(leaderState).appendData(state, records, recordCount, maxTimestamp);
   }
 
   @Override
   public void confirmLeadership(ResultCallback callback) {
-    Leadership leadership = getReadyLeadership();
-    if (leadership == null) {
+    LeaderState leaderState = getReadyLeadership();
+    if (leaderState == null) {
       context.getLoop().execute(() -> callback.onResult(false));
     } else {
-      leadership.confirmLeadership(callback);
+      leaderState.confirmLeadership(callback);
     }
   }
 
   @Override
   public void advanceLogStart(long offset, ResultCallback callback) {
-    Leadership leadership = getReadyLeadership();
-    if (leadership == null) {
+    LeaderState leaderState = getReadyLeadership();
+    if (leaderState == null) {
       context.getLoop().execute(() -> callback.onResult(false));
     } else {
-      leadership.advanceLogStart(offset, callback);
+      leaderState.advanceLogStart(offset, callback);
     }
   }
 
@@ -256,9 +256,9 @@ final class ShardReplica implements Replica {
     return epoch > role.getEpoch() ? null : EpochHistories.findEpochEnd(log.getStoredLog(), epoch);
   }
 
-  private @Nullable Leadership getReadyLeadership() {
-    Leadership leadership = role.getLeadership();
-    return leadership != null && leadership.isReady() ? leadership : null;
+  private @Nullable LeaderState getReadyLeadership() {
+    LeaderState leaderState = role.getLeadership();
+    return leaderState != null && leaderState.isReady() ? leaderState : null;
   }
 
   private void queueProgress() {

@@ -6,7 +6,7 @@ import io.onelog.core.codec.WireWriter;
 import java.nio.ByteBuffer;
 
 /**
- * The header of one shard's section in an {@link AppendFrame}.
+ * The header of one shard's append in an {@link AppendFrame}.
  *
  * <pre>
  * varints  stream id, shard index, then the components below in order
@@ -44,20 +44,20 @@ public record Append(
         reader.readVarint());
   }
 
-  /** Returns a view of the section's entries. */
+  /** Returns a view of the append's entries. */
   public static ByteBuffer readEntries(WireReader reader) {
     return reader.readSlice(reader.readInt());
   }
 
-  /** Ends the section whose entries start at {@code entriesPosition}, and returns their length. */
-  public static int endSection(WireWriter writer, int entriesPosition) {
+  /** Ends the append whose entries start at {@code entriesPosition}, and returns their length. */
+  public static int endAppend(WireWriter writer, int entriesPosition) {
     int length = writer.getSize() - entriesPosition;
     writer.reserve(0).putInt(entriesPosition - Integer.BYTES, length);
     return length;
   }
 
   /** Writes this header and returns the position at which the caller writes the entries. */
-  public int beginSection(WireWriter writer) {
+  public int beginAppend(WireWriter writer) {
     writer.writeVarint(shardId.streamId()).writeVarint(shardId.index());
     writer.writeVarint(epoch).writeVarint(round).writeBoolean(isProbe);
     writer.writeVarint(previousIndex).writeVarint(previousEpoch);

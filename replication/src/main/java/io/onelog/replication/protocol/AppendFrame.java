@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
  * Entries, probes and commit points from one node's leaders to another node's followers.
  *
  * @param isCatchUp whether the entries are a catch-up chunk, sent on the bulk lane
- * @param sections back to back, as {@link Append} lays them out
+ * @param appends back to back, as {@link Append} lays them out
  */
 @TypeId(200)
-public record AppendFrame(boolean isCatchUp, ByteBuffer sections) implements Message {}
+public record AppendFrame(boolean isCatchUp, ByteBuffer appends) implements Message {}

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The log is cut only where one of the leader's entries has another epoch than the local one.
  * Messages may therefore be repeated, or overtake each other between lanes, without harm.
  */
-public final class Followership {
+public final class FollowerState {
   private final ReplicationContext context;
   private final ReplicaLog log;
   private final ShardLog storedLog;
@@ -41,7 +41,7 @@ public final class Followership {
   private boolean closed;
   private @Nullable WireWriter receivedSnapshot;
 
-  public Followership(
+  public FollowerState(
       ReplicationContext context,
       ReplicaLog log,
       AckSender ackSender,
@@ -57,7 +57,7 @@ public final class Followership {
     this.epoch = epoch;
   }
 
-  /** Handles a section whose {@code entries} have been validated. */
+  /** Handles an append whose {@code entries} have been validated. */
   public void onAppend(Append append, ByteBuffer entries, boolean isCatchUp) {
     if (!log.hasEntry(append.previousIndex(), append.previousEpoch())) {
       rejectAppend(append);
@@ -89,7 +89,7 @@ public final class Followership {
     }
   }
 
-  /** Answers a section while this replica cannot continue without the leader's snapshot. */
+  /** Answers an append while this replica cannot continue without the leader's snapshot. */
   public void requestSnapshot(Append append) {
     sendAck(append.round(), Status.SNAPSHOT_REQUIRED, 0, 0);
   }

@@ -14,13 +14,13 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Implements the reads of {@link Replica}, which see only committed entries. */
-public final class RecordReader {
+public final class CommittedLogReader {
   private final EventLoop loop;
   private final ReplicaLog replicaLog;
   private final ShardLog log;
   private final Entry cachedEntry = new Entry();
 
-  public RecordReader(EventLoop loop, ReplicaLog replicaLog) {
+  public CommittedLogReader(EventLoop loop, ReplicaLog replicaLog) {
     this.loop = loop;
     this.replicaLog = replicaLog;
     this.log = replicaLog.getStoredLog();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * one without a successor, because this leader cannot commit and another could. Both are ordinary
  * elections, so the leader may safely resume writes if the controller does not answer.
  */
-final class Succession {
+final class LeaderTransfer {
   private final ReplicationContext context;
   private final ShardLog log;
   private final List<FollowerLink> links;
@@ -28,7 +28,7 @@ final class Succession {
   private long observedDurableIndex;
   private long observedLastIndex;
 
-  Succession(
+  LeaderTransfer(
       ReplicationContext context, ShardLog log, List<FollowerLink> links, InSyncSet inSyncSet) {
     this.context = context;
     this.log = log;

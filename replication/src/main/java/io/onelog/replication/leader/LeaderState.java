@@ -23,7 +23,7 @@ import org.agrona.collections.LongArrayQueue;
  * One epoch in which this node leads a shard. It begins with an epoch-start entry, and is
  * <em>ready</em> once that entry is committed and the state machine has reached it.
  */
-public final class Leadership {
+public final class LeaderState {
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0).asReadOnlyBuffer();
 
   private final ReplicationContext context;
@@ -36,7 +36,7 @@ public final class Leadership {
   private final long epochStartIndex;
   private final List<FollowerLink> links = new ArrayList<>();
   private final InSyncSet inSyncSet;
-  private final Succession succession;
+  private final LeaderTransfer leaderTransfer;
   private final WaiterQueue confirmations = new WaiterQueue();
   private final WaiterQueue commitWaiters = new WaiterQueue();
   private final Entry encodedEntry = new Entry();
@@ -58,7 +58,7 @@ public final class Leadership {
   private boolean writeRefused;
 
   /** Starts to lead in {@code shard.leaderEpoch()}. */
-  public Leadership(
+  public LeaderState(
       ReplicationContext context, GroupCommit groupCommit, ReplicaLog log, ShardInfo shard) {
     this.context = context;
     this.groupCommit = groupCommit;
@@ -70,7 +70,7 @@ public final class Leadership {
     this.epochStartIndex = appendControlEntry(EntryType.EPOCH_START, NO_BYTES);
     updateLinks(shard);
     this.inSyncSet = new InSyncSet(context, storedLog, links, shard);
-    this.succession = new Succession(context, storedLog, links, inSyncSet);
+    this.leaderTransfer = new LeaderTransfer(context, storedLog, links, inSyncSet);
     links.forEach(FollowerLink::restartProbing);
   }
 
@@ -88,7 +88,7 @@ public final class Leadership {
 
   public boolean isAvailableForWrites() {
     return ready
-        && !succession.isHandingOver()
+        && !leaderTransfer.isHandingOver()
         && inSyncSet.countInSyncFollowers() > 0
         && hasDiskSpace();
   }
@@ -96,7 +96,7 @@ public final class Leadership {
   /** See {@link io.onelog.replication.Replica#isAvailableForRemovals}. */
   public boolean isAvailableForRemovals() {
     return ready
-        && !succession.isHandingOver()
+        && !leaderTransfer.isHandingOver()
         && uncommittedBytes < 2L * context.getLimits().uncommittedBytes()
         && hasResponsiveMember();
   }
@@ -171,14 +171,14 @@ public final class Leadership {
     confirmations.addWaiter(beginRound(), context.getTickNanos(), callback);
     for (FollowerLink link : links) {
       if (link.isResponsive()) {
-        link.requestSection();
+        link.requestAppend();
       }
     }
   }
 
   /** Starts a handover to any suitable follower, and returns whether one is in progress. */
   public boolean handOver() {
-    boolean isHandingOver = succession.handOverToAnyFollower();
+    boolean isHandingOver = leaderTransfer.handOverToAnyFollower();
     advanceCommit();
     return isHandingOver;
   }
@@ -233,7 +233,7 @@ public final class Leadership {
   public void onTick() {
     links.forEach(FollowerLink::onTick);
     inSyncSet.proposeChange();
-    succession.onTick(hasDiskSpace());
+    leaderTransfer.onTick(hasDiskSpace());
     advanceCommit();
     int failedCount = confirmations.failExpired(context::isResponseOverdue);
     context.countEvents(ReplicationEvent.CONFIRMATION_FAILURES, failedCount);
@@ -265,9 +265,9 @@ public final class Leadership {
     if (!confirmations.isEmpty()) {
       confirmations.completeUpTo(inSyncSet.findQuorumValue(round, FollowerLink::getConfirmedRound));
     }
-    if (succession.isHandingOver()) {
+    if (leaderTransfer.isHandingOver()) {
       flushStateMachine();
-      succession.onProgress();
+      leaderTransfer.onProgress();
     }
     if (writeRefused && isWritable()) {
       writeRefused = false;
