@@ -97,9 +97,7 @@ final class MessageRouter implements PeerListener {
     }
   }
 
-  /**
-   * An append with a bad checksum is dropped; the leader's timeout or next append repairs that.
-   */
+  /** An append with a bad checksum is dropped; the leader's timeout or next append repairs that. */
   private void onAppendFrame(Endpoint sender, AppendFrame frame) {
     connectedNodeIds.add(sender.nodeId());
     WireReader reader = new WireReader(frame.appends());

@@ -11,15 +11,15 @@ import io.onelog.systemtests.fault.history.Event.Refused;
 import io.onelog.systemtests.fault.history.Event.Sent;
 import io.onelog.systemtests.fault.history.Event.Stalled;
 import io.onelog.systemtests.fault.history.History.Entry;
-import io.onelog.systemtests.fault.history.Message;
+import io.onelog.systemtests.fault.history.MessageId;
 import java.util.HashSet;
 import java.util.Set;
 
 /** Checks what clients may and may not observe while a fault is active. */
 final class AvailabilityChecker {
   private final Violations violations;
-  private final Set<Message> sent = new HashSet<>();
-  private final Set<Message> firstSentDuringOutage = new HashSet<>();
+  private final Set<MessageId> sent = new HashSet<>();
+  private final Set<MessageId> firstSentDuringOutage = new HashSet<>();
   private Set<Integer> faultyNodeIds = Set.of();
   private boolean isOutage;
 
@@ -41,7 +41,7 @@ final class AvailabilityChecker {
           firstSentDuringOutage.add(transmission.message());
         }
       }
-      case Acknowledged(Message message) -> checkAcknowledgment(entry, message);
+      case Acknowledged(MessageId message) -> checkAcknowledgment(entry, message);
       case Produced produced -> checkAcknowledgment(entry, produced.message());
       case Refused refused ->
           violations.require(
@@ -61,7 +61,7 @@ final class AvailabilityChecker {
     }
   }
 
-  private void checkAcknowledgment(Entry entry, Message message) {
+  private void checkAcknowledgment(Entry entry, MessageId message) {
     violations.require(
         !firstSentDuringOutage.contains(message),
         Rule.P5_OUTAGE_ACKNOWLEDGES_NOTHING,

@@ -10,8 +10,8 @@ import io.onelog.systemtests.fault.history.Event.Read;
 import io.onelog.systemtests.fault.history.Event.ScanEnded;
 import io.onelog.systemtests.fault.history.Event.Subscribed;
 import io.onelog.systemtests.fault.history.History.Entry;
-import io.onelog.systemtests.fault.history.Message;
-import io.onelog.systemtests.fault.history.Message.Series;
+import io.onelog.systemtests.fault.history.MessageId;
+import io.onelog.systemtests.fault.history.MessageId.Series;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,10 +29,10 @@ final class CompletenessChecker {
    */
   static final long COMMIT_PROPAGATION_MILLIS = 2000;
 
-  private record Acknowledgment(long timeMillis, Message message) {}
+  private record Acknowledgment(long timeMillis, MessageId message) {}
 
   private final Violations violations;
-  private final Map<String, Set<Message>> received = new HashMap<>();
+  private final Map<String, Set<MessageId>> received = new HashMap<>();
   private final Set<String> groups = new TreeSet<>();
   private final Map<Series, List<String>> subscribers = new HashMap<>();
   private final List<Acknowledgment> acknowledgments = new ArrayList<>();
@@ -54,7 +54,7 @@ final class CompletenessChecker {
 
   void checkEntry(Entry entry) {
     switch (entry.event()) {
-      case Acknowledged(Message message) ->
+      case Acknowledged(MessageId message) ->
           acknowledgments.add(new Acknowledgment(entry.timeMillis(), message));
       case Produced produced ->
           acknowledgments.add(new Acknowledgment(entry.timeMillis(), produced.message()));
@@ -68,7 +68,7 @@ final class CompletenessChecker {
 
   private void checkScan(Entry entry, ScanEnded scan) {
     for (Acknowledgment acknowledgment : acknowledgments) {
-      Message message = acknowledgment.message();
+      MessageId message = acknowledgment.message();
       if (message.series().stream().equals(scan.stream())
           && acknowledgment.timeMillis() < faultStartMillis - COMMIT_PROPAGATION_MILLIS) {
         checkReceipt(entry, Rule.P5_COMMITTED_DATA_IS_READABLE, scan.reader(), message);
@@ -76,14 +76,14 @@ final class CompletenessChecker {
     }
   }
 
-  private void checkReaders(Entry entry, Message message) {
+  private void checkReaders(Entry entry, MessageId message) {
     Stream.concat(groups.stream(), subscribers.getOrDefault(message.series(), List.of()).stream())
         .forEach(
             reader ->
                 checkReceipt(entry, Rule.P3_EVERY_MESSAGE_REACHES_EVERY_READER, reader, message));
   }
 
-  private void checkReceipt(Entry entry, Rule rule, String reader, Message message) {
+  private void checkReceipt(Entry entry, Rule rule, String reader, MessageId message) {
     violations.require(
         getReceived(reader).contains(message),
         rule,
@@ -93,7 +93,7 @@ final class CompletenessChecker {
         message);
   }
 
-  private Set<Message> getReceived(String reader) {
+  private Set<MessageId> getReceived(String reader) {
     return received.computeIfAbsent(reader, _ -> new HashSet<>());
   }
 }

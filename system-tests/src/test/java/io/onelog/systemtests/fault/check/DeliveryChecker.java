@@ -3,8 +3,8 @@ package io.onelog.systemtests.fault.check;
 import io.onelog.systemtests.fault.history.Event.Connected;
 import io.onelog.systemtests.fault.history.Event.Delivered;
 import io.onelog.systemtests.fault.history.History.Entry;
-import io.onelog.systemtests.fault.history.Message;
-import io.onelog.systemtests.fault.history.Message.Series;
+import io.onelog.systemtests.fault.history.MessageId;
+import io.onelog.systemtests.fault.history.MessageId.Series;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -13,8 +13,8 @@ import java.util.Set;
 /** Checks each device's session and the order and multiplicity of its deliveries. */
 final class DeliveryChecker {
   private static final class DeviceState {
-    final Set<Message> delivered = new HashSet<>();
-    final Set<Message> deliveredOnConnection = new HashSet<>();
+    final Set<MessageId> delivered = new HashSet<>();
+    final Set<MessageId> deliveredOnConnection = new HashSet<>();
     final Map<Series, Integer> distinctCounts = new HashMap<>();
     boolean hasSession;
   }
@@ -43,7 +43,7 @@ final class DeliveryChecker {
     }
   }
 
-  private void checkDelivery(Entry entry, DeviceState device, Message message, int qos) {
+  private void checkDelivery(Entry entry, DeviceState device, MessageId message, int qos) {
     violations.require(
         device.deliveredOnConnection.add(message),
         Rule.P6_CONNECTION_GETS_NO_DUPLICATE,
@@ -51,7 +51,7 @@ final class DeliveryChecker {
         "already delivered on this connection");
     if (device.delivered.add(message)) {
       int index = device.distinctCounts.merge(message.series(), 1, Integer::sum) - 1;
-      Message expected = log.getMessage(message.series(), index);
+      MessageId expected = log.getMessage(message.series(), index);
       violations.require(
           message.equals(expected), Rule.P2_DELIVERIES_FOLLOW_LOG, entry, "expected %s", expected);
     } else {

@@ -3,8 +3,8 @@ package io.onelog.systemtests.fault.check;
 import io.onelog.systemtests.fault.history.Event;
 import io.onelog.systemtests.fault.history.Event.Read;
 import io.onelog.systemtests.fault.history.History.Entry;
-import io.onelog.systemtests.fault.history.Message;
-import io.onelog.systemtests.fault.history.Message.Series;
+import io.onelog.systemtests.fault.history.MessageId;
+import io.onelog.systemtests.fault.history.MessageId.Series;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,9 +15,9 @@ import org.apache.kafka.common.TopicPartition;
 
 /** The log as {@link Event#FINAL_READER} saw it. */
 final class FinalLog {
-  private final Map<TopicPartition, List<Message>> shards = new HashMap<>();
-  private final Map<Series, List<Message>> series = new HashMap<>();
-  private final Set<Message> messages = new HashSet<>();
+  private final Map<TopicPartition, List<MessageId>> shards = new HashMap<>();
+  private final Map<Series, List<MessageId>> series = new HashMap<>();
+  private final Set<MessageId> messages = new HashSet<>();
 
   FinalLog(List<Entry> entries) {
     for (Entry entry : entries) {
@@ -36,7 +36,7 @@ final class FinalLog {
     return messages.isEmpty();
   }
 
-  boolean contains(Message message) {
+  boolean contains(MessageId message) {
     return messages.contains(message);
   }
 
@@ -45,13 +45,13 @@ final class FinalLog {
   }
 
   /** Returns null beyond the end of {@code shard}. */
-  Message getMessage(TopicPartition shard, long offset) {
+  MessageId getMessage(TopicPartition shard, long offset) {
     return offset >= 0 && offset < getEndOffset(shard) ? shards.get(shard).get((int) offset) : null;
   }
 
   /** Returns the distinct message at {@code index} of {@code source}, or null beyond its end. */
-  Message getMessage(Series source, int index) {
-    List<Message> distinct = series.getOrDefault(source, List.of());
+  MessageId getMessage(Series source, int index) {
+    List<MessageId> distinct = series.getOrDefault(source, List.of());
     return index < distinct.size() ? distinct.get(index) : null;
   }
 }

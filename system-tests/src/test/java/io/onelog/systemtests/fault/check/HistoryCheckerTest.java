@@ -27,8 +27,8 @@ import io.onelog.systemtests.fault.history.Event.Sent;
 import io.onelog.systemtests.fault.history.Event.Stalled;
 import io.onelog.systemtests.fault.history.Event.Subscribed;
 import io.onelog.systemtests.fault.history.History.Entry;
-import io.onelog.systemtests.fault.history.Message;
-import io.onelog.systemtests.fault.history.Message.Series;
+import io.onelog.systemtests.fault.history.MessageId;
+import io.onelog.systemtests.fault.history.MessageId.Series;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,11 +44,11 @@ class HistoryCheckerTest {
   private static final String GROUP = "billing";
   private static final TopicPartition READINGS = new TopicPartition("readings", 0);
   private static final TopicPartition COMMANDS = new TopicPartition("commands", 0);
-  private static final Message READING_0 = new Message(new Series("readings", DEVICE), 0);
-  private static final Message READING_1 = new Message(READING_0.series(), 1);
-  private static final Message COMMAND_0 = new Message(new Series("commands", DEVICE), 0);
-  private static final Message COMMAND_1 = new Message(COMMAND_0.series(), 1);
-  private static final Message COMMAND_2 = new Message(COMMAND_0.series(), 2);
+  private static final MessageId READING_0 = new MessageId(new Series("readings", DEVICE), 0);
+  private static final MessageId READING_1 = new MessageId(READING_0.series(), 1);
+  private static final MessageId COMMAND_0 = new MessageId(new Series("commands", DEVICE), 0);
+  private static final MessageId COMMAND_1 = new MessageId(COMMAND_0.series(), 1);
+  private static final MessageId COMMAND_2 = new MessageId(COMMAND_0.series(), 2);
 
   /** Valid, with a QoS 2 resend, a QoS 1 duplicate in each direction and a repeated read. */
   private final List<Event> events =
@@ -119,8 +119,8 @@ class HistoryCheckerTest {
 
   @Test
   void shouldRejectHoleInWriterSequence() {
-    events.add(createFinalRead(COMMANDS, 2, new Message(COMMAND_0.series(), 3)));
-    insertBefore(new OutageEnded(), new Sent(new Message(COMMAND_0.series(), 3), false));
+    events.add(createFinalRead(COMMANDS, 2, new MessageId(COMMAND_0.series(), 3)));
+    insertBefore(new OutageEnded(), new Sent(new MessageId(COMMAND_0.series(), 3), false));
 
     assertThat(findViolatedRules()).containsExactly(Rule.P2_LOG_KEEPS_WRITER_ORDER);
   }
@@ -142,12 +142,14 @@ class HistoryCheckerTest {
   @Test
   void shouldDecodeChangedPayloadAsCorrupt() {
     byte[] payload = READING_1.encode();
-    assertThat(Message.decode(READING_1.series(), payload)).isEqualTo(READING_1);
-    assertThat(Message.decode(COMMAND_1.series(), payload).sequence()).isEqualTo(Message.CORRUPT);
+    assertThat(MessageId.decode(READING_1.series(), payload)).isEqualTo(READING_1);
+    assertThat(MessageId.decode(COMMAND_1.series(), payload).sequence())
+        .isEqualTo(MessageId.CORRUPT);
 
     payload[payload.length - 1] ^= 1;
 
-    assertThat(Message.decode(READING_1.series(), payload).sequence()).isEqualTo(Message.CORRUPT);
+    assertThat(MessageId.decode(READING_1.series(), payload).sequence())
+        .isEqualTo(MessageId.CORRUPT);
   }
 
   private void addAnomaly(Rule rule) {
@@ -158,7 +160,7 @@ class HistoryCheckerTest {
           replaceEvent(new Produced(COMMAND_1, COMMANDS, 1), new Produced(COMMAND_1, COMMANDS, 0));
       case P2_LOG_HOLDS_ONLY_SENT_MESSAGES ->
           events.add(
-              createFinalRead(READINGS, 3, new Message(READING_0.series(), Message.CORRUPT)));
+              createFinalRead(READINGS, 3, new MessageId(READING_0.series(), MessageId.CORRUPT)));
       case P2_LOG_KEEPS_WRITER_ORDER ->
           Collections.swap(
               events,
@@ -231,7 +233,7 @@ class HistoryCheckerTest {
     return HistoryChecker.checkHistory(entries).getViolatedRules();
   }
 
-  private static Event createFinalRead(TopicPartition shard, long offset, Message message) {
+  private static Event createFinalRead(TopicPartition shard, long offset, MessageId message) {
     return new Read(Event.FINAL_READER, Event.FINAL_READER, shard, offset, message);
   }
 }

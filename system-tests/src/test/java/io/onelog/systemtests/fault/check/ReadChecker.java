@@ -9,7 +9,7 @@ import io.onelog.systemtests.fault.history.Event.Produced;
 import io.onelog.systemtests.fault.history.Event.Read;
 import io.onelog.systemtests.fault.history.Event.Rebalanced;
 import io.onelog.systemtests.fault.history.History.Entry;
-import io.onelog.systemtests.fault.history.Message;
+import io.onelog.systemtests.fault.history.MessageId;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
@@ -57,7 +57,7 @@ final class ReadChecker {
   }
 
   private void checkRead(Entry entry, Read read) {
-    Message stored = log.getMessage(read.shard(), read.offset());
+    MessageId stored = log.getMessage(read.shard(), read.offset());
     violations.require(
         read.message().equals(stored), Rule.P2_READ_MATCHES_LOG, entry, "the log has %s", stored);
     Long position =

@@ -6,8 +6,8 @@ import io.onelog.systemtests.fault.history.Event.Produced;
 import io.onelog.systemtests.fault.history.Event.Read;
 import io.onelog.systemtests.fault.history.Event.Sent;
 import io.onelog.systemtests.fault.history.History.Entry;
-import io.onelog.systemtests.fault.history.Message;
-import io.onelog.systemtests.fault.history.Message.Series;
+import io.onelog.systemtests.fault.history.MessageId;
+import io.onelog.systemtests.fault.history.MessageId.Series;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -20,10 +20,10 @@ final class WriteChecker {
   private final Violations violations;
 
   /** How many more copies of a message its transmissions permit. */
-  private final Map<Message, Integer> remainingCopies = new HashMap<>();
+  private final Map<MessageId, Integer> remainingCopies = new HashMap<>();
 
   /** Each series' messages in the order of their first transmission, until the log has them. */
-  private final Map<Series, SequencedSet<Message>> unmatched = new HashMap<>();
+  private final Map<Series, SequencedSet<MessageId>> unmatched = new HashMap<>();
 
   WriteChecker(FinalLog log, Violations violations) {
     this.log = log;
@@ -32,16 +32,16 @@ final class WriteChecker {
 
   void checkEntry(Entry entry) {
     switch (entry.event()) {
-      case Sent(Message message, boolean isDeduplicated) -> {
+      case Sent(MessageId message, boolean isDeduplicated) -> {
         if (!remainingCopies.containsKey(message)) {
           unmatched.computeIfAbsent(message.series(), _ -> new LinkedHashSet<>()).add(message);
         }
         remainingCopies.merge(message, isDeduplicated ? 0 : 1, Integer::sum);
       }
-      case Acknowledged(Message message) -> checkPresence(entry, message);
-      case Produced(Message message, TopicPartition shard, long offset) -> {
+      case Acknowledged(MessageId message) -> checkPresence(entry, message);
+      case Produced(MessageId message, TopicPartition shard, long offset) -> {
         checkPresence(entry, message);
-        Message stored = log.getMessage(shard, offset);
+        MessageId stored = log.getMessage(shard, offset);
         violations.require(
             message.equals(stored),
             Rule.P1_ACKNOWLEDGED_OFFSET_IS_FINAL,
@@ -55,12 +55,12 @@ final class WriteChecker {
     }
   }
 
-  private void checkPresence(Entry entry, Message message) {
+  private void checkPresence(Entry entry, MessageId message) {
     violations.require(
         log.contains(message), Rule.P1_ACKNOWLEDGED_MESSAGE_IS_IN_LOG, entry, "not in the log");
   }
 
-  private void checkRecord(Entry entry, Message message) {
+  private void checkRecord(Entry entry, MessageId message) {
     if (!remainingCopies.containsKey(message)) {
       violations.add(Rule.P2_LOG_HOLDS_ONLY_SENT_MESSAGES, entry, "never sent");
       return;
@@ -70,9 +70,9 @@ final class WriteChecker {
         Rule.P3_LOG_HAS_NO_DUPLICATE,
         entry,
         "more copies than the writer's transmissions permit");
-    SequencedSet<Message> pending = unmatched.get(message.series());
+    SequencedSet<MessageId> pending = unmatched.get(message.series());
     if (pending.contains(message)) {
-      Message expected = pending.getFirst();
+      MessageId expected = pending.getFirst();
       violations.require(
           message.equals(expected), Rule.P2_LOG_KEEPS_WRITER_ORDER, entry, "expected %s", expected);
       pending.remove(message);

@@ -1,6 +1,6 @@
 package io.onelog.systemtests.fault.history;
 
-import io.onelog.systemtests.fault.history.Message.Series;
+import io.onelog.systemtests.fault.history.MessageId.Series;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 
@@ -16,19 +16,19 @@ public sealed interface Event {
   String LATEST_OFFSET = "latest";
 
   /** A transmission. If {@code isDeduplicated}, it repeats an open QoS 2 exchange. */
-  record Sent(Message message, boolean isDeduplicated) implements Event {}
+  record Sent(MessageId message, boolean isDeduplicated) implements Event {}
 
   /** A PUBACK or PUBREC. */
-  record Acknowledged(Message message) implements Event {}
+  record Acknowledged(MessageId message) implements Event {}
 
   /** A successful Produce reply. */
-  record Produced(Message message, TopicPartition shard, long offset) implements Event {}
+  record Produced(MessageId message, TopicPartition shard, long offset) implements Event {}
 
   /** An error that reached a client, which treats it as final unless {@code isRetriable}. */
   record Refused(String client, boolean isRetriable, String error) implements Event {}
 
   /** A Kafka record that reached {@code reader}. A reader without a group is its own group. */
-  record Read(String reader, String group, TopicPartition shard, long offset, Message message)
+  record Read(String reader, String group, TopicPartition shard, long offset, MessageId message)
       implements Event {}
 
   /** A member of {@code group} received an assignment, and resumes from the committed offsets. */
@@ -72,7 +72,7 @@ public sealed interface Event {
   record Subscribed(String device, Series series) implements Event {}
 
   /** A PUBLISH that a conforming receiver passes to its application. */
-  record Delivered(String device, Message message, int qos) implements Event {}
+  record Delivered(String device, MessageId message, int qos) implements Event {}
 
   /** An acknowledged change, with the state that it leaves. No login of the device overlaps it. */
   record CredentialChanged(String device, int passwordVersion, boolean isRevoked)

@@ -7,8 +7,8 @@ import io.onelog.systemtests.fault.history.Event.Read;
 import io.onelog.systemtests.fault.history.Event.Refused;
 import io.onelog.systemtests.fault.history.Event.Sent;
 import io.onelog.systemtests.fault.history.History;
-import io.onelog.systemtests.fault.history.Message;
-import io.onelog.systemtests.fault.history.Message.Series;
+import io.onelog.systemtests.fault.history.MessageId;
+import io.onelog.systemtests.fault.history.MessageId.Series;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,7 @@ record KafkaRecorder(History history) {
   /** A timestamp further than this outside the run came from a wrong clock. */
   private static final long MAX_SKEW_MILLIS = 60_000;
 
-  void sendMessage(KafkaProducer<String, byte[]> producer, Message message) {
+  void sendMessage(KafkaProducer<String, byte[]> producer, MessageId message) {
     history.record(new Sent(message, false));
     producer.send(
         new ProducerRecord<>(message.series().stream(), message.series().key(), message.encode()),
@@ -53,7 +53,8 @@ record KafkaRecorder(History history) {
     ConsumerRecords<String, byte[]> records = consumer.poll(KafkaSettings.POLL_TIMEOUT);
     for (TopicPartition shard : records.partitions()) {
       for (ConsumerRecord<String, byte[]> record : records.records(shard)) {
-        Message message = Message.decode(new Series(shard.topic(), record.key()), record.value());
+        MessageId message =
+            MessageId.decode(new Series(shard.topic(), record.key()), record.value());
         history.record(new Read(reader, group, shard, record.offset(), message));
         if (record.timestamp() < START_MILLIS - MAX_SKEW_MILLIS
             || record.timestamp() > System.currentTimeMillis() + MAX_SKEW_MILLIS) {

@@ -12,8 +12,8 @@ import io.onelog.systemtests.fault.history.Event.Read;
 import io.onelog.systemtests.fault.history.Event.ScanEnded;
 import io.onelog.systemtests.fault.history.Event.Stalled;
 import io.onelog.systemtests.fault.history.History;
-import io.onelog.systemtests.fault.history.Message;
-import io.onelog.systemtests.fault.history.Message.Series;
+import io.onelog.systemtests.fault.history.MessageId;
+import io.onelog.systemtests.fault.history.MessageId.Series;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -185,8 +185,8 @@ public final class Load implements AutoCloseable {
             .formatted(broker, security == null ? "" : security.getKcatOptions(), COMMANDS);
     for (String line : hasQuorum ? Program.run(command) : readWithoutEnd(command)) {
       String[] fields = line.split(",", 4);
-      Message message =
-          Message.decode(
+      MessageId message =
+          MessageId.decode(
               new Series(COMMANDS, fields[2]), fields[3].getBytes(StandardCharsets.UTF_8));
       history.record(
           new Read(
@@ -352,7 +352,7 @@ public final class Load implements AutoCloseable {
             devices.forEach(
                 device ->
                     recorder.sendMessage(
-                        producer, new Message(new Series(COMMANDS, device.getId()), sequence)));
+                        producer, new MessageId(new Series(COMMANDS, device.getId()), sequence)));
           }
         };
     startLoop(COMMAND_INTERVAL, sendCommands, () -> producer.close(KafkaSettings.REQUEST_TIMEOUT));

@@ -7,8 +7,8 @@ import io.onelog.systemtests.client.MqttLibrary;
 import io.onelog.systemtests.cluster.LocalCluster;
 import io.onelog.systemtests.fault.history.Event.Subscribed;
 import io.onelog.systemtests.fault.history.History;
-import io.onelog.systemtests.fault.history.Message;
-import io.onelog.systemtests.fault.history.Message.Series;
+import io.onelog.systemtests.fault.history.MessageId;
+import io.onelog.systemtests.fault.history.MessageId.Series;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -70,7 +70,7 @@ final class LoadDevice implements AutoCloseable {
     try {
       client.ensureConnected();
       if (isPublishing && recorder.canPublish(WINDOW)) {
-        Message message = new Message(new Series(Load.READINGS, id), nextSequence++);
+        MessageId message = new MessageId(new Series(Load.READINGS, id), nextSequence++);
         client.publish(message.series().getTopic(), qos, message.encode());
       }
     } catch (Exception _) {

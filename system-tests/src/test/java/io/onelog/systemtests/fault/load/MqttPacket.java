@@ -1,7 +1,7 @@
 package io.onelog.systemtests.fault.load;
 
-import io.onelog.systemtests.fault.history.Message;
-import io.onelog.systemtests.fault.history.Message.Series;
+import io.onelog.systemtests.fault.history.MessageId;
+import io.onelog.systemtests.fault.history.MessageId.Series;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -105,13 +105,13 @@ record MqttPacket(byte[] bytes, int bodyIndex) {
   }
 
   /** Decodes the payload of a PUBLISH that has a packet id. */
-  Message decodeMessage(Series series, boolean hasProperties) throws IOException {
+  MessageId decodeMessage(Series series, boolean hasProperties) throws IOException {
     InputStream rest = new ByteArrayInputStream(bytes);
     rest.skipNBytes(bodyIndex + 2 + getBodyShort(0) + 2);
     if (hasProperties) {
       rest.skipNBytes(readVariableInteger(rest, OutputStream.nullOutputStream()));
     }
-    return Message.decode(series, rest.readAllBytes());
+    return MessageId.decode(series, rest.readAllBytes());
   }
 
   private int getBodyShort(int index) {

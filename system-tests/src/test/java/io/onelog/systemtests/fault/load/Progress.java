@@ -11,8 +11,8 @@ import io.onelog.systemtests.fault.history.Event.Produced;
 import io.onelog.systemtests.fault.history.Event.Read;
 import io.onelog.systemtests.fault.history.Event.Sent;
 import io.onelog.systemtests.fault.history.Event.Subscribed;
-import io.onelog.systemtests.fault.history.Message;
-import io.onelog.systemtests.fault.history.Message.Series;
+import io.onelog.systemtests.fault.history.MessageId;
+import io.onelog.systemtests.fault.history.MessageId.Series;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,7 +35,7 @@ final class Progress {
 
   void applyEvent(Event event) {
     switch (event) {
-      case Sent(Message message, _) -> {
+      case Sent(MessageId message, _) -> {
         if (!sentSequences.containsKey(message.series())) {
           observers.add(new Observer(WRITER, message.series()));
           groups.forEach(group -> observers.add(new Observer(group, message.series())));
@@ -43,7 +43,7 @@ final class Progress {
         sentSequences.merge(message.series(), message.sequence(), Math::max);
       }
       case Subscribed(String device, Series series) -> observers.add(new Observer(device, series));
-      case Acknowledged(Message message) -> observeMessage(WRITER, message);
+      case Acknowledged(MessageId message) -> observeMessage(WRITER, message);
       case Produced produced -> observeMessage(WRITER, produced.message());
       case Read read -> observeMessage(read.group(), read.message());
       case Delivered delivered -> observeMessage(delivered.device(), delivered.message());
@@ -77,7 +77,7 @@ final class Progress {
             });
   }
 
-  private void observeMessage(String name, Message message) {
+  private void observeMessage(String name, MessageId message) {
     observedSequences.merge(new Observer(name, message.series()), message.sequence(), Math::max);
   }
 }

@@ -8,8 +8,8 @@ import io.onelog.systemtests.fault.history.Event.Packet;
 import io.onelog.systemtests.fault.history.Event.Refused;
 import io.onelog.systemtests.fault.history.Event.Sent;
 import io.onelog.systemtests.fault.history.History;
-import io.onelog.systemtests.fault.history.Message;
-import io.onelog.systemtests.fault.history.Message.Series;
+import io.onelog.systemtests.fault.history.MessageId;
+import io.onelog.systemtests.fault.history.MessageId.Series;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,7 +32,7 @@ final class SessionRecorder {
   private final History history;
 
   /** The device's publishes until their PUBACK or PUBREL. */
-  private final Map<Integer, Message> outbound = new HashMap<>();
+  private final Map<Integer, MessageId> outbound = new HashMap<>();
 
   /** The packet ids of QoS 2 deliveries until their PUBREL. */
   private final Set<Integer> inboundPacketIds = new HashSet<>();
@@ -54,7 +54,7 @@ final class SessionRecorder {
   void recordDevicePacket(MqttPacket packet) throws IOException {
     history.record(new Packet(device, true, packet.getType().name(), packet.getPacketId()));
     if (packet.getType() == MqttPacket.Type.PUBLISH) {
-      Message message = packet.decodeMessage(new Series(Load.READINGS, device), isMqtt5);
+      MessageId message = packet.decodeMessage(new Series(Load.READINGS, device), isMqtt5);
       boolean isOpen = message.equals(outbound.put(packet.getPacketId(), message));
       history.record(new Sent(message, isOpen && packet.getQos() == 2));
     } else if (packet.getType() == MqttPacket.Type.PUBREL) {
@@ -100,7 +100,7 @@ final class SessionRecorder {
     }
   }
 
-  private void recordAcknowledgment(MqttPacket packet, Message message) {
+  private void recordAcknowledgment(MqttPacket packet, MessageId message) {
     int reasonCode = packet.getBodyByte(2);
     if (reasonCode >= FIRST_ERROR_CODE) {
       history.record(

@@ -7,7 +7,7 @@ import java.util.HexFormat;
 import java.util.SplittableRandom;
 
 /** The identity of a payload. Each series has one writer, which numbers its messages from 0. */
-public record Message(Series series, long sequence) {
+public record MessageId(Series series, long sequence) {
   /** The sequence of a payload that no writer can have produced. */
   public static final long CORRUPT = -1;
 
@@ -33,16 +33,16 @@ public record Message(Series series, long sequence) {
   }
 
   /** Identifies {@code payload}, verifying every byte of it. */
-  public static Message decode(Series series, byte[] payload) {
+  public static MessageId decode(Series series, byte[] payload) {
     String text = new String(payload, US_ASCII);
     if (text.length() > SEQUENCE_DIGITS && text.chars().allMatch(HexFormat::isHexDigit)) {
-      Message message =
-          new Message(series, HexFormat.fromHexDigitsToLong(text, 0, SEQUENCE_DIGITS));
+      MessageId message =
+          new MessageId(series, HexFormat.fromHexDigitsToLong(text, 0, SEQUENCE_DIGITS));
       if (Arrays.equals(message.encode(), payload)) {
         return message;
       }
     }
-    return new Message(series, CORRUPT);
+    return new MessageId(series, CORRUPT);
   }
 
   /** Returns the sequence and pseudorandom padding, both in hexadecimal. */
