@@ -234,6 +234,34 @@ These cases remain:
 - Stored subscriptions, a smaller heap or a later stream can exceed the reserve. Further wide filters are then refused, but the existing ones
   still get their cursors. A deleted stream stays in a filter's reserve until that is computed again.
 - Cursors that exist are charged to the share, so lagging subscribers can still cause new sessions to be refused.
-- A session that has taken some of a broadcast's ranges cannot free those cursors before it has taken the rest. If only such sessions hold the
-  share above 110%, they wait for each other.
 - A SUBSCRIBE behind a held PUBLISH waits with it, and the gateway's hold timeout still closes that connection.
+
+## Second review: sessions that waited for memory
+
+All variations ran on the simulated runtime.
+
+| Variation | Result before the change |
+|---|---|
+| An offline session keeps cursors above 110%, and others resume after a broadcast (`shouldServeResumingBroadcastReadersWhileAnOfflineSessionKeepsCursorsAboveTheBudget`) | **None had the broadcast after 30 s.** |
+| A session with one blocked will reconnects above the share (`WillTest.shouldResumeWithOneBlockedWillWhileSessionsExceedTheBudget`) | **It got no command.** As a takeover it passed. |
+| 30 takeovers while wills are blocked (`shouldBoundBlockedWillsOfRepeatedTakeovers`, which now makes 100) | **30 wills were due**, against a documented bound of 8. |
+
+A further test, `shouldDeliverBacklogOfStreamsThatExceedTheCursorReserveAfterRestarts`, exceeds the reserve with 100 later streams and a producer that writes one key
+to every shard. The session resumes and gets every message. The simulator missed the three failures because its shares never fill with cursors, and its checkers bound no wills.
+
+| Option for broadcast readers | Verdict (reasoned) |
+|---|---|
+| Never wait | Sessions that resume and stop acknowledging add cursors without bound. |
+| Free a range's cursor at the next queued record | With two filters, the next record of one can lie within a range of the other. |
+| Admit one reader at a time until it has finished | One that stalls or disconnects blocks the rest, as before. |
+| **Admit readers within an allowance, and double the delay for each further allowance** | Chosen. |
+
+The allowance is 1% of the shard's part, and at least 32 KiB. A year of readers that never acknowledge adds at most 26 allowances. They can still make the delay
+long, but readers that acknowledge return their charge within a tick of finishing. Nothing changes below 110%. The earlier test required that
+one stalled session block a second one. It now requires that of eleven, which exhaust the allowance.
+
+Delaying CONNACK bounded no wills, because the connection and its will were logged before the delay, and a takeover skipped it. A CONNECT with a will is now refused
+before it is logged if its client id has over 64 pending tasks, or over 2 above the share. The first bound leaves room for a burst of healthy reconnects.
+
+The memory of cursors beyond the reserve remains unbounded by the share: 8 bytes for each session and shard in which a record has met a full inbox.
+Bounding it needs one position per session for all sources, and thus a new stored record.

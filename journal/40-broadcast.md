@@ -242,4 +242,39 @@ about 650 bytes per skipped shard until it is resolved, and is refused if the se
 such a shard, even through a follower, until the leader answers, and then waits up to 1 s for the followers or 4 s after a lost query.
 
 The checkers now excuse an early message only within 500 ms and a tenth of its age, or if a process started or the shard's epoch
-changed after its commit. One of 200 seeds used that exception. P3 in `docs/guarantees.md` lists what remains.
+changed after its commit. One of 200 seeds used that exception. The next section replaces this design.
+
+## Starting by the log's own times
+
+The histories were in memory, and the logged time meant nothing to a restarted process. Two new cases of `UnavailableSourceTest` delivered
+a command from before the SUBSCRIBE:
+
+- `shouldKeepStartWhenEveryNodeRestarts`, with restarts after the SUBSCRIBE, and both before and after it.
+- `shouldKeepPrecisionWhileUnreachableShardKeepsCommitting`, with a command 20 ms before it and a minute of later commits.
+
+The simulator missed the first because its checker excused any record that a process start or an election followed. The options were compared by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Epoch start offsets, or the controller's position | Exact for a shard that was stopped. But a shard that committed after SUBACK in another partition, and then stopped, leaves the same log. |
+| Leader leases from the controller | They would separate those two histories, but writes would then stop with the controller. |
+| Record timestamps | A Kafka producer sets them, so a slow producer clock would lose commands. |
+| Cluster time in each entry | It needs a margin of 2 s, and a step would skip later messages. |
+| **The leader's monotonic and cluster time in each entry** | Chosen. An epoch has one process, so it identifies the monotonic clock. |
+
+Leaders put their monotonic time into the announcements that they already sent. `StartTime.isAfterAppend` is the whole rule, and the search is an
+ordinary read. Six classes and three messages were deleted. `subscription-start.pml` has 913,070 states, and each of its four rules and two limits
+has a counterexample when it is removed.
+
+A first draft trusted the leader's clocks in holdover. There both follow one oscillator, so a slow one would have skipped messages published after
+SUBACK. Skipping now needs agreed time, as deletion does. That gives up one case which the histories had handled: a shard that keeps committing
+while it is cut off from the session's node and from a majority of the voters. Its earlier messages of that period are delivered.
+
+The costs are reasoned, not measured. An entry is 19 bytes larger and takes two more clock reads; a reading takes none. No replica is sampled each tick, and a deferred
+start is charged 72 bytes instead of 360. Each subscription makes at least one read and one leadership confirmation per skipped shard, where one query had served a whole node.
+
+The checker now allows 500 ms, or 2.5 s if the leader or a process is new, and otherwise needs an observed loss of agreement, clock change or stale
+metadata. Seeds 0 to 399 passed, and none used an exception.
+
+`NotificationChurnTest` reviews the earlier fix of the notification pass. During a broadcast, 100 of about 1,500 subscribers of one shard unsubscribe,
+change their QoS or are taken over. All others get the message once.

@@ -33,3 +33,8 @@ A delayed closed client is still refused without a newer connection if it meets 
 in its session shard, or if its arrival is dated back to before a predecessor's order time.
 
 The simulator's checkers missed this because they allow the loss of unacknowledged messages. They have no rule for it yet.
+
+## Independent review
+
+`shouldRefuseAfterLeaderHasForgottenNewerConnection` delays a closed Clean Start CONNECT past a newer connection, and then past one failover, three failovers,
+or 5,000 other connects. In each case it is refused and the newer session survives. Nothing was changed.

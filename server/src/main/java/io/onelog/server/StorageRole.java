@@ -64,6 +64,7 @@ final class StorageRole {
         new SessionService(
             environment,
             modules.session(),
+            modules.clock().maxSkew(),
             messenger,
             metadata,
             replication,

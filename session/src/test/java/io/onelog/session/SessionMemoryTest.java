@@ -269,6 +269,34 @@ class SessionMemoryTest {
   }
 
   @Test
+  void shouldDeliverBacklogOfStreamsThatExceedTheCursorReserveAfterRestarts() {
+    SessionCluster tiny = createClusterWithStreams(0);
+    tiny.setShareBytes(HeapShare.SESSIONS, SHARE_BYTES);
+    Device device = new Device(tiny, "d1").connect(0).subscribe("wide/+/a", 2);
+    device.disconnect();
+    List<String> expected = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      tiny.createStream(100 + index, "s" + index, "wide/" + index + "/{key}");
+      // A Kafka producer may write one key to every shard, of which the reserve counts one.
+      for (int shardIndex = 0; shardIndex < SessionCluster.SHARD_COUNT; shardIndex++) {
+        expected.add("m" + expected.size());
+        tiny.produce(
+            new ShardId(100 + index, shardIndex),
+            List.of(createMessage("wide/" + index + "/a", 2, expected.getLast())));
+      }
+    }
+    for (int nodeId = 0; nodeId < SessionCluster.STORAGE_NODE_COUNT; nodeId++) {
+      tiny.runForSeconds(1);
+      tiny.restartNode(nodeId);
+    }
+
+    device.connect(0);
+    tiny.runForSeconds(30);
+
+    assertThat(device.payloads).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
   void shouldChargeADueWillOnce() {
     cluster.setShareBytes(HeapShare.SESSIONS, SHARE_BYTES);
     cluster.getStreams().setWillsBlocked(true);

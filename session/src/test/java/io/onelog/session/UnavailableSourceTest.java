@@ -193,6 +193,69 @@ class UnavailableSourceTest {
     assertThat(device.payloads).containsExactly("latest", "live");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldKeepStartWhenEveryNodeRestarts(boolean restartsBeforeSubscribe) {
+    device.subscribe("devices/other/commands", 1);
+    cluster.runForSeconds(2);
+    setAvailable(0, false);
+    produceMessage(0, "before");
+    cluster.getSimulator().runFor(Duration.ofMillis(5));
+    if (restartsBeforeSubscribe) {
+      restartAllNodes();
+    }
+    subscribeAndWait(TOPIC, Duration.ofSeconds(3));
+    assertThat(results).hasSize(1);
+    produceMessage(0, "after");
+    restartAllNodes();
+
+    setAvailable(0, true);
+    cluster.runForSeconds(6);
+
+    assertThat(device.payloads).containsExactly("after");
+  }
+
+  @Test
+  void shouldKeepPrecisionWhileUnreachableShardKeepsCommitting() {
+    cluster.runForSeconds(2);
+    setAvailable(0, false);
+    subscribeAndWait("devices/other/commands", Duration.ofSeconds(3));
+    produceMessage(0, "before");
+    cluster.getSimulator().runFor(Duration.ofMillis(20));
+    device.handle.subscribe(List.of(Subscription.of(TOPIC, 1)), _ -> produceMessage(0, "after"));
+    for (int count = 0; count < 600; count++) {
+      cluster.getSimulator().runFor(Duration.ofMillis(100));
+      cluster.produce(
+          new ShardId(COMMANDS, 0), List.of(createMessage("devices/d2/commands", 1, "unrelated")));
+    }
+
+    setAvailable(0, true);
+    cluster.runForSeconds(6);
+
+    assertThat(device.payloads).containsExactly("after");
+  }
+
+  @Test
+  void shouldRefillFromOtherStreamsWhileNewLeaderCannotResolveStarts() {
+    cluster.publishRetained("devices/d1/readings", 1, "retained");
+    cluster.runForSeconds(2);
+    IntStream.range(0, SHARD_COUNT).forEach(index -> setAvailable(index, false));
+    subscribeAndWait(TOPIC, Duration.ofSeconds(3));
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    cluster.runForSeconds(3);
+
+    subscribeAndWait("devices/d1/readings", Duration.ofSeconds(1));
+
+    assertThat(device.payloads).containsExactly("retained");
+  }
+
+  private void restartAllNodes() {
+    for (int nodeId = 0; nodeId < SessionCluster.STORAGE_NODE_COUNT; nodeId++) {
+      cluster.restartNode(nodeId);
+      cluster.runForSeconds(1);
+    }
+  }
+
   private void subscribeAndWait(String filter, Duration duration) {
     device.handle.subscribe(List.of(Subscription.of(filter, 1)), results::addAll);
     cluster.getSimulator().runFor(duration);

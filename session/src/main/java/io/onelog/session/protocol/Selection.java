@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param offsets if not empty, the only offsets to return, in ascending order
  * @param retained if not null, the read returns retained messages below {@code endOffset} in topic
  *     order, and not records of the log
+ * @param beforeTime see {@link #ofRecordsBefore}
  */
 public record Selection(
     long fromOffset,
@@ -16,7 +17,8 @@ public record Selection(
     long[] offsets,
     KeyFilter filter,
     int maxMessages,
-    @Nullable Retained retained) {
+    @Nullable Retained retained,
+    @Nullable StartTime beforeTime) {
   private static final long[] ANY_OFFSET = {};
 
   /**
@@ -33,18 +35,32 @@ public record Selection(
 
   /** Selects the next {@code maxMessages} retained messages below {@code endOffset}. */
   public static Selection ofRetained(Retained retained, long endOffset, int maxMessages) {
-    return new Selection(0, endOffset, ANY_OFFSET, KeyFilter.ALL_KEYS, maxMessages, retained);
+    return new Selection(0, endOffset, ANY_OFFSET, KeyFilter.ALL_KEYS, maxMessages, retained, null);
   }
 
   /** Selects the records at the ascending {@code offsets}. */
   public static Selection ofOffsets(long[] offsets) {
     long endOffset = offsets[offsets.length - 1] + 1;
-    return new Selection(offsets[0], endOffset, offsets, KeyFilter.ALL_KEYS, offsets.length, null);
+    return new Selection(
+        offsets[0], endOffset, offsets, KeyFilter.ALL_KEYS, offsets.length, null, null);
   }
 
   /** Selects the first {@code maxMessages} records of a range that pass {@code filter}. */
   public static Selection ofRange(
       long fromOffset, long endOffset, KeyFilter filter, int maxMessages) {
-    return new Selection(fromOffset, endOffset, ANY_OFFSET, filter, maxMessages, null);
+    return new Selection(fromOffset, endOffset, ANY_OFFSET, filter, maxMessages, null, null);
+  }
+
+  /**
+   * Selects no message. The chunk covers only records that were appended before {@code time}, and
+   * covers none only if {@code fromOffset} is the end of those records.
+   */
+  public static Selection ofRecordsBefore(long fromOffset, StartTime time) {
+    return new Selection(fromOffset, Long.MAX_VALUE, ANY_OFFSET, KeyFilter.ALL_KEYS, 0, null, time);
+  }
+
+  /** Returns whether the read returns messages of the log. */
+  public boolean selectsLogMessages() {
+    return retained == null && beforeTime == null;
   }
 }

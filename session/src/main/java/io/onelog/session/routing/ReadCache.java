@@ -66,7 +66,7 @@ public final class ReadCache {
 
   /** Returns the beginning of {@code selection}, or null. A search may exceed its message limit. */
   @Nullable Chunk findChunk(ShardId source, Selection selection) {
-    if (selection.retained() != null) {
+    if (!selection.selectsLogMessages()) {
       return null;
     }
     if (selection.offsets().length == 0) {
@@ -92,7 +92,7 @@ public final class ReadCache {
   void putChunk(ShardId source, Selection selection, Chunk chunk) {
     if (selection.offsets().length > 0) {
       chunk.messages().forEach(message -> putMessage(source, message));
-    } else if (selection.retained() == null && chunk.nextOffset() > chunk.fromOffset()) {
+    } else if (selection.selectsLogMessages() && chunk.nextOffset() > chunk.fromOffset()) {
       putValue(Key.ofSearch(source, selection), chunk.messages(), chunk.nextOffset());
     }
   }

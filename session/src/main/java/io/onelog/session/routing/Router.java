@@ -9,10 +9,12 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.CommitOffsets;
 import io.onelog.session.protocol.Poll;
+import io.onelog.session.protocol.StartTime;
 import io.onelog.session.state.SubscriptionIndex;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ public final class Router {
   private final ReadIntents readIntents;
   private final StreamInterests interests;
   private final StreamPoller.Context context;
+  private final Duration maxClockSkew;
 
   /** The image that {@link #interests} reflects, which other listeners may see replaced first. */
   private ClusterMetadata metadata = ClusterMetadata.EMPTY;
@@ -38,7 +41,9 @@ public final class Router {
       SessionConfig config,
       Messenger messenger,
       MetadataView metadataView,
-      SubscriptionIndex index) {
+      SubscriptionIndex index,
+      Duration maxClockSkew) {
+    this.maxClockSkew = maxClockSkew;
     EventLoop loop = environment.loop();
     interests = new StreamInterests(loop, index, config.routing().keyBucketCount());
     announcedOffsets = new AnnouncedOffsets(loop, config.timeouts().heartbeatInterval());
@@ -129,6 +134,14 @@ public final class Router {
         .filter(poller::mayHaveRetained)
         .mapToObj(index -> new ShardId(interest.getStreamId(), index))
         .toList();
+  }
+
+  /**
+   * Returns the time at which a subscription that is logged now starts in a known {@code source}.
+   */
+  public StartTime getStartTime(ShardId source) {
+    return announcedOffsets.getStartTime(
+        source, Objects.requireNonNull(metadata.getShard(source)), maxClockSkew);
   }
 
   /** Returns whether {@code source} has failed to answer a barrier, and has answered none since. */

@@ -18,8 +18,6 @@ import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.UnreadOffsetsQuery;
 import io.onelog.session.routing.LogReader;
 import io.onelog.session.routing.Router;
-import io.onelog.session.routing.StartOffsetResolver;
-import io.onelog.session.routing.StartTimeClock;
 import io.onelog.session.shard.DeliveryWindow;
 import io.onelog.session.shard.EventSender;
 import io.onelog.session.shard.MessageCache;
@@ -29,7 +27,6 @@ import io.onelog.session.shard.SessionShard;
 import io.onelog.session.shard.ShardContext;
 import io.onelog.session.shard.ShardLeader;
 import io.onelog.session.shard.ShareTransport;
-import io.onelog.session.source.CommitHistoryService;
 import io.onelog.session.source.CommitOffsetAnnouncer;
 import io.onelog.session.source.SourceService;
 import io.onelog.session.source.UnreadRecordGuard;
@@ -38,6 +35,7 @@ import io.onelog.stream.record.Decompressor;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -53,7 +51,6 @@ public final class SessionService {
   private final ReplicaManager replicas;
   private final ShardContext context;
   private final SourceService source;
-  private final CommitHistoryService commitHistories;
   private final UnreadRecordGuard retentionGuard;
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
 
@@ -66,6 +63,7 @@ public final class SessionService {
   public SessionService(
       Environment environment,
       SessionConfig config,
+      Duration maxClockSkew,
       Messenger messenger,
       MetadataView metadataView,
       ReplicaManager replicas,
@@ -76,8 +74,6 @@ public final class SessionService {
     SubscriptionIndex index = new SubscriptionIndex();
     ShareTransport shareTransport =
         new ShareTransport(environment.loop(), messenger, metadataView, leaders);
-    StartTimeClock clock = new StartTimeClock(environment.loop(), messenger, metadataView);
-    commitHistories = new CommitHistoryService(environment.loop(), messenger, replicas);
     context =
         new ShardContext(
             environment.loop(),
@@ -85,11 +81,8 @@ public final class SessionService {
             new SessionMetrics(environment),
             new SessionAccess(new Authorizer(metadataView)),
             index,
-            new Router(environment, config, messenger, metadataView, index),
+            new Router(environment, config, messenger, metadataView, index, maxClockSkew),
             new LogReader(environment, config, messenger, metadataView),
-            clock,
-            new StartOffsetResolver(
-                environment.loop(), config.timeouts(), messenger, metadataView, clock),
             new EventSender(environment, messenger),
             shareTransport,
             fenceClients,
@@ -128,7 +121,8 @@ public final class SessionService {
         .loop()
         .schedulePeriodic(
             config.timeouts().heartbeatInterval(),
-            new CommitOffsetAnnouncer(messenger, metadataView, replicas, clock::readClock)
+            new CommitOffsetAnnouncer(
+                    messenger, metadataView, replicas, environment.loop().getClock())
                 ::announceOffsets);
   }
 
@@ -191,8 +185,6 @@ public final class SessionService {
     context.router().onTick();
     context.logReader().onTick();
     context.deliveryWindow().onTick();
-    context.startOffsets().onTick();
-    commitHistories.recordOffsets();
     source.onTick();
   }
 }

@@ -7,7 +7,6 @@ import io.onelog.core.loop.BudgetedJob;
 import io.onelog.replication.Replica;
 import io.onelog.session.protocol.Chunk;
 import io.onelog.session.protocol.KeyFilter;
-import io.onelog.session.protocol.Poll;
 import io.onelog.session.protocol.Selection;
 import io.onelog.session.protocol.SourceMessage;
 import io.onelog.session.routing.StreamInterest;
@@ -25,6 +24,7 @@ import io.onelog.stream.mapping.TopicFilter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -66,8 +66,11 @@ final class BacklogReader<T extends InboxOwner> {
    */
   private final Map<ShardId, Long2ObjectHashMap<T>> waitingBySource = new TreeMap<>();
 
-  /** The sources in which, during this tick, a start offset was unknown or ahead of routing. */
+  /** The sources in which, during this tick, a start offset was ahead of routing. */
   private final Set<ShardId> laggingSources = new HashSet<>();
+
+  /** By stream id, whether the barrier that finds its unavailable shards has yet to complete. */
+  private final Map<Integer, Boolean> isProbePending = new HashMap<>();
 
   BacklogReader(
       ShardContext context,
@@ -161,7 +164,7 @@ final class BacklogReader<T extends InboxOwner> {
       if (scan.deferredStart() == null) {
         readRetained(owner, source, scan, freeCount / maxReadCount);
       } else {
-        resolveStart(session, source, scan);
+        resolveStart(owner, source, scan);
       }
     } else if (cursor.offset() >= cursors.getPosition(source)) {
       appendRefill(session, source, List.of(), cursor.offset());
@@ -173,24 +176,41 @@ final class BacklogReader<T extends InboxOwner> {
 
   private boolean isScanBlocked(ShardId source) {
     return context.router().isUnavailable(source)
-        || context.startOffsets().isQueryPending(source)
+        || isProbePending.getOrDefault(source.streamId(), false)
         || laggingSources.contains(source);
   }
 
-  /**
-   * Logs the start offset of the deferred {@code scan}, or else blocks the scans of {@code source}.
-   */
-  private void resolveStart(Session session, ShardId source, RetainedScan scan) {
-    long offset =
-        context.startOffsets().resolveOffset(source, requireNonNull(scan.deferredStart()).time());
-    if (offset == Poll.NO_OFFSET || offset > cursors.getPosition(source)) {
-      laggingSources.add(source);
-      return;
+  /** A new leader first finds the unavailable shards, whose searches would occupy every read. */
+  private void resolveStart(T owner, ShardId source, RetainedScan scan) {
+    int streamId = source.streamId();
+    if (isProbePending.putIfAbsent(streamId, true) == null) {
+      context.router().requestBarrier(streamId, _ -> isProbePending.put(streamId, false));
+    } else {
+      searchStart(owner, source, scan, scan.endOffset());
     }
-    cursors.checkpointStream(source.streamId());
-    log.appendOperation(
-        new Operation.ResolveStart(
-            session.getSessionId(), source, Math.max(offset, scan.endOffset())));
+  }
+
+  /** Logs the start offset of the deferred {@code scan}, which is at least {@code fromOffset}. */
+  private void searchStart(T owner, ShardId source, RetainedScan scan, long fromOffset) {
+    startRead(
+        owner,
+        source,
+        Selection.ofRecordsBefore(fromOffset, requireNonNull(scan.deferredStart()).time()),
+        chunk -> {
+          BacklogCursor current = owner.session.findBacklogCursor(source);
+          if (current == null || current.retainedScans().indexOf(scan) != 0) {
+            return;
+          }
+          if (chunk.nextOffset() > getPositionOrZero(source)) {
+            laggingSources.add(source);
+          } else if (chunk.nextOffset() > fromOffset) {
+            searchStart(owner, source, scan, chunk.nextOffset());
+          } else {
+            cursors.checkpointStream(source.streamId());
+            log.appendOperation(
+                new Operation.ResolveStart(owner.session.getSessionId(), source, fromOffset));
+          }
+        });
   }
 
   private void readLog(T owner, BacklogCursor cursor, StreamInterest interest, int maxMessages) {

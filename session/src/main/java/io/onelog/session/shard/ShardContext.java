@@ -5,8 +5,6 @@ import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.routing.LogReader;
 import io.onelog.session.routing.Router;
-import io.onelog.session.routing.StartOffsetResolver;
-import io.onelog.session.routing.StartTimeClock;
 import io.onelog.session.state.SubscriptionIndex;
 import io.onelog.stream.client.FenceClient;
 
@@ -19,8 +17,6 @@ public record ShardContext(
     SubscriptionIndex subscriptionIndex,
     Router router,
     LogReader logReader,
-    StartTimeClock startTimeClock,
-    StartOffsetResolver startOffsets,
     EventSender eventSender,
     ShareTransport shareTransport,
     FenceClientFactory fenceClients,

@@ -1,11 +1,10 @@
 package io.onelog.session.shard;
 
 import io.onelog.core.ShardId;
+import io.onelog.session.protocol.StartTime;
 import io.onelog.session.routing.StreamInterest;
 import io.onelog.session.routing.StreamInterests;
 import io.onelog.session.state.Operation;
-import io.onelog.session.state.SessionIds;
-import io.onelog.session.state.StartTime;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,8 +68,9 @@ final class SubscribeBarrier {
       if (sources.isEmpty()) {
         return Optional.empty();
       }
-      StartTime time = context.startTimeClock().getStartTime(SessionIds.getShardIndex(sessionId));
-      return Optional.of(new Operation.DeferStart(sessionId, filter, sources, time));
+      Map<ShardId, StartTime> times = new LinkedHashMap<>();
+      sources.forEach(source -> times.put(source, context.router().getStartTime(source)));
+      return Optional.of(new Operation.DeferStart(sessionId, filter, times));
     }
   }
 

@@ -18,6 +18,7 @@ import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.Poll;
 import io.onelog.session.protocol.ReadFrame;
 import io.onelog.session.protocol.SourceMessage;
+import io.onelog.session.protocol.StartTime;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -164,7 +165,15 @@ public final class SourceService {
 
   private void handleRead(Endpoint peer, ReadFrame.Read read) {
     Replica replica = replicas.getReplica(read.source());
-    if (replica != null && retainedReader.isResponsible(replica, read.selection())) {
+    StartTime beforeTime = read.selection().beforeTime();
+    if (replica != null && beforeTime != null) {
+      new StartOffsetSearch(
+              replica,
+              read.selection().fromOffset(),
+              beforeTime,
+              chunk -> sendResult(peer, read, chunk))
+          .startSearch(config.maxReplyBytes());
+    } else if (replica != null && retainedReader.isResponsible(replica, read.selection())) {
       sendResult(
           peer,
           read,

@@ -5,7 +5,9 @@ import io.onelog.core.codec.TypeId;
 import io.onelog.security.Principal;
 import io.onelog.session.Subscription;
 import io.onelog.session.Will;
+import io.onelog.session.protocol.StartTime;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -165,11 +167,12 @@ public sealed interface Operation {
   record DropBacklog(long sessionId, int streamId) implements Operation {}
 
   /**
-   * Blocks the session in {@code sources}, in which the new subscription to {@code filter} starts
-   * at the offsets that were committed at {@code time}. It precedes {@link StartRetainedScan}.
+   * Blocks the session in each source of {@code timesBySource}, where the new subscription to
+   * {@code filter} starts after the records appended before that time. It precedes {@link
+   * StartRetainedScan}.
    */
   @TypeId(28)
-  record DeferStart(long sessionId, String filter, List<ShardId> sources, StartTime time)
+  record DeferStart(long sessionId, String filter, Map<ShardId, StartTime> timesBySource)
       implements Operation {}
 
   /**

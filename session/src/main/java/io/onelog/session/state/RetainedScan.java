@@ -1,6 +1,7 @@
 package io.onelog.session.state;
 
 import io.onelog.core.codec.AddedIn;
+import io.onelog.session.protocol.StartTime;
 import org.jspecify.annotations.Nullable;
 
 /**

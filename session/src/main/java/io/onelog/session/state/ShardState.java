@@ -140,12 +140,7 @@ public final class ShardState {
           getSession(received.sessionId()).getInbox().markReceived(received.sequence());
       case Operation.Refill refill -> applyRefill(refill);
       case Operation.StartRetainedScan start -> startRetainedScan(start);
-      case Operation.DeferStart defer ->
-          addScans(
-              getSession(defer.sessionId()),
-              defer.filter(),
-              defer.sources(),
-              new RetainedScan.DeferredStart(defer.time(), false));
+      case Operation.DeferStart defer -> deferStart(defer);
       case Operation.ResolveStart resolve -> resolveStart(resolve);
       case Operation.RefillRetained refill -> refillRetained(refill);
       case Operation.Share share -> shares.apply(share.change());
@@ -336,6 +331,14 @@ public final class ShardState {
     Session session = getSession(start.sessionId());
     session.setRetainedCallNumber(start.callNumber());
     addScans(session, start.filter(), start.sources(), null);
+  }
+
+  private void deferStart(Operation.DeferStart defer) {
+    Session session = getSession(defer.sessionId());
+    for (var source : defer.timesBySource().entrySet()) {
+      var start = new RetainedScan.DeferredStart(source.getValue(), false);
+      addScans(session, defer.filter(), List.of(source.getKey()), start);
+    }
   }
 
   private void resolveStart(Operation.ResolveStart resolve) {

@@ -1,6 +1,7 @@
 package io.onelog.session.testing;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
@@ -24,6 +25,7 @@ public final class InMemoryShard {
   final TopicTemplate template;
   final List<Entry> entries = new ArrayList<>();
   final Map<Integer, InMemoryReplica> replicas = new TreeMap<>();
+  final Map<Integer, ClusterClock> clocksByNodeId = new TreeMap<>();
   int leaderId;
   int leaderEpoch = 1;
   int commitIndex;

@@ -1,26 +1,29 @@
 package io.onelog.simulation.check;
 
+import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.ClusterMetadata;
-import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.NodeRole;
 import io.onelog.simulation.cluster.SimulatedCluster;
+import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
 import io.onelog.simulation.history.IncompleteBarriers;
 import io.onelog.simulation.history.ObservedSubscription;
 import io.onelog.simulation.history.SimulatedMessage;
-import org.apache.kafka.common.TopicPartition;
+import io.onelog.simulation.history.StartTimeLimits;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A subscription gets no message that was acknowledged before its SUBSCRIBE, unless a node
- * proceeded without the shard of that message between that SUBSCRIBE and its SUBACK, and the commit
- * history could not order the two.
+ * proceeded without the shard of that message between that SUBSCRIBE and its SUBACK, and one of the
+ * {@link StartTimeLimits} applies.
  */
 final class SubscriptionStartChecker extends Checker {
   private final IncompleteBarriers incompleteBarriers;
   private final Coverage coverage;
   private final SimulatedCluster cluster;
-  private long metadataVersion = -1;
 
   SubscriptionStartChecker(History history, SimulatedCluster cluster, Coverage coverage) {
     super("subscription-start");
@@ -35,7 +38,7 @@ final class SubscriptionStartChecker extends Checker {
   @Override
   public void onEvent(Event event) {
     incompleteBarriers.takeSample();
-    recordLeaderEpochs();
+    recordNodeStates();
     if (event
             instanceof
             Event.Delivered(ObservedSubscription subscription, SimulatedMessage message, _, _)
@@ -55,17 +58,19 @@ final class SubscriptionStartChecker extends Checker {
     }
   }
 
-  private void recordLeaderEpochs() {
-    ClusterMetadata metadata = cluster.getMetadata();
-    if (metadata.getVersion() <= metadataVersion) {
-      return;
-    }
-    metadataVersion = metadata.getVersion();
-    for (StreamInfo stream : metadata.getStreams()) {
-      for (int index = 0; index < stream.getShardCount(); index++) {
-        incompleteBarriers.recordLeaderEpoch(
-            new TopicPartition(stream.name(), index), stream.shards().get(index).leaderEpoch());
+  private void recordNodeStates() {
+    List<ClusterClock> clocks = new ArrayList<>();
+    long minVersion = Long.MAX_VALUE;
+    for (SimulatedNode node : cluster.getNodes()) {
+      ClusterMetadata metadata = node.getMetadata();
+      // A node without metadata leads no shard.
+      if (node.hasRole(NodeRole.STORAGE) && metadata.getSessionStream() != null) {
+        clocks.add(node.getProcess().getClock());
+        minVersion = Math.min(minVersion, metadata.getVersion());
       }
     }
+    StartTimeLimits limits = incompleteBarriers.getLimits();
+    limits.recordMetadata(cluster.getMetadata(), minVersion);
+    limits.recordClocks(clocks);
   }
 }

@@ -36,9 +36,10 @@ public final class IncompleteBarriers {
     }
   }
 
-  /** Covers the sampling interval, and the delays of a clock reading and of a history reply. */
-  private static final long MAX_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+  /** A node skips an unavailable shard once a second, so a longer gap ends an outage. */
+  private static final long MAX_OUTAGE_GAP_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private final StartTimeLimits limits;
   private final Simulator simulator;
 
   /** By its end, the start of each interval between two samples in which a shard's count rose. */
@@ -48,24 +49,19 @@ public final class IncompleteBarriers {
       Collections.newSetFromMap(new WeakHashMap<>());
   private final List<WatchedCounter> counters = new ArrayList<>();
   private Supplier<Stream<MeterRegistry>> registrySupplier = Stream::empty;
-  private final Map<TopicPartition, Integer> epochsByShard = new HashMap<>();
-  private final Map<TopicPartition, Long> epochStartNanosByShard = new HashMap<>();
-  private long lastProcessStartNanos;
   private long lastSampleNanos;
 
   IncompleteBarriers(Simulator simulator) {
     this.simulator = simulator;
+    limits = new StartTimeLimits(simulator);
   }
 
   public void setRegistrySupplier(Supplier<Stream<MeterRegistry>> registrySupplier) {
     this.registrySupplier = registrySupplier;
   }
 
-  /** Records the time at which {@code shard} is first seen with {@code leaderEpoch}. */
-  public void recordLeaderEpoch(TopicPartition shard, int leaderEpoch) {
-    if (!Objects.equals(epochsByShard.put(shard, leaderEpoch), leaderEpoch)) {
-      epochStartNanosByShard.put(shard, simulator.getNowNanos());
-    }
+  public StartTimeLimits getLimits() {
+    return limits;
   }
 
   /** Reads the counts. The more often this is called, the shorter the intervals are. */
@@ -86,26 +82,36 @@ public final class IncompleteBarriers {
   /**
    * Returns whether a subscription made from {@code fromNanos} to {@code toNanos} may get a record
    * that was committed by {@code committedNanos}. A shard that {@code isSource} must have been left
-   * out, and its commit history must be too coarse or have been lost since.
+   * out, and one of the {@link StartTimeLimits} must apply.
    */
   public boolean allowsEarlyDelivery(
       Predicate<TopicPartition> isSource, long committedNanos, long fromNanos, long toNanos) {
     takeSample();
-    long toleranceNanos = MAX_DELAY_NANOS + (simulator.getNowNanos() - committedNanos) / 10;
-    return intervalsByShard.entrySet().stream()
-        .filter(shard -> isSource.test(shard.getKey()))
-        .filter(
-            shard ->
-                fromNanos - committedNanos <= toleranceNanos
-                    || lastProcessStartNanos >= committedNanos
-                    || epochStartNanosByShard.getOrDefault(shard.getKey(), 0L) >= committedNanos)
-        .map(shard -> shard.getValue().ceilingEntry(fromNanos))
-        .anyMatch(interval -> interval != null && interval.getValue() <= toNanos);
+    for (var shard : intervalsByShard.entrySet()) {
+      Map.Entry<Long, Long> interval = shard.getValue().ceilingEntry(fromNanos);
+      if (isSource.test(shard.getKey()) && interval != null && interval.getValue() <= toNanos) {
+        long outageNanos = findOutageStart(shard.getValue(), interval.getValue());
+        if (limits.allowsEarlyDelivery(
+            shard.getKey(), outageNanos, committedNanos, fromNanos, toNanos)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static long findOutageStart(NavigableMap<Long, Long> intervals, long skippedNanos) {
+    long startNanos = skippedNanos;
+    for (var interval : intervals.headMap(skippedNanos, true).descendingMap().entrySet()) {
+      if (startNanos - interval.getKey() <= MAX_OUTAGE_GAP_NANOS) {
+        startNanos = interval.getValue();
+      }
+    }
+    return startNanos;
   }
 
   private void watchRegistry(MeterRegistry registry) {
     if (watchedRegistries.add(registry)) {
-      lastProcessStartNanos = simulator.getNowNanos();
       registry.forEachMeter(this::watchMeter);
       registry.config().onMeterAdded(this::watchMeter);
     }

@@ -58,6 +58,7 @@ final class EntryAppender {
     EntryBuffer entry =
         context.bufferPool().acquire(replica.getEndOffset(), replica.getLeaderEpoch());
     openEntry = entry;
+    ClockStamp.reserveChange(entry.changes());
     appendTimeMillis = AppendTimes.NO_APPEND_TIME;
     if (logsAppendTime) {
       ClusterClock clock = context.loop().getClock();
@@ -117,7 +118,9 @@ final class EntryAppender {
           entry.changes());
     }
     onRecordsAppended.accept(records);
-    replica.append(entry.changes().getView(), records, batches.getRecordCount(), maxTimestamp);
+    ByteBuffer changes = entry.changes().getView();
+    ClockStamp.fillChange(changes, context.loop().getClock(), nowMillis);
+    replica.append(changes, records, batches.getRecordCount(), maxTimestamp);
     context.metrics().appendedEntries.increment();
     context.metrics().appendedRecords.increment(batches.getRecordCount());
     context.bufferPool().release(entry);

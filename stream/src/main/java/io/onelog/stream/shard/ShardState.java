@@ -52,8 +52,9 @@ import org.jspecify.annotations.Nullable;
  * 41 RETAINED_REMOVAL   0, then a RetainedTable.Removal
  * 42 RETAINED_CHANGE    0, then a RetainedTable.Change (only in snapshots)
  * 45 RETAINED_TRANSFER  0, then a RetainedTable.Change of a transfer or of tombstones
- * 50 APPEND_TIME        timeMillis (the first change of its entry; changes nothing)
+ * 50 APPEND_TIME        timeMillis (directly follows CLOCK_STAMP; changes nothing)
  * 51 APPEND_RANGE       firstKeptOffset, then an AppendTimes.Range
+ * 52 CLOCK_STAMP        a ClockStamp (the first change of every entry; changes nothing)
  * </pre>
  */
 final class ShardState {
@@ -83,6 +84,7 @@ final class ShardState {
   private static final byte RETAINED_TRANSFER = 45;
   private static final byte APPEND_TIME = 50;
   private static final byte APPEND_RANGE = 51;
+  static final byte CLOCK_STAMP = 52;
 
   private static final RecordCodec<AppendTimes.Range> APPEND_RANGE_CODEC =
       RecordCodec.of(AppendTimes.Range.class);
@@ -122,19 +124,20 @@ final class ShardState {
     return retained;
   }
 
-  /** {@code log} must be empty, so that a reader need not decode other changes. */
+  /** {@code log} must hold only the stamp, so that a reader need not decode other changes. */
   static void logAppendTime(long timeMillis, WireWriter log) {
     startChange(APPEND_TIME, timeMillis, log);
   }
 
   static long readAppendTime(Entry entry) {
     if (entry.getRecordCount() == 0
-        || entry.getStateLength() < 2
-        || entry.getBuffer().get(entry.getStatePosition() + 1) != APPEND_TIME) {
+        || !ClockStamp.isInEntry(entry)
+        || entry.getStateLength() == ClockStamp.END_INDEX
+        || entry.getBuffer().get(entry.getStatePosition() + ClockStamp.END_INDEX) != APPEND_TIME) {
       return AppendTimes.NO_APPEND_TIME;
     }
     WireReader input = openChanges(entry.sliceState());
-    input.skip(1);
+    input.skip(ClockStamp.END_INDEX);
     return input.readUnsignedVarint();
   }
 
@@ -396,6 +399,7 @@ final class ShardState {
       case RETAINED_TABLE -> retained.readSnapshot(input);
       case APPEND_TIME -> {}
       case APPEND_RANGE -> applyAppendRange(APPEND_RANGE_CODEC.read(input), id);
+      case CLOCK_STAMP -> input.skip(2 * Long.BYTES);
       case CHUNK -> input.skip((int) id);
       case CHUNK_INDEX -> chunkIndex = ChunkIndex.CODEC.read(input);
       default -> throw new DecodeException("shard state change type=" + type + " is unknown");
@@ -586,7 +590,7 @@ final class ShardState {
         .writeLong(batch.maxTimestamp());
   }
 
-  private static WireWriter startChange(byte type, long id, WireWriter log) {
+  static WireWriter startChange(byte type, long id, WireWriter log) {
     if (log.getSize() == 0) {
       log.writeByte(FORMAT_VERSION);
     }

@@ -169,7 +169,7 @@ public final class AbandoningClient implements Client {
     }
   }
 
-  /** The first message of a subscription may be a repetition if a commit history is lost. */
+  /** The first message of a subscription may be a repetition, within the limits of P3. */
   private boolean mayPrecedeSubscription() {
     return lastReceivedNanos < subscribedAtNanos
         && context

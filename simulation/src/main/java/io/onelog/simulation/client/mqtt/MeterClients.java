@@ -165,8 +165,8 @@ public final class MeterClients {
     }
 
     /**
-     * A subscription may start early in an unavailable shard whose commit history is lost. Every
-     * later version still follows.
+     * A subscription may start early in an unavailable shard, within the limits of P3. Every later
+     * version still follows.
      */
     private boolean mayPrecedeSubscription(Text value) {
       return !value.retain()
