@@ -26,16 +26,16 @@
 
 mtype = { PUBLISH, PUBREL, PROBE };
 
-/* ShardState for one session. */
-typedef ShardState {
+/* StreamShardState for one session. */
+typedef StreamShardState {
   byte records; /* a set of messages */
   bool is_id_held;
   byte fence;
   byte end_sequence[CONNECTION_COUNT];
   byte refused_probes; /* the connections whose probe found the id, or was fenced */
 }
-ShardState latest[SHARD_COUNT]; /* at the end of the leader's log */
-ShardState committed[SHARD_COUNT];
+StreamShardState latest[SHARD_COUNT]; /* at the end of the leader's log */
+StreamShardState committed[SHARD_COUNT];
 
 /* stream.client.Channel. A copy of the previous operation may still be in the network. */
 typedef Channel {
@@ -100,7 +100,7 @@ inline submit_operation(shard_index, operation_type) {
   CHANNEL(shard_index).is_pending = true
 }
 
-/* SectionHandler.executeOperation. A fenced connection is not the device's, so no reply matters. */
+/* ShardBatchHandler.executeOperation. A fenced connection is not the device's, so no reply matters. */
 inline execute_operation(shard_index, operation_type, operation_message) {
   printf("shard %d: gets %e of message %d from connection %d\n",
     shard_index, operation_type, operation_message, self);

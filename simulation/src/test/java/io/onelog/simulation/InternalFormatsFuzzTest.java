@@ -33,9 +33,9 @@ import io.onelog.session.protocol.ShareFrame;
 import io.onelog.session.protocol.UnreadOffsetsQuery;
 import io.onelog.session.state.Operation;
 import io.onelog.storage.Snapshot;
-import io.onelog.stream.compaction.ChunkIndex;
-import io.onelog.stream.protocol.Section;
-import io.onelog.stream.protocol.SectionResult;
+import io.onelog.stream.compaction.CompactedChunkIndex;
+import io.onelog.stream.protocol.ShardBatch;
+import io.onelog.stream.protocol.ShardBatchResult;
 import io.onelog.stream.protocol.WriteRequest;
 import io.onelog.stream.protocol.WriteResponse;
 import java.nio.ByteBuffer;
@@ -101,7 +101,7 @@ class InternalFormatsFuzzTest {
             ShareFrame.class,
             UnreadOffsetsQuery.class,
             Operation.class,
-            ChunkIndex.class,
+            CompactedChunkIndex.class,
             loadClass("metadata.identity.DiskIdentity"),
             loadClass("metadata.state.ControllerState$Snapshot"),
             loadClass("session.state.ShardSnapshot$Header"),
@@ -112,9 +112,9 @@ class InternalFormatsFuzzTest {
     }
     decoders.add(bytes -> Append.read(new WireReader(bytes)));
     decoders.add(bytes -> Append.readEntries(new WireReader(bytes)));
-    decoders.add(bytes -> new io.onelog.stream.protocol.Operation().read(new WireReader(bytes)));
-    decoders.add(bytes -> Section.read(new WireReader(bytes)));
-    decoders.add(bytes -> SectionResult.read(new WireReader(bytes)));
+    decoders.add(bytes -> new io.onelog.stream.protocol.WriteOperation().read(new WireReader(bytes)));
+    decoders.add(bytes -> ShardBatch.read(new WireReader(bytes)));
+    decoders.add(bytes -> ShardBatchResult.read(new WireReader(bytes)));
     decoders.add(bytes -> EntryCursor.isValidSequence(bytes, 1));
     decoders.add(bytes -> ChecksumFrame.unwrap(new WireReader(bytes).readBytes(bytes.remaining())));
     decoders.add(

@@ -1,8 +1,8 @@
 package io.onelog.stream.client;
 
 import io.onelog.core.ShardId;
-import io.onelog.stream.protocol.Operation;
-import io.onelog.stream.protocol.OperationType;
+import io.onelog.stream.protocol.WriteOperation;
+import io.onelog.stream.protocol.WriteOperationType;
 
 /** Encodes a session shard's requests into the channels of its writer. */
 final class BufferedFenceClient implements FenceClient {
@@ -16,12 +16,12 @@ final class BufferedFenceClient implements FenceClient {
 
   @Override
   public void openSession(ShardId shard, long sessionId, long connectionEpoch, Runnable onDone) {
-    submit(shard, OperationType.OPEN_SESSION, sessionId, connectionEpoch, onDone);
+    submit(shard, WriteOperationType.OPEN_SESSION, sessionId, connectionEpoch, onDone);
   }
 
   @Override
   public void closeSession(ShardId shard, long sessionId, Runnable onDone) {
-    submit(shard, OperationType.CLOSE_SESSION, sessionId, 0, onDone);
+    submit(shard, WriteOperationType.CLOSE_SESSION, sessionId, 0, onDone);
   }
 
   @Override
@@ -35,12 +35,12 @@ final class BufferedFenceClient implements FenceClient {
   }
 
   private void submit(
-      ShardId shard, OperationType type, long sessionId, long connectionEpoch, Runnable onDone) {
+      ShardId shard, WriteOperationType type, long sessionId, long connectionEpoch, Runnable onDone) {
     if (writer.isCancelled()) {
       return;
     }
     Channel channel = writer.getOrCreateChannel(shard);
-    Operation.writeHeader(channel.startOperation(), type, sessionId, connectionEpoch, 0);
+    WriteOperation.writeHeader(channel.startOperation(), type, sessionId, connectionEpoch, 0);
     channel.finishOperation((_, _) -> onDone.run(), 0);
   }
 }

@@ -9,8 +9,8 @@ import io.onelog.metadata.MetadataView;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.mapping.RecordEncoder;
 import io.onelog.stream.mapping.TopicResolver;
-import io.onelog.stream.protocol.Operation;
-import io.onelog.stream.protocol.OperationType;
+import io.onelog.stream.protocol.WriteOperation;
+import io.onelog.stream.protocol.WriteOperationType;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes publishes and releases straight into the channels of an endpoint's writer. */
@@ -66,13 +66,13 @@ final class BufferedPublishClient implements PublishClient {
     Channel channel = writer.getOrCreateChannel(shard);
     WireWriter output = channel.startOperation();
     int operationStart = output.getSize();
-    OperationType type =
-        publication.isRetain() ? OperationType.PUBLISH_RETAINED : OperationType.PUBLISH;
-    Operation.writeHeader(output, type, sessionId, connectionEpoch, packetId);
-    Operation.writeSender(output, publication, connectionEpoch);
-    int bodyStart = Operation.startBody(output, loop.getClock().getTimeMillis());
+    WriteOperationType type =
+        publication.isRetain() ? WriteOperationType.PUBLISH_RETAINED : WriteOperationType.PUBLISH;
+    WriteOperation.writeHeader(output, type, sessionId, connectionEpoch, packetId);
+    WriteOperation.writeSender(output, publication, connectionEpoch);
+    int bodyStart = WriteOperation.startBody(output, loop.getClock().getTimeMillis());
     encoder.writeBody(publication, output);
-    if (Operation.finishBody(output, bodyStart) > maxRecordBytes) {
+    if (WriteOperation.finishBody(output, bodyStart) > maxRecordBytes) {
       output.truncate(operationStart);
       oversizedRecords.increment();
       return false;
@@ -90,8 +90,8 @@ final class BufferedPublishClient implements PublishClient {
       PublishListener listener,
       int token) {
     Channel channel = writer.getOrCreateChannel(shard);
-    Operation.writeHeader(
-        channel.startOperation(), OperationType.RELEASE, sessionId, connectionEpoch, packetId);
+    WriteOperation.writeHeader(
+        channel.startOperation(), WriteOperationType.RELEASE, sessionId, connectionEpoch, packetId);
     channel.finishOperation(listener, token);
   }
 
@@ -109,8 +109,8 @@ final class BufferedPublishClient implements PublishClient {
       PublishListener listener,
       int token) {
     Channel channel = writer.getOrCreateChannel(shard);
-    Operation.writeHeader(
-        channel.startOperation(), OperationType.PROBE, sessionId, connectionEpoch, packetId);
+    WriteOperation.writeHeader(
+        channel.startOperation(), WriteOperationType.PROBE, sessionId, connectionEpoch, packetId);
     channel.finishOperation(listener, token);
   }
 }

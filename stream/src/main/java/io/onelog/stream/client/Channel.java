@@ -9,9 +9,9 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.stream.protocol.ChannelId;
-import io.onelog.stream.protocol.OperationType;
-import io.onelog.stream.protocol.Section;
-import io.onelog.stream.protocol.SectionResult;
+import io.onelog.stream.protocol.WriteOperationType;
+import io.onelog.stream.protocol.ShardBatch;
+import io.onelog.stream.protocol.ShardBatchResult;
 import io.onelog.transport.Endpoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -99,8 +99,8 @@ final class Channel {
     while (sendSequence < buffer.getEndSequence()
         && buffer.getBytesBefore(sendSequence) <= limitBytes) {
       long end = buffer.findRunEnd(sendSequence, runBytes);
-      new Section(id, attempt, firstSequence, sendSequence, buffer.sliceRun(sendSequence, end))
-          .write(dispatcher.startSection(leader));
+      new ShardBatch(id, attempt, firstSequence, sendSequence, buffer.sliceRun(sendSequence, end))
+          .write(dispatcher.startShardBatch(leader));
       sendSequence = end;
       dispatcher.sendStage.finishStage(this, end - 1, dispatcher.roundTripStage);
     }
@@ -137,7 +137,7 @@ final class Channel {
     }
   }
 
-  void onCommitted(SectionResult.Committed result) {
+  void onCommitted(ShardBatchResult.Committed result) {
     checkInvariant(
         result.endSequence() <= buffer.getEndSequence(),
         "committed endSequence=%d exceeds submitted endSequence=%d, channel=%s",
@@ -165,13 +165,13 @@ final class Channel {
     }
   }
 
-  private PublishOutcome getOutcome(SectionResult.Committed result, long sequence) {
+  private PublishOutcome getOutcome(ShardBatchResult.Committed result, long sequence) {
     if (result.refused().contains(sequence)) {
       if (result.fenced().contains(sequence)) {
         return PublishOutcome.OWNERSHIP_EXPIRED;
       }
-      OperationType type = OperationType.fromCode(buffer.sliceRun(sequence, sequence + 1).get());
-      return type == OperationType.PROBE
+      WriteOperationType type = WriteOperationType.fromCode(buffer.sliceRun(sequence, sequence + 1).get());
+      return type == WriteOperationType.PROBE
           ? PublishOutcome.PACKET_ID_HELD
           : PublishOutcome.RETAINED_QUOTA_EXCEEDED;
     }

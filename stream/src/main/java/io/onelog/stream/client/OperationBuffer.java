@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The encoded operations of one channel that have no outcome yet, with their listeners. Bytes are
- * contiguous, so a section is one range; a position counts all bytes ever appended.
+ * contiguous, so a shard batch is one range; a position counts all bytes ever appended.
  */
 final class OperationBuffer {
   private static final int INITIAL_SLOT_COUNT = 4;

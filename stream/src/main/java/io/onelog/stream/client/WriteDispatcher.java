@@ -16,8 +16,8 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeRole;
 import io.onelog.stream.protocol.ChannelId;
-import io.onelog.stream.protocol.FrameBatcher;
-import io.onelog.stream.protocol.SectionResult;
+import io.onelog.stream.protocol.WriteFrameBatcher;
+import io.onelog.stream.protocol.ShardBatchResult;
 import io.onelog.stream.protocol.WriteRequest;
 import io.onelog.stream.protocol.WriteResponse;
 import io.onelog.transport.Endpoint;
@@ -44,7 +44,7 @@ public final class WriteDispatcher {
   private final MetadataView view;
   private final int nodeId;
   private final boolean isGateway;
-  private final FrameBatcher frames;
+  private final WriteFrameBatcher frames;
   private final CoalescingTimer sendTimer;
   private final Long2ObjectHashMap<Writer> writers = new Long2ObjectHashMap<>();
   private final ArrayDeque<Channel> sendQueue = new ArrayDeque<>();
@@ -67,7 +67,7 @@ public final class WriteDispatcher {
     Endpoint endpoint = messenger.getLocalEndpoint();
     nodeId = endpoint.nodeId();
     isGateway = !endpoint.isMain();
-    frames = new FrameBatcher(messenger, WriteRequest::new, config.frameBytes());
+    frames = new WriteFrameBatcher(messenger, WriteRequest::new, config.frameBytes());
     sendTimer = new CoalescingTimer(loop, config.batchInterval(), this::sendQueuedChannels);
     long incarnation = view.getMetadata().getIncarnation(nodeId);
     publishWriter = new Writer(this, ChannelId.getEndpointWriterId(endpoint), incarnation);
@@ -131,7 +131,7 @@ public final class WriteDispatcher {
     sendTimer.request();
   }
 
-  WireWriter startSection(Endpoint leader) {
+  WireWriter startShardBatch(Endpoint leader) {
     return frames.startItem(leader);
   }
 
@@ -190,15 +190,15 @@ public final class WriteDispatcher {
   private void onResponse(WriteResponse response) {
     WireReader input = new WireReader(response.results());
     while (input.hasRemaining()) {
-      SectionResult result = SectionResult.read(input);
+      ShardBatchResult result = ShardBatchResult.read(input);
       ChannelId id = result.channel();
       Writer writer = writers.get(id.writerId());
       boolean isCurrent = writer != null && writer.getEpoch() == id.writerEpoch();
       Channel channel = isCurrent ? writer.findChannel(id.shard()) : null;
       if (channel != null) {
         switch (result) {
-          case SectionResult.Committed committed -> channel.onCommitted(committed);
-          case SectionResult.Refused refused -> channel.onRefused(refused.attempt());
+          case ShardBatchResult.Committed committed -> channel.onCommitted(committed);
+          case ShardBatchResult.Refused refused -> channel.onRefused(refused.attempt());
         }
       }
     }

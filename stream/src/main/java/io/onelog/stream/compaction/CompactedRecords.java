@@ -19,10 +19,10 @@ import java.util.function.LongConsumer;
 public final class CompactedRecords implements RecordSource {
   private final EventLoop loop;
   private final Replica log;
-  private final ChunkIndex chunkIndex;
+  private final CompactedChunkIndex chunkIndex;
 
   /** Creates a view that should not be kept for long: a later pass makes its reads fail. */
-  public CompactedRecords(EventLoop loop, Replica log, ChunkIndex chunkIndex) {
+  public CompactedRecords(EventLoop loop, Replica log, CompactedChunkIndex chunkIndex) {
     this.loop = loop;
     this.log = log;
     this.chunkIndex = chunkIndex;
@@ -47,7 +47,7 @@ public final class CompactedRecords implements RecordSource {
 
   @Override
   public void readRecords(long offset, int maxBytes, IoClass ioClass, ReadListener listener) {
-    ChunkIndex.Chunk chunk = chunkIndex.findChunk(offset);
+    CompactedChunkIndex.CompactedChunk chunk = chunkIndex.findChunk(offset);
     if (offset >= log.getLogStartOffset()) {
       log.readRecords(offset, maxBytes, ioClass, listener);
     } else if (isOutdated()) {
@@ -71,7 +71,7 @@ public final class CompactedRecords implements RecordSource {
   @Override
   public void findOffsetByTimestamp(long timestampMillis, LongConsumer callback) {
     long offset = chunkIndex.startOffset();
-    for (ChunkIndex.Chunk chunk : chunkIndex.chunks()) {
+    for (CompactedChunkIndex.CompactedChunk chunk : chunkIndex.chunks()) {
       if (offset >= log.getLogStartOffset()) {
         break;
       }
@@ -94,7 +94,7 @@ public final class CompactedRecords implements RecordSource {
     return chunkIndex.endOffset() < log.getLogStartOffset();
   }
 
-  private static Entry encodeEntry(ChunkIndex.Chunk chunk, ByteBuffer bytes) {
+  private static Entry encodeEntry(CompactedChunkIndex.CompactedChunk chunk, ByteBuffer bytes) {
     RecordBatch batch = new RecordBatch().wrap(bytes, 0);
     return new Entry()
         .encode(

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 
 /** The part of a leader's shard that compaction writes to. */
 public interface CompactionLog {
-  ChunkIndex getChunkIndex();
+  CompactedChunkIndex getChunkIndex();
 
   /** See {@link io.onelog.replication.ShardStateMachine#findOffsetAppendedSince}. */
   long findOffsetAppendedSince(long timeMillis);
@@ -13,5 +13,5 @@ public interface CompactionLog {
   long appendChunk(ByteBuffer batch);
 
   /** Logs {@code chunkIndex} and makes it the current one. */
-  void appendChunkIndex(ChunkIndex chunkIndex);
+  void appendChunkIndex(CompactedChunkIndex chunkIndex);
 }

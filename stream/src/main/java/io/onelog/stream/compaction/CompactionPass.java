@@ -23,7 +23,7 @@ import java.util.List;
  *       SupersededRecords}. If their keys exceed the memory limit, it reads them and the last
  *       pass's chunks once for each range of keys.
  *   <li>It reads those chunks and records again, and appends the survivors as new chunks.
- *   <li>It appends the new {@link ChunkIndex}.
+ *   <li>It appends the new {@link CompactedChunkIndex}.
  * </ol>
  *
  * <p>Only the last step changes the state. A pass that loses its leadership, is overtaken by the
@@ -56,11 +56,11 @@ final class CompactionPass {
   /** The records from here on may have been appended within the retention time. */
   private final long recentOffset;
 
-  private final ChunkIndex previous;
+  private final CompactedChunkIndex previous;
   private final long endOffset;
   private final SupersededRecords superseded;
   private final SparseBatchWriter writer = new SparseBatchWriter();
-  private final List<ChunkIndex.Chunk> chunks = new ArrayList<>();
+  private final List<CompactedChunkIndex.CompactedChunk> chunks = new ArrayList<>();
   private Phase phase = Phase.READ_NEW_KEYS;
   private long nextOffset;
   private int oldRecordIndex;
@@ -73,7 +73,7 @@ final class CompactionPass {
       Replica replica,
       CompactionLog log,
       StreamConfig stream,
-      ChunkIndex previous,
+      CompactedChunkIndex previous,
       long endOffset,
       Runnable endListener) {
     this.environment = environment;
@@ -201,13 +201,13 @@ final class CompactionPass {
       }
       case COPY -> {
         appendChunk();
-        ChunkIndex.TombstoneMark mark =
+        CompactedChunkIndex.TombstoneMark mark =
             isTombstoneMarkExpired()
-                ? new ChunkIndex.TombstoneMark(
+                ? new CompactedChunkIndex.TombstoneMark(
                     endOffset, environment.loop().getClock().getTimeMillis())
                 : previous.tombstoneMark();
         log.appendChunkIndex(
-            new ChunkIndex(previous.startOffset(), endOffset, mark, List.copyOf(chunks)));
+            new CompactedChunkIndex(previous.startOffset(), endOffset, mark, List.copyOf(chunks)));
         end("completed");
       }
     }
@@ -217,7 +217,7 @@ final class CompactionPass {
     if (writer.getSizeBytes() > 0) {
       long entryIndex = log.appendChunk(writer.finish());
       chunks.add(
-          new ChunkIndex.Chunk(
+          new CompactedChunkIndex.CompactedChunk(
               entryIndex, writer.getSizeBytes(), writer.getEndOffset(), writer.getMaxTimestamp()));
       environment
           .metrics()
@@ -229,7 +229,7 @@ final class CompactionPass {
 
   private void readBatches() {
     WireWriter batches = new WireWriter();
-    ChunkIndex.Chunk chunk = previous.findChunk(nextOffset);
+    CompactedChunkIndex.CompactedChunk chunk = previous.findChunk(nextOffset);
     if (chunk != null) {
       chunk.readBatch(
           replica, batch -> resumeWith(batch == null ? batches : batches.writeRaw(batch)));

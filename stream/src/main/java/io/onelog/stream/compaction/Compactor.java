@@ -31,10 +31,10 @@ public final class Compactor {
     if (passStarters.containsKey(replica.getShardId())) {
       return;
     }
-    ChunkIndex previous =
+    CompactedChunkIndex previous =
         log.getChunkIndex().coversLogStart(replica)
             ? log.getChunkIndex()
-            : ChunkIndex.createEmpty(replica.getLogStartOffset());
+            : CompactedChunkIndex.createEmpty(replica.getLogStartOffset());
     long maxRecordCount = Math.min((long) Byte.SIZE * config.maxKeyBytes(), Integer.MAX_VALUE);
     long endOffset =
         Math.min(
@@ -82,7 +82,7 @@ public final class Compactor {
    * segment counts too, except for its last committed record.
    */
   private long findEndOffset(
-      Replica replica, CompactionLog log, ChunkIndex compacted, CleanupConfig cleanup) {
+      Replica replica, CompactionLog log, CompactedChunkIndex compacted, CleanupConfig cleanup) {
     long nowMillis = environment.loop().getClock().getAgreedMillis();
     long newestMillis = nowMillis - cleanup.minCompactionLagMs();
     long recentOffset = log.findOffsetAppendedSince(newestMillis);

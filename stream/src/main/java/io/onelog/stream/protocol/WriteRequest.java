@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 /**
  * Operations for the shards that one node leads. A new layout takes a new type id.
  *
- * @param sections a {@link Section} header and its {@link Operation}s, repeated
+ * @param shardBatches a {@link ShardBatch} header and its {@link WriteOperation}s, repeated
  */
 @TypeId(300)
-public record WriteRequest(ByteBuffer sections) implements Message {}
+public record WriteRequest(ByteBuffer shardBatches) implements Message {}

@@ -5,9 +5,9 @@ import io.onelog.transport.Message;
 import java.nio.ByteBuffer;
 
 /**
- * Answers to sections of any earlier {@link WriteRequest}s. A new layout takes a new type id.
+ * Answers to shard batches of any earlier {@link WriteRequest}s. A new layout takes a new type id.
  *
- * @param results consecutive {@link SectionResult}s
+ * @param results consecutive {@link ShardBatchResult}s
  */
 @TypeId(301)
 public record WriteResponse(ByteBuffer results) implements Message {}

@@ -2,16 +2,16 @@ package io.onelog.stream.shard;
 
 import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.Replica;
-import io.onelog.stream.compaction.ChunkIndex;
+import io.onelog.stream.compaction.CompactedChunkIndex;
 import io.onelog.stream.compaction.CompactionLog;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
 /** Appends the results of compaction as entries of their own, for one leader epoch. */
-record ChunkAppender(Replica replica, ShardState state, EntryAppender appender)
+record ChunkAppender(Replica replica, StreamShardState state, EntryAppender appender)
     implements CompactionLog {
   @Override
-  public ChunkIndex getChunkIndex() {
+  public CompactedChunkIndex getChunkIndex() {
     return state.getChunkIndex();
   }
 
@@ -22,11 +22,11 @@ record ChunkAppender(Replica replica, ShardState state, EntryAppender appender)
 
   @Override
   public long appendChunk(ByteBuffer batch) {
-    return appendChange(log -> ShardState.logChunk(batch, log));
+    return appendChange(log -> StreamShardState.logChunk(batch, log));
   }
 
   @Override
-  public void appendChunkIndex(ChunkIndex chunkIndex) {
+  public void appendChunkIndex(CompactedChunkIndex chunkIndex) {
     appendChange(log -> state.setChunkIndex(chunkIndex, log));
   }
 

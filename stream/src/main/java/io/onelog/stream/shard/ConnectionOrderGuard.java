@@ -3,7 +3,7 @@ package io.onelog.stream.shard;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.stream.mapping.Publication;
-import io.onelog.stream.protocol.Operation;
+import io.onelog.stream.protocol.WriteOperation;
 import io.onelog.stream.shard.ClientFences.Verdict;
 import java.time.Duration;
 import java.util.function.IntSupplier;
@@ -27,12 +27,12 @@ final class ConnectionOrderGuard {
   /** A longer interval without writes may be an outage, in which no ownership epoch advances. */
   private static final long MAX_COUNTED_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final ShardState state;
+  private final StreamShardState state;
   private final IntSupplier maxGenerationCount;
-  private long lastSectionNanos;
+  private long lastShardBatchNanos;
   private long generationAgeNanos;
 
-  ConnectionOrderGuard(ShardState state, IntSupplier maxGenerationCount) {
+  ConnectionOrderGuard(StreamShardState state, IntSupplier maxGenerationCount) {
     this.state = state;
     this.maxGenerationCount = maxGenerationCount;
   }
@@ -56,19 +56,19 @@ final class ConnectionOrderGuard {
             MAX_GENERATION_FENCE_COUNT);
   }
 
-  /** Called once per section. Logs a collection if the newer generation has reached its age. */
+  /** Called once per shard batch. Logs a collection if the newer generation has reached its age. */
   void advanceTime(long nowNanos, WireWriter log) {
     if (state.getClientFences().getFenceCount() > 0) {
-      generationAgeNanos += Math.min(nowNanos - lastSectionNanos, MAX_COUNTED_INTERVAL_NANOS);
+      generationAgeNanos += Math.min(nowNanos - lastShardBatchNanos, MAX_COUNTED_INTERVAL_NANOS);
     }
-    lastSectionNanos = nowNanos;
+    lastShardBatchNanos = nowNanos;
     if (generationAgeNanos >= GENERATION_NANOS) {
       collectGeneration(log);
     }
   }
 
   /** Returns the verdict on a gateway's {@code publish}, and logs the fence that it implies. */
-  Verdict admitPublish(Operation publish, WireWriter log) {
+  Verdict admitPublish(WriteOperation publish, WireWriter log) {
     long clientKey = publish.getClientKey();
     if (clientKey == Publication.NO_CLIENT) {
       return Verdict.ACCEPT;
@@ -89,7 +89,7 @@ final class ConnectionOrderGuard {
    * Makes {@code will} the last message of its connection. A will needs no check, because the later
    * connections of its client id publish nothing until it is committed.
    */
-  void admitWill(Operation will, WireWriter log) {
+  void admitWill(WriteOperation will, WireWriter log) {
     if (will.getClientKey() != Publication.NO_CLIENT) {
       long minEpoch = ClientFences.getExcludingFence(will.getConnectionEpoch());
       raiseFence(will.getClientKey(), minEpoch, will.getOwnershipEpoch(), log);

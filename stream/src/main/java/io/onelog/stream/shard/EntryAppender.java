@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges a leader's accepted requests into one entry per group commit, and holds their replies. */
 final class EntryAppender {
-  private final ShardContext context;
+  private final StreamShardContext context;
   private final Replica replica;
-  private final ShardState state;
+  private final StreamShardState state;
   private final Supplier<StreamConfig> config;
   private final Consumer<ByteBuffer> onRecordsAppended;
   private final ArrayDeque<CommitWaiter> waiters = new ArrayDeque<>();
@@ -30,9 +30,9 @@ final class EntryAppender {
   private long appendTimeMillis;
 
   EntryAppender(
-      ShardContext context,
+      StreamShardContext context,
       Replica replica,
-      ShardState state,
+      StreamShardState state,
       Supplier<StreamConfig> config,
       Consumer<ByteBuffer> onRecordsAppended) {
     this.state = state;
@@ -64,7 +64,7 @@ final class EntryAppender {
       ClusterClock clock = context.loop().getClock();
       appendTimeMillis =
           Math.max(0, clock.isInHoldover() ? clock.getLatestMillis() : clock.getTimeMillis());
-      ShardState.logAppendTime(appendTimeMillis, entry.changes());
+      StreamShardState.logAppendTime(appendTimeMillis, entry.changes());
     }
     replica.requestDeferredFlush();
     return entry;

@@ -25,13 +25,13 @@ final class ProducerAdmission {
   /** Below the request timeouts of clients, of which the shortest default is 10 s. */
   private static final long MAX_REPLY_DELAY_MS = 8_000;
 
-  private final ShardContext context;
-  private final ShardState state;
+  private final StreamShardContext context;
+  private final StreamShardState state;
   private final EntryAppender appender;
   private final StateBudget.Account account;
 
   ProducerAdmission(
-      ShardContext context, ShardState state, EntryAppender appender, StateBudget.Account account) {
+      StreamShardContext context, StreamShardState state, EntryAppender appender, StateBudget.Account account) {
     this.context = context;
     this.state = state;
     this.appender = appender;

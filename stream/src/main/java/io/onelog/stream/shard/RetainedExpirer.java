@@ -16,7 +16,7 @@ final class RetainedExpirer implements CommitWaiter {
 
   private final EventLoop loop;
   private final Replica replica;
-  private final ShardState state;
+  private final StreamShardState state;
   private final EntryAppender appender;
 
   /** Null unless a check is scheduled or a removal is in progress. */
@@ -25,7 +25,7 @@ final class RetainedExpirer implements CommitWaiter {
   /** Fixed during a removal, so that messages which expire continuously share entries. */
   private long checkedAtMs;
 
-  RetainedExpirer(EventLoop loop, Replica replica, ShardState state, EntryAppender appender) {
+  RetainedExpirer(EventLoop loop, Replica replica, StreamShardState state, EntryAppender appender) {
     this.loop = loop;
     this.replica = replica;
     this.state = state;

@@ -16,13 +16,13 @@ import java.util.function.LongFunction;
  * them it had superseded.
  */
 final class RetainedTransfers {
-  private final ShardState state;
+  private final StreamShardState state;
   private final EntryAppender appender;
   private final Set<Integer> streamIds;
   private int firstUncheckedStreamId;
   private int streamCount;
 
-  RetainedTransfers(ShardState state, EntryAppender appender) {
+  RetainedTransfers(StreamShardState state, EntryAppender appender) {
     this.state = state;
     this.appender = appender;
     streamIds = new TreeSet<>(state.getRetainedTable().listTransferStreamIds());

@@ -26,8 +26,8 @@ final class ShardMetrics {
   final StageSampler produceCommitStage;
   private final MeterRegistry registry;
 
-  /** Why a section was not accepted. */
-  enum SectionRefusal {
+  /** Why a shard batch was not accepted. */
+  enum ShardBatchRefusal {
     NOT_LEADER,
     NOT_WRITABLE,
     STALE_WRITER,
@@ -52,7 +52,7 @@ final class ShardMetrics {
     expiredProducers = registry.counter("onelog.stream.expired.producers");
   }
 
-  void countRefusal(SectionRefusal refusal) {
+  void countRefusal(ShardBatchRefusal refusal) {
     countByReason("onelog.stream.refused.sections", refusal);
   }
 

@@ -12,10 +12,10 @@ import io.onelog.replication.ReplicaManager;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.stream.compaction.Compactor;
 import io.onelog.stream.mapping.TopicResolver;
-import io.onelog.stream.protocol.FrameBatcher;
+import io.onelog.stream.protocol.WriteFrameBatcher;
 import io.onelog.stream.protocol.InheritanceRequest;
 import io.onelog.stream.protocol.InheritanceResponse;
-import io.onelog.stream.protocol.Section;
+import io.onelog.stream.protocol.ShardBatch;
 import io.onelog.stream.protocol.WriteRequest;
 import io.onelog.stream.protocol.WriteResponse;
 import io.onelog.stream.record.BatchConverter;
@@ -25,7 +25,7 @@ import io.onelog.stream.record.Compressor;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordReader;
-import io.onelog.stream.shard.ShardMetrics.SectionRefusal;
+import io.onelog.stream.shard.ShardMetrics.ShardBatchRefusal;
 import io.onelog.stream.shard.StreamShard.Leadership;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -40,11 +40,11 @@ import org.jspecify.annotations.Nullable;
 public final class ShardServer {
   private static final int RESPONSE_FRAME_BYTES = 64 << 10;
 
-  private final ShardContext context;
+  private final StreamShardContext context;
   private final MetadataView view;
   private final int nodeId;
   private final ReplicaManager replicas;
-  private final HeldSections heldSections = new HeldSections();
+  private final HeldShardBatches heldShardBatches = new HeldShardBatches();
 
   public ShardServer(
       Environment environment,
@@ -55,9 +55,9 @@ public final class ShardServer {
       Decompressor decompressor,
       Compressor compressor,
       Compactor compactor) {
-    FrameBatcher responses = new FrameBatcher(messenger, WriteResponse::new, RESPONSE_FRAME_BYTES);
+    WriteFrameBatcher responses = new WriteFrameBatcher(messenger, WriteResponse::new, RESPONSE_FRAME_BYTES);
     this.context =
-        new ShardContext(
+        new StreamShardContext(
             environment.loop(),
             config,
             new ShardMetrics(environment),
@@ -77,7 +77,7 @@ public final class ShardServer {
     this.nodeId = messenger.getLocalEndpoint().nodeId();
 
     this.replicas = replicas;
-    view.addListener(_ -> releaseObsoleteSections());
+    view.addListener(_ -> releaseObsoleteShardBatches());
     view.addListener(_ -> updateRetainedTransfers());
     messenger.register(WriteRequest.class, this::onRequest);
     messenger.register(InheritanceRequest.class, this::onInheritanceRequest);
@@ -90,7 +90,7 @@ public final class ShardServer {
         context,
         replica,
         stream,
-        () -> heldSections.releaseSections(replica.getShardId(), this::handleSection));
+        () -> heldShardBatches.releaseShardBatches(replica.getShardId(), this::handleShardBatch));
   }
 
   /** Appends one batch from a Kafka producer. {@code batch} is borrowed. */
@@ -108,20 +108,20 @@ public final class ShardServer {
 
   private void onRequest(Endpoint sender, WriteRequest request) {
     context.metrics().receivedFrames.increment();
-    WireReader input = new WireReader(request.sections());
+    WireReader input = new WireReader(request.shardBatches());
     while (input.hasRemaining()) {
-      handleSection(sender, Section.read(input));
+      handleShardBatch(sender, ShardBatch.read(input));
     }
     context.responses().sendAll();
   }
 
-  private void handleSection(Endpoint sender, Section section) {
-    ShardId shard = section.channel().shard();
+  private void handleShardBatch(Endpoint sender, ShardBatch shardBatch) {
+    ShardId shard = shardBatch.channel().shard();
     Leadership leadership = findLeadership(shard);
     if (leadership != null) {
-      leadership.sections().handleSection(sender, section);
-    } else if (!mayBecomeLeader(shard) || !heldSections.tryHoldSection(sender, section)) {
-      context.refuseSection(sender, section, SectionRefusal.NOT_LEADER);
+      leadership.shardBatches().handleShardBatch(sender, shardBatch);
+    } else if (!mayBecomeLeader(shard) || !heldShardBatches.tryHoldShardBatch(sender, shardBatch)) {
+      context.refuseShardBatch(sender, shardBatch, ShardBatchRefusal.NOT_LEADER);
     }
   }
 
@@ -164,10 +164,10 @@ public final class ShardServer {
     }
   }
 
-  private void releaseObsoleteSections() {
-    for (ShardId shard : heldSections.copyShardIds()) {
+  private void releaseObsoleteShardBatches() {
+    for (ShardId shard : heldShardBatches.copyShardIds()) {
       if (!mayBecomeLeader(shard)) {
-        heldSections.releaseSections(shard, this::handleSection);
+        heldShardBatches.releaseShardBatches(shard, this::handleShardBatch);
       }
     }
     context.responses().sendAll();

@@ -9,7 +9,7 @@ import io.onelog.replication.Replica;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.SlicedTask;
 import io.onelog.storage.Entry;
-import io.onelog.stream.compaction.ChunkIndex;
+import io.onelog.stream.compaction.CompactedChunkIndex;
 import io.onelog.stream.compaction.CompactedRecords;
 import io.onelog.stream.mapping.ProducedRecordCheck;
 import io.onelog.stream.retained.RetainedQuota;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * that have retained messages.
  */
 final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRemover {
-  private final ShardContext context;
+  private final StreamShardContext context;
   private final Replica replica;
   private final TopicTemplate template;
   private final ProducedRecordCheck recordCheck;
@@ -36,14 +36,14 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
   private final ShardBudgets.Accounts accounts;
   private StreamConfig config;
 
-  private ShardState state;
+  private StreamShardState state;
   private @Nullable Leadership leadership;
 
   /** The parts that exist only while this replica is a ready leader. */
   record Leadership(
       EntryAppender appender,
-      SectionHandler sections,
-      ProduceHandler batches,
+      ShardBatchHandler shardBatches,
+      ProducerBatchHandler batches,
       RetainedQuota retainedQuota,
       RetainedTransfers retainedTransfers,
       TombstoneCollector tombstoneCollector,
@@ -63,13 +63,13 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
 
   /** {@code leadershipListener} runs each time that the replica has become a ready leader. */
   StreamShard(
-      ShardContext context, Replica replica, StreamInfo stream, Runnable leadershipListener) {
+      StreamShardContext context, Replica replica, StreamInfo stream, Runnable leadershipListener) {
     this.leadershipListener = leadershipListener;
     this.context = context;
     this.replica = replica;
     template = stream.config().template();
     config = stream.config();
-    state = new ShardState(template);
+    state = new StreamShardState(template);
     accounts = context.budgets().openAccounts(replica.getShardId());
     recordCheck = new ProducedRecordCheck(context.resolver(), stream, replica.getShardId().index());
   }
@@ -116,7 +116,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
 
   @Override
   public SlicedTask beginRestore(byte @Nullable [] snapshot) {
-    state = new ShardState(template);
+    state = new StreamShardState(template);
     SlicedTask restore = snapshot == null ? SlicedTask.COMPLETE : state.beginRestore(snapshot);
     return sliceBytes -> {
       boolean isComplete = restore.runSlice(sliceBytes);
@@ -161,8 +161,8 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
     leadership =
         new Leadership(
             appender,
-            new SectionHandler(context, replica, state, appender, quota, accounts),
-            new ProduceHandler(
+            new ShardBatchHandler(context, replica, state, appender, quota, accounts),
+            new ProducerBatchHandler(
                 context,
                 replica,
                 state,
@@ -222,7 +222,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
 
   @Override
   public long findLogStartLimit(StreamConfig config) {
-    ChunkIndex compacted = state.getChunkIndex();
+    CompactedChunkIndex compacted = state.getChunkIndex();
     long oldestKeptMillis = context.loop().getClock().getAgreedMillis() - config.retentionMs();
     boolean isKept =
         config.retentionBytes() == StreamConfig.UNLIMITED
@@ -238,7 +238,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
    */
   @Override
   public RecordSource extendRecords(Replica log) {
-    ChunkIndex compacted = state.getChunkIndex();
+    CompactedChunkIndex compacted = state.getChunkIndex();
     boolean mayHaveChunks =
         compacted.coversLogStart(log) || (!log.isStateCurrent() && log.getLogStartOffset() > 0);
     return mayHaveChunks ? new CompactedRecords(context.loop(), log, compacted) : log;

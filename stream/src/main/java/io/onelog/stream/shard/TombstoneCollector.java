@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class TombstoneCollector implements CommitWaiter {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  private final ShardContext context;
+  private final StreamShardContext context;
   private final Replica replica;
-  private final ShardState state;
+  private final StreamShardState state;
   private final EntryAppender appender;
 
   /** Null unless a collection is in progress. */
@@ -37,7 +37,7 @@ final class TombstoneCollector implements CommitWaiter {
   private int missingAnswerCount;
 
   TombstoneCollector(
-      ShardContext context, Replica replica, ShardState state, EntryAppender appender) {
+      StreamShardContext context, Replica replica, StreamShardState state, EntryAppender appender) {
     this.context = context;
     this.replica = replica;
     this.state = state;

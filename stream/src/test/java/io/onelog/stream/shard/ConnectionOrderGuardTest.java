@@ -11,8 +11,8 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.ConnectionEpochs;
-import io.onelog.stream.protocol.Operation;
-import io.onelog.stream.protocol.OperationType;
+import io.onelog.stream.protocol.WriteOperation;
+import io.onelog.stream.protocol.WriteOperationType;
 import io.onelog.stream.shard.ClientFences.Verdict;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class ConnectionOrderGuardTest {
   private static final long EPOCH_STEP = ConnectionEpochs.getNextEpoch(0, 0);
 
-  private final ShardState state = new ShardState(TopicTemplate.NONE);
+  private final StreamShardState state = new StreamShardState(TopicTemplate.NONE);
   private int maxGenerationCount = ConnectionOrderGuard.MAX_GENERATION_FENCE_COUNT;
   private final ConnectionOrderGuard guard =
       new ConnectionOrderGuard(state, () -> maxGenerationCount);
@@ -30,14 +30,14 @@ class ConnectionOrderGuardTest {
   private int sessionShardIndex = 3;
   private long nowNanos;
 
-  private Operation createPublish(long clientKey, long connectionCounter, long ownershipCounter) {
+  private WriteOperation createPublish(long clientKey, long connectionCounter, long ownershipCounter) {
     long epoch = connectionCounter * EPOCH_STEP + sessionShardIndex;
     long ownershipEpoch = ownershipCounter * EPOCH_STEP + sessionShardIndex;
     WireWriter output = new WireWriter(48);
-    Operation.writeHeader(output, OperationType.PUBLISH, epoch, epoch, 0);
-    Operation.writeSender(output, new Publication().setSender(clientKey, ownershipEpoch), epoch);
-    Operation.startBody(output, 0);
-    Operation operation = new Operation();
+    WriteOperation.writeHeader(output, WriteOperationType.PUBLISH, epoch, epoch, 0);
+    WriteOperation.writeSender(output, new Publication().setSender(clientKey, ownershipEpoch), epoch);
+    WriteOperation.startBody(output, 0);
+    WriteOperation operation = new WriteOperation();
     operation.read(new WireReader(output.getView()));
     return operation;
   }
@@ -144,7 +144,7 @@ class ConnectionOrderGuardTest {
     long oldEpoch = EPOCH_STEP + sessionShardIndex;
 
     for (byte[] changes : new byte[][] {log.toByteArray(), state.takeSnapshot()}) {
-      ShardState restored = new ShardState(TopicTemplate.NONE);
+      StreamShardState restored = new StreamShardState(TopicTemplate.NONE);
       restored.apply(ByteBuffer.wrap(changes));
       ClientFences fences = restored.getClientFences();
 

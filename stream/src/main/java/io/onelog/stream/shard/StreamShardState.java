@@ -8,7 +8,7 @@ import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.Replica;
 import io.onelog.replication.SlicedTask;
 import io.onelog.storage.Entry;
-import io.onelog.stream.compaction.ChunkIndex;
+import io.onelog.stream.compaction.CompactedChunkIndex;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.record.RecordReader;
@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * 15 CLIENT_FENCE      floorEpoch, minEpoch, int64 clientKey
  * 16 FENCES_COLLECTED  0
  * 20 CHUNK            length, then record batches that compaction has kept (changes nothing)
- * 21 CHUNK_INDEX      0, then a ChunkIndex
+ * 21 CHUNK_INDEX      0, then a CompactedChunkIndex
  * 30 PRODUCER_ADOPTED producerId (its first batch here has a sequence above 0)
  * 31 PRODUCER_TIMESTAMPED_BATCH as PRODUCER_BATCH, which it replaces, then int64 maxTimestamp
  * 32 EXPIRED_PRODUCER_RANGE     firstId, lastId, int64 maxTimestamp
@@ -57,7 +57,7 @@ import org.jspecify.annotations.Nullable;
  * 52 CLOCK_STAMP        a ClockStamp (the first change of every entry; changes nothing)
  * </pre>
  */
-final class ShardState {
+final class StreamShardState {
   private static final byte FORMAT_VERSION = 1;
   private static final byte WRITER = 1;
   private static final byte SESSION_EPOCH = 2;
@@ -116,7 +116,7 @@ final class ShardState {
   /** While a snapshot is encoded, the sessions that have changed since, as they were before. */
   private @Nullable Long2ObjectHashMap<SessionFence> sessionsAtSnapshot;
 
-  ShardState(TopicTemplate template) {
+  StreamShardState(TopicTemplate template) {
     retained = new RetainedTable(template);
   }
 
@@ -224,7 +224,7 @@ final class ShardState {
     retainedPolicy = null;
   }
 
-  private ChunkIndex chunkIndex = ChunkIndex.EMPTY;
+  private CompactedChunkIndex chunkIndex = CompactedChunkIndex.EMPTY;
 
   @Nullable WriterState findWriter(long writerId) {
     return writers.get(writerId);
@@ -310,13 +310,13 @@ final class ShardState {
     startChange(PRODUCER_EXPIRED, producerId, log);
   }
 
-  ChunkIndex getChunkIndex() {
+  CompactedChunkIndex getChunkIndex() {
     return chunkIndex;
   }
 
-  void setChunkIndex(ChunkIndex newChunkIndex, WireWriter log) {
+  void setChunkIndex(CompactedChunkIndex newChunkIndex, WireWriter log) {
     chunkIndex = newChunkIndex;
-    ChunkIndex.CODEC.write(startChange(CHUNK_INDEX, 0, log), chunkIndex);
+    CompactedChunkIndex.CODEC.write(startChange(CHUNK_INDEX, 0, log), chunkIndex);
   }
 
   static void logChunk(ByteBuffer batch, WireWriter log) {
@@ -401,7 +401,7 @@ final class ShardState {
       case APPEND_RANGE -> applyAppendRange(APPEND_RANGE_CODEC.read(input), id);
       case CLOCK_STAMP -> input.skip(2 * Long.BYTES);
       case CHUNK -> input.skip((int) id);
-      case CHUNK_INDEX -> chunkIndex = ChunkIndex.CODEC.read(input);
+      case CHUNK_INDEX -> chunkIndex = CompactedChunkIndex.CODEC.read(input);
       default -> throw new DecodeException("shard state change type=" + type + " is unknown");
     }
   }

@@ -20,15 +20,15 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
-class ShardStateTest {
-  private final ShardState state = new ShardState(TopicTemplate.NONE);
+class StreamShardStateTest {
+  private final StreamShardState state = new StreamShardState(TopicTemplate.NONE);
   private final WireWriter log = new WireWriter();
 
   @Property(seed = "1", tries = 100)
   void shouldReachLeaderStateFromChangesAndSnapshots(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    ShardState leader = new ShardState(TopicTemplate.NONE);
-    ShardState follower = new ShardState(TopicTemplate.NONE);
+    StreamShardState leader = new StreamShardState(TopicTemplate.NONE);
+    StreamShardState follower = new StreamShardState(TopicTemplate.NONE);
     for (int entry = 0; entry < 50; entry++) {
       log.clear();
       for (int count = random.nextInt(8); count > 0; count--) {
@@ -37,7 +37,7 @@ class ShardStateTest {
       follower.apply(log.getView());
       if (random.nextInt(10) == 0) {
         ByteBuffer snapshot = ByteBuffer.wrap(follower.takeSnapshot());
-        follower = new ShardState(TopicTemplate.NONE);
+        follower = new StreamShardState(TopicTemplate.NONE);
         follower.apply(snapshot);
       }
       assertThat(follower.takeSnapshot()).isEqualTo(leader.takeSnapshot());
@@ -50,7 +50,7 @@ class ShardStateTest {
         new ProducerTable.Batch(9, 0, 0, 1, 0, -1, 0, ProducerTable.UNKNOWN_TIMESTAMP), log);
     state.boundUnknownTimestamps(9, 5000, log);
     state.expireProducer(9, log);
-    ShardState follower = new ShardState(TopicTemplate.NONE);
+    StreamShardState follower = new StreamShardState(TopicTemplate.NONE);
 
     follower.apply(log.getView());
 
@@ -62,7 +62,7 @@ class ShardStateTest {
   @Property(seed = "1", tries = 200)
   void shouldEncodeStateAsOfBeginningWhileItChangesBetweenSlices(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    ShardState changing = new ShardState(TopicTemplate.NONE);
+    StreamShardState changing = new StreamShardState(TopicTemplate.NONE);
     Runnable changeState =
         () -> {
           changeRandomly(changing, random);
@@ -82,7 +82,7 @@ class ShardStateTest {
     do {
       changeState.run();
     } while (!snapshot.runSlice(1));
-    ShardState restored = new ShardState(TopicTemplate.NONE);
+    StreamShardState restored = new StreamShardState(TopicTemplate.NONE);
     restored.apply(output.getView());
 
     assertThat(restored.takeSnapshot()).isEqualTo(expected);
@@ -102,7 +102,7 @@ class ShardStateTest {
       isEncoded = snapshot.runSlice(sliceBytes);
       assertThat(output.getSize()).isLessThan(sliceCount * (sliceBytes + 32));
     }
-    ShardState restored = new ShardState(TopicTemplate.NONE);
+    StreamShardState restored = new StreamShardState(TopicTemplate.NONE);
     SlicedTask restore = restored.beginRestore(output.toByteArray());
     int restoreSliceCount = 1;
     while (!restore.runSlice(sliceBytes)) {
@@ -211,7 +211,7 @@ class ShardStateTest {
         .hasMessageContaining("version=2");
   }
 
-  private void changeRandomly(ShardState leader, SplittableRandom random) {
+  private void changeRandomly(StreamShardState leader, SplittableRandom random) {
     long id = random.nextInt(1, 5);
     int number = random.nextInt(1, 5);
     boolean isOpen = leader.findSession(id) != null;

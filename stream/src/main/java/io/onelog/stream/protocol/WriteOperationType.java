@@ -2,8 +2,8 @@ package io.onelog.stream.protocol;
 
 import io.onelog.core.codec.DecodeException;
 
-/** What an {@link Operation} does. */
-public enum OperationType {
+/** What an {@link WriteOperation} does. */
+public enum WriteOperationType {
   PUBLISH(0),
   RELEASE(1),
   OPEN_SESSION(2),
@@ -13,11 +13,11 @@ public enum OperationType {
   /** Passes the fence and changes nothing else. It is refused if its packet id is held. */
   PROBE(5);
 
-  private static final OperationType[] BY_CODE = values();
+  private static final WriteOperationType[] BY_CODE = values();
 
   private final int code;
 
-  OperationType(int code) {
+  WriteOperationType(int code) {
     this.code = code;
   }
 
@@ -29,7 +29,7 @@ public enum OperationType {
     return code;
   }
 
-  public static OperationType fromCode(int code) {
+  public static WriteOperationType fromCode(int code) {
     if (code < 0 || code >= BY_CODE.length) {
       throw new DecodeException("operation type code=" + code + " is unknown");
     }

@@ -4,17 +4,17 @@ import io.onelog.core.codec.WireReader;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.stream.protocol.ChannelId;
-import io.onelog.stream.protocol.FrameBatcher;
-import io.onelog.stream.protocol.Operation;
-import io.onelog.stream.protocol.OperationType;
-import io.onelog.stream.protocol.Section;
-import io.onelog.stream.protocol.SectionResult;
+import io.onelog.stream.protocol.WriteFrameBatcher;
+import io.onelog.stream.protocol.WriteOperation;
+import io.onelog.stream.protocol.WriteOperationType;
+import io.onelog.stream.protocol.ShardBatch;
+import io.onelog.stream.protocol.ShardBatchResult;
 import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.retained.RetainedQuota;
 import io.onelog.stream.shard.EntryBufferPool.EntryBuffer;
-import io.onelog.stream.shard.ShardMetrics.SectionRefusal;
+import io.onelog.stream.shard.ShardMetrics.ShardBatchRefusal;
 import io.onelog.transport.Endpoint;
 import org.agrona.collections.LongArrayList;
 
@@ -22,19 +22,19 @@ import org.agrona.collections.LongArrayList;
  * Executes the operations of gateways and session shards on a leader, each once and in the order of
  * its channel. An operation, its record and the channel's sequence are always in the same entry.
  */
-final class SectionHandler {
-  private final ShardContext context;
+final class ShardBatchHandler {
+  private final StreamShardContext context;
   private final Replica replica;
-  private final ShardState state;
+  private final StreamShardState state;
   private final EntryAppender appender;
   private final RetainedQuota retainedQuota;
   private final StateBudget.Account packetIds;
   private final ConnectionOrderGuard orderGuard;
-  private final Operation operation = new Operation();
+  private final WriteOperation operation = new WriteOperation();
   private final LongArrayList newlyFenced = new LongArrayList();
   private final LongArrayList newlyRefused = new LongArrayList();
 
-  private record Reply(FrameBatcher responses, Endpoint sender, SectionResult.Committed result)
+  private record Reply(WriteFrameBatcher responses, Endpoint sender, ShardBatchResult.Committed result)
       implements CommitWaiter {
     @Override
     public void onCommitted() {
@@ -46,10 +46,10 @@ final class SectionHandler {
     public void onAborted() {}
   }
 
-  SectionHandler(
-      ShardContext context,
+  ShardBatchHandler(
+      StreamShardContext context,
       Replica replica,
-      ShardState state,
+      StreamShardState state,
       EntryAppender appender,
       RetainedQuota retainedQuota,
       ShardBudgets.Accounts accounts) {
@@ -67,36 +67,36 @@ final class SectionHandler {
                     accounts.clientFences(), state.getClientFences()));
   }
 
-  void handleSection(Endpoint sender, Section section) {
-    ChannelId channel = section.channel();
+  void handleShardBatch(Endpoint sender, ShardBatch shardBatch) {
+    ChannelId channel = shardBatch.channel();
     WriterState writer = state.findWriter(channel.writerId());
     if (writer == null || writer.epoch() < channel.writerEpoch()) {
       writer = new WriterState(channel.writerEpoch(), 0, SequenceList.EMPTY, SequenceList.EMPTY);
     }
     if (writer.epoch() > channel.writerEpoch()) {
-      context.refuseSection(sender, section, SectionRefusal.STALE_WRITER);
-    } else if (section.firstSequence() > writer.endSequence()) {
-      context.refuseSection(sender, section, SectionRefusal.SEQUENCE_GAP);
+      context.refuseShardBatch(sender, shardBatch, ShardBatchRefusal.STALE_WRITER);
+    } else if (shardBatch.firstSequence() > writer.endSequence()) {
+      context.refuseShardBatch(sender, shardBatch, ShardBatchRefusal.SEQUENCE_GAP);
     } else if (!replica.isWritable()) {
-      context.refuseSection(sender, section, SectionRefusal.NOT_WRITABLE);
+      context.refuseShardBatch(sender, shardBatch, ShardBatchRefusal.NOT_WRITABLE);
     } else {
-      executeSection(sender, section, writer);
+      executeShardBatch(sender, shardBatch, writer);
     }
   }
 
-  private void executeSection(Endpoint sender, Section section, WriterState initialWriter) {
-    ChannelId channel = section.channel();
-    WireReader input = new WireReader(section.operations());
-    long sequence = section.firstSequence();
+  private void executeShardBatch(Endpoint sender, ShardBatch shardBatch, WriterState initialWriter) {
+    ChannelId channel = shardBatch.channel();
+    WireReader input = new WireReader(shardBatch.operations());
+    long sequence = shardBatch.firstSequence();
     long endSequence = initialWriter.endSequence();
-    SequenceList fenced = initialWriter.fenced().withoutBefore(section.completedSequence());
-    SequenceList refused = initialWriter.refused().withoutBefore(section.completedSequence());
+    SequenceList fenced = initialWriter.fenced().withoutBefore(shardBatch.completedSequence());
+    SequenceList refused = initialWriter.refused().withoutBefore(shardBatch.completedSequence());
     for (; input.hasRemaining() && sequence < endSequence; sequence++) {
       operation.read(input);
       context.metrics().duplicateOperations.increment();
     }
     orderGuard.advanceTime(context.loop().getMonotonicNanos(), appender.getOpenEntry().changes());
-    // A section of duplicates also writes an entry, whose commit implies that of the originals.
+    // A shard batch of duplicates also writes an entry, whose commit implies that of the originals.
     do {
       EntryBuffer entry = appender.getOpenEntry();
       for (; input.hasRemaining() && !appender.isFull(); endSequence++) {
@@ -113,7 +113,7 @@ final class SectionHandler {
           new Reply(
               context.responses(),
               sender,
-              new SectionResult.Committed(channel, endSequence, fenced, refused)));
+              new ShardBatchResult.Committed(channel, endSequence, fenced, refused)));
       if (appender.isFull()) {
         appender.flush();
       }
@@ -134,9 +134,9 @@ final class SectionHandler {
 
   private void executeOperation(EntryBuffer entry, ChannelId channel, long sequence) {
     long sessionId = operation.getSessionId();
-    OperationType type = operation.getType();
-    if (type != OperationType.OPEN_SESSION
-        && type != OperationType.CLOSE_SESSION
+    WriteOperationType type = operation.getType();
+    if (type != WriteOperationType.OPEN_SESSION
+        && type != WriteOperationType.CLOSE_SESSION
         && !(passFence(entry)
             && passClientFence(entry, channel, sequence)
             && admitPacketId(entry, sequence))) {

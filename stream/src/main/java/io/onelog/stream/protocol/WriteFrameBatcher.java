@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.function.Function;
 
 /** Packs the items of many shards into one message per peer. */
-public final class FrameBatcher {
+public final class WriteFrameBatcher {
   private final Messenger messenger;
   private final Function<ByteBuffer, Message> messageFactory;
   private final int frameBytes;
@@ -22,7 +22,7 @@ public final class FrameBatcher {
   private final List<Endpoint> pendingPeers = new ArrayList<>();
 
   /** A frame is sent early once it holds {@code frameBytes}. */
-  public FrameBatcher(
+  public WriteFrameBatcher(
       Messenger messenger, Function<ByteBuffer, Message> messageFactory, int frameBytes) {
     this.messenger = messenger;
     this.messageFactory = messageFactory;

@@ -4,22 +4,22 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataView;
 import io.onelog.stream.compaction.Compactor;
 import io.onelog.stream.mapping.TopicResolver;
-import io.onelog.stream.protocol.FrameBatcher;
-import io.onelog.stream.protocol.Section;
-import io.onelog.stream.protocol.SectionResult;
+import io.onelog.stream.protocol.WriteFrameBatcher;
+import io.onelog.stream.protocol.ShardBatch;
+import io.onelog.stream.protocol.ShardBatchResult;
 import io.onelog.stream.record.BatchConverter;
 import io.onelog.stream.record.BatchValidator;
 import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordReader;
-import io.onelog.stream.shard.ShardMetrics.SectionRefusal;
+import io.onelog.stream.shard.ShardMetrics.ShardBatchRefusal;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import org.jspecify.annotations.Nullable;
 
 /** What all stream shards of a node share. */
-record ShardContext(
+record StreamShardContext(
     EventLoop loop,
     ShardConfig config,
     ShardMetrics metrics,
@@ -31,13 +31,13 @@ record ShardContext(
     BatchWriter scratchBatch,
     TopicResolver resolver,
     Messenger messenger,
-    FrameBatcher responses,
+    WriteFrameBatcher responses,
     Compactor compactor,
     ShardBudgets budgets) {
 
-  void refuseSection(Endpoint sender, Section section, SectionRefusal reason) {
+  void refuseShardBatch(Endpoint sender, ShardBatch shardBatch, ShardBatchRefusal reason) {
     metrics.countRefusal(reason);
-    new SectionResult.Refused(section.channel(), section.attempt())
+    new ShardBatchResult.Refused(shardBatch.channel(), shardBatch.attempt())
         .write(responses.startItem(sender));
   }
 

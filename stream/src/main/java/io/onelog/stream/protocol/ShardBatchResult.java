@@ -12,12 +12,12 @@ import io.onelog.core.codec.WireWriter;
  * refused:   unsigned varint attempt
  * </pre>
  */
-public sealed interface SectionResult {
+public sealed interface ShardBatchResult {
   ChannelId channel();
 
   void write(WireWriter output);
 
-  static SectionResult read(WireReader input) {
+  static ShardBatchResult read(WireReader input) {
     ChannelId channel = ChannelId.read(input);
     return input.readBoolean()
         ? new Committed(
@@ -34,7 +34,7 @@ public sealed interface SectionResult {
    *     ids. A publish that is in both lists had an expired ownership.
    */
   record Committed(ChannelId channel, long endSequence, SequenceList fenced, SequenceList refused)
-      implements SectionResult {
+      implements ShardBatchResult {
     @Override
     public void write(WireWriter output) {
       fenced.write(channel.write(output).writeBoolean(true).writeUnsignedVarint(endSequence));
@@ -42,8 +42,8 @@ public sealed interface SectionResult {
     }
   }
 
-  /** A section of {@code attempt} was not accepted, or its outcome is unknown. */
-  record Refused(ChannelId channel, long attempt) implements SectionResult {
+  /** A shard batch of {@code attempt} was not accepted, or its outcome is unknown. */
+  record Refused(ChannelId channel, long attempt) implements ShardBatchResult {
     @Override
     public void write(WireWriter output) {
       channel.write(output).writeBoolean(false).writeUnsignedVarint(attempt);

@@ -16,9 +16,9 @@ import io.onelog.stream.record.Slice;
  *
  * <p>The body is already in its stored form, so the leader copies it without parsing it.
  */
-public final class Operation {
+public final class WriteOperation {
   private final Slice body = new Slice();
-  private OperationType type = OperationType.PUBLISH;
+  private WriteOperationType type = WriteOperationType.PUBLISH;
   private long sessionId;
   private long connectionEpoch;
   private int packetId;
@@ -28,7 +28,7 @@ public final class Operation {
 
   /** Writes the fields that all types have. A publish continues with {@link #writeSender}. */
   public static void writeHeader(
-      WireWriter output, OperationType type, long sessionId, long connectionEpoch, int packetId) {
+      WireWriter output, WriteOperationType type, long sessionId, long connectionEpoch, int packetId) {
     output
         .writeByte(type.getCode())
         .writeUnsignedVarint(sessionId)
@@ -57,7 +57,7 @@ public final class Operation {
 
   /** Views the next operation of {@code input} and advances past it. */
   public void read(WireReader input) {
-    type = OperationType.fromCode(input.readByte());
+    type = WriteOperationType.fromCode(input.readByte());
     sessionId = input.readUnsignedVarint();
     connectionEpoch = input.readUnsignedVarint();
     packetId = (int) input.readUnsignedVarint();
@@ -70,7 +70,7 @@ public final class Operation {
     }
   }
 
-  public OperationType getType() {
+  public WriteOperationType getType() {
     return type;
   }
 

@@ -19,11 +19,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Validates, deduplicates and appends the batches of Kafka producers, for one leader epoch. */
-final class ProduceHandler {
+final class ProducerBatchHandler {
 
-  private final ShardContext context;
+  private final StreamShardContext context;
   private final Replica replica;
-  private final ShardState state;
+  private final StreamShardState state;
   private final EntryAppender appender;
   private final Supplier<StreamConfig> config;
   private final ProducedRecordCheck recordCheck;
@@ -36,7 +36,7 @@ final class ProduceHandler {
 
   private RecordBatch batch = new RecordBatch();
 
-  private record Reply(ShardContext context, ProduceCallback callback, ProduceResult result)
+  private record Reply(StreamShardContext context, ProduceCallback callback, ProduceResult result)
       implements CommitWaiter {
     @Override
     public void onCommitted() {
@@ -50,10 +50,10 @@ final class ProduceHandler {
     }
   }
 
-  ProduceHandler(
-      ShardContext context,
+  ProducerBatchHandler(
+      StreamShardContext context,
       Replica replica,
-      ShardState state,
+      StreamShardState state,
       EntryAppender appender,
       Supplier<StreamConfig> config,
       ProducedRecordCheck recordCheck,

@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param startOffset the log start when the stream became compacted
  * @param chunks in offset order
  */
-public record ChunkIndex(
-    long startOffset, long endOffset, TombstoneMark tombstoneMark, List<Chunk> chunks) {
-  public static final ChunkIndex EMPTY = createEmpty(0);
-  public static final RecordCodec<ChunkIndex> CODEC = RecordCodec.of(ChunkIndex.class);
+public record CompactedChunkIndex(
+    long startOffset, long endOffset, TombstoneMark tombstoneMark, List<CompactedChunk> chunks) {
+  public static final CompactedChunkIndex EMPTY = createEmpty(0);
+  public static final RecordCodec<CompactedChunkIndex> CODEC = RecordCodec.of(CompactedChunkIndex.class);
 
   /**
    * The tombstones below {@code offset} were compacted by {@code timeMillis}. Their retention
@@ -29,7 +29,7 @@ public record ChunkIndex(
   public record TombstoneMark(long offset, long timeMillis) {}
 
   /** Record batches, with gaps in their offsets, that end the state bytes of an entry. */
-  public record Chunk(long entryIndex, int sizeBytes, long endOffset, long maxTimestamp) {
+  public record CompactedChunk(long entryIndex, int sizeBytes, long endOffset, long maxTimestamp) {
     /** Gives {@code callback} the borrowed batches, or null if they cannot be read at present. */
     void readBatch(Replica replica, Consumer<@Nullable ByteBuffer> callback) {
       replica.readState(
@@ -40,8 +40,8 @@ public record ChunkIndex(
     }
   }
 
-  static ChunkIndex createEmpty(long logStartOffset) {
-    return new ChunkIndex(logStartOffset, logStartOffset, new TombstoneMark(0, 0), List.of());
+  static CompactedChunkIndex createEmpty(long logStartOffset) {
+    return new CompactedChunkIndex(logStartOffset, logStartOffset, new TombstoneMark(0, 0), List.of());
   }
 
   /**
@@ -57,12 +57,12 @@ public record ChunkIndex(
   long sumBytesUpTo(long lastIndex) {
     return chunks.stream()
         .filter(chunk -> chunk.entryIndex() <= lastIndex)
-        .mapToLong(Chunk::sizeBytes)
+        .mapToLong(CompactedChunk::sizeBytes)
         .sum();
   }
 
   /** Returns the first chunk with a record at or after {@code offset}, or null if there is none. */
-  @Nullable Chunk findChunk(long offset) {
+  @Nullable CompactedChunk findChunk(long offset) {
     int slot =
         Bisection.findFirst(chunks.size(), candidate -> chunks.get(candidate).endOffset() > offset);
     return slot < chunks.size() ? chunks.get(slot) : null;

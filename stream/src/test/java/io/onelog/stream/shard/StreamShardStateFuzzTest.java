@@ -6,7 +6,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
-import io.onelog.stream.compaction.ChunkIndex;
+import io.onelog.stream.compaction.CompactedChunkIndex;
 import io.onelog.stream.protocol.SequenceList;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -14,9 +14,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Logged changes are either reported as malformed, or give a state that its snapshot restores. */
-class ShardStateFuzzTest {
+class StreamShardStateFuzzTest {
   static Stream<byte[]> createSeeds() {
-    ShardState state = new ShardState(TopicTemplate.NONE);
+    StreamShardState state = new StreamShardState(TopicTemplate.NONE);
     WireWriter log = new WireWriter();
     state.putWriter(
         1,
@@ -28,8 +28,8 @@ class ShardStateFuzzTest {
     state.collectClientFences(log);
     state.addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 9), log);
     state.setChunkIndex(
-        new ChunkIndex(
-            0, 9, new ChunkIndex.TombstoneMark(9, 1), List.of(new ChunkIndex.Chunk(1, 70, 9, 1))),
+        new CompactedChunkIndex(
+            0, 9, new CompactedChunkIndex.TombstoneMark(9, 1), List.of(new CompactedChunkIndex.CompactedChunk(1, 70, 9, 1))),
         log);
     return Stream.of(log.toByteArray());
   }
@@ -37,7 +37,7 @@ class ShardStateFuzzTest {
   @MethodSource("createSeeds")
   @FuzzTest(maxDuration = "1m")
   void shouldApplyOrReportMalformedChanges(byte[] input) {
-    ShardState state = new ShardState(TopicTemplate.NONE);
+    StreamShardState state = new StreamShardState(TopicTemplate.NONE);
     try {
       state.apply(ByteBuffer.wrap(input == null ? new byte[0] : input));
     } catch (DecodeException _) {
@@ -47,7 +47,7 @@ class ShardStateFuzzTest {
       return;
     }
     byte[] snapshot = state.takeSnapshot();
-    ShardState restored = new ShardState(TopicTemplate.NONE);
+    StreamShardState restored = new StreamShardState(TopicTemplate.NONE);
 
     restored.apply(ByteBuffer.wrap(snapshot));
 

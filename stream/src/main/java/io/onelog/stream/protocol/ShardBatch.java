@@ -15,15 +15,15 @@ import java.nio.ByteBuffer;
  * @param completedSequence the writer knows the outcome of every operation below this sequence
  * @param operations borrowed
  */
-public record Section(
+public record ShardBatch(
     ChannelId channel,
     long attempt,
     long completedSequence,
     long firstSequence,
     ByteBuffer operations) {
 
-  public static Section read(WireReader input) {
-    return new Section(
+  public static ShardBatch read(WireReader input) {
+    return new ShardBatch(
         ChannelId.read(input),
         input.readUnsignedVarint(),
         input.readUnsignedVarint(),
