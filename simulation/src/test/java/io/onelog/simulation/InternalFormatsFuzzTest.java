@@ -112,7 +112,8 @@ class InternalFormatsFuzzTest {
     }
     decoders.add(bytes -> Append.read(new WireReader(bytes)));
     decoders.add(bytes -> Append.readEntries(new WireReader(bytes)));
-    decoders.add(bytes -> new io.onelog.stream.protocol.WriteOperation().read(new WireReader(bytes)));
+    decoders.add(
+        bytes -> new io.onelog.stream.protocol.WriteOperation().read(new WireReader(bytes)));
     decoders.add(bytes -> ShardBatch.read(new WireReader(bytes)));
     decoders.add(bytes -> ShardBatchResult.read(new WireReader(bytes)));
     decoders.add(bytes -> EntryCursor.isValidSequence(bytes, 1));

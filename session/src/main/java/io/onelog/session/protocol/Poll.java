@@ -53,6 +53,6 @@ public record Poll(
       boolean hasFilter,
       long[] barrierOffsets,
       int[] retainedSlots,
-      List<Chunk> chunks)
+      List<MessagePage> pages)
       implements Message {}
 }

@@ -18,11 +18,11 @@ public record ReadFrame(List<Read> reads) implements Message {
       long readId, ShardId source, Selection selection, boolean allowsLargeMessage) {}
 
   /**
-   * The outcome of a read: a {@code chunk} that covers at least one offset, or null to retry.
+   * The outcome of a read: a {@code page} that covers at least one offset, or null to retry.
    *
-   * @param hasLargeMessage whether the chunk is null because the read did not allow one
+   * @param hasLargeMessage whether the page is null because the read did not allow one
    */
-  public record Result(long readId, @Nullable Chunk chunk, boolean hasLargeMessage) {}
+  public record Result(long readId, @Nullable MessagePage page, boolean hasLargeMessage) {}
 
   /** The results that became ready together. They need not belong to one frame. */
   @TypeId(413)

@@ -24,7 +24,7 @@ public record Selection(
   /**
    * The retained messages that match {@code topicFilter} and sort behind {@code afterTopic}.
    *
-   * @param probedTopics if not empty, the read returns only {@link Chunk#changedTopics}
+   * @param probedTopics if not empty, the read returns only {@link MessagePage#changedTopics}
    */
   public record Retained(String topicFilter, String afterTopic, List<String> probedTopics) {}
 
@@ -52,7 +52,7 @@ public record Selection(
   }
 
   /**
-   * Selects no message. The chunk covers only records that were appended before {@code time}, and
+   * Selects no message. The page covers only records that were appended before {@code time}, and
    * covers none only if {@code fromOffset} is the end of those records.
    */
   public static Selection ofRecordsBefore(long fromOffset, StartTime time) {

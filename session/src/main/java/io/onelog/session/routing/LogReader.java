@@ -10,8 +10,8 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.session.SessionConfig;
-import io.onelog.session.protocol.Chunk;
 import io.onelog.session.protocol.FrameBatcher;
+import io.onelog.session.protocol.MessagePage;
 import io.onelog.session.protocol.ReadFrame;
 import io.onelog.session.protocol.Selection;
 import io.onelog.transport.Endpoint;
@@ -39,7 +39,7 @@ public final class LogReader {
       ShardId source,
       Selection selection,
       BooleanSupplier isNeeded,
-      Consumer<Chunk> callback,
+      Consumer<MessagePage> callback,
       int attemptCount,
       boolean isLarge) {}
 
@@ -114,12 +114,15 @@ public final class LogReader {
   }
 
   /**
-   * Gives {@code callback} a chunk that covers at least the first offset of {@code selection}. A
+   * Gives {@code callback} a page that covers at least the first offset of {@code selection}. A
    * deleted stream reads as empty. The callback never runs during this call, nor once {@code
    * isNeeded} is false. The queue is bounded by the callers: a few reads per connection.
    */
   public void readRecords(
-      ShardId source, Selection selection, BooleanSupplier isNeeded, Consumer<Chunk> callback) {
+      ShardId source,
+      Selection selection,
+      BooleanSupplier isNeeded,
+      Consumer<MessagePage> callback) {
 
     waiting.add(new Task(source, selection, isNeeded, callback, 0, false));
     sendTimer.request();
@@ -143,7 +146,7 @@ public final class LogReader {
     }
     Task task = queue.remove();
     if (task.isNeeded().getAsBoolean()) {
-      Chunk cached = cache.findChunk(task.source(), task.selection());
+      MessagePage cached = cache.findPage(task.source(), task.selection());
       if (cached == null) {
         sendRead(task, metadataView.getMetadata());
       } else {
@@ -160,7 +163,7 @@ public final class LogReader {
     if (metadata.isStreamDeleted(task.source().streamId())) {
       task.callback()
           .accept(
-              new Chunk(
+              new MessagePage(
                   task.source().index(), selection.fromOffset(), selection.endOffset(), List.of()));
       return;
     }
@@ -196,7 +199,7 @@ public final class LogReader {
     sendTimer.request();
     Task task = attempt.task();
     isLargeReadInFlight &= !task.isLarge();
-    Chunk chunk = result.chunk();
+    MessagePage page = result.page();
     if (result.hasLargeMessage()) {
       waitingLarge.add(
           new Task(
@@ -206,11 +209,11 @@ public final class LogReader {
               task.callback(),
               task.attemptCount(),
               true));
-    } else if (chunk == null) {
+    } else if (page == null) {
       retryLater(attempt.task());
     } else if (attempt.task().isNeeded().getAsBoolean()) {
-      cache.putChunk(attempt.task().source(), attempt.task().selection(), chunk);
-      attempt.task().callback().accept(chunk);
+      cache.putPage(attempt.task().source(), attempt.task().selection(), page);
+      attempt.task().callback().accept(page);
     }
   }
 

@@ -1,8 +1,8 @@
 package io.onelog.session.routing;
 
 import io.onelog.core.ShardId;
-import io.onelog.session.protocol.Chunk;
 import io.onelog.session.protocol.KeyFilter;
+import io.onelog.session.protocol.MessagePage;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.Selection;
 import io.onelog.session.protocol.SourceMessage;
@@ -22,7 +22,7 @@ public final class ReadCache {
 
   private static final long MIN_CAPACITY_BYTES = 1 << 20;
 
-  /** The key, the chunk and the table's node. */
+  /** The key, the page and the table's node. */
   private static final long ENTRY_OVERHEAD_BYTES = 256;
 
   /** A search from {@code offset} with a key filter or, without {@code filterWords}, one record. */
@@ -65,7 +65,7 @@ public final class ReadCache {
   }
 
   /** Returns the beginning of {@code selection}, or null. A search may exceed its message limit. */
-  @Nullable Chunk findChunk(ShardId source, Selection selection) {
+  @Nullable MessagePage findPage(ShardId source, Selection selection) {
     if (!selection.selectsLogMessages()) {
       return null;
     }
@@ -73,7 +73,8 @@ public final class ReadCache {
       Value value = values.get(Key.ofSearch(source, selection));
       return value == null || value.nextOffset() > selection.endOffset()
           ? null
-          : new Chunk(source.index(), selection.fromOffset(), value.nextOffset(), value.messages());
+          : new MessagePage(
+              source.index(), selection.fromOffset(), value.nextOffset(), value.messages());
     }
     List<SourceMessage> messages = new ArrayList<>();
     for (long offset : selection.offsets()) {
@@ -85,15 +86,15 @@ public final class ReadCache {
     }
     return messages.isEmpty()
         ? null
-        : new Chunk(
+        : new MessagePage(
             source.index(), selection.fromOffset(), messages.getLast().offset() + 1, messages);
   }
 
-  void putChunk(ShardId source, Selection selection, Chunk chunk) {
+  void putPage(ShardId source, Selection selection, MessagePage page) {
     if (selection.offsets().length > 0) {
-      chunk.messages().forEach(message -> putMessage(source, message));
-    } else if (selection.selectsLogMessages() && chunk.nextOffset() > chunk.fromOffset()) {
-      putValue(Key.ofSearch(source, selection), chunk.messages(), chunk.nextOffset());
+      page.messages().forEach(message -> putMessage(source, message));
+    } else if (selection.selectsLogMessages() && page.nextOffset() > page.fromOffset()) {
+      putValue(Key.ofSearch(source, selection), page.messages(), page.nextOffset());
     }
   }
 

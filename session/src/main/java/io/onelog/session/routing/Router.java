@@ -57,7 +57,7 @@ public final class Router {
             targets,
             announcedOffsets,
             environment.metrics(),
-            new ChunkRouter(loop.getWorkBudget(), index, targets));
+            new MessagePageRouter(loop.getWorkBudget(), index, targets));
     messenger.register(CommitOffsets.class, announcedOffsets::recordOffsets);
     messenger.register(Poll.Reply.class, this::handleReply);
     messenger.addListener(

@@ -8,7 +8,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.session.SessionConfig;
-import io.onelog.session.protocol.Chunk;
+import io.onelog.session.protocol.MessagePage;
 import io.onelog.session.protocol.Poll;
 import io.onelog.session.protocol.SourceMessage;
 import io.onelog.transport.Endpoint;
@@ -43,7 +43,7 @@ final class StreamPoller {
       Map<Integer, RouteTarget> targets,
       AnnouncedOffsets announcedOffsets,
       MeterRegistry metrics,
-      ChunkRouter chunkRouter) {}
+      MessagePageRouter pageRouter) {}
 
   /** A node that leads shards of the stream, or has an in-sync replica of unavailable ones. */
   private static final class Source {
@@ -51,7 +51,7 @@ final class StreamPoller {
     final int[] shardIndexes;
 
     /** The rest of the latest reply. The next poll waits until it is routed. */
-    final Deque<Chunk> unroutedChunks = new ArrayDeque<>();
+    final Deque<MessagePage> unroutedPages = new ArrayDeque<>();
 
     /** The poll whose reply is accepted; null if there is nothing to ask for, or during a retry. */
     @Nullable Poll poll;
@@ -170,9 +170,9 @@ final class StreamPoller {
     source.poll = null;
     source.acknowledgedFilterVersion = reply.hasFilter() ? poll.filterVersion() : null;
     trackRetainedShards(source, reply);
-    source.unroutedChunks.addAll(reply.chunks());
-    context.chunkRouter().routeChunks(streamId, source.unroutedChunks);
-    if (!source.unroutedChunks.isEmpty()) {
+    source.unroutedPages.addAll(reply.pages());
+    context.pageRouter().routePages(streamId, source.unroutedPages);
+    if (!source.unroutedPages.isEmpty()) {
       routingJob.scheduleSteps();
     }
     boolean hasShardReturned = false;
@@ -184,7 +184,7 @@ final class StreamPoller {
     if (hasShardReturned) {
       updateSources();
     }
-    if (needsBarrier(source) && reply.chunks().isEmpty()) {
+    if (needsBarrier(source) && reply.pages().isEmpty()) {
       // The node is not ready to lead one of its shards.
       retryLater(source);
     } else {
@@ -243,12 +243,12 @@ final class StreamPoller {
   /** Takes a random source, so that one with a long backlog does not starve the others. */
   private boolean routeNextReply() {
     List<Source> pending =
-        sources.values().stream().filter(source -> !source.unroutedChunks.isEmpty()).toList();
+        sources.values().stream().filter(source -> !source.unroutedPages.isEmpty()).toList();
     if (pending.isEmpty()) {
       return false;
     }
     Source source = pending.get(context.loop().getRandom().nextInt(pending.size()));
-    context.chunkRouter().routeChunks(streamId, source.unroutedChunks);
+    context.pageRouter().routePages(streamId, source.unroutedPages);
     pollTimer.request();
     completeBarriers();
     return true;
@@ -266,10 +266,10 @@ final class StreamPoller {
             source.shardIndexes[slot], Arrays.binarySearch(reply.retainedSlots(), slot) >= 0);
       }
     }
-    for (Chunk chunk : reply.chunks()) {
-      for (SourceMessage message : chunk.messages()) {
+    for (MessagePage page : reply.pages()) {
+      for (SourceMessage message : page.messages()) {
         if (message.message().retain()) {
-          retainedShards.set(chunk.shardIndex());
+          retainedShards.set(page.shardIndex());
         }
       }
     }
@@ -302,8 +302,8 @@ final class StreamPoller {
         context.targets().values().stream()
             .anyMatch(target -> target.isWaitingForPositions(streamId));
     for (Source source : sources.values()) {
-      if (barrierStarted || (source.poll == null && source.unroutedChunks.isEmpty())) {
-        source.unroutedChunks.clear();
+      if (barrierStarted || (source.poll == null && source.unroutedPages.isEmpty())) {
+        source.unroutedPages.clear();
         sendPoll(source, interest, offsets, barrierStarted || needsBarrier(source), eager);
       }
     }

@@ -2,7 +2,7 @@ package io.onelog.session.routing;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.MetadataView;
-import io.onelog.session.protocol.Chunk;
+import io.onelog.session.protocol.MessagePage;
 import io.onelog.session.protocol.Selection;
 import io.onelog.session.protocol.SourceMessage;
 import io.onelog.stream.mapping.Publication;
@@ -31,7 +31,7 @@ public final class SupersededMessageFilter {
       ShardId source,
       ToLongFunction<ShardId> getPosition,
       BooleanSupplier isNeeded,
-      Consumer<Chunk> callback) {}
+      Consumer<MessagePage> callback) {}
 
   private final LogReader reader;
   private final TopicResolver resolver;
@@ -41,24 +41,24 @@ public final class SupersededMessageFilter {
     this.resolver = new TopicResolver(metadataView);
   }
 
-  /** Gives the callback of {@code scan} a prefix of {@code chunk} without superseded messages. */
-  public void filterChunk(Scan scan, Chunk chunk) {
+  /** Gives the callback of {@code scan} a prefix of {@code page} without superseded messages. */
+  public void filterPage(Scan scan, MessagePage page) {
     Publication publication = new Publication();
     SequencedMap<ShardId, List<String>> topicsByShard = new LinkedHashMap<>();
-    for (SourceMessage message : chunk.messages()) {
+    for (SourceMessage message : page.messages()) {
       ShardId shard = resolver.resolve(publication.setMessage(message.message()));
       if (shard != null && shard.streamId() > scan.source().streamId()) {
         topicsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(message.message().topic());
       }
     }
-    probeNextShard(scan, chunk, topicsByShard);
+    probeNextShard(scan, page, topicsByShard);
   }
 
   private void probeNextShard(
-      Scan scan, Chunk chunk, SequencedMap<ShardId, List<String>> topicsByShard) {
+      Scan scan, MessagePage page, SequencedMap<ShardId, List<String>> topicsByShard) {
     Map.Entry<ShardId, List<String>> probe = topicsByShard.pollFirstEntry();
     if (probe == null) {
-      scan.callback().accept(chunk);
+      scan.callback().accept(page);
       return;
     }
     reader.readRecords(
@@ -68,27 +68,27 @@ public final class SupersededMessageFilter {
         answer -> {
           Set<String> superseded = Set.copyOf(answer.changedTopics());
           if (topicsByShard.isEmpty() || superseded.containsAll(probe.getValue())) {
-            probeNextShard(scan, removeTopics(chunk, superseded), topicsByShard);
+            probeNextShard(scan, removeTopics(page, superseded), topicsByShard);
           } else {
             // If a current message waited for another probe, its replacement could overtake it.
             String unprobedTopic = topicsByShard.firstEntry().getValue().getFirst();
-            scan.callback().accept(removeTopics(truncateChunk(chunk, unprobedTopic), superseded));
+            scan.callback().accept(removeTopics(truncatePage(page, unprobedTopic), superseded));
           }
         });
   }
 
-  private static Chunk removeTopics(Chunk chunk, Set<String> topics) {
-    return chunk.withMessages(
-        chunk.messages().stream().filter(each -> !topics.contains(each.message().topic())).toList(),
-        chunk.afterTopic());
+  private static MessagePage removeTopics(MessagePage page, Set<String> topics) {
+    return page.withMessages(
+        page.messages().stream().filter(each -> !topics.contains(each.message().topic())).toList(),
+        page.afterTopic());
   }
 
-  /** Ends {@code chunk} before {@code endTopic}, which is not its first topic. */
-  private static Chunk truncateChunk(Chunk chunk, String endTopic) {
+  /** Ends {@code page} before {@code endTopic}, which is not its first topic. */
+  private static MessagePage truncatePage(MessagePage page, String endTopic) {
     List<SourceMessage> prefix =
-        chunk.messages().stream()
+        page.messages().stream()
             .takeWhile(each -> !each.message().topic().equals(endTopic))
             .toList();
-    return chunk.withMessages(prefix, prefix.getLast().message().topic());
+    return page.withMessages(prefix, prefix.getLast().message().topic());
   }
 }

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.replication.Replica;
-import io.onelog.session.protocol.Chunk;
 import io.onelog.session.protocol.KeyFilter;
+import io.onelog.session.protocol.MessagePage;
 import io.onelog.session.protocol.Selection;
 import io.onelog.session.protocol.SourceMessage;
 import io.onelog.session.routing.StreamInterest;
@@ -196,15 +196,15 @@ final class BacklogReader<T extends InboxOwner> {
         owner,
         source,
         Selection.ofRecordsBefore(fromOffset, requireNonNull(scan.deferredStart()).time()),
-        chunk -> {
+        page -> {
           BacklogCursor current = owner.session.findBacklogCursor(source);
           if (current == null || current.retainedScans().indexOf(scan) != 0) {
             return;
           }
-          if (chunk.nextOffset() > getPositionOrZero(source)) {
+          if (page.nextOffset() > getPositionOrZero(source)) {
             laggingSources.add(source);
-          } else if (chunk.nextOffset() > fromOffset) {
-            searchStart(owner, source, scan, chunk.nextOffset());
+          } else if (page.nextOffset() > fromOffset) {
+            searchStart(owner, source, scan, page.nextOffset());
           } else {
             cursors.checkpointStream(source.streamId());
             log.appendOperation(
@@ -224,13 +224,13 @@ final class BacklogReader<T extends InboxOwner> {
         owner,
         source,
         selection,
-        chunk -> {
+        page -> {
           BacklogCursor current = session.findBacklogCursor(source);
           // A subscription added meanwhile may name keys that the read did not ask for.
           if (current != null
-              && current.offset() == chunk.fromOffset()
+              && current.offset() == page.fromOffset()
               && subscriptions.equals(session.getSubscriptions())) {
-            appendChunk(owner, current, chunk);
+            appendPage(owner, current, page);
           }
         });
   }
@@ -245,20 +245,21 @@ final class BacklogReader<T extends InboxOwner> {
         owner,
         source,
         selection,
-        chunk -> {
+        page -> {
           BacklogCursor current = owner.session.findBacklogCursor(source);
           if (current != null && current.retainedScans().indexOf(scan) == 0) {
-            appendRetained(owner, current, chunk);
+            appendRetained(owner, current, page);
           }
         });
   }
 
-  private void startRead(T owner, ShardId source, Selection selection, Consumer<Chunk> onChunk) {
+  private void startRead(
+      T owner, ShardId source, Selection selection, Consumer<MessagePage> onPage) {
     owner.beginRead(source);
-    Consumer<Chunk> finishRead =
-        chunk -> {
+    Consumer<MessagePage> finishRead =
+        page -> {
           owner.endRead(source);
-          onChunk.accept(chunk);
+          onPage.accept(page);
           onRefilled.accept(owner);
         };
     context
@@ -267,12 +268,12 @@ final class BacklogReader<T extends InboxOwner> {
             source,
             selection,
             owner::isActive,
-            chunk -> {
+            page -> {
               if (selection.retained() == null) {
-                finishRead.accept(chunk);
+                finishRead.accept(page);
               } else {
                 Scan scan = new Scan(source, this::getPositionOrZero, owner::isActive, finishRead);
-                context.logReader().getSupersededFilter().filterChunk(scan, chunk);
+                context.logReader().getSupersededFilter().filterPage(scan, page);
               }
             });
   }
@@ -282,18 +283,18 @@ final class BacklogReader<T extends InboxOwner> {
     return positions == null ? 0 : Math.max(0, positions[source.index()]);
   }
 
-  private void appendRetained(T owner, BacklogCursor cursor, Chunk chunk) {
+  private void appendRetained(T owner, BacklogCursor cursor, MessagePage page) {
     Session session = owner.session;
     ShardId source = cursor.source();
-    int count = Math.min(chunk.messages().size(), policy.getFreeCount(session));
-    if (count <= 0 && !chunk.messages().isEmpty()) {
+    int count = Math.min(page.messages().size(), policy.getFreeCount(session));
+    if (count <= 0 && !page.messages().isEmpty()) {
       return;
     }
-    List<SourceMessage> messages = new ArrayList<>(chunk.messages().subList(0, Math.max(0, count)));
+    List<SourceMessage> messages = new ArrayList<>(page.messages().subList(0, Math.max(0, count)));
     String afterTopic =
-        messages.size() < chunk.messages().size()
+        messages.size() < page.messages().size()
             ? messages.getLast().message().topic()
-            : chunk.afterTopic();
+            : page.afterTopic();
     // Payloads that the cache does not keep are read again in runs of ascending offsets.
     messages.sort(Comparator.comparingLong(SourceMessage::offset));
     List<ActiveSubscription> subscription =
@@ -320,18 +321,18 @@ final class BacklogReader<T extends InboxOwner> {
     }
   }
 
-  private void appendChunk(T owner, BacklogCursor cursor, Chunk chunk) {
+  private void appendPage(T owner, BacklogCursor cursor, MessagePage page) {
     Session session = owner.session;
     ShardId source = cursor.source();
     long nextOffset =
         Math.min(
-            Math.min(chunk.nextOffset(), cursors.getPosition(source)), cursor.getNextScanOffset());
+            Math.min(page.nextOffset(), cursors.getPosition(source)), cursor.getNextScanOffset());
     // A queued record that the cursor had passed would be delivered twice.
     nextOffset = Math.min(nextOffset, FilterQueues.findFirstQueuedOffset(session, source));
     long firstSequence = session.getInbox().getEndSequence();
     int freeCount = policy.getFreeCount(session);
     List<InboxEntry> entries = new ArrayList<>();
-    for (SourceMessage message : chunk.messages()) {
+    for (SourceMessage message : page.messages()) {
       if (message.offset() >= nextOffset || entries.size() >= freeCount) {
         nextOffset = Math.min(nextOffset, message.offset());
         break;

@@ -3,8 +3,8 @@ package io.onelog.session.shard;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.replication.Replica;
-import io.onelog.session.protocol.Chunk;
 import io.onelog.session.protocol.KeyFilter;
+import io.onelog.session.protocol.MessagePage;
 import io.onelog.session.protocol.Selection;
 import io.onelog.session.protocol.SourceMessage;
 import io.onelog.session.routing.StreamInterest;
@@ -136,9 +136,7 @@ final class ExpirySweeper {
     StreamInterest stream = context.router().getInterests().findInterest(sweep.source.streamId());
     if (offsets.length > 0) {
       startRead(
-          sweep,
-          Selection.ofOffsets(offsets),
-          chunk -> dropEntries(sweep, session, offsets, chunk));
+          sweep, Selection.ofOffsets(offsets), page -> dropEntries(sweep, session, offsets, page));
     } else if (cursor != null
         && stream != null
         && cursor.offset() < Math.min(sweep.endOffset, findCursorLimit(session, sweep.source))) {
@@ -150,11 +148,11 @@ final class ExpirySweeper {
               sweep.endOffset,
               stream.createKeyFilter(subscriptions),
               MAX_MESSAGES_PER_READ),
-          chunk -> {
+          page -> {
             if (hasNoConnection(session)
                 && cursor.equals(session.findBacklogCursor(sweep.source))
                 && subscriptions.equals(session.getSubscriptions())) {
-              advanceCursor(sweep, session, cursor, chunk);
+              advanceCursor(sweep, session, cursor, page);
             }
           });
     }
@@ -181,14 +179,12 @@ final class ExpirySweeper {
     startRead(
         sweep,
         selection,
-        chunk -> {
+        page -> {
           if (examined.equals(
               getQueuedRecords(filter, sweep.source).stream().limit(examined.size()).toList())) {
             long nextOffset =
                 skipExpiredMessages(
-                    sweep,
-                    chunk,
-                    message -> TopicFilter.matches(filter, message.message().topic()));
+                    sweep, page, message -> TopicFilter.matches(filter, message.message().topic()));
             if (nextOffset > first.offset()) {
               log.appendOperation(new Operation.ReleaseQueued(filter, sweep.source, nextOffset));
             }
@@ -196,7 +192,7 @@ final class ExpirySweeper {
         });
   }
 
-  private void startRead(Sweep sweep, Selection selection, Consumer<Chunk> onChunk) {
+  private void startRead(Sweep sweep, Selection selection, Consumer<MessagePage> onPage) {
     reading = true;
     long deadlineNanos =
         context.loop().getMonotonicNanos() + context.config().timeouts().requestTimeout().toNanos();
@@ -207,26 +203,26 @@ final class ExpirySweeper {
             sweep.source,
             selection,
             () -> reading && readDeadlineNanos == deadlineNanos,
-            chunk -> {
+            page -> {
               reading = false;
               if (context.router().getInterests().findInterest(sweep.source.streamId()) == null) {
                 sweeps.remove(sweep.source);
               } else {
-                onChunk.accept(chunk);
+                onPage.accept(page);
               }
               job.scheduleSteps();
             });
   }
 
-  private void dropEntries(Sweep sweep, Session session, long[] readOffsets, Chunk chunk) {
+  private void dropEntries(Sweep sweep, Session session, long[] readOffsets, MessagePage page) {
     if (!hasNoConnection(session)) {
       return;
     }
     Long2ObjectHashMap<SourceMessage> messagesByOffset = new Long2ObjectHashMap<>();
-    chunk.messages().forEach(message -> messagesByOffset.put(message.offset(), message));
+    page.messages().forEach(message -> messagesByOffset.put(message.offset(), message));
     for (long sequence : streamSequences(session, sweep.source).toArray()) {
       InboxEntry entry = getEntry(session, sequence);
-      if (entry.offset() >= chunk.nextOffset()
+      if (entry.offset() >= page.nextOffset()
           || Arrays.binarySearch(readOffsets, entry.offset()) < 0) {
         continue;
       }
@@ -242,13 +238,13 @@ final class ExpirySweeper {
     }
   }
 
-  private void advanceCursor(Sweep sweep, Session session, BacklogCursor cursor, Chunk chunk) {
+  private void advanceCursor(Sweep sweep, Session session, BacklogCursor cursor, MessagePage page) {
     long nextOffset =
         Math.min(
             findCursorLimit(session, sweep.source),
             skipExpiredMessages(
                 sweep,
-                chunk,
+                page,
                 message -> BacklogReader.matchSubscriptions(session, cursor, message) != null));
     if (nextOffset > cursor.offset()) {
       cursors.checkpointStream(sweep.source.streamId());
@@ -259,11 +255,11 @@ final class ExpirySweeper {
 
   /**
    * Returns the offset of the first message that {@code isSubscribed} and is still needed, or else
-   * the end of {@code chunk}. A QoS 0 message holds nothing.
+   * the end of {@code page}. A QoS 0 message holds nothing.
    */
   private long skipExpiredMessages(
-      Sweep sweep, Chunk chunk, Predicate<SourceMessage> isSubscribed) {
-    for (SourceMessage message : chunk.messages()) {
+      Sweep sweep, MessagePage page, Predicate<SourceMessage> isSubscribed) {
+    for (SourceMessage message : page.messages()) {
       if (message.message().qos() > 0 && isSubscribed.test(message)) {
         if (!hasExpired(message)) {
           sweep.endOffset = Math.min(sweep.endOffset, message.offset());
@@ -272,7 +268,7 @@ final class ExpirySweeper {
         context.metrics().expiredMessages.increment();
       }
     }
-    return chunk.nextOffset();
+    return page.nextOffset();
   }
 
   private long findCursorLimit(Session session, ShardId source) {

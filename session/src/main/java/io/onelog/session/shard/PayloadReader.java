@@ -1,7 +1,7 @@
 package io.onelog.session.shard;
 
 import io.onelog.core.ShardId;
-import io.onelog.session.protocol.Chunk;
+import io.onelog.session.protocol.MessagePage;
 import io.onelog.session.protocol.Selection;
 import io.onelog.session.protocol.SourceMessage;
 import io.onelog.session.state.InboxEntry;
@@ -58,17 +58,17 @@ final class PayloadReader {
             source,
             Selection.ofOffsets(offsets.toLongArray()),
             attachment::isActive,
-            chunk -> storePayloads(attachment, sequences.toLongArray(), chunk));
+            page -> storePayloads(attachment, sequences.toLongArray(), page));
   }
 
-  private void storePayloads(Attachment attachment, long[] sequences, Chunk chunk) {
+  private void storePayloads(Attachment attachment, long[] sequences, MessagePage page) {
     attachment.readingPayloads = false;
-    List<SourceMessage> messages = chunk.messages();
+    List<SourceMessage> messages = page.messages();
     int messageIndex = 0;
     for (long sequence : sequences) {
       // Dispatch has been waiting at the first of these entries, so all of them still exist.
       InboxEntry entry = Objects.requireNonNull(attachment.session.getInbox().getEntry(sequence));
-      if (entry.offset() >= chunk.nextOffset()) {
+      if (entry.offset() >= page.nextOffset()) {
         break;
       }
       if (messageIndex == messages.size()

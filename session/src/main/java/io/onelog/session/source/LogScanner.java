@@ -8,9 +8,9 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
 import io.onelog.session.SessionConfig;
-import io.onelog.session.protocol.Chunk;
 import io.onelog.session.protocol.KeyFilter;
 import io.onelog.session.protocol.KeyHashes;
+import io.onelog.session.protocol.MessagePage;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.Selection;
 import io.onelog.session.protocol.SourceMessage;
@@ -79,11 +79,14 @@ final class LogScanner {
   }
 
   /**
-   * Scans from memory if it can, and then calls {@code callback} during this call. The chunk is
-   * null if the log cannot be read at present. Records that retention has deleted are passed over.
+   * Scans from memory if it can, and then calls {@code callback} during this call. The page is null
+   * if the log cannot be read at present. Records that retention has deleted are passed over.
    */
   void scanLog(
-      Replica replica, Selection selection, Budget budget, Consumer<@Nullable Chunk> callback) {
+      Replica replica,
+      Selection selection,
+      Budget budget,
+      Consumer<@Nullable MessagePage> callback) {
     StreamInfo stream = metadataView.getMetadata().getStream(replica.getShardId().streamId());
     if (stream == null) {
       callback.accept(null);
@@ -124,7 +127,7 @@ final class LogScanner {
     private final Selection selection;
     private final Budget budget;
     private final long startOffset;
-    private final Consumer<@Nullable Chunk> callback;
+    private final Consumer<@Nullable MessagePage> callback;
     private final List<SourceMessage> messages = new ArrayList<>();
 
     /** The offset at which a limit ends the scan. */
@@ -136,7 +139,7 @@ final class LogScanner {
         Selection selection,
         Budget budget,
         long startOffset,
-        Consumer<@Nullable Chunk> callback) {
+        Consumer<@Nullable MessagePage> callback) {
       this.shardIndex = shardIndex;
       this.config = config;
       this.selection = selection;
@@ -166,7 +169,7 @@ final class LogScanner {
     @Override
     public void onReadCompleted(long nextOffset) {
       callback.accept(
-          new Chunk(
+          new MessagePage(
               shardIndex, selection.fromOffset(), Math.min(nextOffset, stopOffset), messages));
     }
 

@@ -3,8 +3,8 @@ package io.onelog.session.source;
 import io.onelog.core.ShardId;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
-import io.onelog.session.protocol.Chunk;
 import io.onelog.session.protocol.KeyFilter;
+import io.onelog.session.protocol.MessagePage;
 import io.onelog.session.protocol.Poll;
 import io.onelog.session.protocol.Selection;
 import io.onelog.session.protocol.SourceMessage;
@@ -116,7 +116,7 @@ final class PendingPoll {
         outstandingCount++;
         Selection selection =
             Selection.ofRange(positions[slot], getScanEndOffset(slot), filter, Integer.MAX_VALUE);
-        scanner.scanLog(replica, selection, budget, chunk -> finishScan(slot, chunk));
+        scanner.scanLog(replica, selection, budget, page -> finishScan(slot, page));
       }
     }
     finishStep();
@@ -161,11 +161,11 @@ final class PendingPoll {
         : Long.MAX_VALUE;
   }
 
-  private void finishScan(int slot, @Nullable Chunk chunk) {
-    if (chunk != null) {
-      positions[slot] = chunk.nextOffset();
-      messagesByShard.set(slot, chunk.messages());
-      hasMessages |= !chunk.messages().isEmpty();
+  private void finishScan(int slot, @Nullable MessagePage page) {
+    if (page != null) {
+      positions[slot] = page.nextOffset();
+      messagesByShard.set(slot, page.messages());
+      hasMessages |= !page.messages().isEmpty();
     }
     finishStep();
   }
@@ -194,12 +194,12 @@ final class PendingPoll {
 
   private void sendReply() {
     closed = true;
-    List<Chunk> chunks = new ArrayList<>();
+    List<MessagePage> pages = new ArrayList<>();
     for (int slot = 0; slot < positions.length; slot++) {
       long fromOffset = poll.offsets()[slot];
       if (positions[slot] != fromOffset) {
-        chunks.add(
-            new Chunk(
+        pages.add(
+            new MessagePage(
                 poll.shardIndexes()[slot], fromOffset, positions[slot], messagesByShard.get(slot)));
       }
     }
@@ -210,7 +210,7 @@ final class PendingPoll {
             true,
             barrierOffsets,
             retainedSlots.stream().toArray(),
-            chunks));
+            pages));
   }
 
   /** Returns the replica of {@code slot} if it has committed records beyond the position. */

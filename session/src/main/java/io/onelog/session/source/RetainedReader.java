@@ -3,7 +3,7 @@ package io.onelog.session.source;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
-import io.onelog.session.protocol.Chunk;
+import io.onelog.session.protocol.MessagePage;
 import io.onelog.session.protocol.Selection;
 import io.onelog.session.protocol.SourceMessage;
 import io.onelog.stream.retained.RetainedMessage;
@@ -43,7 +43,8 @@ final class RetainedReader {
   }
 
   /** Returns null if another replica must be asked. */
-  @Nullable Chunk readMessages(Replica replica, Selection selection, LogScanner.Budget budget) {
+  @Nullable MessagePage readMessages(
+      Replica replica, Selection selection, LogScanner.Budget budget) {
     StreamInfo stream = metadataView.getMetadata().getStream(replica.getShardId().streamId());
     if (stream == null
         || !replica.isLeader()
@@ -65,7 +66,7 @@ final class RetainedReader {
     if (scan != null && !scan.probedTopics().isEmpty()) {
       List<String> changedTopics =
           scan.probedTopics().stream().filter(table::hasChangedTopic).toList();
-      return new Chunk(shardIndex, 0, selection.endOffset(), List.of(), null, changedTopics);
+      return new MessagePage(shardIndex, 0, selection.endOffset(), List.of(), null, changedTopics);
     }
     if (scan != null) {
       String afterTopic =
@@ -75,7 +76,7 @@ final class RetainedReader {
               selection.endOffset(),
               MAX_TOPICS_PER_SCAN,
               collector);
-      return new Chunk(shardIndex, 0, selection.endOffset(), messages, afterTopic, List.of());
+      return new MessagePage(shardIndex, 0, selection.endOffset(), messages, afterTopic, List.of());
     }
     long nextOffset = selection.fromOffset();
     for (long offset : selection.offsets()) {
@@ -88,6 +89,6 @@ final class RetainedReader {
         break;
       }
     }
-    return new Chunk(shardIndex, selection.fromOffset(), nextOffset, messages);
+    return new MessagePage(shardIndex, selection.fromOffset(), nextOffset, messages);
   }
 }

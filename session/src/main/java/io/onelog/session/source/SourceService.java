@@ -11,9 +11,9 @@ import io.onelog.metadata.MetadataView;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.session.SessionConfig;
-import io.onelog.session.protocol.Chunk;
 import io.onelog.session.protocol.FrameBatcher;
 import io.onelog.session.protocol.KeyFilter;
+import io.onelog.session.protocol.MessagePage;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.Poll;
 import io.onelog.session.protocol.ReadFrame;
@@ -171,7 +171,7 @@ public final class SourceService {
               replica,
               read.selection().fromOffset(),
               beforeTime,
-              chunk -> sendResult(peer, read, chunk))
+              page -> sendResult(peer, read, page))
           .startSearch(config.maxReplyBytes());
     } else if (replica != null && retainedReader.isResponsible(replica, read.selection())) {
       sendResult(
@@ -184,16 +184,13 @@ public final class SourceService {
       sendResult(peer, read, null);
     } else {
       scanner.scanLog(
-          replica,
-          read.selection(),
-          scanner.createBudget(),
-          chunk -> sendResult(peer, read, chunk));
+          replica, read.selection(), scanner.createBudget(), page -> sendResult(peer, read, page));
     }
   }
 
-  private void sendResult(Endpoint peer, ReadFrame.Read read, @Nullable Chunk chunk) {
+  private void sendResult(Endpoint peer, ReadFrame.Read read, @Nullable MessagePage page) {
     LongSummaryStatistics sizes =
-        (chunk == null ? List.<SourceMessage>of() : chunk.messages())
+        (page == null ? List.<SourceMessage>of() : page.messages())
             .stream()
                 .mapToLong(message -> MessageSizes.estimateBytes(message.message()))
                 .summaryStatistics();
@@ -204,7 +201,7 @@ public final class SourceService {
     if (isLarge && !read.allowsLargeMessage()) {
       results.addItem(peer, new ReadFrame.Result(read.readId(), null, true), 0);
     } else {
-      results.addItem(peer, new ReadFrame.Result(read.readId(), chunk, false), sizes.getSum());
+      results.addItem(peer, new ReadFrame.Result(read.readId(), page, false), sizes.getSum());
     }
     resultTimer.request();
   }

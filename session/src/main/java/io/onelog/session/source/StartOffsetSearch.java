@@ -2,7 +2,7 @@ package io.onelog.session.source;
 
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
-import io.onelog.session.protocol.Chunk;
+import io.onelog.session.protocol.MessagePage;
 import io.onelog.session.protocol.Selection;
 import io.onelog.session.protocol.StartTime;
 import io.onelog.storage.Entry;
@@ -17,11 +17,11 @@ final class StartOffsetSearch implements ReadListener {
   private final Replica replica;
   private final long fromOffset;
   private final StartTime time;
-  private final Consumer<@Nullable Chunk> callback;
+  private final Consumer<@Nullable MessagePage> callback;
   private long stopOffset = Long.MAX_VALUE;
 
   StartOffsetSearch(
-      Replica replica, long fromOffset, StartTime time, Consumer<@Nullable Chunk> callback) {
+      Replica replica, long fromOffset, StartTime time, Consumer<@Nullable MessagePage> callback) {
     this.replica = replica;
     this.fromOffset = fromOffset;
     this.time = time;
@@ -56,7 +56,7 @@ final class StartOffsetSearch implements ReadListener {
   @Override
   public void onReadCompleted(long nextOffset) {
     callback.accept(
-        new Chunk(
+        new MessagePage(
             replica.getShardId().index(), fromOffset, Math.min(nextOffset, stopOffset), List.of()));
   }
 

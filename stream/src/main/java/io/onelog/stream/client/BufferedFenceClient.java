@@ -35,7 +35,11 @@ final class BufferedFenceClient implements FenceClient {
   }
 
   private void submit(
-      ShardId shard, WriteOperationType type, long sessionId, long connectionEpoch, Runnable onDone) {
+      ShardId shard,
+      WriteOperationType type,
+      long sessionId,
+      long connectionEpoch,
+      Runnable onDone) {
     if (writer.isCancelled()) {
       return;
     }

@@ -9,9 +9,9 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.stream.protocol.ChannelId;
-import io.onelog.stream.protocol.WriteOperationType;
 import io.onelog.stream.protocol.ShardBatch;
 import io.onelog.stream.protocol.ShardBatchResult;
+import io.onelog.stream.protocol.WriteOperationType;
 import io.onelog.transport.Endpoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -170,7 +170,8 @@ final class Channel {
       if (result.fenced().contains(sequence)) {
         return PublishOutcome.OWNERSHIP_EXPIRED;
       }
-      WriteOperationType type = WriteOperationType.fromCode(buffer.sliceRun(sequence, sequence + 1).get());
+      WriteOperationType type =
+          WriteOperationType.fromCode(buffer.sliceRun(sequence, sequence + 1).get());
       return type == WriteOperationType.PROBE
           ? PublishOutcome.PACKET_ID_HELD
           : PublishOutcome.RETAINED_QUOTA_EXCEEDED;

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 public record CompactedChunkIndex(
     long startOffset, long endOffset, TombstoneMark tombstoneMark, List<CompactedChunk> chunks) {
   public static final CompactedChunkIndex EMPTY = createEmpty(0);
-  public static final RecordCodec<CompactedChunkIndex> CODEC = RecordCodec.of(CompactedChunkIndex.class);
+  public static final RecordCodec<CompactedChunkIndex> CODEC =
+      RecordCodec.of(CompactedChunkIndex.class);
 
   /**
    * The tombstones below {@code offset} were compacted by {@code timeMillis}. Their retention
@@ -41,7 +42,8 @@ public record CompactedChunkIndex(
   }
 
   static CompactedChunkIndex createEmpty(long logStartOffset) {
-    return new CompactedChunkIndex(logStartOffset, logStartOffset, new TombstoneMark(0, 0), List.of());
+    return new CompactedChunkIndex(
+        logStartOffset, logStartOffset, new TombstoneMark(0, 0), List.of());
   }
 
   /**

@@ -28,7 +28,11 @@ public final class WriteOperation {
 
   /** Writes the fields that all types have. A publish continues with {@link #writeSender}. */
   public static void writeHeader(
-      WireWriter output, WriteOperationType type, long sessionId, long connectionEpoch, int packetId) {
+      WireWriter output,
+      WriteOperationType type,
+      long sessionId,
+      long connectionEpoch,
+      int packetId) {
     output
         .writeByte(type.getCode())
         .writeUnsignedVarint(sessionId)

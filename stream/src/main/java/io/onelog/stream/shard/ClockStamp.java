@@ -28,7 +28,9 @@ public record ClockStamp(long monotonicMillis, long clusterMillis, boolean isAgr
 
   /** Reserves the change in the empty {@code changes} of a new entry. */
   public static void reserveChange(WireWriter changes) {
-    StreamShardState.startChange(StreamShardState.CLOCK_STAMP, 0, changes).writeLong(0).writeLong(0);
+    StreamShardState.startChange(StreamShardState.CLOCK_STAMP, 0, changes)
+        .writeLong(0)
+        .writeLong(0);
   }
 
   /** Fills the reserved change. {@code clusterMillis} was read from {@code clock} just before. */
@@ -53,6 +55,7 @@ public record ClockStamp(long monotonicMillis, long clusterMillis, boolean isAgr
 
   static boolean isInEntry(Entry entry) {
     return entry.getStateLength() >= END_INDEX
-        && entry.getBuffer().get(entry.getStatePosition() + TYPE_INDEX) == StreamShardState.CLOCK_STAMP;
+        && entry.getBuffer().get(entry.getStatePosition() + TYPE_INDEX)
+            == StreamShardState.CLOCK_STAMP;
   }
 }

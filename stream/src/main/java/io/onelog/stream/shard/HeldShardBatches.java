@@ -11,8 +11,8 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /**
- * The shard batches that reached a shard's new leader before it was ready. A refusal would cost their
- * writers a backoff and a round trip with a minimal window. Holding is safe for any duration,
+ * The shard batches that reached a shard's new leader before it was ready. A refusal would cost
+ * their writers a backoff and a round trip with a minimal window. Holding is safe for any duration,
  * because it cannot be told from a slow network.
  */
 final class HeldShardBatches {
@@ -50,7 +50,9 @@ final class HeldShardBatches {
     return List.copyOf(shardBatchesByShard.keySet());
   }
 
-  /** Removes the shard batches of {@code shard} and passes them to {@code handler} in arrival order. */
+  /**
+   * Removes the shard batches of {@code shard} and passes them to {@code handler} in arrival order.
+   */
   void releaseShardBatches(ShardId shard, BiConsumer<Endpoint, ShardBatch> handler) {
     List<HeldShardBatch> shardBatches = shardBatchesByShard.remove(shard);
     if (shardBatches != null) {

@@ -31,7 +31,10 @@ final class ProducerAdmission {
   private final StateBudget.Account account;
 
   ProducerAdmission(
-      StreamShardContext context, StreamShardState state, EntryAppender appender, StateBudget.Account account) {
+      StreamShardContext context,
+      StreamShardState state,
+      EntryAppender appender,
+      StateBudget.Account account) {
     this.context = context;
     this.state = state;
     this.appender = appender;

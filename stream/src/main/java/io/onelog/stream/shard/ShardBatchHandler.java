@@ -4,12 +4,12 @@ import io.onelog.core.codec.WireReader;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.stream.protocol.ChannelId;
+import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.protocol.ShardBatch;
+import io.onelog.stream.protocol.ShardBatchResult;
 import io.onelog.stream.protocol.WriteFrameBatcher;
 import io.onelog.stream.protocol.WriteOperation;
 import io.onelog.stream.protocol.WriteOperationType;
-import io.onelog.stream.protocol.ShardBatch;
-import io.onelog.stream.protocol.ShardBatchResult;
-import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.retained.RetainedQuota;
@@ -34,7 +34,8 @@ final class ShardBatchHandler {
   private final LongArrayList newlyFenced = new LongArrayList();
   private final LongArrayList newlyRefused = new LongArrayList();
 
-  private record Reply(WriteFrameBatcher responses, Endpoint sender, ShardBatchResult.Committed result)
+  private record Reply(
+      WriteFrameBatcher responses, Endpoint sender, ShardBatchResult.Committed result)
       implements CommitWaiter {
     @Override
     public void onCommitted() {
@@ -84,7 +85,8 @@ final class ShardBatchHandler {
     }
   }
 
-  private void executeShardBatch(Endpoint sender, ShardBatch shardBatch, WriterState initialWriter) {
+  private void executeShardBatch(
+      Endpoint sender, ShardBatch shardBatch, WriterState initialWriter) {
     ChannelId channel = shardBatch.channel();
     WireReader input = new WireReader(shardBatch.operations());
     long sequence = shardBatch.firstSequence();

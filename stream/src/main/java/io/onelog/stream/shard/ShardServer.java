@@ -12,10 +12,10 @@ import io.onelog.replication.ReplicaManager;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.stream.compaction.Compactor;
 import io.onelog.stream.mapping.TopicResolver;
-import io.onelog.stream.protocol.WriteFrameBatcher;
 import io.onelog.stream.protocol.InheritanceRequest;
 import io.onelog.stream.protocol.InheritanceResponse;
 import io.onelog.stream.protocol.ShardBatch;
+import io.onelog.stream.protocol.WriteFrameBatcher;
 import io.onelog.stream.protocol.WriteRequest;
 import io.onelog.stream.protocol.WriteResponse;
 import io.onelog.stream.record.BatchConverter;
@@ -55,7 +55,8 @@ public final class ShardServer {
       Decompressor decompressor,
       Compressor compressor,
       Compactor compactor) {
-    WriteFrameBatcher responses = new WriteFrameBatcher(messenger, WriteResponse::new, RESPONSE_FRAME_BYTES);
+    WriteFrameBatcher responses =
+        new WriteFrameBatcher(messenger, WriteResponse::new, RESPONSE_FRAME_BYTES);
     this.context =
         new StreamShardContext(
             environment.loop(),

@@ -30,12 +30,14 @@ class ConnectionOrderGuardTest {
   private int sessionShardIndex = 3;
   private long nowNanos;
 
-  private WriteOperation createPublish(long clientKey, long connectionCounter, long ownershipCounter) {
+  private WriteOperation createPublish(
+      long clientKey, long connectionCounter, long ownershipCounter) {
     long epoch = connectionCounter * EPOCH_STEP + sessionShardIndex;
     long ownershipEpoch = ownershipCounter * EPOCH_STEP + sessionShardIndex;
     WireWriter output = new WireWriter(48);
     WriteOperation.writeHeader(output, WriteOperationType.PUBLISH, epoch, epoch, 0);
-    WriteOperation.writeSender(output, new Publication().setSender(clientKey, ownershipEpoch), epoch);
+    WriteOperation.writeSender(
+        output, new Publication().setSender(clientKey, ownershipEpoch), epoch);
     WriteOperation.startBody(output, 0);
     WriteOperation operation = new WriteOperation();
     operation.read(new WireReader(output.getView()));

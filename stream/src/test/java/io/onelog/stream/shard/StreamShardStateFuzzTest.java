@@ -29,7 +29,10 @@ class StreamShardStateFuzzTest {
     state.addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 9), log);
     state.setChunkIndex(
         new CompactedChunkIndex(
-            0, 9, new CompactedChunkIndex.TombstoneMark(9, 1), List.of(new CompactedChunkIndex.CompactedChunk(1, 70, 9, 1))),
+            0,
+            9,
+            new CompactedChunkIndex.TombstoneMark(9, 1),
+            List.of(new CompactedChunkIndex.CompactedChunk(1, 70, 9, 1))),
         log);
     return Stream.of(log.toByteArray());
   }

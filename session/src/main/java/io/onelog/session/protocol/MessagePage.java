@@ -11,20 +11,22 @@ import org.jspecify.annotations.Nullable;
  *     or null if none remains
  * @param changedTopics the answer to {@link Selection#ofChangedTopics}
  */
-public record Chunk(
+public record MessagePage(
     int shardIndex,
     long fromOffset,
     long nextOffset,
     List<SourceMessage> messages,
     @Nullable String afterTopic,
     List<String> changedTopics) {
-  /** Creates a chunk of the log. */
-  public Chunk(int shardIndex, long fromOffset, long nextOffset, List<SourceMessage> messages) {
+  /** Creates a page of the log. */
+  public MessagePage(
+      int shardIndex, long fromOffset, long nextOffset, List<SourceMessage> messages) {
     this(shardIndex, fromOffset, nextOffset, messages, null, List.of());
   }
 
-  /** Returns a chunk of retained messages that has only {@code subset}. */
-  public Chunk withMessages(List<SourceMessage> subset, @Nullable String subsetAfterTopic) {
-    return new Chunk(shardIndex, fromOffset, nextOffset, subset, subsetAfterTopic, changedTopics);
+  /** Returns a page of retained messages that has only {@code subset}. */
+  public MessagePage withMessages(List<SourceMessage> subset, @Nullable String subsetAfterTopic) {
+    return new MessagePage(
+        shardIndex, fromOffset, nextOffset, subset, subsetAfterTopic, changedTopics);
   }
 }

@@ -2,7 +2,7 @@ package io.onelog.session.routing;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.WorkBudget;
-import io.onelog.session.protocol.Chunk;
+import io.onelog.session.protocol.MessagePage;
 import io.onelog.session.protocol.SourceMessage;
 import io.onelog.session.state.IndexEntry;
 import io.onelog.session.state.SubscriptionIndex;
@@ -15,7 +15,7 @@ import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Matches each polled record once, and hands it to the session shards that have yet to see it. */
-final class ChunkRouter {
+final class MessagePageRouter {
   private static final Comparator<IndexEntry> BY_SHARD =
       Comparator.comparingInt(IndexEntry::getShardIndex);
 
@@ -31,16 +31,16 @@ final class ChunkRouter {
   /** The writable targets of the stream being routed, by session shard index. */
   private final Int2ObjectHashMap<Receiver> receivers = new Int2ObjectHashMap<>();
 
-  ChunkRouter(WorkBudget budget, SubscriptionIndex index, Map<Integer, RouteTarget> targets) {
+  MessagePageRouter(WorkBudget budget, SubscriptionIndex index, Map<Integer, RouteTarget> targets) {
     this.budget = budget;
     this.index = index;
     this.targets = targets;
   }
 
   /**
-   * Routes the beginning of {@code chunks}, and leaves there what the work budget does not cover.
+   * Routes the beginning of {@code pages}, and leaves there what the work budget does not cover.
    */
-  void routeChunks(int streamId, Deque<Chunk> chunks) {
+  void routePages(int streamId, Deque<MessagePage> pages) {
     targets.forEach(
         (shardIndex, target) -> {
           long[] positions = target.getPositions(streamId);
@@ -48,8 +48,8 @@ final class ChunkRouter {
             receivers.put(shardIndex.intValue(), new Receiver(target, positions));
           }
         });
-    while (!chunks.isEmpty()) {
-      routeFirstChunk(streamId, chunks);
+    while (!pages.isEmpty()) {
+      routeFirstPage(streamId, pages);
       if (budget.isExhausted()) {
         break;
       }
@@ -57,38 +57,38 @@ final class ChunkRouter {
     receivers.clear();
   }
 
-  private void routeFirstChunk(int streamId, Deque<Chunk> chunks) {
-    Chunk chunk = chunks.removeFirst();
-    ShardId source = new ShardId(streamId, chunk.shardIndex());
-    List<SourceMessage> messages = chunk.messages();
+  private void routeFirstPage(int streamId, Deque<MessagePage> pages) {
+    MessagePage page = pages.removeFirst();
+    ShardId source = new ShardId(streamId, page.shardIndex());
+    List<SourceMessage> messages = page.messages();
     int count = 0;
     while (count < messages.size() && (count == 0 || !budget.isExhausted())) {
-      routeMessage(source, chunk, messages.get(count++));
+      routeMessage(source, page, messages.get(count++));
     }
-    long nextOffset = chunk.nextOffset();
+    long nextOffset = page.nextOffset();
     if (count < messages.size()) {
       nextOffset = messages.get(count).offset();
-      chunks.addFirst(
-          new Chunk(
+      pages.addFirst(
+          new MessagePage(
               source.index(),
               nextOffset,
-              chunk.nextOffset(),
+              page.nextOffset(),
               messages.subList(count, messages.size())));
     }
     for (Receiver receiver : receivers.values()) {
-      if (needsOffset(receiver, chunk, nextOffset)) {
+      if (needsOffset(receiver, page, nextOffset)) {
         receiver.positions()[source.index()] = nextOffset;
       }
     }
   }
 
-  private void routeMessage(ShardId source, Chunk chunk, SourceMessage message) {
+  private void routeMessage(ShardId source, MessagePage page, SourceMessage message) {
     int shapeCount = index.collectMatches(message.message().topic(), matches);
     budget.charge(1L + shapeCount / SHAPES_PER_WORK_UNIT);
     matches.removeIf(
         match -> {
           Receiver receiver = receivers.get(match.getShardIndex());
-          return receiver == null || !needsOffset(receiver, chunk, message.offset());
+          return receiver == null || !needsOffset(receiver, page, message.offset());
         });
     matches.sort(BY_SHARD);
     budget.charge(matches.size());
@@ -105,9 +105,9 @@ final class ChunkRouter {
     matches.clear();
   }
 
-  /** A receiver that is behind the start of the chunk gets none of it: that would leave a gap. */
-  private static boolean needsOffset(Receiver receiver, Chunk chunk, long offset) {
-    long position = receiver.positions()[chunk.shardIndex()];
-    return chunk.fromOffset() <= position && position <= offset;
+  /** A receiver that is behind the start of the page gets none of it: that would leave a gap. */
+  private static boolean needsOffset(Receiver receiver, MessagePage page, long offset) {
+    long position = receiver.positions()[page.shardIndex()];
+    return page.fromOffset() <= position && position <= offset;
   }
 }
