@@ -169,6 +169,9 @@ final class ClientSession implements SessionListener {
     publisher =
         new InboundPublisher(context, connection, output, handle, session, request.clientId());
     request = null;
+    if (!session.sessionPresent()) {
+      context.admission.chargeNewSession();
+    }
     connection.onEstablished();
   }
 
@@ -195,7 +198,11 @@ final class ClientSession implements SessionListener {
   @Override
   public void onClosed(CloseReason reason) {
     if (reason != CloseReason.TAKEN_OVER || publisher == null) {
-      connection.close(CloseCause.fromSessionReason(reason));
+      CloseCause cause = CloseCause.fromSessionReason(reason);
+      if (cause == CloseCause.SESSION_MEMORY_LIMIT) {
+        context.admission.chargeNewSession();
+      }
+      connection.close(cause);
       return;
     }
     isTakenOver = true;

@@ -1,6 +1,8 @@
 package io.onelog.mqtt;
 
+import io.micrometer.core.instrument.Counter;
 import io.onelog.core.loop.EventLoop;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
@@ -8,19 +10,40 @@ import java.util.SequencedSet;
  * Bounds the CONNECT packets that wait for a session shard, so that a reconnect storm queues in the
  * gateway and not in front of connected devices. A client that closes its socket while it is queued
  * costs the cluster nothing.
+ *
+ * <p>A flood of new sessions is also paced by the {@link CongestionMonitor}. Only the reply tells
+ * whether a session is new, so it is charged to later connects. A resumed session costs nothing.
  */
 final class ConnectAdmission {
+  /** Bounds what a flood costs a device that waits in the same queue. */
+  private static final long MAX_PACING_DELAY_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** This many new sessions in a row delay no connect. */
+  private static final int BURST_SESSION_COUNT = 8;
+
   private final EventLoop loop;
   private final MqttConfig.Capacity capacity;
   private final PauseDetector pauseDetector;
   private final SequencedSet<ClientConnection> queue = new LinkedHashSet<>();
+  private final CongestionMonitor congestion;
+  private final Counter delayCounter;
+  private long lastNewSessionNanos;
+  private long pausedUntilNanos = Long.MIN_VALUE;
+  private boolean isDelayScheduled;
   private int admittedCount;
   private boolean isAdmissionScheduled;
 
-  ConnectAdmission(EventLoop loop, MqttConfig.Capacity capacity, PauseDetector pauseDetector) {
+  ConnectAdmission(
+      EventLoop loop,
+      MqttConfig.Capacity capacity,
+      PauseDetector pauseDetector,
+      CongestionMonitor congestion,
+      Counter delayCounter) {
     this.loop = loop;
     this.capacity = capacity;
     this.pauseDetector = pauseDetector;
+    this.congestion = congestion;
+    this.delayCounter = delayCounter;
   }
 
   /**
@@ -29,7 +52,7 @@ final class ConnectAdmission {
    * @return false if the queue is full
    */
   boolean enqueue(ClientConnection connection) {
-    if (queue.isEmpty() && hasFreeSlot()) {
+    if (queue.isEmpty() && hasFreeSlot() && checkOrAwaitPacing(connection)) {
       admit(connection);
       return true;
     }
@@ -53,6 +76,32 @@ final class ConnectAdmission {
     }
   }
 
+  /** Charges a CONNECT that created a session, or was refused one for lack of memory. */
+  void chargeNewSession() {
+    long nowNanos = loop.getMonotonicNanos();
+    long intervalNanos = congestion.chargeNewSession(nowNanos, nowNanos - lastNewSessionNanos);
+    lastNewSessionNanos = nowNanos;
+    long startNanos = Math.max(pausedUntilNanos, nowNanos - BURST_SESSION_COUNT * intervalNanos);
+    pausedUntilNanos = Math.min(startNanos + intervalNanos, nowNanos + MAX_PACING_DELAY_NANOS);
+  }
+
+  private boolean checkOrAwaitPacing(ClientConnection connection) {
+    long dueNanos =
+        Math.min(pausedUntilNanos, connection.getArrivalNanos() + MAX_PACING_DELAY_NANOS);
+    long nowNanos = loop.getMonotonicNanos();
+    if (dueNanos > nowNanos && !isDelayScheduled) {
+      isDelayScheduled = true;
+      delayCounter.increment();
+      loop.schedule(Duration.ofNanos(dueNanos - nowNanos), this::endDelay);
+    }
+    return dueNanos <= nowNanos;
+  }
+
+  private void endDelay() {
+    isDelayScheduled = false;
+    admitQueued();
+  }
+
   private boolean hasFreeSlot() {
     return admittedCount < capacity.maxConcurrentConnects();
   }
@@ -60,7 +109,7 @@ final class ConnectAdmission {
   private void admitQueued() {
     isAdmissionScheduled = false;
     pauseDetector.check();
-    while (hasFreeSlot() && !queue.isEmpty()) {
+    while (hasFreeSlot() && !queue.isEmpty() && checkOrAwaitPacing(queue.getFirst())) {
       admit(queue.removeFirst());
     }
   }

@@ -25,6 +25,7 @@ final class GatewayContext {
   final ControlDecoder controlDecoder;
   final PacketEncoder encoder = new PacketEncoder();
   final ConnectionTable connections = new ConnectionTable();
+  final CongestionMonitor congestion = new CongestionMonitor();
   final BufferBudget bufferBudget;
   final ConnectSequencer sequencer;
   final ConnectAdmission admission;
@@ -72,7 +73,9 @@ final class GatewayContext {
         new RateLimiter.Shared(loop, config.client().rate(), metrics.throttledConnections);
     deviceRateLimiting =
         new RateLimiter.Shared(loop, config.client().deviceRate(), metrics.throttledConnections);
-    admission = new ConnectAdmission(loop, config.capacity(), pauseDetector);
+    admission =
+        new ConnectAdmission(
+            loop, config.capacity(), pauseDetector, congestion, metrics.pacedConnects);
     sequencer = new ConnectSequencer(loop);
   }
 }

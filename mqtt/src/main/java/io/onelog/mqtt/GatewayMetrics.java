@@ -18,6 +18,8 @@ final class GatewayMetrics {
   final Counter acceptedConnections;
   final Counter establishedConnections;
   final Counter throttledConnections;
+  final Counter pacedConnects;
+  final Counter pacedPublishes;
   final Counter receivedPublishes;
   final Counter refusedPublishes;
   final Counter sentPublishes;
@@ -44,6 +46,8 @@ final class GatewayMetrics {
     acceptedConnections = registry.counter(PREFIX + "connections.accepted");
     establishedConnections = registry.counter(PREFIX + "connections.established");
     throttledConnections = registry.counter(PREFIX + "connections.throttled");
+    pacedConnects = registry.counter(PREFIX + "pacing.delays", "work", "connects");
+    pacedPublishes = registry.counter(PREFIX + "pacing.delays", "work", "publishes");
     receivedPublishes = registry.counter(PREFIX + "publishes.received");
     refusedPublishes = registry.counter(PREFIX + "publishes.refused");
     sentPublishes = registry.counter(PREFIX + "publishes.sent");

@@ -17,6 +17,7 @@ import io.onelog.stream.client.PublishListener;
 import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.Publication;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +47,9 @@ final class InboundPublisher implements PublishListener {
    * How long an ended connection's will and successor wait for a write that the client can resend.
    */
   private static final long RESENDABLE_WRITE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** The latency of a connection that uses more slots does not indicate harm to other clients. */
+  private static final int MAX_ORDINARY_SLOT_COUNT = 8;
 
   private final GatewayContext context;
   private final ClientConnection connection;
@@ -89,6 +93,11 @@ final class InboundPublisher implements PublishListener {
   private boolean isWaitingForWindow;
   private boolean isFinishing;
 
+  /** The slots that large publishes have taken since {@link #pacingStartNanos}. */
+  private int unpacedSlotCount;
+
+  private long pacingStartNanos;
+
   /** When the oldest pending acknowledgment became the oldest. */
   private long waitStartNanos;
 
@@ -109,6 +118,7 @@ final class InboundPublisher implements PublishListener {
     this.isDurable = info.sessionPresent() || info.expirySeconds() > 0;
     this.usedShards = info.usedShards().toArray(NO_SHARDS);
     Arrays.sort(usedShards);
+    this.pacingStartNanos = context.loop.getMonotonicNanos();
   }
 
   /** Returns since when an acknowledgment has been waiting, or {@code nowNanos} if none is. */
@@ -320,7 +330,25 @@ final class InboundPublisher implements PublishListener {
     }
     currentSlotCount = PublishWindow.computeSlots(qos, packetBytes);
     isWaitingForSlots = currentSlotCount > 0 && usedSlotCount >= PublishWindow.SLOT_COUNT;
-    return !isWaitingForSlots;
+    return !isWaitingForSlots && checkOrAwaitPacing();
+  }
+
+  /** Each connection gets the same interval per MiB, so only the fastest senders wait. */
+  private boolean checkOrAwaitPacing() {
+    if (unpacedSlotCount < PublishWindow.SLOT_COUNT || hasLostSession) {
+      return true;
+    }
+    unpacedSlotCount %= PublishWindow.SLOT_COUNT;
+    long nowNanos = context.loop.getMonotonicNanos();
+    long elapsedNanos = nowNanos - pacingStartNanos;
+    long delayNanos =
+        Math.max(0, context.congestion.chargeMebibyte(nowNanos, elapsedNanos) - elapsedNanos);
+    pacingStartNanos = nowNanos + delayNanos;
+    if (delayNanos > 0) {
+      context.metrics.pacedPublishes.increment();
+      context.loop.schedule(Duration.ofNanos(delayNanos), connection::resume);
+    }
+    return delayNanos == 0;
   }
 
   private boolean tryReserveAcknowledgment() {
@@ -352,6 +380,10 @@ final class InboundPublisher implements PublishListener {
     }
     context.metrics.receivedPublishes.increment();
     usedSlotCount += currentSlotCount;
+    // A QoS 0 publish takes one slot however small it is.
+    if (qos > 0 || currentSlotCount > 1) {
+      unpacedSlotCount += currentSlotCount;
+    }
     if (qos == 0) {
       pendingQos0Count++;
     } else {
@@ -371,8 +403,13 @@ final class InboundPublisher implements PublishListener {
       return this;
     }
     long startNanos = context.loop.getMonotonicNanos();
+    boolean isOrdinary = usedSlotCount + currentSlotCount <= MAX_ORDINARY_SLOT_COUNT;
     return (token, outcome) -> {
-      latency.recordLatency(context.loop.getMonotonicNanos() - startNanos, TimeUnit.NANOSECONDS);
+      long nowNanos = context.loop.getMonotonicNanos();
+      latency.recordLatency(nowNanos - startNanos, TimeUnit.NANOSECONDS);
+      if (isOrdinary) {
+        context.congestion.recordLatency(nowNanos, nowNanos - startNanos);
+      }
       onComplete(token, outcome);
     };
   }

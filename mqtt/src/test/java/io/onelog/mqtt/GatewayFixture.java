@@ -60,7 +60,7 @@ final class GatewayFixture {
   final List<FakeSession> sessions = new ArrayList<>();
   final MqttGateway gateway;
 
-  private final SimulatedProcess clientProcess = simulator.getHost("client").startProcess();
+  final SimulatedProcess clientProcess = simulator.getHost("client").startProcess();
   private final HostPort address = process.getHost().getAddress(1883);
 
   GatewayFixture() {

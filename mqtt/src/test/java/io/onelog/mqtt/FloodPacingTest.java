@@ -1,0 +1,153 @@
+package io.onelog.mqtt;
+
+import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.onelog.core.ShardId;
+import io.onelog.mqtt.codec.NettyCodec;
+import io.onelog.session.CloseReason;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FloodPacingTest {
+  private static final int FLOOD_CONNECT_COUNT = 30;
+
+  private final GatewayFixture fixture = new GatewayFixture(MqttConfig.DEFAULT);
+
+  @BeforeEach
+  void widenNetworkWindow() {
+    fixture.simulator.getNetwork().setWindowBytes(1 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void shouldPaceLargePublishesWhileOthersAreSlowAndLoseNone(int qos) {
+    startOrdinaryDevice();
+    commitEvery(Duration.ofMillis(100));
+
+    List<String> topics = sendPublishes(qos, 8, 1 << 20);
+    fixture.advanceSeconds(2);
+    assertThat(getFloodTopics()).hasSizeBetween(2, 4);
+
+    fixture.advanceSeconds(14);
+    assertThat(getFloodTopics()).isEqualTo(topics);
+  }
+
+  @Test
+  void shouldSpeedUpLargePublishesWhileOthersAreFast() {
+    startOrdinaryDevice();
+    commitEvery(Duration.ofMillis(5));
+
+    List<String> topics = sendPublishes(1, 32, 1 << 20);
+    fixture.advanceSeconds(4);
+
+    assertThat(getFloodTopics()).isEqualTo(topics);
+  }
+
+  @Test
+  void shouldNotPaceTheOnlyPublisher() {
+    commitEvery(Duration.ofMillis(100));
+
+    List<String> topics = sendPublishes(1, 8, 1 << 20);
+    fixture.advanceSeconds(2);
+
+    assertThat(getFloodTopics()).isEqualTo(topics);
+    assertThat(fixture.getCount("pacing.delays")).isZero();
+  }
+
+  @Test
+  void shouldNotPaceSmallPublishesOfConcentrator() {
+    startOrdinaryDevice();
+    commitEvery(Duration.ofMillis(100));
+
+    List<String> topics = sendPublishes(0, 8000, 400);
+    fixture.advanceSeconds(2);
+
+    assertThat(getFloodTopics()).isEqualTo(topics);
+    assertThat(fixture.getCount("pacing.delays")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldDelayConnectBrieflyAfterFloodOfNewSessions(boolean isRefused) {
+    sendConnectAfterFlood(
+        isRefused
+            ? session -> session.listener.onClosed(CloseReason.MEMORY_LIMIT)
+            : FakeSession::accept);
+    assertThat(fixture.getSession().options.clientId()).isNotEqualTo("last");
+
+    fixture.simulator.runFor(Duration.ofMillis(200));
+    assertThat(fixture.getSession().options.clientId()).isEqualTo("last");
+  }
+
+  @Test
+  void shouldNotDelayConnectAfterStormOfResumedSessions() {
+    sendConnectAfterFlood(session -> session.accept(new ShardId(1, 0)));
+
+    assertThat(fixture.getSession().options.clientId()).isEqualTo("last");
+    assertThat(fixture.getCount("pacing.delays")).isZero();
+  }
+
+  @Test
+  void shouldStopPacingThatDoesNotLowerLatency() {
+    CongestionMonitor monitor = new CongestionMonitor();
+    long stepNanos = Duration.ofMillis(100).toNanos();
+    long intervalNanos = 0;
+    for (int step = 1; step <= 1200; step++) {
+      monitor.recordLatency(step * stepNanos, Duration.ofMillis(80).toNanos());
+      intervalNanos = monitor.chargeMebibyte(step * stepNanos, stepNanos);
+    }
+
+    assertThat(Duration.ofNanos(intervalNanos)).isLessThan(Duration.ofMillis(5));
+  }
+
+  private void sendConnectAfterFlood(Consumer<FakeSession> reply) {
+    startOrdinaryDevice();
+    commitEvery(Duration.ofMillis(100));
+    for (int index = 0; index < FLOOD_CONNECT_COUNT; index++) {
+      fixture.sendConnect(MQTT_5, "flood-" + index);
+    }
+    TestClient client = fixture.openSocket(MQTT_5);
+    fixture.sessions.stream().skip(1).forEach(reply);
+    client.send(NettyCodec.createConnect(MQTT_5, "last").build());
+  }
+
+  private void commitEvery(Duration interval) {
+    fixture.process.schedulePeriodic(interval, fixture.publisher::commitAll);
+  }
+
+  private void startOrdinaryDevice() {
+    TestClient device = fixture.connect(MQTT_5);
+    fixture.clientProcess.schedulePeriodic(
+        Duration.ofMillis(20),
+        () ->
+            device.socket.write(
+                device.codec.encode(TestClient.createPublish("reading", 1, 1).build())));
+  }
+
+  private List<String> sendPublishes(int qos, int publishCount, int payloadBytes) {
+    TestClient client = fixture.connect(MQTT_5, NettyCodec.createConnect(MQTT_5, "flood").build());
+    List<String> topics =
+        IntStream.range(0, publishCount).mapToObj(index -> "flood/" + index).toList();
+    for (int index = 0; index < publishCount; index++) {
+      var publish =
+          TestClient.createPublish(topics.get(index), qos, index + 1)
+              .payload(Unpooled.wrappedBuffer(new byte[payloadBytes]));
+      client.socket.write(client.codec.encode(publish.build()));
+    }
+    return topics;
+  }
+
+  private List<String> getFloodTopics() {
+    return fixture.publisher.getTopics().stream()
+        .filter(topic -> topic.startsWith("flood/"))
+        .toList();
+  }
+}
