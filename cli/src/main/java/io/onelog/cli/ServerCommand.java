@@ -2,6 +2,8 @@ package io.onelog.cli;
 
 import io.onelog.cli.logging.LogConfigurator;
 import io.onelog.metadata.NodeRefusedException;
+import io.onelog.metadata.NodeRole;
+import io.onelog.server.CompilerThreads;
 import io.onelog.server.Server;
 import io.onelog.server.StartupChecks;
 import io.onelog.server.config.NodeConfig;
@@ -35,6 +37,9 @@ final class ServerCommand implements Callable<Integer> {
     NodeConfig config =
         NodeConfigReader.readConfig(configFile, System.getenv(), NodeResources.measureProcess());
     StartupChecks.checkHost(config);
+    if (config.hasRole(NodeRole.STORAGE)) {
+      CompilerThreads.lowerPriority();
+    }
     LogConfigurator.configureNodeLog(config.log());
     OwnerOnlyFiles.restrictNewFiles();
     if (config.dataDirectory() != null) {
