@@ -96,4 +96,5 @@ with librdkafka, kcat, mosquitto and raw requests. Producers expired after 2 s, 
 Reading found one gap. Version 0.1.0 logged no timestamps for its producers, so one that expired after the upgrade left no bound, and its retry would have been appended again.
 The leader now logs the time of the expiry as that bound. A retry whose timestamp is still in the future at that time is not recognized.
 
-With these changes, seeds 7450000 to 7450299 pass. The simulator has no producer with a wrong clock, so only module and system tests check that case.
+The simulator had missed the producer's clock because only nodes had wrong ones where it checks retention. The producers of odd partitions are now 6 hours behind. With `AppendTimes` disabled,
+`TimeChecker` reports an early deletion in 2 of 60 seeds. Unchanged, seeds 7451000 to 7451299 pass. The fault tests' producer still has a correct clock.

@@ -50,7 +50,8 @@ final class TimeChecker extends Checker {
     if (hadSeveralWrongClocks || hadUndecidableTime) {
       return;
     }
-    if (event instanceof Event.TimestampSeen(SimulatedMessage message, long timestampMillis)) {
+    if (event instanceof Event.TimestampSeen(SimulatedMessage message, long seenMillis)) {
+      long timestampMillis = seenMillis - message.getOrigin().getClockErrorMillis();
       long earliestMillis = SimulatedHost.toTrueTimeMillis(message.getSentNanos());
       require(
           timestampMillis >= earliestMillis - TOLERANCE_MILLIS

@@ -1,6 +1,7 @@
 package io.onelog.simulation.history;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,7 +33,12 @@ public final class SimulatedMessage {
    * @param qos the MQTT QoS; 2 for an idempotent Kafka producer
    */
   public record Origin(
-      String client, TopicPartition partition, String key, int qos, boolean isMqtt) {}
+      String client, TopicPartition partition, String key, int qos, boolean isMqtt) {
+    /** The Kafka producers of odd partitions have a clock that is 6 hours behind. */
+    public long getClockErrorMillis() {
+      return !isMqtt && partition.partition() % 2 != 0 ? -Duration.ofHours(6).toMillis() : 0;
+    }
+  }
 
   SimulatedMessage(int id, Origin origin, int payloadBytes) {
     this.id = id;

@@ -111,7 +111,7 @@ final class PartitionWriter {
             .map(
                 message ->
                     new SimpleRecord(
-                        timestamp,
+                        timestamp + message.getOrigin().getClockErrorMillis(),
                         message.getOrigin().key().getBytes(UTF_8),
                         message.createPayload()))
             .toArray(SimpleRecord[]::new);
