@@ -41,7 +41,7 @@ public final class AppendTimes {
    * Returns the time from which the records of {@code entry} expire, or {@link #NO_APPEND_TIME}.
    */
   public static long readAppendTime(Entry entry) {
-    return StreamShardState.readAppendTime(entry);
+    return StateChanges.readAppendTime(entry);
   }
 
   /** Adds the newest range, and removes those that end at or below {@code firstKeptOffset}. */

@@ -22,12 +22,12 @@ record ChunkAppender(Replica replica, StreamShardState state, EntryAppender appe
 
   @Override
   public long appendChunk(ByteBuffer batch) {
-    return appendChange(log -> StreamShardState.logChunk(batch, log));
+    return appendChange(log -> StateChanges.writeChunk(batch, log));
   }
 
   @Override
   public void appendChunkIndex(CompactedChunkIndex chunkIndex) {
-    appendChange(log -> state.setChunkIndex(chunkIndex, log));
+    appendChange(log -> state.getMutator().setChunkIndex(chunkIndex, log));
   }
 
   private long appendChange(Consumer<WireWriter> change) {

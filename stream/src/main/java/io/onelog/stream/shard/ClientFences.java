@@ -1,5 +1,6 @@
 package io.onelog.stream.shard;
 
+import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.protocol.ConnectionEpochs;
 import java.util.Arrays;
 import java.util.Objects;
@@ -26,13 +27,6 @@ final class ClientFences {
     SUPERSEDED,
     /** The connection's will has been published, or its ownership epoch is below the floor. */
     OWNERSHIP_EXPIRED
-  }
-
-  /** Receives the calls that rebuild the state from nothing. */
-  interface ChangeVisitor {
-    void visitFence(long clientKey, long minEpoch, long floorEpoch);
-
-    void visitCollection();
   }
 
   private static final class Generation {
@@ -120,7 +114,7 @@ final class ClientFences {
    * Adds the changes that rebuild the present state to {@code snapshot}. A floor appears as a
    * collected fence that is empty.
    */
-  void addToSnapshot(SnapshotEncoder snapshot, ChangeVisitor visitor) {
+  void addToSnapshot(SnapshotEncoder snapshot, WireWriter log) {
     SessionShardFences[] sorted =
         fencesBySessionShard.keySet().stream()
             .sorted()
@@ -132,17 +126,17 @@ final class ClientFences {
     for (SessionShardFences fences : sorted) {
       long floorEpoch = fences.floorEpoch;
       if (floorEpoch > 0) {
-        snapshot.addItem(() -> visitor.visitFence(0, NO_FENCE, floorEpoch));
+        snapshot.addItem(() -> StateChanges.writeClientFence(0, NO_FENCE, floorEpoch, log));
       }
     }
-    snapshot.addItem(visitor::visitCollection);
-    Arrays.stream(sorted).forEach(fences -> addGeneration(snapshot, fences.older, visitor));
-    snapshot.addItem(visitor::visitCollection);
-    Arrays.stream(sorted).forEach(fences -> addGeneration(snapshot, fences.newer, visitor));
+    snapshot.addItem(() -> StateChanges.startChange(StateChanges.FENCES_COLLECTED, 0, log));
+    Arrays.stream(sorted).forEach(fences -> addGeneration(snapshot, fences.older, log));
+    snapshot.addItem(() -> StateChanges.startChange(StateChanges.FENCES_COLLECTED, 0, log));
+    Arrays.stream(sorted).forEach(fences -> addGeneration(snapshot, fences.newer, log));
   }
 
   private static void addGeneration(
-      SnapshotEncoder snapshot, Generation generation, ChangeVisitor visitor) {
+      SnapshotEncoder snapshot, Generation generation, WireWriter log) {
     long floorEpoch = generation.floorEpoch;
     long[] clientKeys = new long[generation.minEpochsByClientKey.size()];
     long[] minEpochs = new long[clientKeys.length];
@@ -153,6 +147,8 @@ final class ClientFences {
       minEpochs[index] = entries.getLongValue();
     }
     snapshot.addTableEntries(
-        clientKeys, index -> visitor.visitFence(clientKeys[index], minEpochs[index], floorEpoch));
+        clientKeys,
+        index ->
+            StateChanges.writeClientFence(clientKeys[index], minEpochs[index], floorEpoch, log));
   }
 }

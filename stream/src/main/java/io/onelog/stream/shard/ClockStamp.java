@@ -28,9 +28,7 @@ public record ClockStamp(long monotonicMillis, long clusterMillis, boolean isAgr
 
   /** Reserves the change in the empty {@code changes} of a new entry. */
   public static void reserveChange(WireWriter changes) {
-    StreamShardState.startChange(StreamShardState.CLOCK_STAMP, 0, changes)
-        .writeLong(0)
-        .writeLong(0);
+    StateChanges.startChange(StateChanges.CLOCK_STAMP, 0, changes).writeLong(0).writeLong(0);
   }
 
   /** Fills the reserved change. {@code clusterMillis} was read from {@code clock} just before. */
@@ -55,7 +53,6 @@ public record ClockStamp(long monotonicMillis, long clusterMillis, boolean isAgr
 
   static boolean isInEntry(Entry entry) {
     return entry.getStateLength() >= END_INDEX
-        && entry.getBuffer().get(entry.getStatePosition() + TYPE_INDEX)
-            == StreamShardState.CLOCK_STAMP;
+        && entry.getBuffer().get(entry.getStatePosition() + TYPE_INDEX) == StateChanges.CLOCK_STAMP;
   }
 }

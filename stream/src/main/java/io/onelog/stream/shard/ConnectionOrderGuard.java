@@ -100,11 +100,11 @@ final class ConnectionOrderGuard {
     if (state.getClientFences().getNewerFenceCount() >= maxGenerationCount.getAsInt()) {
       collectGeneration(log);
     }
-    state.raiseClientFence(clientKey, minEpoch, floorEpoch, log);
+    state.getMutator().raiseClientFence(clientKey, minEpoch, floorEpoch, log);
   }
 
   private void collectGeneration(WireWriter log) {
     generationAgeNanos = 0;
-    state.collectClientFences(log);
+    state.getMutator().collectClientFences(log);
   }
 }

@@ -64,7 +64,7 @@ final class EntryAppender {
       ClusterClock clock = context.loop().getClock();
       appendTimeMillis =
           Math.max(0, clock.isInHoldover() ? clock.getLatestMillis() : clock.getTimeMillis());
-      StreamShardState.logAppendTime(appendTimeMillis, entry.changes());
+      StateChanges.writeAppendTime(appendTimeMillis, entry.changes());
     }
     replica.requestDeferredFlush();
     return entry;
@@ -77,7 +77,7 @@ final class EntryAppender {
         new RetainedTable.Policy(
             context.loop().getClock().getAgreedMillis(),
             RetainedQuota.getCapacityBytes(context.config().maxRetainedBytes()));
-    state.markRetainedRecords(entry.batches().getEndOffset(), policy, entry.changes());
+    state.getMutator().markRetainedRecords(entry.batches().getEndOffset(), policy, entry.changes());
   }
 
   boolean isFull() {
@@ -111,11 +111,16 @@ final class EntryAppender {
       maxTimestamp = Math.max(maxTimestamp, nowMillis);
     }
     if (appendTimeMillis != AppendTimes.NO_APPEND_TIME && batches.getRecordCount() > 0) {
-      state.addAppendRange(
-          new AppendTimes.Range(
-              replica.getEndOffset(), batches.getEndOffset(), appendTimeMillis, appendTimeMillis),
-          state.getFirstKeptOffset(replica),
-          entry.changes());
+      state
+          .getMutator()
+          .addAppendRange(
+              new AppendTimes.Range(
+                  replica.getEndOffset(),
+                  batches.getEndOffset(),
+                  appendTimeMillis,
+                  appendTimeMillis),
+              state.getFirstKeptOffset(replica),
+              entry.changes());
     }
     onRecordsAppended.accept(records);
     ByteBuffer changes = entry.changes().getView();

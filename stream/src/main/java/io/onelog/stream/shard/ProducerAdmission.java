@@ -54,8 +54,10 @@ final class ProducerAdmission {
         break;
       }
       WireWriter changes = appender.getOpenEntry().changes();
-      state.boundUnknownTimestamps(idleId, context.loop().getClock().getTimeMillis(), changes);
-      state.expireProducer(idleId, changes);
+      state
+          .getMutator()
+          .boundUnknownTimestamps(idleId, context.loop().getClock().getTimeMillis(), changes);
+      state.getMutator().expireProducer(idleId, changes);
       context.metrics().expiredProducers.increment();
     }
     if (needsRoom && expiredCount == 0 && !hasRoom()) {

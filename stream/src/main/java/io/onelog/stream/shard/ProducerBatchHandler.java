@@ -262,21 +262,24 @@ final class ProducerBatchHandler {
         replyDelay = producerAdmission.computeFirstReplyDelay(loggedTimeMs);
         firstSequences.removeProducer(batch.getProducerId());
         if (batch.getBaseSequence() != 0) {
-          state.adoptProducer(batch.getProducerId(), entry.changes());
+          state.getMutator().adoptProducer(batch.getProducerId(), entry.changes());
         }
       }
-      state.addProducerBatch(
-          new ProducerTable.Batch(
-              batch.getProducerId(),
-              batch.getProducerEpoch(),
-              batch.getBaseSequence(),
-              batch.getRecordCount(),
-              baseOffset,
-              appendTimeMillis,
-              loggedTimeMs,
-              Math.max(
-                  sentMaxTimestamp, state.getProducers().getMaxTimestamp(batch.getProducerId()))),
-          entry.changes());
+      state
+          .getMutator()
+          .addProducerBatch(
+              new ProducerTable.Batch(
+                  batch.getProducerId(),
+                  batch.getProducerEpoch(),
+                  batch.getBaseSequence(),
+                  batch.getRecordCount(),
+                  baseOffset,
+                  appendTimeMillis,
+                  loggedTimeMs,
+                  Math.max(
+                      sentMaxTimestamp,
+                      state.getProducers().getMaxTimestamp(batch.getProducerId()))),
+              entry.changes());
     }
     appender.awaitCommit(
         new Reply(

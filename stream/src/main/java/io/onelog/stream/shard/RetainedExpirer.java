@@ -47,8 +47,11 @@ final class RetainedExpirer implements CommitWaiter {
   private void logNextExpiry() {
     if (replica.isWritable() && state.getRetainedTable().hasExpiryBefore(checkedAtMs)) {
       EntryBuffer entry = appender.getOpenEntry();
-      state.changeRetainedTransfer(
-          new RetainedTable.Expiry(entry.batches().getEndOffset(), checkedAtMs), entry.changes());
+      state
+          .getMutator()
+          .changeRetainedTransfer(
+              new RetainedTable.Expiry(entry.batches().getEndOffset(), checkedAtMs),
+              entry.changes());
       appender.awaitCommit(this);
     } else {
       timer = null;

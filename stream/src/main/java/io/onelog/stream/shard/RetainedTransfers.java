@@ -56,7 +56,9 @@ final class RetainedTransfers {
 
   private void logChange(LongFunction<RetainedTable.Change> createChange) {
     EntryBuffer entry = appender.getOpenEntry();
-    state.changeRetainedTransfer(
-        createChange.apply(entry.batches().getEndOffset()), entry.changes());
+    state
+        .getMutator()
+        .changeRetainedTransfer(
+            createChange.apply(entry.batches().getEndOffset()), entry.changes());
   }
 }

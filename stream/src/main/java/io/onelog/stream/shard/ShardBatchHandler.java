@@ -107,10 +107,15 @@ final class ShardBatchHandler {
       }
       fenced = drainSequences(newlyFenced, fenced);
       refused = drainSequences(newlyRefused, refused);
-      state.putWriter(
-          channel.writerId(),
-          new WriterState(channel.writerEpoch(), endSequence, fenced, refused),
-          entry.changes());
+      state
+          .getMutator()
+          .putWriter(
+              channel.writerId(),
+              channel.writerEpoch(),
+              endSequence,
+              fenced,
+              refused,
+              entry.changes());
       appender.awaitCommit(
           new Reply(
               context.responses(),
@@ -163,15 +168,18 @@ final class ShardBatchHandler {
           newlyRefused.addLong(sequence);
         }
       }
-      case RELEASE -> state.releasePacketId(sessionId, operation.getPacketId(), entry.changes());
+      case RELEASE ->
+          state.getMutator().releasePacketId(sessionId, operation.getPacketId(), entry.changes());
       case OPEN_SESSION ->
-          state.raiseSessionEpoch(sessionId, operation.getConnectionEpoch(), entry.changes());
-      case CLOSE_SESSION -> state.closeSession(sessionId, entry.changes());
+          state
+              .getMutator()
+              .raiseSessionEpoch(sessionId, operation.getConnectionEpoch(), entry.changes());
+      case CLOSE_SESSION -> state.getMutator().closeSession(sessionId, entry.changes());
     }
   }
 
   private boolean isPacketIdHeld() {
-    SessionFence session = state.findSession(operation.getSessionId());
+    SessionFence session = state.getSessions().findSession(operation.getSessionId());
     return session != null && session.isPacketIdHeld(operation.getPacketId());
   }
 
@@ -185,24 +193,24 @@ final class ShardBatchHandler {
     long nowMs = context.loop().getClock().getAgreedMillis();
     if (channel.isFromSessionShard()) {
       if (!retainedQuota.reserveWill(record, clientKey, endOffset, nowMs)) {
-        state.markUnretainedWill(endOffset - 1, entry.changes());
+        state.getMutator().markUnretainedWill(endOffset - 1, entry.changes());
       }
     } else if (!retainedQuota.tryReserve(record, clientKey, endOffset, nowMs)) {
       return false;
     }
-    state.markRetainedPublisher(endOffset - 1, clientKey, entry.changes());
+    state.getMutator().markRetainedPublisher(endOffset - 1, clientKey, entry.changes());
     return true;
   }
 
   /** Returns whether the operation's connection may write, and raises the fence to its epoch. */
   private boolean passFence(EntryBuffer entry) {
-    SessionFence session = state.findSession(operation.getSessionId());
+    SessionFence session = state.getSessions().findSession(operation.getSessionId());
     if (session == null) {
       return operation.getType().isPublish() && operation.getPacketId() == 0;
     }
     long epoch = operation.getConnectionEpoch();
     if (epoch > session.getConnectionEpoch()) {
-      state.raiseSessionEpoch(operation.getSessionId(), epoch, entry.changes());
+      state.getMutator().raiseSessionEpoch(operation.getSessionId(), epoch, entry.changes());
     }
     return epoch == session.getConnectionEpoch();
   }
@@ -237,22 +245,25 @@ final class ShardBatchHandler {
         || packetIds.hasSharedOrReservedRoom(1)) {
       return true;
     }
-    SessionFence session = state.findSession(operation.getSessionId());
+    SessionFence session = state.getSessions().findSession(operation.getSessionId());
     if (session == null || session.hasSlotFor(operation.getPacketId())) {
       return true;
     }
     packetIds.countRefusal();
-    state.raiseSessionEpoch(
-        operation.getSessionId(),
-        ClientFences.getExcludingFence(operation.getConnectionEpoch()),
-        entry.changes());
+    state
+        .getMutator()
+        .raiseSessionEpoch(
+            operation.getSessionId(),
+            ClientFences.getExcludingFence(operation.getConnectionEpoch()),
+            entry.changes());
     newlyRefused.addLong(sequence);
     return false;
   }
 
   private void appendUnlessHeld(EntryBuffer entry) {
     int packetId = operation.getPacketId();
-    if (packetId == 0 || state.holdPacketId(operation.getSessionId(), packetId, entry.changes())) {
+    if (packetId == 0
+        || state.getMutator().holdPacketId(operation.getSessionId(), packetId, entry.changes())) {
       entry.batches().appendRecord(operation.getTimestamp(), operation.getBody());
     } else {
       context.metrics().duplicatePacketIds.increment();

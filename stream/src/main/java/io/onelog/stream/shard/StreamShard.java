@@ -134,9 +134,11 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
       callback.accept(false);
     } else {
       EntryBuffer entry = leadership.appender().getOpenEntry();
-      state.removeRetainedMessages(
-          new RetainedTable.Removal(entry.batches().getEndOffset(), clientKey, keyTopic),
-          entry.changes());
+      state
+          .getMutator()
+          .removeRetainedMessages(
+              new RetainedTable.Removal(entry.batches().getEndOffset(), clientKey, keyTopic),
+              entry.changes());
       leadership.appender().awaitCommit(new RemovalWaiter(callback));
     }
   }
@@ -257,7 +259,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
             leadership == null
                 ? table.getSizeBytes() + table.getTombstones().getChargedBytes()
                 : leadership.retainedQuota().getChargedBytes());
-    accounts.packetIds().setUsedBytes(state.getPacketIdBytes());
+    accounts.packetIds().setUsedBytes(state.getSessions().getPacketIdBytes());
     accounts
         .clientFences()
         .setUsedBytes(

@@ -104,13 +104,15 @@ final class TombstoneCollector implements CommitWaiter {
   private void logCollection(
       long checkedOffset, List<String> topics, List<String> inheritedTopics) {
     EntryBuffer entry = appender.getOpenEntry();
-    state.changeRetainedTransfer(
-        new RetainedTable.TombstoneCollection(
-            entry.batches().getEndOffset(),
-            checkedOffset,
-            Tombstones.hashTopics(topics),
-            Tombstones.hashTopics(inheritedTopics)),
-        entry.changes());
+    state
+        .getMutator()
+        .changeRetainedTransfer(
+            new RetainedTable.TombstoneCollection(
+                entry.batches().getEndOffset(),
+                checkedOffset,
+                Tombstones.hashTopics(topics),
+                Tombstones.hashTopics(inheritedTopics)),
+            entry.changes());
   }
 
   void endCollection() {

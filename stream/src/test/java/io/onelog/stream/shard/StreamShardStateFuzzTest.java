@@ -18,22 +18,24 @@ class StreamShardStateFuzzTest {
   static Stream<byte[]> createSeeds() {
     StreamShardState state = new StreamShardState(TopicTemplate.NONE);
     WireWriter log = new WireWriter();
-    state.putWriter(
-        1,
-        new WriterState(2, 9, SequenceList.EMPTY, SequenceList.EMPTY.withAppended(new long[] {3})),
-        log);
-    state.raiseSessionEpoch(4, 5, log);
-    state.holdPacketId(4, 6, log);
-    state.raiseClientFence(-1, 5, 5, log);
-    state.collectClientFences(log);
-    state.addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 9), log);
-    state.setChunkIndex(
-        new CompactedChunkIndex(
-            0,
-            9,
-            new CompactedChunkIndex.TombstoneMark(9, 1),
-            List.of(new CompactedChunkIndex.CompactedChunk(1, 70, 9, 1))),
-        log);
+    state
+        .getMutator()
+        .putWriter(
+            1, 2, 9, SequenceList.EMPTY, SequenceList.EMPTY.withAppended(new long[] {3}), log);
+    state.getMutator().raiseSessionEpoch(4, 5, log);
+    state.getMutator().holdPacketId(4, 6, log);
+    state.getMutator().raiseClientFence(-1, 5, 5, log);
+    state.getMutator().collectClientFences(log);
+    state.getMutator().addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 9), log);
+    state
+        .getMutator()
+        .setChunkIndex(
+            new CompactedChunkIndex(
+                0,
+                9,
+                new CompactedChunkIndex.TombstoneMark(9, 1),
+                List.of(new CompactedChunkIndex.CompactedChunk(1, 70, 9, 1))),
+            log);
     return Stream.of(log.toByteArray());
   }
 

@@ -46,10 +46,12 @@ class StreamShardStateTest {
 
   @Test
   void shouldRecognizeRetryOfExpiredProducerThatVersion010Logged() {
-    state.addProducerBatch(
-        new ProducerTable.Batch(9, 0, 0, 1, 0, -1, 0, ProducerTable.UNKNOWN_TIMESTAMP), log);
-    state.boundUnknownTimestamps(9, 5000, log);
-    state.expireProducer(9, log);
+    state
+        .getMutator()
+        .addProducerBatch(
+            new ProducerTable.Batch(9, 0, 0, 1, 0, -1, 0, ProducerTable.UNKNOWN_TIMESTAMP), log);
+    state.getMutator().boundUnknownTimestamps(9, 5000, log);
+    state.getMutator().expireProducer(9, log);
     StreamShardState follower = new StreamShardState(TopicTemplate.NONE);
 
     follower.apply(log.getView());
@@ -66,10 +68,12 @@ class StreamShardStateTest {
     Runnable changeState =
         () -> {
           changeRandomly(changing, random);
-          changing.raiseClientFence(
-              random.nextInt(1, 9), random.nextInt(1, 99), random.nextInt(1, 3), log);
+          changing
+              .getMutator()
+              .raiseClientFence(
+                  random.nextInt(1, 9), random.nextInt(1, 99), random.nextInt(1, 3), log);
           if (random.nextInt(8) == 0) {
-            changing.collectClientFences(log);
+            changing.getMutator().collectClientFences(log);
           }
         };
     for (int count = 0; count < 50; count++) {
@@ -92,7 +96,7 @@ class StreamShardStateTest {
   void shouldEncodeAndRestoreManySessionsInBoundedSlices() {
     int sliceBytes = 64 << 10;
     for (long sessionId = 1; sessionId <= 420_000; sessionId++) {
-      state.raiseSessionEpoch(sessionId << 20, sessionId << 20, log.clear());
+      state.getMutator().raiseSessionEpoch(sessionId << 20, sessionId << 20, log.clear());
     }
     WireWriter output = new WireWriter();
 
@@ -171,14 +175,14 @@ class StreamShardStateTest {
     for (int sequence = 0; sequence < 7; sequence++) {
       addBatch(4, 0, sequence, 0);
     }
-    state.expireProducer(5, log);
+    state.getMutator().expireProducer(5, log);
 
     assertThat(state.getProducers().isForgottenDuplicate(wrapBatch(4, 0, 0))).isTrue();
   }
 
   @Test
   void shouldNotTakeEarlierSequenceForDuplicateIfProducerWasAdopted() {
-    state.adoptProducer(5, log);
+    state.getMutator().adoptProducer(5, log);
     addBatch(5, 0, 9, 0);
 
     assertThat(state.getProducers().isForgottenDuplicate(wrapBatch(5, 0, 8))).isFalse();
@@ -214,33 +218,36 @@ class StreamShardStateTest {
   private void changeRandomly(StreamShardState leader, SplittableRandom random) {
     long id = random.nextInt(1, 5);
     int number = random.nextInt(1, 5);
-    boolean isOpen = leader.findSession(id) != null;
+    boolean isOpen = leader.getSessions().findSession(id) != null;
     switch (random.nextInt(isOpen ? 12 : 5)) {
       case 0 -> {
         SequenceList fenced = SequenceList.EMPTY.withAppended(new long[] {number, 300});
-        leader.putWriter(
-            id,
-            new WriterState(number, 301, fenced, number % 2 == 0 ? fenced : SequenceList.EMPTY),
-            log);
+        leader
+            .getMutator()
+            .putWriter(id, number, 301, fenced, number % 2 == 0 ? fenced : SequenceList.EMPTY, log);
       }
-      case 1 -> leader.raiseSessionEpoch(id, number, log);
-      case 2 -> leader.closeSession(id, log);
+      case 1 -> leader.getMutator().raiseSessionEpoch(id, number, log);
+      case 2 -> leader.getMutator().closeSession(id, log);
       case 3 ->
-          leader.addProducerBatch(
-              new ProducerTable.Batch(id, number / 4, 1, 2, 3, number - 1, 4, number), log);
+          leader
+              .getMutator()
+              .addProducerBatch(
+                  new ProducerTable.Batch(id, number / 4, 1, 2, 3, number - 1, 4, number), log);
       case 4 -> {
-        leader.expireProducer(id, log);
-        leader.adoptProducer(number, log);
+        leader.getMutator().expireProducer(id, log);
+        leader.getMutator().adoptProducer(number, log);
       }
-      case 5, 6 -> leader.releasePacketId(id, number, log);
-      default -> leader.holdPacketId(id, number, log);
+      case 5, 6 -> leader.getMutator().releasePacketId(id, number, log);
+      default -> leader.getMutator().holdPacketId(id, number, log);
     }
   }
 
   private void addBatch(long producerId, int epoch, int sequence, long loggedTimeMs) {
-    state.addProducerBatch(
-        new ProducerTable.Batch(producerId, epoch, sequence, 1, sequence, -1, loggedTimeMs, 1),
-        log);
+    state
+        .getMutator()
+        .addProducerBatch(
+            new ProducerTable.Batch(producerId, epoch, sequence, 1, sequence, -1, loggedTimeMs, 1),
+            log);
   }
 
   private ProduceError findError(long producerId, int epoch, int sequence) {
