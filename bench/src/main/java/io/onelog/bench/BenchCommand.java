@@ -13,7 +13,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "bench",
     description = "Runs a workload against a broker and audits every message.",
-    subcommands = {WorkerCommand.class},
+    subcommands = {
+      LocalBenchCommand.class,
+      CompareCommand.class,
+      TimelineCommand.class,
+      WorkerCommand.class
+    },
     exitCodeListHeading = "Exit codes:%n",
     exitCodeList = {
       "0:The audit is clean.",

@@ -1,0 +1,95 @@
+package io.onelog.bench;
+
+import static io.onelog.core.Ranges.checkMinimum;
+
+import io.onelog.bench.fault.FaultPlan;
+import io.onelog.bench.fault.FaultSequence;
+import io.onelog.bench.fault.SingleFault;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The faults of {@code onelog bench local}. At most one kind of them may be given. */
+final class FaultOptions {
+  @Option(
+      names = "--dead-node",
+      paramLabel = "NODE",
+      description =
+          "Kill this node before any client connects, and give clients only the others' addresses.")
+  @Nullable Integer deadNodeId;
+
+  @Option(
+      names = "--kill-nodes",
+      description =
+          "During the measurement, kill -9 and restart each node in turn, and then all nodes at once.")
+  private boolean killsNodes;
+
+  @Option(
+      names = "--sequence",
+      paramLabel = "STEP,...",
+      description =
+          "During the measurement, inject these faults one after another: kill:NODE,"
+              + " pause:NODE:SECONDS, or clock:NODE:SIGNED_SECONDS, which sets that node's clock offset"
+              + " (needs libfaketime). The value all has each kind, and needs a --duration of 180 s.")
+  private @Nullable String sequence;
+
+  @Option(
+      names = "--kill-interval",
+      paramLabel = "SECONDS",
+      description = "Time from one restart or step to the next. Default: ${DEFAULT-VALUE}.")
+  private int intervalSeconds = 8;
+
+  @Option(
+      names = "--fault",
+      paramLabel = "KIND",
+      description =
+          "Inject one fault, then report the longest stalls and the needless elections: kill,"
+              + " freeze, stop (SIGTERM), restart, partition (under unshare -rn) or none.")
+  private SingleFault.@Nullable Kind kind;
+
+  @Option(
+      names = "--fault-target",
+      paramLabel = "TARGET",
+      description =
+          "follower (leads nothing), leader (leads shards; the default), controller (also leads"
+              + " the controller) or all (for restart).")
+  private SingleFault.Target target = SingleFault.Target.LEADER;
+
+  @Option(
+      names = "--fault-delay",
+      paramLabel = "SECONDS",
+      description =
+          "Time from the end of the first measured second to the fault. Default: ${DEFAULT-VALUE}.")
+  private int delaySeconds = 3;
+
+  @Option(
+      names = "--fault-duration",
+      paramLabel = "SECONDS",
+      description =
+          "Time until a freeze or partition ends, or a killed node starts. Default: ${DEFAULT-VALUE}.")
+  private int durationSeconds = 5;
+
+  /** Throws {@link IllegalArgumentException} if the options are invalid or exclude each other. */
+  FaultPlan createPlan(boolean usesPeer) {
+    checkMinimum("--kill-interval", intervalSeconds, 0);
+    checkMinimum("--fault-delay", delaySeconds, 0);
+    checkMinimum("--fault-duration", durationSeconds, 0);
+    if (Collections.frequency(
+            List.of(usesPeer, deadNodeId != null, killsNodes, sequence != null, kind != null), true)
+        > 1) {
+      throw new IllegalArgumentException(
+          "--peer, --dead-node, --kill-nodes, --sequence and --fault cannot be combined");
+    }
+    if (kind != null) {
+      return new SingleFault(
+          kind, target, Duration.ofSeconds(delaySeconds), Duration.ofSeconds(durationSeconds));
+    }
+    Duration interval = Duration.ofSeconds(intervalSeconds);
+    if (sequence != null) {
+      return FaultSequence.parse(sequence, interval);
+    }
+    return killsNodes ? FaultSequence.createKillsOfAllNodes(interval) : FaultPlan.NONE;
+  }
+}
