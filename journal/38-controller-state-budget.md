@@ -148,6 +148,8 @@ with common levels. They guard the new code; the old code was slow, not wrong. S
 - The replication tick visits every replica, and all replicas of a new stream open in one task.
 - Larger heaps admit up to 100,000 shards. That size was not run.
 
+[Journal 42](42-loop-budget.md#dividing-the-remaining-tasks) has the later fixes of the restart and of the opening of replicas.
+
 ## The other limits
 
 One run each, on the same processes. No node exited, there was no election, and no cycle exceeded 127 ms.

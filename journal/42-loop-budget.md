@@ -99,3 +99,71 @@ The inputs are in [journal 41](41-client-limits.md#independent-review). One of t
 and it appends a due timer to the same queue as other tasks, so a heartbeat waits for all of them. `ClientSocketScheduler` does not
 see such tasks. Code that starts reads for clients must therefore limit how many are in flight, as `SearchQueue` now does.
 The simulator does not check that.
+
+## Dividing the remaining tasks
+
+### A restart with thousands of streams
+
+Three processes with 2 GiB heaps held 8,000 streams with the templates `site/{key}/NAME`, and a follower of the controller was killed and started three times.
+The opening of replicas was one suspect, but it took 17 of the main loop's 455 samples. The replay of the controller's log took 259, of which 225 compared templates.
+Each entry was a task of its own, but 256 KiB of them stood in Netty's queue ahead of the heartbeat timer. The simulator's consensus log is a model, and applying an entry charged nothing.
+
+| Option | Verdict |
+|---|---|
+| Block Ratis's thread after each entry | The loop may be waiting for that thread to close, which would cost a timeout per entry. |
+| A `BudgetedJob` | Continuations take turns, so an election's entry could wait behind the broadcasts of 48 session shards. |
+| **An ordered queue with a budget of its own** | `ListenerExecutor` runs an entry at once if it is idle, and otherwise one budget per cycle. |
+
+`ReplicaOpener` opens 20 replicas per cycle. A leader repeats an ignored first message only after a second, so a message opens its replica out of turn, up to 40 per task.
+A damaged store keeps its flag until the last replica is open. Templates are now also indexed by the text after the key.
+
+The versions ran one after the other, at load averages of 32 to 55 from other work. The nodes of the last two rows were never declared dead while running.
+
+| Case | Before | Both budgets | And the template index |
+|---|---|---|---|
+| Times that the running node was declared dead, in each restart | 2, 2, 3 | 0, 0, 0 | 0, 0, 0 |
+| Its longest cycle, in ms | 460, 697, 657 | 291, 240, 213 | 229, 259, 240 |
+| Seconds until it was synced | 11.2, 12.8, 12.9 | 11.6, 7.5, 9.0 | 9.4, 9.7, 7.7 |
+| Creating the streams, one run | 39 s | 50 s | 32 s |
+| Creating one stream of 7,700 shards, one run | 330 ms, and a controller election | 128 ms, and none | Not run |
+| Restarts with that stream, longest cycle in ms | 230, 228, 379 | 105, 227, 118 | Not run |
+
+### Retained messages
+
+The first retained publish after an expiry removed all expired messages of its shard, up to about 70,000, and the leader's quota counted them beforehand.
+Applying that change in slices would have made every reader of the table wait for it. Instead, a publish now removes expired messages of its own size, and the leader
+logs an `Expiry` for 512 messages per commit, starting within a second. That also frees the memory of a shard that gets no further publish.
+The quota sees only the earliest 512 expired messages, so a publish that needs the room of later ones is refused until the removal reaches them.
+Entries of 0.1.0 keep their verdicts, because a message that does not fit still removes expired ones until it does.
+
+| Test | Before the change |
+|---|---|
+| `RatisConsensusLogTest.shouldRunTimersBetweenEntriesThatExhaustTheWorkBudget` | All 8 entries ran before a timer. |
+| `ManyReplicasTest` | One task opened more than 50 replicas. |
+| `RetainedExpiryTest` | One task removed 3,000 messages, and without a publish they stayed. |
+
+### What is still one task
+
+These are single runs of the state machine alone, with cold code and a load average of about 60.
+
+| Task | 10,000 groups with 2 offsets | 722 groups with 360 offsets |
+|---|---|---|
+| An expiry check that removes no group, and one that removes all | 8 and 20 ms | 0.4 and 0.5 ms |
+| Deleting a stream that all of them read | 142 ms | 11 ms |
+
+Creating a stream and rebuilding an image of 7,000 took 0.9 ms. Only the deletion is worth dividing. That needs a new stored command, and readers that tolerate
+offsets in a deleted stream, and was not built. Commands of 2 MiB and updates of many users or rules were not measured. Also undivided are the removal of one device's or deleted stream's
+retained messages, the retained changes that a replay commits at once, the deletion of a stream's replicas, and the ticks that visit every replica.
+
+## Uninstalling the chart
+
+A terminating broker could not tell an uninstall from an update beside a broker that is down.
+
+| Option | Verdict |
+|---|---|
+| A shorter wait | An update would then stop a second broker during a long catch-up. |
+| Read the StatefulSet from the API server | It would also cover scaling to 0, but gives every broker a token and a role, which the uninstall deletes too. |
+| **Resolve the headless Service** | It lists terminating pods, because of `publishNotReadyAddresses`, so it fails to resolve only once it is deleted. |
+
+The hook requires ten such polls in a row, in each of which the API server's name does resolve. `ProbesIT` runs it against real nodes with a mock `getent`;
+the old script never returned. It has not run in Kubernetes, and scaling to 0 can still wait.
