@@ -157,15 +157,10 @@ class StreamMemoryTest {
     int maxFenceCount = 2000;
     int laggingConnectCount = maxFenceCount / 3;
     shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(maxFenceCount * 32L));
-    List<StreamCluster.Connection> connections = new ArrayList<>();
-    long epoch = 0;
+    List<StreamCluster.Connection> connections = createConnections(2 * maxFenceCount);
 
-    for (int index = 0; index < 2 * maxFenceCount; index++) {
-      epoch = ConnectionEpochs.getNextEpoch(epoch, 0);
-      connections.add(
-          cluster.new Connection(StreamCluster.FIRST_GATEWAY, epoch, epoch)
-              .setClientKey(index + 1));
-      connections.getLast().submitPublish("first", PublishClient.NO_PACKET_ID, _ -> {});
+    for (int index = 0; index < connections.size(); index++) {
+      connections.get(index).submitPublish("first", PublishClient.NO_PACKET_ID, _ -> {});
       var earlier = connections.get(Math.max(0, index - laggingConnectCount));
       assertThat(earlier.publish("second", PublishClient.NO_PACKET_ID))
           .isEqualTo(PublishOutcome.COMMITTED);
@@ -173,6 +168,35 @@ class StreamMemoryTest {
 
     assertThat(connections.get(maxFenceCount / 2).publish("late", PublishClient.NO_PACKET_ID))
         .isEqualTo(PublishOutcome.OWNERSHIP_EXPIRED);
+  }
+
+  @Test
+  void shouldKeepFencesOfABurstUpToTwiceTheBudget() {
+    shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(1000 * 32L));
+    List<StreamCluster.Connection> connections = createConnections(3900);
+
+    for (StreamCluster.Connection connection : connections) {
+      connection.submitPublish("first", PublishClient.NO_PACKET_ID, _ -> {});
+      cluster.simulator.runFor(Duration.ofMillis(1));
+    }
+
+    assertThat(connections.get(2400).publish("recent", PublishClient.NO_PACKET_ID))
+        .isEqualTo(PublishOutcome.COMMITTED);
+    assertThat(connections.get(1800).publish("late", PublishClient.NO_PACKET_ID))
+        .isEqualTo(PublishOutcome.OWNERSHIP_EXPIRED);
+  }
+
+  /** Returns connections of distinct client ids, whose ownership epochs never advance. */
+  private List<StreamCluster.Connection> createConnections(int count) {
+    List<StreamCluster.Connection> connections = new ArrayList<>();
+    long epoch = 0;
+    for (int clientKey = 1; clientKey <= count; clientKey++) {
+      epoch = ConnectionEpochs.getNextEpoch(epoch, 0);
+      connections.add(
+          cluster.new Connection(StreamCluster.FIRST_GATEWAY, epoch, epoch)
+              .setClientKey(clientKey));
+    }
+    return connections;
   }
 
   private void shrinkFollower(long heapBytes) {

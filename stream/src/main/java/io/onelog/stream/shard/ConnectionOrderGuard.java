@@ -6,7 +6,7 @@ import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.WriteOperation;
 import io.onelog.stream.shard.ClientFences.Verdict;
 import java.time.Duration;
-import java.util.function.IntSupplier;
+import java.util.function.LongToIntFunction;
 
 /**
  * A leader's use of {@link ClientFences}: it checks publishes, and decides when to collect. That
@@ -24,17 +24,23 @@ final class ConnectionOrderGuard {
   /** Longer than a gateway holds a publish, and than a connection outlives a lost gateway. */
   private static final long GENERATION_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /**
+   * Gateways renew ownership epochs every second, so collecting a younger generation may close
+   * healthy connections. Fences may take twice their budget to avoid that.
+   */
+  private static final long MIN_GENERATION_NANOS = Duration.ofSeconds(3).toNanos();
+
   /** A longer interval without writes may be an outage, in which no ownership epoch advances. */
   private static final long MAX_COUNTED_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final StreamShardState state;
-  private final IntSupplier maxGenerationCount;
+  private final LongToIntFunction maxCountByAgeNanos;
   private long lastShardBatchNanos;
   private long generationAgeNanos;
 
-  ConnectionOrderGuard(StreamShardState state, IntSupplier maxGenerationCount) {
+  ConnectionOrderGuard(StreamShardState state, LongToIntFunction maxCountByAgeNanos) {
     this.state = state;
-    this.maxGenerationCount = maxGenerationCount;
+    this.maxCountByAgeNanos = maxCountByAgeNanos;
   }
 
   /**
@@ -43,12 +49,14 @@ final class ConnectionOrderGuard {
    * proportions. Waiting for a full budget would need two collections in quick succession, because
    * the first frees nothing.
    */
-  static int computeMaxGenerationCount(StateBudget.Account account, ClientFences fences) {
+  static int computeMaxGenerationCount(
+      StateBudget.Account account, ClientFences fences, long generationAgeNanos) {
     long percent =
         NEWER_GENERATION_PERCENT
             * fences.getFenceCount()
             / Math.max(1, fences.getNewerFenceCount());
-    return account.hasRoom(FENCE_BYTES, (int) Math.min(percent, 100))
+    int budgetFactor = generationAgeNanos < MIN_GENERATION_NANOS ? 2 : 1;
+    return account.hasRoom(FENCE_BYTES, budgetFactor * (int) Math.min(percent, 100))
         ? MAX_GENERATION_FENCE_COUNT
         : Math.clamp(
             account.getEqualPartBytes() / 2 / FENCE_BYTES,
@@ -97,7 +105,8 @@ final class ConnectionOrderGuard {
   }
 
   private void raiseFence(long clientKey, long minEpoch, long floorEpoch, WireWriter log) {
-    if (state.getClientFences().getNewerFenceCount() >= maxGenerationCount.getAsInt()) {
+    if (state.getClientFences().getNewerFenceCount()
+        >= maxCountByAgeNanos.applyAsInt(generationAgeNanos)) {
       collectGeneration(log);
     }
     state.getMutator().raiseClientFence(clientKey, minEpoch, floorEpoch, log);

@@ -63,9 +63,9 @@ final class ShardBatchHandler {
     this.orderGuard =
         new ConnectionOrderGuard(
             state,
-            () ->
+            ageNanos ->
                 ConnectionOrderGuard.computeMaxGenerationCount(
-                    accounts.clientFences(), state.getClientFences()));
+                    accounts.clientFences(), state.getClientFences(), ageNanos));
   }
 
   void handleShardBatch(Endpoint sender, ShardBatch shardBatch) {

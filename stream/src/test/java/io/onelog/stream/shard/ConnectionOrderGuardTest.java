@@ -25,7 +25,7 @@ class ConnectionOrderGuardTest {
   private final StreamShardState state = new StreamShardState(TopicTemplate.NONE);
   private int maxGenerationCount = ConnectionOrderGuard.MAX_GENERATION_FENCE_COUNT;
   private final ConnectionOrderGuard guard =
-      new ConnectionOrderGuard(state, () -> maxGenerationCount);
+      new ConnectionOrderGuard(state, _ -> maxGenerationCount);
   private final WireWriter log = new WireWriter();
   private int sessionShardIndex = 3;
   private long nowNanos;
