@@ -7,10 +7,8 @@ import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.InputState;
 import io.onelog.core.net.RateLimiter;
-import io.onelog.mqtt.codec.ConnectPacket;
 import io.onelog.mqtt.codec.FixedHeader;
 import io.onelog.mqtt.codec.PacketType;
-import io.onelog.mqtt.codec.ProtocolVersion;
 import io.onelog.mqtt.codec.ProtocolViolationException;
 import io.onelog.mqtt.codec.ReasonCode;
 import io.onelog.security.Permissions;
@@ -47,7 +45,6 @@ final class ClientConnection implements ConnectionHandler {
 
   private enum State {
     AWAITING_CONNECT,
-    AWAITING_ADMISSION,
     AWAITING_SESSION,
     ESTABLISHED,
     CLOSED
@@ -60,7 +57,7 @@ final class ClientConnection implements ConnectionHandler {
   private State state = State.AWAITING_CONNECT;
 
   /** Set from CONNECT until CONNACK or the close. */
-  private @Nullable ConnectRequest queuedRequest;
+  private @Nullable ConnectAttempt connectAttempt;
 
   private @Nullable ClientSession session;
   private @Nullable DeferredPackets deferred;
@@ -80,8 +77,6 @@ final class ClientConnection implements ConnectionHandler {
   /** The memory of the CONNECT, SUBSCRIBE or UNSUBSCRIBE that waits for its reply. */
   private int pendingRequestBytes;
 
-  private long arrivalNanos;
-  private long turnStartNanos;
   private long lastPacketNanos;
   private long suspendedSinceNanos;
   private boolean isSuspended;
@@ -122,16 +117,9 @@ final class ClientConnection implements ConnectionHandler {
     context.bufferBudget.addBytes(sizeBytes);
   }
 
-  long getArrivalNanos() {
-    return arrivalNanos;
-  }
-
-  long getTurnStartNanos() {
-    return turnStartNanos;
-  }
-
-  void setTurnStartNanos(long turnStartNanos) {
-    this.turnStartNanos = turnStartNanos;
+  /** Requires an unanswered CONNECT. */
+  ConnectAttempt getConnectAttempt() {
+    return requireNonNull(connectAttempt);
   }
 
   /** Returns whether the sender of the CONNECT is still there. */
@@ -190,22 +178,17 @@ final class ClientConnection implements ConnectionHandler {
     }
   }
 
-  /** Called by {@link ConnectSequencer} once the client id's earlier connects are answered. */
-  void requestAdmission() {
-    if (!isClosed() && !context.admission.enqueue(this)) {
-      close(CloseCause.CONNECT_OVERLOAD);
+  void grantAccess(ClientAuthenticator.Accepted accepted) {
+    permissions = accepted.permissions();
+    token = accepted.token();
+    if (permissions.getPrincipal() instanceof Principal.Device) {
+      rateLimiter.setShared(context.deviceRateLimiting);
     }
   }
 
-  /** Called by {@link ConnectAdmission} when the CONNECT may go to its session shard. */
-  void onAdmitted() {
-    state = State.AWAITING_SESSION;
-    if (context.authenticator == null) {
-      startSession(Login.ANONYMOUS);
-    } else {
-      context.authenticator.authenticate(
-          requireNonNull(queuedRequest), socket.getPeerIdentity(), this::finishAuthentication);
-    }
+  void startSession(ConnectRequest request, Login login) {
+    clientId = request.clientId();
+    session = new ClientSession(context, this, output, request, login);
   }
 
   /** Returns whether the client may publish to {@code topic}, which is in {@code streamId}. */
@@ -237,7 +220,6 @@ final class ClientConnection implements ConnectionHandler {
     lastPacketNanos = context.loop.getMonotonicNanos();
     context.metrics.establishedConnections.increment();
     finishConnect();
-    context.admission.releaseSlot();
     context.connections.requestCheck(this);
     resume();
   }
@@ -342,24 +324,6 @@ final class ClientConnection implements ConnectionHandler {
     close(cause, state == State.AWAITING_CONNECT ? null : cause.getReasonCode(), null);
   }
 
-  private void finishAuthentication(ClientAuthenticator.Outcome outcome) {
-    // The gateway may have been paused while a worker thread checked the credential.
-    if (isClosed() || context.pauseDetector.check()) {
-      return;
-    }
-    switch (outcome) {
-      case ClientAuthenticator.Refused refused -> close(refused.cause());
-      case ClientAuthenticator.Accepted accepted -> {
-        permissions = accepted.permissions();
-        token = accepted.token();
-        if (permissions.getPrincipal() instanceof Principal.Device) {
-          rateLimiter.setShared(context.deviceRateLimiting);
-        }
-        startSession(accepted.login());
-      }
-    }
-  }
-
   /** Closes the connection if its token is no longer valid, and returns when it expires. */
   private long checkToken(long nowNanos) {
     if (token == null) {
@@ -372,15 +336,10 @@ final class ClientConnection implements ConnectionHandler {
     return nowNanos + remainingNanos;
   }
 
-  private void startSession(Login login) {
-    clientId = requireNonNull(queuedRequest).clientId();
-    session = new ClientSession(context, this, output, requireNonNull(queuedRequest), login);
-  }
-
   private void finishConnect() {
-    if (queuedRequest != null) {
-      context.sequencer.removeConnection(queuedRequest.clientId(), this);
-      queuedRequest = null;
+    if (connectAttempt != null) {
+      connectAttempt.leaveQueues();
+      connectAttempt = null;
     }
   }
 
@@ -448,22 +407,14 @@ final class ClientConnection implements ConnectionHandler {
     if (context.pauseDetector.check()) {
       return;
     }
-    ProtocolVersion version = context.connectDecoder.decodeVersion(data, packetBytes);
-    output.setVersion(version);
-    ConnectPacket packet = context.connectDecoder.decodeRemainder(version);
-    output.setMaxPacketBytes(packet.maxPacketBytes());
-    output.setTopicAliasMaximum(packet.topicAliasMaximum());
-    queuedRequest =
-        ConnectRequest.negotiate(
-            version, packet, context.config.client(), context.loop.getRandom());
-    keepAliveSeconds = queuedRequest.keepAliveSeconds();
-    setPendingRequestBytes(queuedRequest.estimateMemoryBytes(packetBytes));
-    state = State.AWAITING_ADMISSION;
+    ConnectRequest request = ConnectAttempt.decodeRequest(context, output, data, packetBytes);
+    connectAttempt = new ConnectAttempt(context, this, socket, request);
+    keepAliveSeconds = request.keepAliveSeconds();
+    setPendingRequestBytes(request.estimateMemoryBytes(packetBytes));
+    state = State.AWAITING_SESSION;
     suspend();
     context.connections.requestCheck(this);
-    arrivalNanos = context.pauseDetector.getEarliestArrivalNanos(socket);
-    turnStartNanos = arrivalNanos;
-    context.sequencer.addConnection(queuedRequest.clientId(), this);
+    context.sequencer.addAttempt(request.clientId(), connectAttempt);
   }
 
   private void defer(ByteBuffer data, int packetBytes) {
@@ -527,11 +478,7 @@ final class ClientConnection implements ConnectionHandler {
     if (session != null) {
       session.detach(cause);
     }
-    if (previousState == State.AWAITING_ADMISSION) {
-      context.admission.cancel(this);
-    } else if (previousState == State.AWAITING_SESSION) {
-      context.admission.releaseSlot();
-    } else if (previousState == State.ESTABLISHED) {
+    if (previousState == State.ESTABLISHED) {
       saveRateUsage();
     }
     if (deferred != null) {

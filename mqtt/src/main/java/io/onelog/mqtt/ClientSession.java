@@ -222,12 +222,12 @@ final class ClientSession implements SessionListener {
 
   @Override
   public long getArrivalNanos() {
-    return connection.getArrivalNanos();
+    return connection.getConnectAttempt().getArrivalNanos();
   }
 
   @Override
   public long getTurnStartNanos() {
-    return connection.getTurnStartNanos();
+    return connection.getConnectAttempt().getTurnStartNanos();
   }
 
   @Override

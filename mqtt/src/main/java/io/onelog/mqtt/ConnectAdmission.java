@@ -24,7 +24,7 @@ final class ConnectAdmission {
   private final EventLoop loop;
   private final MqttConfig.Capacity capacity;
   private final PauseDetector pauseDetector;
-  private final SequencedSet<ClientConnection> queue = new LinkedHashSet<>();
+  private final SequencedSet<ConnectAttempt> queue = new LinkedHashSet<>();
   private final CongestionMonitor congestion;
   private final Counter delayCounter;
   private long lastNewSessionNanos;
@@ -47,21 +47,21 @@ final class ConnectAdmission {
   }
 
   /**
-   * Calls {@link ClientConnection#onAdmitted} now or later, in arrival order.
+   * Calls {@link ConnectAttempt#onAdmitted} now or later, in arrival order.
    *
    * @return false if the queue is full
    */
-  boolean enqueue(ClientConnection connection) {
-    if (queue.isEmpty() && hasFreeSlot() && checkOrAwaitPacing(connection)) {
-      admit(connection);
+  boolean enqueue(ConnectAttempt attempt) {
+    if (queue.isEmpty() && hasFreeSlot() && checkOrAwaitPacing(attempt)) {
+      admit(attempt);
       return true;
     }
-    return queue.size() < capacity.maxQueuedConnects() && queue.add(connection);
+    return queue.size() < capacity.maxQueuedConnects() && queue.add(attempt);
   }
 
   /** Removes a connection that has not been admitted. */
-  void cancel(ClientConnection connection) {
-    queue.remove(connection);
+  void cancel(ConnectAttempt attempt) {
+    queue.remove(attempt);
   }
 
   /**
@@ -85,9 +85,9 @@ final class ConnectAdmission {
     pausedUntilNanos = Math.min(startNanos + intervalNanos, nowNanos + MAX_PACING_DELAY_NANOS);
   }
 
-  private boolean checkOrAwaitPacing(ClientConnection connection) {
+  private boolean checkOrAwaitPacing(ConnectAttempt attempt) {
     long dueNanos =
-        Math.min(pausedUntilNanos, connection.getArrivalNanos() + MAX_PACING_DELAY_NANOS);
+        Math.min(pausedUntilNanos, attempt.getArrivalNanos() + MAX_PACING_DELAY_NANOS);
     long nowNanos = loop.getMonotonicNanos();
     if (dueNanos > nowNanos && !isDelayScheduled) {
       isDelayScheduled = true;
@@ -114,8 +114,8 @@ final class ConnectAdmission {
     }
   }
 
-  private void admit(ClientConnection connection) {
+  private void admit(ConnectAttempt attempt) {
     admittedCount++;
-    connection.onAdmitted();
+    attempt.onAdmitted();
   }
 }

@@ -15,34 +15,34 @@ final class ConnectSequencer {
   private final EventLoop loop;
 
   /** The first connection of each queue has been started. */
-  private final Map<String, Queue<ClientConnection>> queuesByClientId = new HashMap<>();
+  private final Map<String, Queue<ConnectAttempt>> queuesByClientId = new HashMap<>();
 
   ConnectSequencer(EventLoop loop) {
     this.loop = loop;
   }
 
   /**
-   * Calls {@link ClientConnection#requestAdmission} in its turn, but never before the rest of the
+   * Calls {@link ConnectAttempt#requestAdmission} in its turn, but never before the rest of the
    * current socket read is handled, which may hold the client's close.
    */
-  void addConnection(String clientId, ClientConnection connection) {
-    Queue<ClientConnection> queue =
+  void addAttempt(String clientId, ConnectAttempt attempt) {
+    Queue<ConnectAttempt> queue =
         queuesByClientId.computeIfAbsent(clientId, _ -> new ArrayDeque<>(1));
-    queue.add(connection);
+    queue.add(attempt);
     if (queue.size() == 1) {
-      loop.execute(connection::requestAdmission);
+      loop.execute(attempt::requestAdmission);
     }
   }
 
-  /** Removes {@code connection}, which has just been established or closed. */
-  void removeConnection(String clientId, ClientConnection connection) {
-    Queue<ClientConnection> queue = queuesByClientId.get(clientId);
+  /** Removes {@code attempt}, whose connection has just been established or closed. */
+  void removeAttempt(String clientId, ConnectAttempt attempt, boolean isEstablished) {
+    Queue<ConnectAttempt> queue = queuesByClientId.get(clientId);
     if (queue == null) {
       return;
     }
-    boolean wasStarted = connection.equals(queue.peek());
-    queue.remove(connection);
-    if (wasStarted && connection.isEstablished() && !queue.isEmpty()) {
+    boolean wasStarted = attempt.equals(queue.peek());
+    queue.remove(attempt);
+    if (wasStarted && isEstablished && !queue.isEmpty()) {
       // The next one follows every connection that this one follows.
       queue.element().setTurnStartNanos(loop.getMonotonicNanos());
       loop.execute(queue.element()::requestAdmission);

@@ -1,0 +1,100 @@
+package io.onelog.mqtt;
+
+import io.onelog.core.net.Connection;
+import io.onelog.mqtt.codec.ConnectPacket;
+import io.onelog.mqtt.codec.ProtocolVersion;
+import io.onelog.session.Login;
+import java.nio.ByteBuffer;
+
+/**
+ * One CONNECT on its way through {@link ConnectSequencer}, {@link ConnectAdmission} and
+ * authentication. It exists until CONNACK or the close.
+ */
+final class ConnectAttempt {
+  private final GatewayContext context;
+  private final ClientConnection connection;
+  private final Connection socket;
+  private final ConnectRequest request;
+  private final long arrivalNanos;
+  private long turnStartNanos;
+  private boolean isAdmitted;
+
+  ConnectAttempt(
+      GatewayContext context,
+      ClientConnection connection,
+      Connection socket,
+      ConnectRequest request) {
+    this.context = context;
+    this.connection = connection;
+    this.socket = socket;
+    this.request = request;
+    this.arrivalNanos = context.pauseDetector.getEarliestArrivalNanos(socket);
+    this.turnStartNanos = arrivalNanos;
+  }
+
+  /** Decodes a CONNECT, and applies the client's version and limits to {@code output}. */
+  static ConnectRequest decodeRequest(
+      GatewayContext context, PacketOutput output, ByteBuffer data, int packetBytes) {
+    ProtocolVersion version = context.connectDecoder.decodeVersion(data, packetBytes);
+    output.setVersion(version);
+    ConnectPacket packet = context.connectDecoder.decodeRemainder(version);
+    output.setMaxPacketBytes(packet.maxPacketBytes());
+    output.setTopicAliasMaximum(packet.topicAliasMaximum());
+    return ConnectRequest.negotiate(
+        version, packet, context.config.client(), context.loop.getRandom());
+  }
+
+  long getArrivalNanos() {
+    return arrivalNanos;
+  }
+
+  long getTurnStartNanos() {
+    return turnStartNanos;
+  }
+
+  void setTurnStartNanos(long turnStartNanos) {
+    this.turnStartNanos = turnStartNanos;
+  }
+
+  /** Called by {@link ConnectSequencer} once the client id's earlier connects are answered. */
+  void requestAdmission() {
+    if (!connection.isClosed() && !context.admission.enqueue(this)) {
+      connection.close(CloseCause.CONNECT_OVERLOAD);
+    }
+  }
+
+  /** Called by {@link ConnectAdmission} when the CONNECT may go to its session shard. */
+  void onAdmitted() {
+    isAdmitted = true;
+    if (context.authenticator == null) {
+      connection.startSession(request, Login.ANONYMOUS);
+    } else {
+      context.authenticator.authenticate(
+          request, socket.getPeerIdentity(), this::finishAuthentication);
+    }
+  }
+
+  /** Called once, when the connection has been established or closed. */
+  void leaveQueues() {
+    if (isAdmitted) {
+      context.admission.releaseSlot();
+    } else {
+      context.admission.cancel(this);
+    }
+    context.sequencer.removeAttempt(request.clientId(), this, connection.isEstablished());
+  }
+
+  private void finishAuthentication(ClientAuthenticator.Outcome outcome) {
+    // The gateway may have been paused while a worker thread checked the credential.
+    if (connection.isClosed() || context.pauseDetector.check()) {
+      return;
+    }
+    switch (outcome) {
+      case ClientAuthenticator.Refused refused -> connection.close(refused.cause());
+      case ClientAuthenticator.Accepted accepted -> {
+        connection.grantAccess(accepted);
+        connection.startSession(request, accepted.login());
+      }
+    }
+  }
+}
