@@ -27,9 +27,8 @@ The two bugs at ac4a76c each appeared once in 12,000 seeds, so 15,000 clean ones
 - `ConsoleIT` deleted a user while an earlier case had left a node dead, which is now reported as pending. It restarts the node.
 - `PipelinedPublishIT` stored 98 of 100 messages on a loaded machine. [Entry 43](43-delayed-closed-connect.md) removed the refusals that
   had no newer connection as their reason. That cause was inferred and not observed. The test's 100 connections share a client id, so
-  one that a later connection overtakes by more than 250 ms is still dropped. The test failed once more after that fix, over WebSocket, and we have not
-  traced why. It now requires every message of connections that do not overlap. Of overlapping ones it requires no duplicate, and a counted
-  refusal or fence for each missing message. That is weaker than the original, and a deterministic test of the 250 ms window is missing.
+  one that a later connection overtakes by more than 250 ms is still dropped. The test failed once more after that fix, over WebSocket.
+  [Entry 46](46-overlapping-connects.md) traces that. The test requires every message, of sequential and of overlapping connections.
 
 ## Cost in CPU
 

@@ -137,6 +137,10 @@ final class ClientConnection implements ConnectionHandler {
     return !isClosed() && (deferred != null || socket.pollInputState() != InputState.IDLE);
   }
 
+  boolean hasPacketsBeforeSession() {
+    return session == null && deferred != null;
+  }
+
   boolean isEstablished() {
     return state == State.ESTABLISHED;
   }

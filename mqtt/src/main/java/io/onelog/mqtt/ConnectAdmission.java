@@ -86,8 +86,7 @@ final class ConnectAdmission {
   }
 
   private boolean checkOrAwaitPacing(ConnectAttempt attempt) {
-    long dueNanos =
-        Math.min(pausedUntilNanos, attempt.getArrivalNanos() + MAX_PACING_DELAY_NANOS);
+    long dueNanos = Math.min(pausedUntilNanos, attempt.getArrivalNanos() + MAX_PACING_DELAY_NANOS);
     long nowNanos = loop.getMonotonicNanos();
     if (dueNanos > nowNanos && !isDelayScheduled) {
       isDelayScheduled = true;

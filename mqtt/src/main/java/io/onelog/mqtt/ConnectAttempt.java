@@ -1,10 +1,12 @@
 package io.onelog.mqtt;
 
+import io.onelog.core.loop.Cancellable;
 import io.onelog.core.net.Connection;
 import io.onelog.mqtt.codec.ConnectPacket;
 import io.onelog.mqtt.codec.ProtocolVersion;
 import io.onelog.session.Login;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One CONNECT on its way through {@link ConnectSequencer}, {@link ConnectAdmission} and
@@ -18,6 +20,7 @@ final class ConnectAttempt {
   private final long arrivalNanos;
   private long turnStartNanos;
   private boolean isAdmitted;
+  private @Nullable Cancellable announcement;
 
   ConnectAttempt(
       GatewayContext context,
@@ -60,6 +63,8 @@ final class ConnectAttempt {
   void requestAdmission() {
     if (!connection.isClosed() && !context.admission.enqueue(this)) {
       connection.close(CloseCause.CONNECT_OVERLOAD);
+    } else if (connection.hasPacketsBeforeSession()) {
+      announcement = context.sessionClient.announceConnect(request.clientId(), turnStartNanos);
     }
   }
 
@@ -76,6 +81,9 @@ final class ConnectAttempt {
 
   /** Called once, when the connection has been established or closed. */
   void leaveQueues() {
+    if (announcement != null && connection.isClosed()) {
+      announcement.cancel();
+    }
     if (isAdmitted) {
       context.admission.releaseSlot();
     } else {

@@ -76,10 +76,7 @@ class AllocationTest {
             environment,
             MqttConfig.DEFAULT,
             publisher,
-            (options, listener) -> {
-              sessions.add(new FakeSession(options, listener));
-              return sessions.getFirst();
-            },
+            new FakeSessionClient(sessions, new ArrayList<>()),
             authenticates ? GatewayFixture.createAuthenticator(environment, metadata, null) : null,
             new ClientHistory(),
             () -> {});

@@ -121,6 +121,19 @@ class AuthenticationTest {
     assertThat(client.takeEvents()).containsExactly("DISCONNECT 0xA0", "closed");
   }
 
+  @ParameterizedTest
+  @CsvSource({"d42, 1", "d43, 0"})
+  void shouldAnnouncePipelinedConnectUnlessTokenIsRefused(String clientId, int announcementCount)
+      throws JOSEException {
+    TestClient client = fixture.openSocket(MQTT_5);
+    client.socket.write(
+        client.codec.encode(createLogin(MQTT_5, clientId, "jwt", signToken().serialize()).build()));
+
+    client.publish(OWN_TOPIC, 0, 0);
+
+    assertThat(fixture.announcedClientIds).hasSize(announcementCount);
+  }
+
   @Test
   void shouldCloseConnectionWhoseKeyIsRemovedButNotWhileFileIsInvalid() throws Exception {
     TestClient client =

@@ -58,6 +58,7 @@ final class GatewayFixture {
   final ClusterMetadataBuilder cluster = new ClusterMetadataBuilder();
   final FakePublishClient publisher = new FakePublishClient();
   final List<FakeSession> sessions = new ArrayList<>();
+  final List<String> announcedClientIds = new ArrayList<>();
   final MqttGateway gateway;
 
   final SimulatedProcess clientProcess = simulator.getHost("client").startProcess();
@@ -83,10 +84,7 @@ final class GatewayFixture {
             0,
             metadata,
             publisher,
-            (options, listener) -> {
-              sessions.add(new FakeSession(options, listener));
-              return sessions.getLast();
-            },
+            new FakeSessionClient(sessions, announcedClientIds),
             authenticates ? createAuthenticator(process.getEnvironment(), metadata, jwt) : null,
             new ClientHistory());
     startListening();

@@ -1,5 +1,7 @@
 package io.onelog.session;
 
+import io.onelog.core.loop.Cancellable;
+
 /**
  * Attaches device connections to their sessions. Failover of a session shard shows only as a delay:
  * no connection is closed and no delivery is repeated.
@@ -13,4 +15,11 @@ public interface SessionClient {
    * <p>The {@code listener} gets no event from inside this method or a method of the handle.
    */
   SessionHandle connect(ConnectOptions options, SessionListener listener);
+
+  /**
+   * Reports a CONNECT with pipelined packets that has yet to be admitted or authenticated. For less
+   * than a second, or until it is canceled, the clients that would supersede it and do not wait for
+   * CONNACK are queued behind it.
+   */
+  Cancellable announceConnect(String clientId, long turnStartNanos);
 }

@@ -2,6 +2,7 @@ package io.onelog.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.loop.Cancellable;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.testkit.SimulatedProcess;
@@ -78,7 +79,33 @@ class OverlappingConnectsTest {
     assertThat(connections.get(1).closeReason).isEqualTo(CloseReason.SERVER_BUSY);
   }
 
-  /** The leader cannot queue a CONNECT whose authentication has not finished. */
+  @ParameterizedTest
+  @CsvSource({"850, true", "1000, false"})
+  void shouldWaitForAnnouncedConnectUntilTimeout(int authenticationMs, boolean isAccepted) {
+    new Device(cluster, "d1").announceConnect(0);
+    runForMillis(300);
+    startConnect(1, ClientState.CLOSED);
+    runForMillis(authenticationMs - 300);
+
+    startConnect(0, ClientState.CLOSED, Duration.ofMillis(authenticationMs), Duration.ZERO);
+    runForMillis(200);
+
+    assertThat(acceptedIndexes).isEqualTo(isAccepted ? List.of(1, 0) : List.of(0));
+  }
+
+  @Test
+  void shouldNotWaitForCanceledAnnouncement() {
+    Cancellable announcement = new Device(cluster, "d1").announceConnect(0);
+    runForMillis(300);
+    announcement.cancel();
+
+    startConnect(1, ClientState.CLOSED);
+    runForMillis(30);
+
+    assertThat(acceptedIndexes).containsExactly(0);
+  }
+
+  /** The leader cannot queue a CONNECT that a stalled gateway has not announced. */
   @ParameterizedTest
   @CsvSource({
     "CLOSED, 240, true",

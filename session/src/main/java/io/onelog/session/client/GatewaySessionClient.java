@@ -2,6 +2,7 @@ package io.onelog.session.client;
 
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
+import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
@@ -16,9 +17,11 @@ import io.onelog.session.SessionConfig;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionListener;
 import io.onelog.session.protocol.ClientIdPartitioner;
+import io.onelog.session.protocol.ClientKeys;
 import io.onelog.session.protocol.FrameBatcher;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.LargeDeliveryFrame;
+import io.onelog.session.protocol.Request;
 import io.onelog.session.protocol.ShardFrame;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -26,6 +29,7 @@ import io.onelog.transport.PeerListener;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link SessionClient} of one gateway. It keeps a channel to the leader of each session shard,
@@ -87,11 +91,7 @@ public final class GatewaySessionClient implements SessionClient {
   @Override
   public SessionHandle connect(ConnectOptions options, SessionListener listener) {
     StreamInfo sessionStream = metadataView.getMetadata().getSessionStream();
-    int shardIndex =
-        sessionStream == null
-            ? 0
-            : ClientIdPartitioner.getShardIndex(options.clientId(), sessionStream.getShardCount());
-    ClientChannel channel = getChannel(shardIndex);
+    ClientChannel channel = getChannel(sessionStream, options.clientId());
     ClientConnection connection =
         new ClientConnection(loop, channel, ++lastConnectionId, options, listener);
     if (sessionStream == null || !channel.addConnection(connection)) {
@@ -99,6 +99,14 @@ public final class GatewaySessionClient implements SessionClient {
       loop.execute(() -> connection.close(CloseReason.SERVER_BUSY));
     }
     return connection;
+  }
+
+  @Override
+  public Cancellable announceConnect(String clientId, long turnStartNanos) {
+    ClientChannel channel = getChannel(metadataView.getMetadata().getSessionStream(), clientId);
+    long clientKey = ClientKeys.computeClientKey(clientId);
+    channel.sendRequest(new Request.AnnounceConnect(clientKey, turnStartNanos, false));
+    return () -> channel.sendRequest(new Request.AnnounceConnect(clientKey, turnStartNanos, true));
   }
 
   private void onMetadataChanged(ClusterMetadata metadata) {
@@ -111,6 +119,13 @@ public final class GatewaySessionClient implements SessionClient {
       IntStream.range(0, sessionStream.getShardCount()).forEach(this::getChannel);
     }
     channels.forEach(this::followLeader);
+  }
+
+  private ClientChannel getChannel(@Nullable StreamInfo sessionStream, String clientId) {
+    return getChannel(
+        sessionStream == null
+            ? 0
+            : ClientIdPartitioner.getShardIndex(clientId, sessionStream.getShardCount()));
   }
 
   private ClientChannel getChannel(int shardIndex) {

@@ -112,4 +112,18 @@ public sealed interface Request {
       return 0;
     }
   }
+
+  /**
+   * Starts or cancels {@link io.onelog.session.SessionClient#announceConnect}. It has no answer.
+   *
+   * @param turnStartNanos in the gateway's monotonic time
+   */
+  @TypeId(43)
+  record AnnounceConnect(long clientKey, long turnStartNanos, boolean isCanceled)
+      implements Request {
+    @Override
+    public long connectionId() {
+      return 0;
+    }
+  }
 }

@@ -75,6 +75,10 @@ final class ConnectOrder {
     return isConflict;
   }
 
+  void handleAnnouncement(GatewayChannel channel, Request.AnnounceConnect announcement) {
+    queues.handleAnnouncement(channel, announcement, loop.getMonotonicNanos());
+  }
+
   /** Ends the wait of later CONNECTs for one that has been accepted or canceled. */
   void removeRequest(GatewayChannel channel, long connectionId, String clientId) {
     queues.removeRequest(channel, connectionId, clientId);

@@ -12,7 +12,7 @@ import java.util.SequencedMap;
  * The unanswered CONNECTs of each client id whose senders do not wait for CONNACK. They get the
  * session in arrival order, because one that is overtaken may have to be refused, with its
  * publishes. Gateways repeat these requests, so only their arrival times are kept. Order does not
- * depend on these queues, which are not replicated. See journal/45-overlapping-connects.md.
+ * depend on these queues, which are not replicated. See journal/46-overlapping-connects.md.
  */
 final class ConnectQueues {
   /** Below the time for which a gateway repeats the blocked request of a closed client. */
@@ -23,9 +23,13 @@ final class ConnectQueues {
   /** A gateway thread normally sends one CONNECT of a client id at a time. */
   private static final int MAX_QUEUE_LENGTH = 32;
 
+  /** The connection id of an announcement, which the gateway's next request replaces. */
+  private static final long ANNOUNCED = 0;
+
   private record Entry(long gatewayId, long connectionId, long arrivalNanos, long expiryNanos) {
-    boolean isFor(GatewayChannel channel, long otherConnectionId) {
-      return gatewayId == channel.getGatewayId() && connectionId == otherConnectionId;
+    boolean isFor(long otherGatewayId, long otherConnectionId) {
+      return gatewayId == otherGatewayId
+          && (connectionId == otherConnectionId || connectionId == ANNOUNCED);
     }
   }
 
@@ -36,34 +40,58 @@ final class ConnectQueues {
   boolean enqueueRequest(
       GatewayChannel channel, Request.Connect request, long arrivalNanos, long nowNanos) {
     long clientKey = ClientKeys.computeClientKey(request.options().clientId());
-    long earliestOtherNanos = Long.MAX_VALUE;
-    List<Entry> queue = new ArrayList<>(1);
-    for (Entry entry : queues.getOrDefault(clientKey, List.of())) {
-      if (!entry.isFor(channel, request.connectionId()) && entry.expiryNanos() > nowNanos) {
-        earliestOtherNanos = Math.min(earliestOtherNanos, entry.arrivalNanos());
-        queue.add(entry);
-      }
+    long expiryNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
+    Entry entry =
+        new Entry(channel.getGatewayId(), request.connectionId(), arrivalNanos, expiryNanos);
+    return putEntry(clientKey, entry, nowNanos).stream()
+        .anyMatch(other -> other.arrivalNanos() < arrivalNanos);
+  }
+
+  /**
+   * The sender is not authenticated, so the entry cannot be renewed, and precedes only CONNECTs
+   * that come close to superseding it.
+   */
+  void handleAnnouncement(GatewayChannel channel, Request.AnnounceConnect request, long nowNanos) {
+    if (request.isCanceled()) {
+      removeEntry(request.clientKey(), channel.getGatewayId(), ANNOUNCED);
+      return;
     }
+    long arrivalNanos =
+        channel.getClock().toLeaderNanos(request.turnStartNanos())
+            + Request.Connect.UNORDERED_WINDOW_NANOS / 2;
+    long expiryNanos = arrivalNanos + SILENCE_TIMEOUT_NANOS;
+    Entry entry = new Entry(channel.getGatewayId(), ANNOUNCED, arrivalNanos, expiryNanos);
+    putEntry(request.clientKey(), entry, nowNanos);
+  }
+
+  void removeRequest(GatewayChannel channel, long connectionId, String clientId) {
+    if (!queues.isEmpty()) {
+      removeEntry(ClientKeys.computeClientKey(clientId), channel.getGatewayId(), connectionId);
+    }
+  }
+
+  private List<Entry> putEntry(long clientKey, Entry entry, long nowNanos) {
+    List<Entry> queue = queues.computeIfAbsent(clientKey, _ -> new ArrayList<>(1));
+    queue.removeIf(
+        other ->
+            other.isFor(entry.gatewayId(), entry.connectionId())
+                || other.expiryNanos() <= nowNanos);
     if (queue.size() < MAX_QUEUE_LENGTH) {
-      long expiryNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
-      queue.add(
-          new Entry(channel.getGatewayId(), request.connectionId(), arrivalNanos, expiryNanos));
+      queue.add(entry);
     }
     queues.putLast(clientKey, queue);
     if (queues.size() > MAX_QUEUE_COUNT) {
       queues.pollFirstEntry();
     }
-    return earliestOtherNanos < arrivalNanos;
+    return queue;
   }
 
-  void removeRequest(GatewayChannel channel, long connectionId, String clientId) {
-    if (!queues.isEmpty()) {
-      queues.computeIfPresent(
-          ClientKeys.computeClientKey(clientId),
-          (_, queue) -> {
-            queue.removeIf(entry -> entry.isFor(channel, connectionId));
-            return queue.isEmpty() ? null : queue;
-          });
-    }
+  private void removeEntry(long clientKey, long gatewayId, long connectionId) {
+    queues.computeIfPresent(
+        clientKey,
+        (_, queue) -> {
+          queue.removeIf(entry -> entry.isFor(gatewayId, connectionId));
+          return queue.isEmpty() ? null : queue;
+        });
   }
 }

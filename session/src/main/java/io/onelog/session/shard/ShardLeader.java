@@ -319,6 +319,8 @@ public final class ShardLeader {
   private void handleRequest(GatewayChannel channel, Request request) {
     switch (request) {
       case Request.Connect connect -> connects.handleConnect(channel, connect);
+      case Request.AnnounceConnect announcement ->
+          lifecycle.getConnectOrder().handleAnnouncement(channel, announcement);
       case Request.Attach attach -> connects.handleAttach(channel, attach);
       case Request.Disconnect disconnect -> connects.handleDisconnect(channel, disconnect);
       case Request.Drain drain -> connects.handleDrain(channel, drain);

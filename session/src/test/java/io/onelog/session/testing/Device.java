@@ -2,6 +2,7 @@ package io.onelog.session.testing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.onelog.core.loop.Cancellable;
 import io.onelog.session.ClientState;
 import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
@@ -79,6 +80,11 @@ public final class Device {
     ConnectOptions options =
         new ConnectOptions(clientId, cleanStart, expirySeconds, will, receiveMaximum, login);
     handle = cluster.getGateway(gatewayIndex).client.connect(options, connection);
+  }
+
+  public Cancellable announceConnect(int gatewayIndex) {
+    Gateway gateway = cluster.getGateway(gatewayIndex);
+    return gateway.client.announceConnect(clientId, gateway.process.getMonotonicNanos());
   }
 
   public Device subscribe(String filter, int qos) {

@@ -1,0 +1,24 @@
+package io.onelog.mqtt;
+
+import io.onelog.core.loop.Cancellable;
+import io.onelog.session.ConnectOptions;
+import io.onelog.session.SessionClient;
+import io.onelog.session.SessionHandle;
+import io.onelog.session.SessionListener;
+import java.util.List;
+
+/** Records connects and announcements. */
+record FakeSessionClient(List<FakeSession> sessions, List<String> announcedClientIds)
+    implements SessionClient {
+  @Override
+  public SessionHandle connect(ConnectOptions options, SessionListener listener) {
+    sessions.add(new FakeSession(options, listener));
+    return sessions.getLast();
+  }
+
+  @Override
+  public Cancellable announceConnect(String clientId, long turnStartNanos) {
+    announcedClientIds.add(clientId);
+    return () -> announcedClientIds.remove(clientId);
+  }
+}
