@@ -74,15 +74,17 @@ final class ConnectionTimeouts extends ChannelInboundHandlerAdapter {
     var _ = requireNonNull(socket).close();
   }
 
+  private void closeChannel() {
+    var _ = requireNonNull(socket).channel().close();
+  }
+
   private synchronized void restartTimer(Duration timeout) {
     cancelTimer();
     isIdle = false;
     ChannelHandlerContext context = requireNonNull(socket);
     if (context.channel().isOpen()) {
       timer =
-          context
-              .executor()
-              .schedule(() -> context.channel().close(), timeout.toNanos(), TimeUnit.NANOSECONDS);
+          context.executor().schedule(this::closeChannel, timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
   }
 

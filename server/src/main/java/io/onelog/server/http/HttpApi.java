@@ -93,19 +93,18 @@ public final class HttpApi implements AutoCloseable {
             new ChannelInitializer<SocketChannel>() {
               @Override
               protected void initChannel(SocketChannel channel) {
-                if (!acceptConnection(channel)) {
-                  var _ = channel.close();
-                }
+                acceptConnection(channel);
               }
             });
   }
 
-  private boolean acceptConnection(SocketChannel channel) {
+  private void acceptConnection(SocketChannel channel) {
     HttpConnection connection = new HttpConnection(channel, config, tls, dispatcher);
     // Only the event loop takes thread slots.
     if (threadSlots.availablePermits() == 0
         || !admission.admitConnection(connection, System.nanoTime())) {
-      return false;
+      var _ = channel.close();
+      return;
     }
     connection.initializePipeline();
     threadSlots.acquireUninterruptibly();
@@ -118,7 +117,6 @@ public final class HttpApi implements AutoCloseable {
             threadSlots.release();
           }
         });
-    return true;
   }
 
   /** Closes the listener and every connection. */
