@@ -31,7 +31,7 @@ import io.onelog.metadata.MetadataView;
 import io.onelog.replication.ReadableReplicas;
 import io.onelog.security.Authorizer;
 import io.onelog.security.UserAuthenticator;
-import io.onelog.stream.BatchProducer;
+import io.onelog.stream.server.BatchProducer;
 import io.onelog.transport.Messenger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -20,8 +20,8 @@ import io.onelog.server.config.NodeConfig;
 import io.onelog.session.service.SessionService;
 import io.onelog.storage.LogStore;
 import io.onelog.storage.log.DiskLogStore;
-import io.onelog.stream.StreamService;
 import io.onelog.stream.record.Decompressor;
+import io.onelog.stream.server.StreamService;
 import io.onelog.transport.Messenger;
 import java.io.IOException;
 

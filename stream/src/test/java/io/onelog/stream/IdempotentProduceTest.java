@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.stream.record.ProduceError;
-import io.onelog.stream.shard.ShardConfig;
+import io.onelog.stream.server.shard.ShardConfig;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

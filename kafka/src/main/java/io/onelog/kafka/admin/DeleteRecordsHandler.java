@@ -12,7 +12,7 @@ import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
-import io.onelog.stream.compaction.CompactedRecords;
+import io.onelog.stream.server.compaction.CompactedRecords;
 import java.time.Duration;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;

@@ -5,7 +5,7 @@ import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.kafka.protocol.RequestScheduler;
 import io.onelog.stream.record.BatchCost;
 import io.onelog.stream.record.Decompressor;
-import io.onelog.stream.shard.ProduceCallback;
+import io.onelog.stream.server.shard.ProduceCallback;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;

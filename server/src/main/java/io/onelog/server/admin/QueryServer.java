@@ -15,7 +15,7 @@ import io.onelog.replication.Replica;
 import io.onelog.session.shard.SessionAdministration;
 import io.onelog.session.shard.SessionShard;
 import io.onelog.storage.SegmentSummary;
-import io.onelog.stream.shard.ProduceResult;
+import io.onelog.stream.server.shard.ProduceResult;
 import io.onelog.transport.Messenger;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.onelog.server.admin;
 
 import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.replication.Replica;
-import io.onelog.stream.retained.RetainedRemover;
+import io.onelog.stream.server.retained.RetainedRemover;
 import java.util.function.Consumer;
 
 /** Serves one {@link Query.RemoveRetained} in all of its shards at once. */

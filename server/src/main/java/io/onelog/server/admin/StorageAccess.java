@@ -3,7 +3,7 @@ package io.onelog.server.admin;
 import io.onelog.core.ShardId;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
-import io.onelog.stream.BatchProducer;
+import io.onelog.stream.server.BatchProducer;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a node's storage role that queries use. Confined to the main loop. */

@@ -11,8 +11,8 @@ import io.onelog.replication.ReplicationConfig;
 import io.onelog.server.http.HttpConfig;
 import io.onelog.session.SessionConfig;
 import io.onelog.storage.StorageConfig;
-import io.onelog.stream.StreamServiceConfig;
 import io.onelog.stream.client.PublishConfig;
+import io.onelog.stream.server.StreamServiceConfig;
 import io.onelog.transport.TransportConfig;
 
 /**

@@ -1,6 +1,6 @@
 package io.onelog.session.protocol;
 
-import io.onelog.stream.shard.ClockStamp;
+import io.onelog.stream.server.shard.ClockStamp;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -20,7 +20,7 @@ import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.RecordDecoder;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.RecordReader;
-import io.onelog.stream.shard.AppendTimes;
+import io.onelog.stream.server.shard.AppendTimes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

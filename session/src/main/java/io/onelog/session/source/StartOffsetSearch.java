@@ -7,7 +7,7 @@ import io.onelog.session.protocol.Selection;
 import io.onelog.session.protocol.StartTime;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
-import io.onelog.stream.shard.ClockStamp;
+import io.onelog.stream.server.shard.ClockStamp;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package io.onelog.session.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.onelog.stream.shard.ClockStamp;
+import io.onelog.stream.server.shard.ClockStamp;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

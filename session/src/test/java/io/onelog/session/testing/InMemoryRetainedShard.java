@@ -3,8 +3,8 @@ package io.onelog.session.testing;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
 import io.onelog.stream.record.RecordReader;
-import io.onelog.stream.retained.RetainedSource;
-import io.onelog.stream.retained.RetainedTable;
+import io.onelog.stream.server.retained.RetainedSource;
+import io.onelog.stream.server.retained.RetainedTable;
 import java.io.InputStream;
 
 /** The state machine of an in-memory stream shard: it keeps only the retained messages. */

@@ -17,7 +17,7 @@ import io.onelog.stream.mapping.RecordEncoder;
 import io.onelog.stream.mapping.TopicResolver;
 import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.record.Slice;
-import io.onelog.stream.shard.ClockStamp;
+import io.onelog.stream.server.shard.ClockStamp;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

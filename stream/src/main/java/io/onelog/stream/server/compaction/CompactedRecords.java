@@ -1,0 +1,111 @@
+package io.onelog.stream.server.compaction;
+
+import io.onelog.core.loop.EventLoop;
+import io.onelog.replication.EntryVisitor;
+import io.onelog.replication.ReadListener;
+import io.onelog.replication.RecordSource;
+import io.onelog.replication.Replica;
+import io.onelog.storage.Entry;
+import io.onelog.storage.EntryType;
+import io.onelog.storage.IoClass;
+import io.onelog.stream.record.RecordBatch;
+import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
+
+/**
+ * The records of a compacted shard: chunks below the log start, and the log from there on. A chunk
+ * is presented as an entry. Compaction does not raise the first offset, whichever records remain.
+ */
+public final class CompactedRecords implements RecordSource {
+  private final EventLoop loop;
+  private final Replica log;
+  private final CompactedChunkIndex chunkIndex;
+
+  /** Creates a view that should not be kept for long: a later pass makes its reads fail. */
+  public CompactedRecords(EventLoop loop, Replica log, CompactedChunkIndex chunkIndex) {
+    this.loop = loop;
+    this.log = log;
+    this.chunkIndex = chunkIndex;
+  }
+
+  @Override
+  public long getCommitOffset() {
+    return log.getCommitOffset();
+  }
+
+  @Override
+  public long getLogStartOffset() {
+    return chunkIndex.startOffset();
+  }
+
+  @Override
+  public long readCachedRecords(long offset, int maxBytes, EntryVisitor visitor) {
+    return offset < log.getLogStartOffset()
+        ? CACHE_MISS
+        : log.readCachedRecords(offset, maxBytes, visitor);
+  }
+
+  @Override
+  public void readRecords(long offset, int maxBytes, IoClass ioClass, ReadListener listener) {
+    CompactedChunkIndex.CompactedChunk chunk = chunkIndex.findChunk(offset);
+    if (offset >= log.getLogStartOffset()) {
+      log.readRecords(offset, maxBytes, ioClass, listener);
+    } else if (isOutdated()) {
+      loop.execute(listener::onReadFailed);
+    } else if (chunk == null) {
+      log.readRecords(chunkIndex.endOffset(), maxBytes, ioClass, listener);
+    } else {
+      chunk.readBatch(
+          log,
+          batch -> {
+            if (batch == null) {
+              listener.onReadFailed();
+            } else {
+              listener.visitEntry(encodeEntry(chunk, batch));
+              listener.onReadCompleted(chunk.endOffset());
+            }
+          });
+    }
+  }
+
+  @Override
+  public void findOffsetByTimestamp(long timestampMillis, LongConsumer callback) {
+    long offset = chunkIndex.startOffset();
+    for (CompactedChunkIndex.CompactedChunk chunk : chunkIndex.chunks()) {
+      if (offset >= log.getLogStartOffset()) {
+        break;
+      }
+      if (chunk.maxTimestamp() >= timestampMillis) {
+        long chunkOffset = offset;
+        loop.execute(() -> callback.accept(chunkOffset));
+        return;
+      }
+      offset = chunk.endOffset();
+    }
+    if (isOutdated()) {
+      loop.execute(() -> callback.accept(OFFSET_UNAVAILABLE));
+    } else {
+      log.findOffsetByTimestamp(timestampMillis, callback);
+    }
+  }
+
+  /** A replica that is replaying or catching up may know a log start but not its chunks. */
+  private boolean isOutdated() {
+    return chunkIndex.endOffset() < log.getLogStartOffset();
+  }
+
+  private static Entry encodeEntry(CompactedChunkIndex.CompactedChunk chunk, ByteBuffer bytes) {
+    RecordBatch batch = new RecordBatch().wrap(bytes, 0);
+    return new Entry()
+        .encode(
+            ByteBuffer.allocate(Entry.computeLength(0, chunk.sizeBytes())),
+            EntryType.DATA,
+            batch.getLeaderEpoch(),
+            chunk.entryIndex(),
+            batch.getBaseOffset(),
+            (int) (chunk.endOffset() - batch.getBaseOffset()),
+            chunk.maxTimestamp(),
+            ByteBuffer.allocate(0),
+            bytes);
+  }
+}

@@ -1,0 +1,563 @@
+package io.onelog.stream.server.retained;
+
+import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.TypeId;
+import io.onelog.core.codec.WireReader;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.mapping.RecordDecoder;
+import io.onelog.stream.mapping.TopicFilter;
+import io.onelog.stream.record.BatchValidator;
+import io.onelog.stream.record.RecordReader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest retained message of each topic of one shard.
+ *
+ * <p>A change waits in a queue until its record is committed. Readers therefore never miss a
+ * message because of a replacement that is later truncated. The table is a function of the log
+ * alone: each change carries the leader's clock and limit.
+ */
+public final class RetainedTable {
+  /** The heap cost of a message beyond its topic and record. */
+  private static final int OVERHEAD_BYTES = 200;
+
+  /** The expired messages that one task removes or counts, at about two work units each. */
+  private static final int EXPIRY_BATCH_COUNT = 512;
+
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final RecordCodec<RetainedMessage> MESSAGE_CODEC =
+      RecordCodec.of(RetainedMessage.class);
+  private static final RecordCodec<Stored> STORED_CODEC = RecordCodec.of(Stored.class);
+  private static final RecordCodec<Policy> POLICY_CODEC = RecordCodec.of(Policy.class);
+
+  /**
+   * The conditions under which the leader accepted a retained record.
+   *
+   * @param nowMs messages that had expired by then make room for the record
+   * @param maxBytes the size of the table above which the record is not stored. {@link
+   *     RetainedQuota} lets only wills reach it.
+   */
+  public record Policy(long nowMs, long maxBytes) {}
+
+  /** An empty {@code encoded} removes the topic's message. */
+  record Stored(String topic, long offset, long expiresAtMs, long sizeBytes, byte[] encoded) {}
+
+  /** A change that takes effect when the record at {@link #getOffset} is committed. */
+  public sealed interface Change {
+    RecordCodec<Change> CODEC = RecordCodec.of(Change.class);
+
+    long getOffset();
+  }
+
+  @TypeId(1)
+  record Update(Stored stored, Policy policy, long clientKey) implements Change {
+    @Override
+    public long getOffset() {
+      return stored.offset();
+    }
+  }
+
+  /**
+   * Removes the messages below {@code endOffset} that {@code clientKey} published, and those on
+   * {@code keyTopic} or under it.
+   */
+  @TypeId(2)
+  public record Removal(long endOffset, long clientKey, @Nullable String keyTopic)
+      implements Change {
+    @Override
+    public long getOffset() {
+      return endOffset - 1;
+    }
+  }
+
+  /**
+   * The change at {@code offset} removed the message of {@code topic}. Occurs only in snapshots.
+   */
+  @TypeId(6)
+  record PendingTombstone(String topic, long offset) implements Change {
+    @Override
+    public long getOffset() {
+      return offset;
+    }
+  }
+
+  /**
+   * Removes the pending tombstones of {@code checkedHashes} below {@code checkedOffset}, and adds
+   * permanent ones for {@code inheritedHashes}.
+   */
+  @TypeId(7)
+  public record TombstoneCollection(
+      long endOffset, long checkedOffset, long[] checkedHashes, long[] inheritedHashes)
+      implements Change {
+    @Override
+    public long getOffset() {
+      return endOffset - 1;
+    }
+  }
+
+  /**
+   * The stream {@code streamId} has taken over the topics of {@code template}, on which this shard
+   * has messages below {@code endOffset}.
+   */
+  @TypeId(4)
+  public record Transfer(long endOffset, int streamId, TopicTemplate template) implements Change {
+    @Override
+    public long getOffset() {
+      return endOffset - 1;
+    }
+  }
+
+  /** Removes the messages of the {@link Transfer} to {@code streamId}, which has been deleted. */
+  @TypeId(5)
+  public record TransferRemoval(long endOffset, int streamId) implements Change {
+    @Override
+    public long getOffset() {
+      return endOffset - 1;
+    }
+  }
+
+  /**
+   * Removes the earliest {@link #EXPIRY_BATCH_COUNT} messages that expired before {@code nowMs}.
+   */
+  @TypeId(8)
+  public record Expiry(long endOffset, long nowMs) implements Change {
+    @Override
+    public long getOffset() {
+      return endOffset - 1;
+    }
+  }
+
+  private final NavigableMap<Integer, Transfer> transfersByStreamId = new TreeMap<>();
+  private final Tombstones tombstones = new Tombstones();
+  private final NavigableMap<String, Stored> messagesByTopic = new TreeMap<>();
+  private final Long2ObjectHashMap<Stored> messagesByOffset = new Long2ObjectHashMap<>();
+  private final NavigableSet<Stored> expiringMessages =
+      new TreeSet<>(
+          Comparator.comparingLong(Stored::expiresAtMs).thenComparingLong(Stored::offset));
+  private final Queue<Change> uncommittedChanges = new ArrayDeque<>();
+  private final Long2LongHashMap clientKeysByOffset = new Long2LongHashMap(Publication.NO_CLIENT);
+  private final TopicTemplate template;
+  private final RetainedUsage usage;
+
+  /** The sizes of {@link #expiringMessages} up to {@link #lastExpired}, which is null for none. */
+  private RetainedUsage expiredUsage;
+
+  private @Nullable Stored lastExpired;
+  private int expiredCount;
+
+  public RetainedTable(TopicTemplate template) {
+    this.template = template;
+    usage = new RetainedUsage(template);
+    expiredUsage = new RetainedUsage(template);
+  }
+
+  public int getCount() {
+    return messagesByTopic.size();
+  }
+
+  public long getSizeBytes() {
+    return usage.getTotalBytes();
+  }
+
+  public Tombstones getTombstones() {
+    return tombstones;
+  }
+
+  public boolean hasMessage(String topic) {
+    return messagesByTopic.containsKey(topic);
+  }
+
+  public boolean hasExpiryBefore(long timeMs) {
+    return !expiringMessages.isEmpty() && expiringMessages.first().expiresAtMs() < timeMs;
+  }
+
+  RetainedUsage getUsage() {
+    return usage;
+  }
+
+  /** Returns the publisher of the committed message of {@code topic}, if it is known. */
+  long getClientKey(String topic) {
+    Stored stored = messagesByTopic.get(topic);
+    return stored == null ? Publication.NO_CLIENT : clientKeysByOffset.get(stored.offset());
+  }
+
+  /** Returns the size of the committed message of {@code topic}, or 0. */
+  long getSizeBytes(String topic) {
+    Stored stored = messagesByTopic.get(topic);
+    return stored == null ? 0 : stored.sizeBytes();
+  }
+
+  /** Returns the size of the messages that an {@link Expiry} at {@code nowMs} would remove. */
+  RetainedUsage getExpiredUsage(long nowMs) {
+    if (lastExpired != null && lastExpired.expiresAtMs() >= nowMs) {
+      resetExpiredUsage();
+    }
+    for (Stored stored :
+        lastExpired == null ? expiringMessages : expiringMessages.tailSet(lastExpired, false)) {
+      if (stored.expiresAtMs() >= nowMs || expiredCount == EXPIRY_BATCH_COUNT) {
+        break;
+      }
+      expiredUsage.addBytes(
+          stored.topic(), clientKeysByOffset.get(stored.offset()), stored.sizeBytes());
+      lastExpired = stored;
+      expiredCount++;
+    }
+    return expiredUsage;
+  }
+
+  private void resetExpiredUsage() {
+    if (lastExpired != null) {
+      lastExpired = null;
+      expiredCount = 0;
+      expiredUsage = new RetainedUsage(template);
+    }
+  }
+
+  /** Returns the size that the current record takes in a table, which is 0 for a deletion. */
+  static long measureRecord(String topic, RecordReader record) {
+    return record.getValue().getLength() == 0
+        ? 0
+        : (long) OVERHEAD_BYTES + topic.length() + record.getBody().getLength();
+  }
+
+  /** Queues the change of each retained record that {@code records} has yet to read. */
+  public void addRecords(RecordReader records, Policy policy) {
+    addRecords(records, policy, RecordReader::getTimestamp, _ -> false, _ -> Publication.NO_CLIENT);
+  }
+
+  /**
+   * The same, except that a record whose offset {@code isUnretained} does not fit, and that {@code
+   * getClientKey} gives the publisher of each offset. Expiry counts from {@code getPublishTime}.
+   */
+  public void addRecords(
+      RecordReader records,
+      Policy policy,
+      ToLongFunction<RecordReader> getPublishTime,
+      LongPredicate isUnretained,
+      LongUnaryOperator getClientKey) {
+    while (records.next()) {
+      MqttMessage message =
+          RecordDecoder.isRetained(records) ? RecordDecoder.decodeMessage(template, records) : null;
+      if (message != null) {
+        RetainedMessage retained =
+            new RetainedMessage(records.getOffset(), getPublishTime.applyAsLong(records), message);
+        Stored stored = encodeMessage(retained, measureRecord(message.topic(), records));
+        uncommittedChanges.add(
+            new Update(
+                stored,
+                isUnretained.test(stored.offset()) ? new Policy(policy.nowMs(), 0) : policy,
+                getClientKey.applyAsLong(stored.offset())));
+      }
+    }
+  }
+
+  public void addChange(Change change) {
+    uncommittedChanges.add(change);
+  }
+
+  public List<Integer> listTransferStreamIds() {
+    return List.copyOf(transfersByStreamId.keySet());
+  }
+
+  /** Returns whether a message or an uncommitted record has a topic of {@code otherTemplate}. */
+  public boolean hasTopicOf(TopicTemplate otherTemplate) {
+    return findMessages(otherTemplate).findAny().isPresent()
+        || uncommittedChanges.stream()
+            .anyMatch(
+                change ->
+                    change instanceof Update update
+                        && otherTemplate.matches(update.stored().topic()));
+  }
+
+  private Stream<Stored> findMessages(TopicTemplate otherTemplate) {
+    return Stream.iterate(
+            messagesByTopic.ceilingEntry(otherTemplate.beforeKey()),
+            entry -> entry != null && entry.getKey().startsWith(otherTemplate.beforeKey()),
+            entry -> messagesByTopic.higherEntry(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .filter(stored -> otherTemplate.matches(stored.topic()));
+  }
+
+  /** Applies the changes below {@code commitOffset}, and returns how many of them did not fit. */
+  public int commitChanges(long commitOffset) {
+    int refusedCount = 0;
+    while (!uncommittedChanges.isEmpty()
+        && uncommittedChanges.element().getOffset() < commitOffset) {
+      refusedCount += applyChange(uncommittedChanges.remove()) ? 0 : 1;
+    }
+    return refusedCount;
+  }
+
+  /** Returns the message of the record at {@code offset}, if it is its topic's retained message. */
+  public @Nullable RetainedMessage findMessage(long offset) {
+    Stored stored = messagesByOffset.get(offset);
+    return stored == null ? null : MESSAGE_CODEC.decode(stored.encoded());
+  }
+
+  /**
+   * Returns whether this shard has set or removed the message of {@code topic}, which supersedes
+   * one that the catch-all stream retained before this stream was created.
+   */
+  public boolean hasChangedTopic(String topic) {
+    return hasMessage(topic) || tombstones.containsTopic(topic);
+  }
+
+  /**
+   * Passes the messages that match {@code filter} to {@code visitor} in topic order, until it
+   * returns false. Only topics that start with the filter's literal prefix are examined.
+   *
+   * @param afterTopic where an earlier scan stopped, or the empty string
+   * @param endOffset messages from this offset on are left out
+   * @param maxTopicCount the most topics to examine, which bounds the time on the loop
+   * @return the {@code afterTopic} of the next scan, or null if no topic remains
+   */
+  public @Nullable String scanMessages(
+      String filter,
+      String afterTopic,
+      long endOffset,
+      int maxTopicCount,
+      Predicate<RetainedMessage> visitor) {
+    String prefix = TopicFilter.getLiteralPrefix(filter);
+    boolean hasWildcard = !prefix.equals(filter);
+    NavigableMap<String, Stored> candidates =
+        afterTopic.isEmpty()
+            ? messagesByTopic.tailMap(prefix, true)
+            : messagesByTopic.tailMap(afterTopic, false);
+    int topicCount = 0;
+    String lastTopic = null;
+    for (Stored stored : candidates.values()) {
+      if (!(hasWildcard ? stored.topic().startsWith(prefix) : stored.topic().equals(prefix))) {
+        return null;
+      }
+      if (lastTopic != null) {
+        return lastTopic;
+      }
+      boolean isSelected =
+          stored.offset() < endOffset && TopicFilter.matches(filter, stored.topic());
+      if ((isSelected && !visitor.test(MESSAGE_CODEC.decode(stored.encoded())))
+          || ++topicCount >= maxTopicCount) {
+        lastTopic = stored.topic();
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether the table holds neither a message nor an uncommitted change. */
+  public boolean isUnused() {
+    return messagesByTopic.isEmpty() && uncommittedChanges.isEmpty();
+  }
+
+  /** Returns changes that rebuild the table through {@link #applyChange}. They never change. */
+  public List<Change> listChanges() {
+    List<Change> changes = new ArrayList<>(getCount() + uncommittedChanges.size());
+    Policy unlimited = new Policy(Long.MIN_VALUE, Long.MAX_VALUE);
+    for (Stored stored : messagesByTopic.values()) {
+      changes.add(new Update(stored, unlimited, clientKeysByOffset.get(stored.offset())));
+    }
+    changes.addAll(tombstones.listChanges());
+    changes.addAll(transfersByStreamId.values());
+    changes.addAll(uncommittedChanges);
+    return changes;
+  }
+
+  /**
+   * Fills an empty table from a snapshot of version 0.1.0, all of which is committed by the time it
+   * is used. Its records are in {@link RecordCodec} encoding.
+   *
+   * <pre>
+   * unsigned varint count, Stored in topic order
+   * unsigned varint count, Stored and Policy of each uncommitted change
+   * </pre>
+   */
+  public void readSnapshot(WireReader input) {
+    for (int count = input.readLength(); count > 0; count--) {
+      Stored stored = STORED_CODEC.read(input);
+      if (messagesByTopic.containsKey(stored.topic())) {
+        throw new DecodeException("the snapshot repeats topic=" + stored.topic());
+      }
+      putMessage(limitUserProperties(stored), Publication.NO_CLIENT);
+    }
+    for (int count = input.readLength(); count > 0; count--) {
+      applyChange(
+          new Update(
+              limitUserProperties(STORED_CODEC.read(input)),
+              POLICY_CODEC.read(input),
+              Publication.NO_CLIENT));
+    }
+  }
+
+  /** Leaves out the user properties that {@link RecordDecoder} would not decode today. */
+  private static Stored limitUserProperties(Stored stored) {
+    int maxCount = BatchValidator.MAX_HEADERS_PER_RECORD;
+    if (stored.encoded().length <= maxCount) {
+      return stored;
+    }
+    RetainedMessage retained = MESSAGE_CODEC.decode(stored.encoded());
+    MqttMessage message = retained.message();
+    MqttMessage limited =
+        message.withProperties(message.properties().withFirstUserProperties(maxCount));
+    return encodeMessage(
+        new RetainedMessage(retained.offset(), retained.timestampMs(), limited),
+        stored.sizeBytes());
+  }
+
+  private static Stored encodeMessage(RetainedMessage retained, long sizeBytes) {
+    MqttMessage message = retained.message();
+    long expirySeconds = message.properties().expirySeconds();
+    return new Stored(
+        message.topic(),
+        retained.offset(),
+        expirySeconds == MessageProperties.NO_EXPIRY
+            ? NEVER
+            : retained.timestampMs() + expirySeconds * 1000,
+        sizeBytes,
+        message.payload().length == 0 ? new byte[0] : MESSAGE_CODEC.encode(retained));
+  }
+
+  /** Applies a committed {@code change}, and returns false if its message did not fit. */
+  public boolean applyChange(Change change) {
+    resetExpiredUsage();
+    return switch (change) {
+      case Update update -> applyUpdate(update);
+      case Removal removal -> {
+        listTopics(removal).stream()
+            .filter(messagesByTopic::containsKey)
+            .forEach(topic -> deleteTopic(topic, removal));
+        yield true;
+      }
+      case Expiry expiry -> {
+        for (int count = 0;
+            count < EXPIRY_BATCH_COUNT && hasExpiryBefore(expiry.nowMs());
+            count++) {
+          deleteTopic(expiringMessages.first().topic(), expiry);
+        }
+        yield true;
+      }
+      case Transfer transfer -> {
+        transfersByStreamId.putIfAbsent(transfer.streamId(), transfer);
+        yield true;
+      }
+      case TransferRemoval removal -> {
+        removeTransferredMessages(removal.streamId());
+        yield true;
+      }
+      case PendingTombstone tombstone -> {
+        tombstones.addTombstone(tombstone);
+        yield true;
+      }
+      case TombstoneCollection collection -> {
+        tombstones.applyCollection(collection);
+        yield true;
+      }
+    };
+  }
+
+  private void removeTransferredMessages(int streamId) {
+    Transfer transfer = transfersByStreamId.remove(streamId);
+    if (transfer != null) {
+      findMessages(transfer.template())
+          .filter(stored -> stored.offset() < transfer.endOffset())
+          .toList()
+          .forEach(stored -> removeMessage(stored.topic()));
+    }
+  }
+
+  private List<String> listTopics(Removal removal) {
+    List<String> topics = new ArrayList<>();
+    String keyTopic = removal.keyTopic();
+    if (keyTopic != null) {
+      topics.add(keyTopic);
+      topics.addAll(messagesByTopic.subMap(keyTopic + '/', keyTopic + (char) ('/' + 1)).keySet());
+    }
+    if (usage.getClientBytes(removal.clientKey()) > 0) {
+      clientKeysByOffset.forEachLong(
+          (offset, clientKey) -> {
+            if (clientKey == removal.clientKey()) {
+              topics.add(Objects.requireNonNull(messagesByOffset.get(offset)).topic());
+            }
+          });
+    }
+    return topics;
+  }
+
+  /** A message that does not fit still removes its predecessor, which would otherwise be stale. */
+  private boolean applyUpdate(Update change) {
+    Stored stored = change.stored();
+    removeMessage(stored.topic());
+    reclaimExpiredBytes(change);
+    if (stored.encoded().length == 0) {
+      deleteTopic(stored.topic(), change);
+      return true;
+    }
+    if (getSizeBytes() + stored.sizeBytes() > change.policy().maxBytes()) {
+      deleteTopic(stored.topic(), change);
+      return false;
+    }
+    putMessage(stored, change.clientKey());
+    return true;
+  }
+
+  /** Removes expired messages of the size of {@code update}, and more if it does not fit yet. */
+  private void reclaimExpiredBytes(Update update) {
+    long sizeBytes = update.stored().sizeBytes();
+    long maxBytes = update.policy().maxBytes();
+    long targetBytes = Math.min(getSizeBytes(), maxBytes) - sizeBytes;
+    while (sizeBytes <= maxBytes
+        && sizeBytes > 0
+        && getSizeBytes() > targetBytes
+        && hasExpiryBefore(update.policy().nowMs())) {
+      deleteTopic(expiringMessages.first().topic(), update);
+    }
+  }
+
+  private void putMessage(Stored stored, long clientKey) {
+    messagesByTopic.put(stored.topic(), stored);
+    messagesByOffset.put(stored.offset(), stored);
+    if (stored.expiresAtMs() != NEVER) {
+      expiringMessages.add(stored);
+    }
+    if (clientKey != Publication.NO_CLIENT) {
+      clientKeysByOffset.put(stored.offset(), clientKey);
+    }
+    usage.addBytes(stored.topic(), clientKey, stored.sizeBytes());
+  }
+
+  /** Removes the message of {@code topic} without a replacement. */
+  private void deleteTopic(String topic, Change cause) {
+    removeMessage(topic);
+    if (!template.isCatchAll()) {
+      tombstones.addTombstone(new PendingTombstone(topic, cause.getOffset()));
+    }
+  }
+
+  private void removeMessage(String topic) {
+    Stored stored = messagesByTopic.remove(topic);
+    if (stored != null) {
+      messagesByOffset.remove(stored.offset());
+      expiringMessages.remove(stored);
+      usage.addBytes(topic, clientKeysByOffset.remove(stored.offset()), -stored.sizeBytes());
+    }
+  }
+}

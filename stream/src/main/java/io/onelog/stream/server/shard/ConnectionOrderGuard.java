@@ -1,0 +1,119 @@
+package io.onelog.stream.server.shard;
+
+import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.capacity.StateBudget;
+import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.protocol.WriteOperation;
+import io.onelog.stream.server.shard.ClientFences.Verdict;
+import java.time.Duration;
+import java.util.function.LongToIntFunction;
+
+/**
+ * A leader's use of {@link ClientFences}: it checks publishes, and decides when to collect. That
+ * decision affects availability only. See journal/36-connection-order.md.
+ */
+final class ConnectionOrderGuard {
+  /** Above the largest reconnect storm, even if all of its clients publish to one shard. */
+  static final int MAX_GENERATION_FENCE_COUNT = 400_000;
+
+  static final int FENCE_BYTES = 32;
+
+  private static final int MIN_GENERATION_FENCE_COUNT = 256;
+  private static final long NEWER_GENERATION_PERCENT = 50;
+
+  /** Longer than a gateway holds a publish, and than a connection outlives a lost gateway. */
+  private static final long GENERATION_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /**
+   * Gateways renew ownership epochs every second, so collecting a younger generation may close
+   * healthy connections. Fences may take twice their budget to avoid that.
+   */
+  private static final long MIN_GENERATION_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** A longer interval without writes may be an outage, in which no ownership epoch advances. */
+  private static final long MAX_COUNTED_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final StreamShardState state;
+  private final LongToIntFunction maxCountByAgeNanos;
+  private long lastShardBatchNanos;
+  private long generationAgeNanos;
+
+  ConnectionOrderGuard(StreamShardState state, LongToIntFunction maxCountByAgeNanos) {
+    this.state = state;
+    this.maxCountByAgeNanos = maxCountByAgeNanos;
+  }
+
+  /**
+   * Limits a generation to half of the shard's part of the budget, once the node's newer
+   * generations take {@link #NEWER_GENERATION_PERCENT} of it, as estimated from this shard's
+   * proportions. Waiting for a full budget would need two collections in quick succession, because
+   * the first frees nothing.
+   */
+  static int computeMaxGenerationCount(
+      StateBudget.Account account, ClientFences fences, long generationAgeNanos) {
+    long percent =
+        NEWER_GENERATION_PERCENT
+            * fences.getFenceCount()
+            / Math.max(1, fences.getNewerFenceCount());
+    int budgetFactor = generationAgeNanos < MIN_GENERATION_NANOS ? 2 : 1;
+    return account.hasRoom(FENCE_BYTES, budgetFactor * (int) Math.min(percent, 100))
+        ? MAX_GENERATION_FENCE_COUNT
+        : Math.clamp(
+            account.getEqualPartBytes() / 2 / FENCE_BYTES,
+            MIN_GENERATION_FENCE_COUNT,
+            MAX_GENERATION_FENCE_COUNT);
+  }
+
+  /** Called once per shard batch. Logs a collection if the newer generation has reached its age. */
+  void advanceTime(long nowNanos, WireWriter log) {
+    if (state.getClientFences().getFenceCount() > 0) {
+      generationAgeNanos += Math.min(nowNanos - lastShardBatchNanos, MAX_COUNTED_INTERVAL_NANOS);
+    }
+    lastShardBatchNanos = nowNanos;
+    if (generationAgeNanos >= GENERATION_NANOS) {
+      collectGeneration(log);
+    }
+  }
+
+  /** Returns the verdict on a gateway's {@code publish}, and logs the fence that it implies. */
+  Verdict admitPublish(WriteOperation publish, WireWriter log) {
+    long clientKey = publish.getClientKey();
+    if (clientKey == Publication.NO_CLIENT) {
+      return Verdict.ACCEPT;
+    }
+    long epoch = publish.getConnectionEpoch();
+    Verdict verdict =
+        state.getClientFences().checkPublish(clientKey, epoch, publish.getOwnershipEpoch());
+    if (verdict == Verdict.ACCEPT_AND_RAISE_FENCE) {
+      raiseFence(clientKey, epoch, epoch, log);
+    } else if (verdict == Verdict.OWNERSHIP_EXPIRED) {
+      // The next publish may have a later ownership epoch, and would leave a hole.
+      raiseFence(clientKey, ClientFences.getExcludingFence(epoch), epoch, log);
+    }
+    return verdict;
+  }
+
+  /**
+   * Makes {@code will} the last message of its connection. A will needs no check, because the later
+   * connections of its client id publish nothing until it is committed.
+   */
+  void admitWill(WriteOperation will, WireWriter log) {
+    if (will.getClientKey() != Publication.NO_CLIENT) {
+      long minEpoch = ClientFences.getExcludingFence(will.getConnectionEpoch());
+      raiseFence(will.getClientKey(), minEpoch, will.getOwnershipEpoch(), log);
+    }
+  }
+
+  private void raiseFence(long clientKey, long minEpoch, long floorEpoch, WireWriter log) {
+    if (state.getClientFences().getNewerFenceCount()
+        >= maxCountByAgeNanos.applyAsInt(generationAgeNanos)) {
+      collectGeneration(log);
+    }
+    state.getMutator().raiseClientFence(clientKey, minEpoch, floorEpoch, log);
+  }
+
+  private void collectGeneration(WireWriter log) {
+    generationAgeNanos = 0;
+    state.getMutator().collectClientFences(log);
+  }
+}

@@ -1,0 +1,150 @@
+package io.onelog.stream.server.shard;
+
+import io.onelog.core.time.ClusterClock;
+import io.onelog.metadata.BatchConfig;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.replication.Replica;
+import io.onelog.stream.record.BatchWriter;
+import io.onelog.stream.server.retained.RetainedQuota;
+import io.onelog.stream.server.retained.RetainedTable;
+import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Merges a leader's accepted requests into one entry per group commit, and holds their replies. */
+final class EntryAppender {
+  private final StreamShardContext context;
+  private final Replica replica;
+  private final StreamShardState state;
+  private final Supplier<StreamConfig> config;
+  private final Consumer<ByteBuffer> onRecordsAppended;
+  private final ArrayDeque<CommitWaiter> waiters = new ArrayDeque<>();
+  private final LongArrayQueue waiterIndexes = new LongArrayQueue(-1);
+  private @Nullable EntryBuffer openEntry;
+
+  /** The logged append time of {@link #openEntry}, or {@link AppendTimes#NO_APPEND_TIME}. */
+  private long appendTimeMillis;
+
+  EntryAppender(
+      StreamShardContext context,
+      Replica replica,
+      StreamShardState state,
+      Supplier<StreamConfig> config,
+      Consumer<ByteBuffer> onRecordsAppended) {
+    this.state = state;
+    this.config = config;
+    this.onRecordsAppended = onRecordsAppended;
+    this.context = context;
+    this.replica = replica;
+  }
+
+  /** Returns the entry that the next flush appends. It is valid until then. */
+  EntryBuffer getOpenEntry() {
+    // In holdover, a gateway's timestamps rest on one monotonic clock, which may be slow.
+    return openEntry == null ? startEntry(context.loop().getClock().isInHoldover()) : openEntry;
+  }
+
+  /** Flushes, and opens an entry whose records age from now, whatever their timestamps. */
+  void startEntryWithAppendTime() {
+    flush();
+    startEntry(true);
+  }
+
+  private EntryBuffer startEntry(boolean logsAppendTime) {
+    EntryBuffer entry =
+        context.bufferPool().acquire(replica.getEndOffset(), replica.getLeaderEpoch());
+    openEntry = entry;
+    ClockStamp.reserveChange(entry.changes());
+    appendTimeMillis = AppendTimes.NO_APPEND_TIME;
+    if (logsAppendTime) {
+      ClusterClock clock = context.loop().getClock();
+      appendTimeMillis =
+          Math.max(0, clock.isInHoldover() ? clock.getLatestMillis() : clock.getTimeMillis());
+      StateChanges.writeAppendTime(appendTimeMillis, entry.changes());
+    }
+    replica.requestDeferredFlush();
+    return entry;
+  }
+
+  /** Announces that the next record of the open entry, or a later one, may be retained. */
+  void markRetainedRecord() {
+    EntryBuffer entry = getOpenEntry();
+    RetainedTable.Policy policy =
+        new RetainedTable.Policy(
+            context.loop().getClock().getAgreedMillis(),
+            RetainedQuota.getCapacityBytes(context.config().maxRetainedBytes()));
+    state.getMutator().markRetainedRecords(entry.batches().getEndOffset(), policy, entry.changes());
+  }
+
+  boolean isFull() {
+    return openEntry != null
+        && openEntry.changes().getSize() + openEntry.batches().getSizeBytes()
+            >= context.config().entryBytes();
+  }
+
+  /**
+   * Holds {@code waiter} until everything accepted so far is committed. Something must be
+   * uncommitted.
+   */
+  void awaitCommit(CommitWaiter waiter) {
+    waiters.add(waiter);
+    waiterIndexes.addLong(replica.getLastIndex() + (openEntry == null ? 0 : 1));
+  }
+
+  void flush() {
+    EntryBuffer entry = openEntry;
+    if (entry == null) {
+      return;
+    }
+    openEntry = null;
+    BatchWriter batches = entry.batches();
+    BatchConfig format = config.get().batches();
+    long nowMillis = context.loop().getClock().getTimeMillis();
+    ByteBuffer records = context.converter().convertBatches(batches.finish(), format, nowMillis);
+    long maxTimestamp = batches.getMaxTimestamp();
+    // Retention would take records without timestamps for very old ones.
+    if ((maxTimestamp < 0 || format.useLogAppendTime()) && batches.getRecordCount() > 0) {
+      maxTimestamp = Math.max(maxTimestamp, nowMillis);
+    }
+    if (appendTimeMillis != AppendTimes.NO_APPEND_TIME && batches.getRecordCount() > 0) {
+      state
+          .getMutator()
+          .addAppendRange(
+              new AppendTimes.Range(
+                  replica.getEndOffset(),
+                  batches.getEndOffset(),
+                  appendTimeMillis,
+                  appendTimeMillis),
+              state.getFirstKeptOffset(replica),
+              entry.changes());
+    }
+    onRecordsAppended.accept(records);
+    ByteBuffer changes = entry.changes().getView();
+    ClockStamp.fillChange(changes, context.loop().getClock(), nowMillis);
+    replica.append(changes, records, batches.getRecordCount(), maxTimestamp);
+    context.metrics().appendedEntries.increment();
+    context.metrics().appendedRecords.increment(batches.getRecordCount());
+    context.bufferPool().release(entry);
+  }
+
+  void onCommit(long commitIndex) {
+    while (!waiters.isEmpty() && waiterIndexes.peekLong() <= commitIndex) {
+      removeWaiter().onCommitted();
+    }
+  }
+
+  void abortWaiters() {
+    while (!waiters.isEmpty()) {
+      removeWaiter().onAborted();
+    }
+  }
+
+  private CommitWaiter removeWaiter() {
+    waiterIndexes.pollLong();
+    return waiters.remove();
+  }
+}

@@ -1,0 +1,293 @@
+package io.onelog.stream.server.shard;
+
+import io.onelog.metadata.BatchConfig;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.Replica;
+import io.onelog.stream.mapping.ProducedRecordCheck;
+import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.record.InvalidBatchException;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.record.RecordBatch;
+import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.server.retained.RetainedQuota;
+import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Validates, deduplicates and appends the batches of Kafka producers, for one leader epoch. */
+final class ProducerBatchHandler {
+
+  private final StreamShardContext context;
+  private final Replica replica;
+  private final StreamShardState state;
+  private final EntryAppender appender;
+  private final Supplier<StreamConfig> config;
+  private final ProducedRecordCheck recordCheck;
+  private final Consumer<RecordReader> recordChecks;
+  private final RetainedQuota retainedQuota;
+  private final ProducerAdmission producerAdmission;
+  private final FirstSequenceGate firstSequences = new FirstSequenceGate();
+  private final long epochStartLoggedTimeMs;
+  private final long epochStartUptimeMs;
+
+  private RecordBatch batch = new RecordBatch();
+
+  private record Reply(StreamShardContext context, ProduceCallback callback, ProduceResult result)
+      implements CommitWaiter {
+    @Override
+    public void onCommitted() {
+      callback.onComplete(result);
+    }
+
+    @Override
+    public void onAborted() {
+      context.refuseBatch(
+          callback, ProduceError.NOT_LEADER_OR_FOLLOWER, "leadership ended before the commit");
+    }
+  }
+
+  ProducerBatchHandler(
+      StreamShardContext context,
+      Replica replica,
+      StreamShardState state,
+      EntryAppender appender,
+      Supplier<StreamConfig> config,
+      ProducedRecordCheck recordCheck,
+      RetainedQuota retainedQuota,
+      ProducerAdmission producerAdmission) {
+    this.producerAdmission = producerAdmission;
+    this.retainedQuota = retainedQuota;
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    this.appender = appender;
+    this.config = config;
+    this.recordCheck = recordCheck;
+    recordChecks = new RecordSizeCheck(context.view()).andThen(recordCheck);
+    epochStartLoggedTimeMs = state.getProducers().getLoggedTimeMs();
+    epochStartUptimeMs = context.loop().getClock().getAgreedUptimeMillis();
+  }
+
+  void produce(ByteBuffer source, ProduceCallback callback) {
+    handleBatch(source, callback);
+    // Otherwise each idle shard would keep its last request alive.
+    batch = new RecordBatch();
+  }
+
+  private void handleBatch(ByteBuffer source, ProduceCallback callback) {
+    StreamConfig stream = config.get();
+    long nowMillis = context.loop().getClock().getTimeMillis();
+    long maxTimestamp;
+    ByteBuffer stored = source;
+    ProducerTable.Batch original;
+    boolean isDuplicate;
+    try {
+      // A duplicate is not judged by settings that may have changed since the original was
+      // accepted.
+      original = findOriginal(source);
+      isDuplicate = original != null || state.getProducers().isForgottenDuplicate(batch);
+      recordCheck.startBatch(!isDuplicate && stream.cleanup().isCompacted());
+      long timestampLimit =
+          stream.batches().useLogAppendTime() || isDuplicate
+              ? Long.MAX_VALUE
+              : context.loop().getClock().getLatestMillis()
+                  + context.config().maxTimestampLead().toMillis();
+      maxTimestamp = context.validator().validate(source, timestampLimit, recordChecks);
+      if (!isDuplicate) {
+        stored = convertNewBatch(source, stream.batches(), nowMillis);
+        checkProducer(maxTimestamp);
+      }
+    } catch (InvalidBatchException e) {
+      refuseInvalidBatch(e, callback);
+      return;
+    }
+    // Duplicates come first: NOT_ENOUGH_REPLICAS tells the client that nothing was appended.
+    if (original != null) {
+      answerDuplicate(
+          original.baseOffset(),
+          ProduceResult.createSuccess(original.baseOffset(), original.appendTimeMillis()),
+          callback);
+    } else if (isDuplicate) {
+      answerDuplicate(
+          state.getProducers().getOldestOffset(batch.getProducerId()) - 1,
+          ProduceResult.createFailure(ProduceError.DUPLICATE_SEQUENCE_NUMBER, null),
+          callback);
+    } else if (replica.isWritable()) {
+      appendBatch(stored, maxTimestamp, nowMillis, callback);
+    } else {
+      context.refuseBatch(
+          callback,
+          ProduceError.NOT_ENOUGH_REPLICAS,
+          "shard " + replica.getShardId() + " lacks in-sync replicas, disk space or buffer space");
+    }
+  }
+
+  private ProducerTable.@Nullable Batch findOriginal(ByteBuffer source) {
+    return batch.wrap(source, source.position()).getProducerId() == RecordBatch.NO_PRODUCER_ID
+        ? null
+        : state.getProducers().findDuplicate(batch);
+  }
+
+  /** Returns {@code source} as it is to be stored, which {@link #batch} then views. */
+  private ByteBuffer convertNewBatch(ByteBuffer source, BatchConfig format, long nowMillis) {
+    ByteBuffer stored = context.converter().convertBatches(source, format, nowMillis);
+    int sizeBytes = Math.max(source.remaining(), stored.remaining());
+    if (sizeBytes > format.maxBatchBytes()) {
+      throw new InvalidBatchException(
+          ProduceError.MESSAGE_TOO_LARGE,
+          "batchBytes=" + sizeBytes + " exceeds max.message.bytes=" + format.maxBatchBytes());
+    }
+    batch.wrap(stored, stored.position());
+    return stored;
+  }
+
+  /** Throws {@link InvalidBatchException} unless {@link #batch} is its producer's next one. */
+  private void checkProducer(long sentMaxTimestamp) {
+    long producerId = batch.getProducerId();
+    if (producerId == RecordBatch.NO_PRODUCER_ID) {
+      return;
+    }
+    if (!mayHaveLostState(producerId)) {
+      state.getProducers().checkSequence(batch);
+      return;
+    }
+    // The gate comes first, so that no newer batch overtakes a refused retry.
+    firstSequences.checkFirstBatch(batch);
+    if (state.getProducers().getExpiredProducers().mayContainBatch(producerId, sentMaxTimestamp)) {
+      // After UNKNOWN_PRODUCER_ID, the Java client would resend the batch in a new epoch.
+      throw new InvalidBatchException(
+          ProduceError.POLICY_VIOLATION,
+          "the state of producerId="
+              + producerId
+              + " may have expired, and its batch with maxTimestamp="
+              + sentMaxTimestamp
+              + " may already be in the log; only a new producer can append it");
+    }
+  }
+
+  private boolean mayHaveLostState(long producerId) {
+    StreamInfo stream = context.view().getMetadata().getStream(replica.getShardId().streamId());
+    return (producerId <= state.getProducers().getMaxExpiredProducerId()
+            || (stream != null && producerId < stream.inheritedProducerIdLimit()))
+        && !state.getProducers().hasProducer(producerId);
+  }
+
+  /**
+   * A deposed leader lacks the batches that its successor has acknowledged, and would report a gap
+   * where there is none. The client would then start a new epoch and write its open batches twice.
+   */
+  private void refuseInvalidBatch(InvalidBatchException cause, ProduceCallback callback) {
+    if (cause.getError() != ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER) {
+      context.refuseBatch(callback, cause);
+      return;
+    }
+    replica.confirmLeadership(
+        isLeader -> {
+          if (isLeader) {
+            context.refuseBatch(callback, cause);
+          } else {
+            context.refuseBatch(
+                callback,
+                ProduceError.NOT_LEADER_OR_FOLLOWER,
+                "no quorum confirmed the leadership");
+          }
+        });
+  }
+
+  /** The original is committed once the record at {@code offset} is. */
+  private void answerDuplicate(long offset, ProduceResult result, ProduceCallback callback) {
+    context.metrics().duplicateBatches.increment();
+    Reply reply = new Reply(context, callback, result);
+    if (offset < replica.getCommitOffset()) {
+      reply.onCommitted();
+    } else {
+      appender.awaitCommit(reply);
+    }
+  }
+
+  private ProduceCallback delayCallback(ProduceCallback callback, Duration delay) {
+    return delay.isZero()
+        ? callback
+        : result -> context.loop().schedule(delay, () -> callback.onComplete(result));
+  }
+
+  private void appendBatch(
+      ByteBuffer source, long sentMaxTimestamp, long nowMillis, ProduceCallback callback) {
+    long maxTimestamp = batch.hasLogAppendTime() ? nowMillis : sentMaxTimestamp;
+    long ledMs = context.loop().getClock().getAgreedUptimeMillis() - epochStartUptimeMs;
+    long loggedTimeMs = epochStartLoggedTimeMs + ledMs;
+    if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID
+        && !producerAdmission.admitProducer(batch.getProducerId(), loggedTimeMs)) {
+      context.refuseBatch(
+          callback,
+          ProduceError.POLICY_VIOLATION,
+          "shard " + replica.getShardId() + " has no memory for another idempotent producer");
+      return;
+    }
+    // Such a batch gets an entry of its own, so that its append time applies to no other record.
+    boolean needsAppendTime =
+        !batch.hasLogAppendTime()
+            && (recordCheck.getMinTimestamp() < nowMillis - AppendTimes.TOLERANCE_MILLIS
+                || maxTimestamp > nowMillis + AppendTimes.TOLERANCE_MILLIS);
+    if (needsAppendTime) {
+      appender.startEntryWithAppendTime();
+    }
+    EntryBuffer entry = appender.getOpenEntry();
+    long baseOffset = entry.batches().getEndOffset();
+    long appendTimeMillis = batch.hasLogAppendTime() ? maxTimestamp : RecordBatch.NO_TIMESTAMP;
+    if (recordCheck.hasRetainedRecord()) {
+      if (!retainedQuota.tryReserve(
+          context.recordReader().wrap(source),
+          Publication.NO_CLIENT,
+          baseOffset + batch.getRecordCount(),
+          context.loop().getClock().getAgreedMillis())) {
+        context.refuseBatch(
+            callback,
+            ProduceError.POLICY_VIOLATION,
+            "retained messages exceed the limit of a key, the memory budget or maxRetainedBytes="
+                + context.config().maxRetainedBytes());
+        return;
+      }
+      appender.markRetainedRecord();
+    }
+    entry.batches().appendBatch(source, maxTimestamp);
+    Duration replyDelay = Duration.ZERO;
+    if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID) {
+
+      if (!state.getProducers().hasProducer(batch.getProducerId())) {
+        replyDelay = producerAdmission.computeFirstReplyDelay(loggedTimeMs);
+        firstSequences.removeProducer(batch.getProducerId());
+        if (batch.getBaseSequence() != 0) {
+          state.getMutator().adoptProducer(batch.getProducerId(), entry.changes());
+        }
+      }
+      state
+          .getMutator()
+          .addProducerBatch(
+              new ProducerTable.Batch(
+                  batch.getProducerId(),
+                  batch.getProducerEpoch(),
+                  batch.getBaseSequence(),
+                  batch.getRecordCount(),
+                  baseOffset,
+                  appendTimeMillis,
+                  loggedTimeMs,
+                  Math.max(
+                      sentMaxTimestamp,
+                      state.getProducers().getMaxTimestamp(batch.getProducerId()))),
+              entry.changes());
+    }
+    appender.awaitCommit(
+        new Reply(
+            context,
+            delayCallback(callback, replyDelay),
+            ProduceResult.createSuccess(baseOffset, appendTimeMillis)));
+    if (needsAppendTime || appender.isFull()) {
+      appender.flush();
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package io.onelog.stream.server.shard;
+
+import io.onelog.stream.record.InvalidBatchException;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.record.RecordBatch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The latest batches of each idempotent Kafka producer in one shard. */
+final class ProducerTable {
+  /** Kafka clients keep at most this many batches of a partition in flight to one node. */
+  private static final int REMEMBERED_BATCH_COUNT = 5;
+
+  /** The heap cost of a producer with all of its batches. */
+  static final int PRODUCER_BYTES = 400;
+
+  /** The {@link Batch#maxTimestamp} of a batch that version 0.1.0 has appended. */
+  static final long UNKNOWN_TIMESTAMP = Long.MIN_VALUE;
+
+  /** Ordered from the least to the most recently active producer. */
+  private final LinkedHashMap<Long, ArrayDeque<Batch>> batchesByProducer = new LinkedHashMap<>();
+
+  /** The producers whose first batch in this table had a sequence above 0. */
+  private final SortedSet<Long> adoptedProducerIds = new TreeSet<>();
+
+  private final ExpiredProducers expiredProducers = new ExpiredProducers();
+  private long maxExpiredProducerId = RecordBatch.NO_PRODUCER_ID;
+  private long loggedTimeMs;
+
+  /**
+   * An appended batch.
+   *
+   * @param appendTimeMillis as in {@link ProduceResult}
+   * @param loggedTimeMs the time for which the shard had been led, which no clock jump affects
+   * @param maxTimestamp the greatest timestamp that the producer has sent, in this batch or earlier
+   */
+  record Batch(
+      long producerId,
+      int epoch,
+      int baseSequence,
+      int recordCount,
+      long baseOffset,
+      long appendTimeMillis,
+      long loggedTimeMs,
+      long maxTimestamp) {
+
+    /** Sequences wrap to 0 after {@link Integer#MAX_VALUE}. */
+    int getNextSequence() {
+      return (baseSequence + recordCount) & Integer.MAX_VALUE;
+    }
+  }
+
+  /** Returns the appended batch that {@code batch} repeats, if it is still remembered. */
+  @Nullable Batch findDuplicate(RecordBatch batch) {
+    ArrayDeque<Batch> batches = batchesByProducer.get(batch.getProducerId());
+    if (batches != null) {
+      for (Batch appended : batches) {
+        if (appended.epoch() == batch.getProducerEpoch()
+            && appended.baseSequence() == batch.getBaseSequence()
+            && appended.recordCount() == batch.getRecordCount()) {
+          return appended;
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns whether {@code batch} repeats one that is older than all remembered ones. A client can
+   * resend it that late if it was in flight to a former leader while later ones went to the next.
+   *
+   * <p>The sequences of an epoch are appended from 0 without a gap, unless the producer was
+   * adopted. Sequences that may have wrapped are not compared.
+   */
+  boolean isForgottenDuplicate(RecordBatch batch) {
+    ArrayDeque<Batch> batches = batchesByProducer.get(batch.getProducerId());
+    if (batches == null
+        || (!adoptedProducerIds.isEmpty() && adoptedProducerIds.contains(batch.getProducerId()))) {
+      return false;
+    }
+    Batch oldest = batches.getFirst();
+    long distance = (long) oldest.baseSequence() - batch.getBaseSequence();
+    return oldest.epoch() == batch.getProducerEpoch()
+        && batch.getBaseSequence() >= 0
+        && distance >= batch.getRecordCount()
+        && distance < Integer.MAX_VALUE / 2;
+  }
+
+  /** Returns the offset of the oldest remembered batch of a known producer. */
+  long getOldestOffset(long producerId) {
+    return Objects.requireNonNull(batchesByProducer.get(producerId)).getFirst().baseOffset();
+  }
+
+  /**
+   * Checks that {@code batch} is its producer's next one. An unknown producer must start at 0 or
+   * else a later batch could overtake a refused first one.
+   *
+   * @throws InvalidBatchException if it is not
+   */
+  void checkSequence(RecordBatch batch) {
+    ArrayDeque<Batch> batches = batchesByProducer.get(batch.getProducerId());
+
+    Batch last = batches == null ? null : batches.getLast();
+    if (last != null && batch.getProducerEpoch() < last.epoch()) {
+      throw new InvalidBatchException(
+          ProduceError.INVALID_PRODUCER_EPOCH,
+          "producerEpoch=" + batch.getProducerEpoch() + " is below currentEpoch=" + last.epoch());
+    }
+    int expectedSequence =
+        last != null && batch.getProducerEpoch() == last.epoch() ? last.getNextSequence() : 0;
+    if (batch.getBaseSequence() != expectedSequence) {
+      throw new InvalidBatchException(
+          ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER,
+          "baseSequence=" + batch.getBaseSequence() + ", expectedSequence=" + expectedSequence);
+    }
+  }
+
+  void addBatch(Batch batch) {
+    ArrayDeque<Batch> batches = batchesByProducer.get(batch.producerId());
+    if (batches == null || batches.getLast().epoch() != batch.epoch()) {
+      batches = new ArrayDeque<>(REMEMBERED_BATCH_COUNT);
+    } else if (batches.size() == REMEMBERED_BATCH_COUNT) {
+      batches.removeFirst();
+    }
+    batches.addLast(batch);
+    batchesByProducer.putLast(batch.producerId(), batches);
+    loggedTimeMs = Math.max(loggedTimeMs, batch.loggedTimeMs());
+  }
+
+  /**
+   * Returns the least recently active producer if it last wrote before {@code timeMs}, or else a
+   * negative id.
+   */
+  long findProducerIdleSince(long timeMs) {
+    if (batchesByProducer.isEmpty()) {
+      return RecordBatch.NO_PRODUCER_ID;
+    }
+    Batch oldest = batchesByProducer.firstEntry().getValue().getLast();
+    return oldest.loggedTimeMs() < timeMs ? oldest.producerId() : RecordBatch.NO_PRODUCER_ID;
+  }
+
+  boolean hasProducer(long producerId) {
+    return batchesByProducer.containsKey(producerId);
+  }
+
+  int getCount() {
+    return batchesByProducer.size();
+  }
+
+  long getSizeBytes() {
+    return (long) getCount() * PRODUCER_BYTES;
+  }
+
+  void adoptProducer(long producerId) {
+    adoptedProducerIds.add(producerId);
+  }
+
+  List<Long> listAdoptedProducers() {
+    return List.copyOf(adoptedProducerIds);
+  }
+
+  void expireProducer(long producerId) {
+    long maxTimestamp = getMaxTimestamp(producerId);
+    if (maxTimestamp != UNKNOWN_TIMESTAMP) {
+      expiredProducers.addRange(new ExpiredProducers.Range(producerId, producerId, maxTimestamp));
+    }
+    adoptedProducerIds.remove(producerId);
+    batchesByProducer.remove(producerId);
+    maxExpiredProducerId = Math.max(maxExpiredProducerId, producerId);
+  }
+
+  long getMaxTimestamp(long producerId) {
+    ArrayDeque<Batch> batches = batchesByProducer.get(producerId);
+    return batches == null ? UNKNOWN_TIMESTAMP : batches.getLast().maxTimestamp();
+  }
+
+  ExpiredProducers getExpiredProducers() {
+    return expiredProducers;
+  }
+
+  long getMaxExpiredProducerId() {
+    return maxExpiredProducerId;
+  }
+
+  long getLoggedTimeMs() {
+    return loggedTimeMs;
+  }
+
+  /** Returns the batches in an order in which adding them rebuilds this table. */
+  List<Batch> listBatches() {
+    List<Batch> batches = new ArrayList<>(getCount());
+    batchesByProducer.values().forEach(batches::addAll);
+    return batches;
+  }
+}

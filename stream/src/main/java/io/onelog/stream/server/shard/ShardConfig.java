@@ -1,0 +1,47 @@
+package io.onelog.stream.server.shard;
+
+import java.time.Duration;
+
+/**
+ * Limits of the stream shards of a node.
+ *
+ * @param entryBytes the size at which an entry is appended before the next group commit
+ * @param maxDecompressedBytes the largest decompressed size of a batch from a Kafka producer
+ * @param maxTimestampLead how far a produced timestamp may lie in the future, where it would hold
+ *     back retention
+ * @param producerExpiry how long a shard remembers a Kafka producer that has stopped writing
+ * @param maxProducerCount the producers per shard at which a new one needs an idle one to expire
+ * @param maxRetainedBytes the heap per shard above which retained messages on new topics are
+ *     refused
+ */
+public record ShardConfig(
+    int entryBytes,
+    int maxDecompressedBytes,
+    Duration maxTimestampLead,
+    Duration producerExpiry,
+    int maxProducerCount,
+    long maxRetainedBytes) {
+  public static final ShardConfig DEFAULT =
+      new ShardConfig(
+          512 << 10, 16 << 20, Duration.ofHours(1), Duration.ofDays(1), 100_000, 16 << 20);
+
+  public ShardConfig withEntryBytes(int newEntryBytes) {
+    return new ShardConfig(
+        newEntryBytes,
+        maxDecompressedBytes,
+        maxTimestampLead,
+        producerExpiry,
+        maxProducerCount,
+        maxRetainedBytes);
+  }
+
+  public ShardConfig withMaxRetainedBytes(long newMaxRetainedBytes) {
+    return new ShardConfig(
+        entryBytes,
+        maxDecompressedBytes,
+        maxTimestampLead,
+        producerExpiry,
+        maxProducerCount,
+        newMaxRetainedBytes);
+  }
+}

@@ -1,0 +1,183 @@
+package io.onelog.stream.server.shard;
+
+import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.WireReader;
+import io.onelog.metadata.BatchConfig;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicaManager;
+import io.onelog.replication.ShardStateMachine;
+import io.onelog.stream.mapping.TopicResolver;
+import io.onelog.stream.protocol.InheritanceRequest;
+import io.onelog.stream.protocol.InheritanceResponse;
+import io.onelog.stream.protocol.ShardBatch;
+import io.onelog.stream.protocol.WriteFrameBatcher;
+import io.onelog.stream.protocol.WriteRequest;
+import io.onelog.stream.protocol.WriteResponse;
+import io.onelog.stream.record.BatchConverter;
+import io.onelog.stream.record.BatchValidator;
+import io.onelog.stream.record.BatchWriter;
+import io.onelog.stream.record.Compressor;
+import io.onelog.stream.record.Decompressor;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.server.compaction.Compactor;
+import io.onelog.stream.server.shard.ShardMetrics.ShardBatchRefusal;
+import io.onelog.stream.server.shard.StreamShard.Leadership;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes writes to the stream shards that this node leads, and answers each peer with one frame per
+ * batch of commits.
+ */
+public final class ShardServer {
+  private static final int RESPONSE_FRAME_BYTES = 64 << 10;
+
+  private final StreamShardContext context;
+  private final MetadataView view;
+  private final int nodeId;
+  private final ReplicaManager replicas;
+  private final HeldShardBatches heldShardBatches = new HeldShardBatches();
+
+  public ShardServer(
+      Environment environment,
+      ShardConfig config,
+      Messenger messenger,
+      MetadataView view,
+      ReplicaManager replicas,
+      Decompressor decompressor,
+      Compressor compressor,
+      Compactor compactor) {
+    WriteFrameBatcher responses =
+        new WriteFrameBatcher(messenger, WriteResponse::new, RESPONSE_FRAME_BYTES);
+    this.context =
+        new StreamShardContext(
+            environment.loop(),
+            config,
+            new ShardMetrics(environment),
+            new EntryBufferPool(),
+            view,
+            new BatchValidator(
+                decompressor, BatchConfig.MAX_BATCH_BYTES, config.maxDecompressedBytes()),
+            new BatchConverter(decompressor, compressor),
+            new RecordReader(decompressor),
+            new BatchWriter(),
+            new TopicResolver(view),
+            messenger,
+            responses,
+            compactor,
+            new ShardBudgets(view, environment.metrics()));
+    this.view = view;
+    this.nodeId = messenger.getLocalEndpoint().nodeId();
+
+    this.replicas = replicas;
+    view.addListener(_ -> releaseObsoleteShardBatches());
+    view.addListener(_ -> updateRetainedTransfers());
+    messenger.register(WriteRequest.class, this::onRequest);
+    messenger.register(InheritanceRequest.class, this::onInheritanceRequest);
+    messenger.register(InheritanceResponse.class, (_, response) -> onInheritanceResponse(response));
+    replicas.addCommitListener(_ -> responses.sendAll());
+  }
+
+  public ShardStateMachine createStateMachine(Replica replica, StreamInfo stream) {
+    return new StreamShard(
+        context,
+        replica,
+        stream,
+        () -> heldShardBatches.releaseShardBatches(replica.getShardId(), this::handleShardBatch));
+  }
+
+  /** Appends one batch from a Kafka producer. {@code batch} is borrowed. */
+  public void produce(ShardId shard, ByteBuffer batch, ProduceCallback callback) {
+    Leadership leadership = findLeadership(shard);
+    if (leadership == null) {
+      context.refuseBatch(
+          callback, ProduceError.NOT_LEADER_OR_FOLLOWER, "this node does not lead shard " + shard);
+    } else {
+      int sentBytes = batch.remaining();
+      leadership.batches().produce(batch, callback);
+      context.loop().getWorkBudget().charge(context.validator().takeWorkUnits(sentBytes));
+    }
+  }
+
+  private void onRequest(Endpoint sender, WriteRequest request) {
+    context.metrics().receivedFrames.increment();
+    WireReader input = new WireReader(request.shardBatches());
+    while (input.hasRemaining()) {
+      handleShardBatch(sender, ShardBatch.read(input));
+    }
+    context.responses().sendAll();
+  }
+
+  private void handleShardBatch(Endpoint sender, ShardBatch shardBatch) {
+    ShardId shard = shardBatch.channel().shard();
+    Leadership leadership = findLeadership(shard);
+    if (leadership != null) {
+      leadership.shardBatches().handleShardBatch(sender, shardBatch);
+    } else if (!mayBecomeLeader(shard) || !heldShardBatches.tryHoldShardBatch(sender, shardBatch)) {
+      context.refuseShardBatch(sender, shardBatch, ShardBatchRefusal.NOT_LEADER);
+    }
+  }
+
+  /** A deposed leader may lack a message, so it does not answer, and the sender retries. */
+  private void onInheritanceRequest(Endpoint sender, InheritanceRequest request) {
+    Replica replica = replicas.getReplica(request.catchAllShard());
+    if (replica == null
+        || !(replica.getStateMachine() instanceof StreamShard shard)
+        || shard.getLeadership() == null) {
+      return;
+    }
+    replica.confirmLeadership(
+        isConfirmed -> {
+          if (isConfirmed) {
+            List<String> inheritedTopics =
+                request.topics().stream().filter(shard.getRetainedTable()::hasMessage).toList();
+            context.messenger().send(sender, new InheritanceResponse(request, inheritedTopics));
+          }
+        });
+  }
+
+  private void onInheritanceResponse(InheritanceResponse response) {
+    Leadership leadership = findLeadership(response.request().shard());
+    if (leadership != null) {
+      leadership.tombstoneCollector().onResponse(response);
+    }
+  }
+
+  /** A writer may learn the outcome of an election before its winner does. */
+  private boolean mayBecomeLeader(ShardId shard) {
+    ShardInfo info = view.getMetadata().getShard(shard);
+    return info != null && (info.leaderId() == nodeId || !info.hasLeader());
+  }
+
+  private void updateRetainedTransfers() {
+    for (Replica replica : replicas.getReplicas()) {
+      if (replica.isLeader() && replica.getStateMachine() instanceof StreamShard streamShard) {
+        streamShard.updateRetainedTransfers();
+      }
+    }
+  }
+
+  private void releaseObsoleteShardBatches() {
+    for (ShardId shard : heldShardBatches.copyShardIds()) {
+      if (!mayBecomeLeader(shard)) {
+        heldShardBatches.releaseShardBatches(shard, this::handleShardBatch);
+      }
+    }
+    context.responses().sendAll();
+  }
+
+  private @Nullable Leadership findLeadership(ShardId shard) {
+    Replica replica = replicas.getReplica(shard);
+    return replica != null && replica.getStateMachine() instanceof StreamShard streamShard
+        ? streamShard.getLeadership()
+        : null;
+  }
+}

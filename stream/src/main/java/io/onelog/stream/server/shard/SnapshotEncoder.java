@@ -1,0 +1,80 @@
+package io.onelog.stream.server.shard;
+
+import io.onelog.core.codec.WireWriter;
+import io.onelog.replication.SlicedTask;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** Writes the items of a snapshot in slices. The items must not change once they are added. */
+final class SnapshotEncoder implements SlicedTask {
+  /** A prime above every item count, so that its multiples visit each index once. */
+  private static final long INDEX_STRIDE = 2_654_435_761L;
+
+  private record ItemGroup(int itemCount, IntConsumer writeItem) {}
+
+  private final WireWriter output;
+  private final boolean sortsKeys;
+  private final Queue<ItemGroup> groups = new ArrayDeque<>();
+  private int nextIndex;
+
+  /** With {@code sortsKeys}, equal states give equal bytes, but the sorting is not sliced. */
+  SnapshotEncoder(WireWriter output, boolean sortsKeys) {
+    this.output = output;
+    this.sortsKeys = sortsKeys;
+  }
+
+  static long[] copyKeys(Long2ObjectHashMap<?> map) {
+    long[] keys = new long[map.size()];
+    var iterator = map.keySet().iterator();
+    Arrays.setAll(keys, _ -> iterator.nextLong());
+    return keys;
+  }
+
+  void addItem(Runnable writeItem) {
+    groups.add(new ItemGroup(1, _ -> writeItem.run()));
+  }
+
+  <T> void addItems(List<T> items, Consumer<T> writeItem) {
+    groups.add(new ItemGroup(items.size(), index -> writeItem.accept(items.get(index))));
+  }
+
+  /**
+   * Adds the entries of a hash table; {@code writeEntry} gets an index into {@code keys}. They are
+   * not written in hash order, which would make the restoring table cluster as it grows.
+   */
+  void addTableEntries(long[] keys, IntConsumer writeEntry) {
+    if (sortsKeys) {
+      addItems(
+          IntStream.range(0, keys.length)
+              .boxed()
+              .sorted(Comparator.comparingLong(index -> keys[index]))
+              .toList(),
+          writeEntry::accept);
+    } else {
+      groups.add(
+          new ItemGroup(
+              keys.length, index -> writeEntry.accept((int) (index * INDEX_STRIDE % keys.length))));
+    }
+  }
+
+  @Override
+  public boolean runSlice(int sliceBytes) {
+    long endSize = (long) output.getSize() + sliceBytes;
+    while (!groups.isEmpty() && output.getSize() < endSize) {
+      if (nextIndex < groups.element().itemCount()) {
+        groups.element().writeItem().accept(nextIndex++);
+      } else {
+        groups.remove();
+        nextIndex = 0;
+      }
+    }
+    return groups.isEmpty();
+  }
+}

@@ -1,0 +1,151 @@
+package io.onelog.stream.server.shard;
+
+import io.onelog.core.codec.WireReader;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.server.compaction.CompactedChunkIndex;
+import io.onelog.stream.server.retained.RetainedTable;
+import java.nio.ByteBuffer;
+
+/**
+ * The leader's way to change a {@link StreamShardState}. Each method encodes a change, appends it
+ * to {@code log}, and passes the same bytes to the decoder that followers and recovery use.
+ */
+final class StateMutator {
+  private static final int SCRATCH_BYTES = 256;
+
+  private final StreamShardState state;
+  private WireWriter scratch = new WireWriter(SCRATCH_BYTES);
+
+  /**
+   * Reads the initial buffer of {@link #scratch}, so that a change which fits allocates nothing.
+   */
+  private WireReader scratchReader = new WireReader(scratch.reserve(0));
+
+  StateMutator(StreamShardState state) {
+    this.state = state;
+  }
+
+  /** Takes the components of a {@link WriterState}, which the decoder creates. */
+  void putWriter(
+      long writerId,
+      long epoch,
+      long endSequence,
+      SequenceList fenced,
+      SequenceList refused,
+      WireWriter log) {
+    logAndApply(
+        StateChanges.writeWriter(writerId, epoch, endSequence, fenced, refused, scratch.clear()),
+        log);
+  }
+
+  /** Opens the session if necessary, and raises its fence to at least {@code connectionEpoch}. */
+  void raiseSessionEpoch(long sessionId, long connectionEpoch, WireWriter log) {
+    logAndApply(StateChanges.writeSessionEpoch(sessionId, connectionEpoch, scratch.clear()), log);
+  }
+
+  void closeSession(long sessionId, WireWriter log) {
+    if (state.getSessions().findSession(sessionId) != null) {
+      logAndApply(
+          StateChanges.startChange(StateChanges.SESSION_CLOSED, sessionId, scratch.clear()), log);
+    }
+  }
+
+  /** Holds {@code packetId} for an open session, and returns whether it was free. */
+  boolean holdPacketId(long sessionId, int packetId, WireWriter log) {
+    boolean isFree = !state.getSessions().isPacketIdHeld(sessionId, packetId);
+    if (isFree) {
+      logAndApply(StateChanges.writeHeldPacketId(sessionId, packetId, scratch.clear()), log);
+    }
+    return isFree;
+  }
+
+  void releasePacketId(long sessionId, int packetId, WireWriter log) {
+    if (state.getSessions().isPacketIdHeld(sessionId, packetId)) {
+      logAndApply(StateChanges.writeReleasedPacketId(sessionId, packetId, scratch.clear()), log);
+    }
+  }
+
+  void raiseClientFence(long clientKey, long minEpoch, long floorEpoch, WireWriter log) {
+    logAndApply(
+        StateChanges.writeClientFence(clientKey, minEpoch, floorEpoch, scratch.clear()), log);
+  }
+
+  void collectClientFences(WireWriter log) {
+    logAndApply(StateChanges.startChange(StateChanges.FENCES_COLLECTED, 0, scratch.clear()), log);
+  }
+
+  void addProducerBatch(ProducerTable.Batch batch, WireWriter log) {
+    logAndApply(StateChanges.writeProducerBatch(batch, scratch.clear()), log);
+  }
+
+  void adoptProducer(long producerId, WireWriter log) {
+    logAndApply(
+        StateChanges.startChange(StateChanges.PRODUCER_ADOPTED, producerId, scratch.clear()), log);
+  }
+
+  /** Version 0.1.0 logged no timestamps, so {@code nowMillis} bounds those of its producers. */
+  void boundUnknownTimestamps(long producerId, long nowMillis, WireWriter log) {
+    if (state.getProducers().getMaxTimestamp(producerId) == ProducerTable.UNKNOWN_TIMESTAMP) {
+      ExpiredProducers.Range range = new ExpiredProducers.Range(producerId, producerId, nowMillis);
+      logAndApply(StateChanges.writeExpiredProducers(range, scratch.clear()), log);
+    }
+  }
+
+  void expireProducer(long producerId, WireWriter log) {
+    logAndApply(
+        StateChanges.startChange(StateChanges.PRODUCER_EXPIRED, producerId, scratch.clear()), log);
+  }
+
+  /** Does nothing if the entry has been marked. The payloads stay in its records alone. */
+  void markRetainedRecords(long firstOffset, RetainedTable.Policy policy, WireWriter log) {
+    if (!state.hasRetainedRecords()) {
+      logAndApply(StateChanges.writeRetainedRecords(firstOffset, policy, scratch.clear()), log);
+    }
+  }
+
+  /** Keeps the retained record at {@code offset} of the current entry out of the table. */
+  void markUnretainedWill(long offset, WireWriter log) {
+    logAndApply(
+        StateChanges.startChange(StateChanges.UNRETAINED_WILL, offset, scratch.clear()), log);
+  }
+
+  /** Records who published the retained record at {@code offset} of the current entry. */
+  void markRetainedPublisher(long offset, long clientKey, WireWriter log) {
+    logAndApply(StateChanges.writeRetainedPublisher(offset, clientKey, scratch.clear()), log);
+  }
+
+  void changeRetainedTransfer(RetainedTable.Change change, WireWriter log) {
+    logAndApply(StateChanges.writeRetainedTransfer(change, scratch.clear()), log);
+  }
+
+  void removeRetainedMessages(RetainedTable.Removal removal, WireWriter log) {
+    logAndApply(StateChanges.writeRetainedRemoval(removal, scratch.clear()), log);
+  }
+
+  void addAppendRange(AppendTimes.Range range, long firstKeptOffset, WireWriter log) {
+    logAndApply(StateChanges.writeAppendRange(range, firstKeptOffset, scratch.clear()), log);
+  }
+
+  void setChunkIndex(CompactedChunkIndex chunkIndex, WireWriter log) {
+    logAndApply(StateChanges.writeChunkIndex(chunkIndex, scratch.clear()), log);
+  }
+
+  /**
+   * {@code change} holds the format version and one change. Only a log's first change keeps the
+   * version.
+   */
+  private void logAndApply(WireWriter change, WireWriter log) {
+    ByteBuffer bytes = change.reserve(0).flip();
+    log.writeRaw(bytes.position(log.getSize() == 0 ? 0 : 1));
+    bytes.position(1);
+    if (bytes.capacity() == SCRATCH_BYTES) {
+      state.applyChange(scratchReader);
+    } else {
+      // No shard keeps a buffer of the size of its largest change.
+      scratch = new WireWriter(SCRATCH_BYTES);
+      scratchReader = new WireReader(scratch.reserve(0));
+      state.applyChange(new WireReader(bytes));
+    }
+  }
+}

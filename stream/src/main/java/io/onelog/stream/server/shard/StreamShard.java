@@ -1,0 +1,295 @@
+package io.onelog.stream.server.shard;
+
+import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.replication.RecordSource;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ShardStateMachine;
+import io.onelog.replication.SlicedTask;
+import io.onelog.storage.Entry;
+import io.onelog.stream.mapping.ProducedRecordCheck;
+import io.onelog.stream.server.compaction.CompactedChunkIndex;
+import io.onelog.stream.server.compaction.CompactedRecords;
+import io.onelog.stream.server.retained.RetainedQuota;
+import io.onelog.stream.server.retained.RetainedRemover;
+import io.onelog.stream.server.retained.RetainedSource;
+import io.onelog.stream.server.retained.RetainedTable;
+import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of one replica of a stream's shard. Followers read only the records of entries
+ * that have retained messages.
+ */
+final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRemover {
+  private final StreamShardContext context;
+  private final Replica replica;
+  private final TopicTemplate template;
+  private final ProducedRecordCheck recordCheck;
+
+  private final Runnable leadershipListener;
+
+  private final ShardBudgets.Accounts accounts;
+  private StreamConfig config;
+
+  private StreamShardState state;
+  private @Nullable Leadership leadership;
+
+  /** The parts that exist only while this replica is a ready leader. */
+  record Leadership(
+      EntryAppender appender,
+      ShardBatchHandler shardBatches,
+      ProducerBatchHandler batches,
+      RetainedQuota retainedQuota,
+      RetainedTransfers retainedTransfers,
+      TombstoneCollector tombstoneCollector,
+      RetainedExpirer retainedExpirer) {}
+
+  private record RemovalWaiter(Consumer<Boolean> callback) implements CommitWaiter {
+    @Override
+    public void onCommitted() {
+      callback.accept(true);
+    }
+
+    @Override
+    public void onAborted() {
+      callback.accept(false);
+    }
+  }
+
+  /** {@code leadershipListener} runs each time that the replica has become a ready leader. */
+  StreamShard(
+      StreamShardContext context, Replica replica, StreamInfo stream, Runnable leadershipListener) {
+    this.leadershipListener = leadershipListener;
+    this.context = context;
+    this.replica = replica;
+    template = stream.config().template();
+    config = stream.config();
+    state = new StreamShardState(template);
+    accounts = context.budgets().openAccounts(replica.getShardId());
+    recordCheck = new ProducedRecordCheck(context.resolver(), stream, replica.getShardId().index());
+  }
+
+  @Nullable Leadership getLeadership() {
+    return leadership;
+  }
+
+  void updateRetainedTransfers() {
+    if (template.isCatchAll() && leadership != null && replica.isWritable()) {
+      leadership.retainedTransfers().logStreamChanges(context.view().getMetadata());
+    }
+  }
+
+  @Override
+  public RetainedTable getRetainedTable() {
+    commitRetainedChanges();
+    return state.getRetainedTable();
+  }
+
+  @Override
+  public void apply(Entry entry) {
+    state.apply(entry.sliceState());
+    if (state.hasRetainedRecords()) {
+      applyRetainedRecords(entry.sliceRecords());
+    }
+    updateAccounts();
+  }
+
+  @Override
+  public byte[] takeSnapshot() {
+    return state.takeSnapshot();
+  }
+
+  @Override
+  public SlicedTask beginSnapshot(WireWriter output) {
+    return state.beginSnapshot(output);
+  }
+
+  @Override
+  public void restoreSnapshot(byte @Nullable [] snapshot) {
+    beginRestore(snapshot).runSlice(Integer.MAX_VALUE);
+  }
+
+  @Override
+  public SlicedTask beginRestore(byte @Nullable [] snapshot) {
+    state = new StreamShardState(template);
+    SlicedTask restore = snapshot == null ? SlicedTask.COMPLETE : state.beginRestore(snapshot);
+    return sliceBytes -> {
+      boolean isComplete = restore.runSlice(sliceBytes);
+      updateAccounts();
+      return isComplete;
+    };
+  }
+
+  @Override
+  public void removeRetainedMessages(
+      long clientKey, @Nullable String keyTopic, Consumer<Boolean> callback) {
+    if (leadership != null && state.getRetainedTable().isUnused()) {
+      replica.confirmLeadership(callback::accept);
+    } else if (leadership == null || !replica.isWritable()) {
+      callback.accept(false);
+    } else {
+      EntryBuffer entry = leadership.appender().getOpenEntry();
+      state
+          .getMutator()
+          .removeRetainedMessages(
+              new RetainedTable.Removal(entry.batches().getEndOffset(), clientKey, keyTopic),
+              entry.changes());
+      leadership.appender().awaitCommit(new RemovalWaiter(callback));
+    }
+  }
+
+  @Override
+  public void flush() {
+    if (leadership != null) {
+      leadership.appender().flush();
+    }
+  }
+
+  @Override
+  public void onLeadershipAcquired() {
+    EntryAppender appender =
+        new EntryAppender(context, replica, state, this::getConfig, this::applyRetainedRecords);
+    RetainedQuota quota =
+        new RetainedQuota(
+            getRetainedTable(),
+            template,
+            context.config().maxRetainedBytes(),
+            accounts.retainedMessages());
+    leadership =
+        new Leadership(
+            appender,
+            new ShardBatchHandler(context, replica, state, appender, quota, accounts),
+            new ProducerBatchHandler(
+                context,
+                replica,
+                state,
+                appender,
+                this::getConfig,
+                recordCheck,
+                quota,
+                new ProducerAdmission(context, state, appender, accounts.producers())),
+            quota,
+            new RetainedTransfers(state, appender),
+            new TombstoneCollector(context, replica, state, appender),
+            new RetainedExpirer(context.loop(), replica, state, appender));
+    leadership.tombstoneCollector().startCollectionIfDue();
+    leadership.retainedExpirer().scheduleCheckIfNeeded();
+    updateRetainedTransfers();
+    leadershipListener.run();
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    Leadership lost = leadership;
+    leadership = null;
+    if (lost != null) {
+      lost.tombstoneCollector().endCollection();
+      lost.retainedExpirer().close();
+      lost.appender().abortWaiters();
+    }
+  }
+
+  @Override
+  public void onCommit(long commitIndex) {
+    commitRetainedChanges();
+    if (leadership != null) {
+      leadership.appender().onCommit(commitIndex);
+    }
+    if (leadership != null) {
+      leadership.tombstoneCollector().startCollectionIfDue();
+      leadership.retainedExpirer().scheduleCheckIfNeeded();
+    }
+    updateRetainedTransfers();
+  }
+
+  @Override
+  public long compactLog(StreamConfig config) {
+    if (leadership != null) {
+      context
+          .compactor()
+          .requestPass(replica, new ChunkAppender(replica, state, leadership.appender()), config);
+    }
+    return state.getChunkIndex().endOffset();
+  }
+
+  @Override
+  public long findOffsetAppendedSince(long timeMillis) {
+    return state.findOffsetAppendedSince(timeMillis, replica);
+  }
+
+  @Override
+  public long findLogStartLimit(StreamConfig config) {
+    CompactedChunkIndex compacted = state.getChunkIndex();
+    long oldestKeptMillis = context.loop().getClock().getAgreedMillis() - config.retentionMs();
+    boolean isKept =
+        config.retentionBytes() == StreamConfig.UNLIMITED
+            && compacted.coversLogStart(replica)
+            && compacted.chunks().stream()
+                .anyMatch(chunk -> chunk.maxTimestamp() >= oldestKeptMillis);
+    return isKept ? compacted.endOffset() : Long.MAX_VALUE;
+  }
+
+  /**
+   * A replica that is replaying or catching up may know a log start, but not yet whether chunks lie
+   * below it.
+   */
+  @Override
+  public RecordSource extendRecords(Replica log) {
+    CompactedChunkIndex compacted = state.getChunkIndex();
+    boolean mayHaveChunks =
+        compacted.coversLogStart(log) || (!log.isStateCurrent() && log.getLogStartOffset() > 0);
+    return mayHaveChunks ? new CompactedRecords(context.loop(), log, compacted) : log;
+  }
+
+  @Override
+  public void close() {
+    accounts.close();
+  }
+
+  private void updateAccounts() {
+    RetainedTable table = state.getRetainedTable();
+    accounts
+        .retainedMessages()
+        .setUsedBytes(
+            leadership == null
+                ? table.getSizeBytes() + table.getTombstones().getChargedBytes()
+                : leadership.retainedQuota().getChargedBytes());
+    accounts.packetIds().setUsedBytes(state.getSessions().getPacketIdBytes());
+    accounts
+        .clientFences()
+        .setUsedBytes(
+            (long) state.getClientFences().getFenceCount() * ConnectionOrderGuard.FENCE_BYTES);
+    accounts.producers().setUsedBytes(state.getProducers().getSizeBytes());
+  }
+
+  /** Returns the stream's current settings, or its last ones if it has been deleted. */
+  private StreamConfig getConfig() {
+    StreamInfo stream = context.view().getMetadata().getStream(replica.getShardId().streamId());
+    if (stream != null) {
+      config = stream.config();
+    }
+    return config;
+  }
+
+  private void applyRetainedRecords(ByteBuffer records) {
+    if (state.hasRetainedRecords()) {
+      state.applyRetainedRecords(context.recordReader(), records);
+    }
+  }
+
+  private void commitRetainedChanges() {
+    int unretainedCount = state.getRetainedTable().commitChanges(replica.getCommitOffset());
+    if (leadership != null) {
+      leadership.retainedQuota().releaseCommitted(replica.getCommitOffset());
+      if (unretainedCount > 0) {
+        context.metrics().unretainedWills.increment(unretainedCount);
+      }
+    }
+    updateAccounts();
+  }
+}

@@ -1,0 +1,274 @@
+package io.onelog.stream.server.shard;
+
+import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.WireReader;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.replication.Replica;
+import io.onelog.replication.SlicedTask;
+import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.server.compaction.CompactedChunkIndex;
+import io.onelog.stream.server.retained.RetainedTable;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of one stream shard: deduplication, fences, retained messages and
+ * compaction. The leader, followers and recovery all change it by decoding {@link StateChanges} in
+ * {@link #applyChange}.
+ */
+final class StreamShardState {
+
+  private final Long2ObjectHashMap<WriterState> writers = new Long2ObjectHashMap<>();
+  private final SessionFenceTable sessions = new SessionFenceTable();
+  private final ClientFences clientFences = new ClientFences();
+  private final ProducerTable producers = new ProducerTable();
+  private final RetainedTable retained;
+  private final AppendTimes appendTimes = new AppendTimes();
+  private final StateMutator mutator = new StateMutator(this);
+  private CompactedChunkIndex chunkIndex = CompactedChunkIndex.EMPTY;
+
+  /**
+   * The last StateChanges.APPEND_RANGE, which gives the append time of its entry's retained
+   * records.
+   */
+  private AppendTimes.Range lastAppendRange = new AppendTimes.Range(0, 0, 0, 0);
+
+  /**
+   * Set from the current entry's StateChanges.RETAINED_RECORDS change until its records have been
+   * read.
+   */
+  private RetainedTable.@Nullable Policy retainedPolicy;
+
+  private long firstRetainedOffset;
+  private final LongHashSet unretainedOffsets = new LongHashSet();
+  private final Long2LongHashMap publishersByOffset = new Long2LongHashMap(Publication.NO_CLIENT);
+
+  StreamShardState(TopicTemplate template) {
+    retained = new RetainedTable(template);
+  }
+
+  StateMutator getMutator() {
+    return mutator;
+  }
+
+  /** Returns the sessions, for queries only. */
+  SessionFenceTable getSessions() {
+    return sessions;
+  }
+
+  RetainedTable getRetainedTable() {
+    return retained;
+  }
+
+  private void applyAppendRange(AppendTimes.Range range, long firstKeptOffset) {
+    lastAppendRange = range;
+    appendTimes.addRange(range, firstKeptOffset);
+  }
+
+  /** Returns the first offset of {@code log}, compacted records included. */
+  long getFirstKeptOffset(Replica log) {
+    return chunkIndex.coversLogStart(log) ? chunkIndex.startOffset() : log.getLogStartOffset();
+  }
+
+  long findOffsetAppendedSince(long timeMillis, Replica log) {
+    return appendTimes.findOffsetAppendedSince(timeMillis, getFirstKeptOffset(log));
+  }
+
+  private void putPublisher(long offset, long clientKey) {
+    if (clientKey != Publication.NO_CLIENT) {
+      publishersByOffset.put(offset, clientKey);
+    }
+  }
+
+  /** Returns whether the current entry needs {@link #applyRetainedRecords}. */
+  boolean hasRetainedRecords() {
+    return retainedPolicy != null;
+  }
+
+  void applyRetainedRecords(RecordReader reader, ByteBuffer records) {
+    retained.addRecords(
+        reader.wrap(records, firstRetainedOffset),
+        Objects.requireNonNull(retainedPolicy),
+        record ->
+            record.getOffset() < lastAppendRange.endOffset()
+                ? lastAppendRange.maxTimeMillis()
+                : record.getTimestamp(),
+        unretainedOffsets::contains,
+        publishersByOffset::get);
+    publishersByOffset.clear();
+    unretainedOffsets.clear();
+    retainedPolicy = null;
+  }
+
+  @Nullable WriterState findWriter(long writerId) {
+    return writers.get(writerId);
+  }
+
+  /** Returns the producers, for queries only. */
+  ProducerTable getProducers() {
+    return producers;
+  }
+
+  /** Returns the client fences, for queries only. */
+  ClientFences getClientFences() {
+    return clientFences;
+  }
+
+  CompactedChunkIndex getChunkIndex() {
+    return chunkIndex;
+  }
+
+  /** Applies the changes of one entry or snapshot, which may be empty. */
+  void apply(ByteBuffer changes) {
+    applyChanges(StateChanges.openChanges(changes), Integer.MAX_VALUE);
+  }
+
+  /** Returns a task that fills this empty state from {@code snapshot}. */
+  SlicedTask beginRestore(byte[] snapshot) {
+    WireReader input = StateChanges.openChanges(ByteBuffer.wrap(snapshot));
+    return sliceBytes -> applyChanges(input, sliceBytes);
+  }
+
+  /** Applies about {@code maxBytes} of changes, and returns whether none remains. */
+  private boolean applyChanges(WireReader input, int maxBytes) {
+    int endRemaining = Math.max(0, input.getBuffer().remaining() - maxBytes);
+    while (input.getBuffer().remaining() > endRemaining) {
+      applyChange(input);
+    }
+    return !input.hasRemaining();
+  }
+
+  /** Applies the next change of {@code input}. */
+  void applyChange(WireReader input) {
+    byte type = input.readByte();
+    long id = input.readUnsignedVarint();
+    switch (type) {
+      case StateChanges.WRITER, StateChanges.WRITER_REFUSALS ->
+          writers.put(
+              id,
+              new WriterState(
+                  input.readUnsignedVarint(),
+                  input.readUnsignedVarint(),
+                  SequenceList.read(input),
+                  type == StateChanges.WRITER ? SequenceList.EMPTY : SequenceList.read(input)));
+      case StateChanges.SESSION_EPOCH -> sessions.raiseEpoch(id, input.readUnsignedVarint());
+      case StateChanges.SESSION_CLOSED -> sessions.removeSession(id);
+      case StateChanges.ID_HELD -> sessions.addPacketId(id, readPacketId(input));
+      case StateChanges.ID_RELEASED -> sessions.removePacketId(id, readPacketId(input));
+      case StateChanges.UNRETAINED_WILL -> unretainedOffsets.add(id);
+      case StateChanges.PRODUCER_BATCH, StateChanges.PRODUCER_TIMESTAMPED_BATCH ->
+          producers.addBatch(
+              new ProducerTable.Batch(
+                  id,
+                  (int) input.readUnsignedVarint(),
+                  (int) input.readUnsignedVarint(),
+                  (int) input.readUnsignedVarint(),
+                  input.readUnsignedVarint(),
+                  input.readUnsignedVarint() - 1,
+                  input.readUnsignedVarint(),
+                  type == StateChanges.PRODUCER_BATCH
+                      ? ProducerTable.UNKNOWN_TIMESTAMP
+                      : input.readLong()));
+      case StateChanges.EXPIRED_PRODUCER_RANGE ->
+          producers
+              .getExpiredProducers()
+              .addRange(
+                  new ExpiredProducers.Range(id, input.readUnsignedVarint(), input.readLong()));
+      case StateChanges.CLIENT_FENCE -> applyClientFence(id, input);
+      case StateChanges.FENCES_COLLECTED -> clientFences.collectGeneration();
+      case StateChanges.PRODUCER_ADOPTED -> producers.adoptProducer(id);
+      case StateChanges.PRODUCER_EXPIRED -> producers.expireProducer(id);
+      case StateChanges.RETAINED_RECORDS -> {
+        firstRetainedOffset = id;
+        retainedPolicy =
+            new RetainedTable.Policy(input.readUnsignedVarint(), input.readUnsignedVarint());
+      }
+      case StateChanges.RETAINED_PUBLISHER -> putPublisher(id, input.readLong());
+      case StateChanges.RETAINED_REMOVAL ->
+          retained.addChange(StateChanges.REMOVAL_CODEC.read(input));
+      case StateChanges.RETAINED_TRANSFER ->
+          retained.addChange(RetainedTable.Change.CODEC.read(input));
+      case StateChanges.RETAINED_CHANGE ->
+          retained.applyChange(RetainedTable.Change.CODEC.read(input));
+      case StateChanges.RETAINED_TABLE -> retained.readSnapshot(input);
+      case StateChanges.APPEND_TIME -> {}
+      case StateChanges.APPEND_RANGE ->
+          applyAppendRange(StateChanges.APPEND_RANGE_CODEC.read(input), id);
+      case StateChanges.CLOCK_STAMP -> input.skip(2 * Long.BYTES);
+      case StateChanges.CHUNK -> input.skip((int) id);
+      case StateChanges.CHUNK_INDEX -> chunkIndex = CompactedChunkIndex.CODEC.read(input);
+      default -> throw new DecodeException("shard state change type=" + type + " is unknown");
+    }
+  }
+
+  /** Encodes the state at once, and so that equal states give equal bytes. */
+  byte[] takeSnapshot() {
+    WireWriter log = new WireWriter();
+    beginSnapshot(log, true).runSlice(Integer.MAX_VALUE);
+    return log.toByteArray();
+  }
+
+  /**
+   * Returns a task that appends the state as of this call, which copies only ids and references.
+   */
+  SlicedTask beginSnapshot(WireWriter log) {
+    return beginSnapshot(log, false);
+  }
+
+  private SlicedTask beginSnapshot(WireWriter log, boolean sortsKeys) {
+    log.writeByte(StateChanges.FORMAT_VERSION);
+    for (long writerId : Arrays.stream(SnapshotEncoder.copyKeys(writers)).sorted().toArray()) {
+      WriterState writer = Objects.requireNonNull(writers.get(writerId));
+      StateChanges.writeWriter(
+          writerId, writer.epoch(), writer.endSequence(), writer.fenced(), writer.refused(), log);
+    }
+    if (producers.getMaxExpiredProducerId() >= 0) {
+      StateChanges.startChange(
+          StateChanges.PRODUCER_EXPIRED, producers.getMaxExpiredProducerId(), log);
+    }
+    for (ExpiredProducers.Range range : producers.getExpiredProducers().listRanges()) {
+      StateChanges.writeExpiredProducers(range, log);
+    }
+    for (AppendTimes.Range range : appendTimes.listRanges()) {
+      StateChanges.writeAppendRange(range, 0, log);
+    }
+    if (chunkIndex.endOffset() > 0) {
+      StateChanges.writeChunkIndex(chunkIndex, log);
+    }
+    SnapshotEncoder snapshot = new SnapshotEncoder(log, sortsKeys);
+    sessions.addToSnapshot(snapshot, !sortsKeys, log);
+    clientFences.addToSnapshot(snapshot, log);
+    snapshot.addItems(
+        producers.listBatches(), batch -> StateChanges.writeProducerBatch(batch, log));
+    snapshot.addItems(
+        producers.listAdoptedProducers(),
+        id -> StateChanges.startChange(StateChanges.PRODUCER_ADOPTED, id, log));
+    snapshot.addItems(
+        retained.listChanges(), change -> StateChanges.writeRetainedChange(change, log));
+    return snapshot;
+  }
+
+  private void applyClientFence(long floorEpoch, WireReader input) {
+    if (floorEpoch <= 0) {
+      throw new DecodeException("floorEpoch=" + floorEpoch + " is not positive");
+    }
+    long minEpoch = input.readUnsignedVarint();
+    clientFences.raiseFence(input.readLong(), minEpoch, floorEpoch);
+  }
+
+  private static int readPacketId(WireReader input) {
+    long packetId = input.readUnsignedVarint();
+    if (packetId < 1 || packetId > Character.MAX_VALUE) {
+      throw new DecodeException("packetId=" + packetId + " is outside 1 to 65535");
+    }
+    return (int) packetId;
+  }
+}

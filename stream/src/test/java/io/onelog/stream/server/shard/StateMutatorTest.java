@@ -1,0 +1,65 @@
+package io.onelog.stream.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.stream.protocol.SequenceList;
+import java.lang.management.ManagementFactory;
+import java.util.HexFormat;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class StateMutatorTest {
+  private static final long SESSION_ID = 7;
+
+  private final StreamShardState state = new StreamShardState(TopicTemplate.NONE);
+  private final StateMutator mutator = state.getMutator();
+  private final WireWriter log = new WireWriter();
+
+  @Test
+  void shouldLogOneVersionAndOnlyEffectiveChanges() {
+    mutator.closeSession(SESSION_ID, log);
+    mutator.raiseSessionEpoch(SESSION_ID, 8, log);
+    mutator.releasePacketId(SESSION_ID, 0, log);
+    mutator.releasePacketId(SESSION_ID, 9, log);
+    assertThat(mutator.holdPacketId(SESSION_ID, 9, log)).isTrue();
+    assertThat(mutator.holdPacketId(SESSION_ID, 9, log)).isFalse();
+    mutator.releasePacketId(SESSION_ID, 9, log);
+    mutator.closeSession(SESSION_ID, log);
+
+    assertThat(HexFormat.of().formatHex(log.toByteArray()))
+        .isEqualTo("01" + "020708" + "040709" + "050709" + "0307");
+  }
+
+  @Test
+  void shouldApplyChangesAroundOneThatExceedsScratchBuffer() {
+    SequenceList fenced = SequenceList.EMPTY.withAppended(LongStream.range(0, 1000).toArray());
+    mutator.raiseSessionEpoch(SESSION_ID, 1, log);
+    mutator.putWriter(1, 1, 1000, fenced, SequenceList.EMPTY, log);
+    mutator.holdPacketId(SESSION_ID, 9, log);
+    StreamShardState follower = new StreamShardState(TopicTemplate.NONE);
+
+    follower.apply(log.getView());
+
+    assertThat(state.findWriter(1).fenced().contains(999)).isTrue();
+    assertThat(state.getSessions().isPacketIdHeld(SESSION_ID, 9)).isTrue();
+    assertThat(follower.takeSnapshot()).isEqualTo(state.takeSnapshot());
+  }
+
+  @Test
+  void shouldNotAllocateForQos2Publish() {
+    int publishCount = 100_000;
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    mutator.raiseSessionEpoch(SESSION_ID, 1, log);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    for (int index = 0; index < publishCount; index++) {
+      mutator.holdPacketId(SESSION_ID, 9, log.clear());
+      mutator.releasePacketId(SESSION_ID, 9, log);
+    }
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(publishCount);
+  }
+}

@@ -1,0 +1,61 @@
+package io.onelog.stream.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.server.compaction.CompactedChunkIndex;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Logged changes are either reported as malformed, or give a state that its snapshot restores. */
+class StreamShardStateFuzzTest {
+  static Stream<byte[]> createSeeds() {
+    StreamShardState state = new StreamShardState(TopicTemplate.NONE);
+    WireWriter log = new WireWriter();
+    state
+        .getMutator()
+        .putWriter(
+            1, 2, 9, SequenceList.EMPTY, SequenceList.EMPTY.withAppended(new long[] {3}), log);
+    state.getMutator().raiseSessionEpoch(4, 5, log);
+    state.getMutator().holdPacketId(4, 6, log);
+    state.getMutator().raiseClientFence(-1, 5, 5, log);
+    state.getMutator().collectClientFences(log);
+    state.getMutator().addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 9), log);
+    state
+        .getMutator()
+        .setChunkIndex(
+            new CompactedChunkIndex(
+                0,
+                9,
+                new CompactedChunkIndex.TombstoneMark(9, 1),
+                List.of(new CompactedChunkIndex.CompactedChunk(1, 70, 9, 1))),
+            log);
+    return Stream.of(log.toByteArray());
+  }
+
+  @MethodSource("createSeeds")
+  @FuzzTest(maxDuration = "1m")
+  void shouldApplyOrReportMalformedChanges(byte[] input) {
+    StreamShardState state = new StreamShardState(TopicTemplate.NONE);
+    try {
+      state.apply(ByteBuffer.wrap(input == null ? new byte[0] : input));
+    } catch (DecodeException _) {
+      return;
+    } catch (IllegalStateException e) {
+      assertThat(e).hasMessageContaining("is not open in the shard");
+      return;
+    }
+    byte[] snapshot = state.takeSnapshot();
+    StreamShardState restored = new StreamShardState(TopicTemplate.NONE);
+
+    restored.apply(ByteBuffer.wrap(snapshot));
+
+    assertThat(restored.takeSnapshot()).isEqualTo(snapshot);
+  }
+}

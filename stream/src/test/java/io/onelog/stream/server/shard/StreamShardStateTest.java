@@ -1,0 +1,265 @@
+package io.onelog.stream.server.shard;
+
+import static io.onelog.stream.KafkaBatches.createIdempotentBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.replication.SlicedTask;
+import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.record.InvalidBatchException;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.record.RecordBatch;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class StreamShardStateTest {
+  private final StreamShardState state = new StreamShardState(TopicTemplate.NONE);
+  private final WireWriter log = new WireWriter();
+
+  @Property(seed = "1", tries = 100)
+  void shouldReachLeaderStateFromChangesAndSnapshots(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    StreamShardState leader = new StreamShardState(TopicTemplate.NONE);
+    StreamShardState follower = new StreamShardState(TopicTemplate.NONE);
+    for (int entry = 0; entry < 50; entry++) {
+      log.clear();
+      for (int count = random.nextInt(8); count > 0; count--) {
+        changeRandomly(leader, random);
+      }
+      follower.apply(log.getView());
+      if (random.nextInt(10) == 0) {
+        ByteBuffer snapshot = ByteBuffer.wrap(follower.takeSnapshot());
+        follower = new StreamShardState(TopicTemplate.NONE);
+        follower.apply(snapshot);
+      }
+      assertThat(follower.takeSnapshot()).isEqualTo(leader.takeSnapshot());
+    }
+  }
+
+  @Test
+  void shouldRecognizeRetryOfExpiredProducerThatVersion010Logged() {
+    state
+        .getMutator()
+        .addProducerBatch(
+            new ProducerTable.Batch(9, 0, 0, 1, 0, -1, 0, ProducerTable.UNKNOWN_TIMESTAMP), log);
+    state.getMutator().boundUnknownTimestamps(9, 5000, log);
+    state.getMutator().expireProducer(9, log);
+    StreamShardState follower = new StreamShardState(TopicTemplate.NONE);
+
+    follower.apply(log.getView());
+
+    ExpiredProducers expired = follower.getProducers().getExpiredProducers();
+    assertThat(expired.mayContainBatch(9, 5000)).isTrue();
+    assertThat(expired.mayContainBatch(9, 5001)).isFalse();
+  }
+
+  @Property(seed = "1", tries = 200)
+  void shouldEncodeStateAsOfBeginningWhileItChangesBetweenSlices(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    StreamShardState changing = new StreamShardState(TopicTemplate.NONE);
+    Runnable changeState =
+        () -> {
+          changeRandomly(changing, random);
+          changing
+              .getMutator()
+              .raiseClientFence(
+                  random.nextInt(1, 9), random.nextInt(1, 99), random.nextInt(1, 3), log);
+          if (random.nextInt(8) == 0) {
+            changing.getMutator().collectClientFences(log);
+          }
+        };
+    for (int count = 0; count < 50; count++) {
+      changeState.run();
+    }
+    byte[] expected = changing.takeSnapshot();
+
+    WireWriter output = new WireWriter();
+    SlicedTask snapshot = changing.beginSnapshot(output);
+    do {
+      changeState.run();
+    } while (!snapshot.runSlice(1));
+    StreamShardState restored = new StreamShardState(TopicTemplate.NONE);
+    restored.apply(output.getView());
+
+    assertThat(restored.takeSnapshot()).isEqualTo(expected);
+  }
+
+  @Test
+  void shouldEncodeAndRestoreManySessionsInBoundedSlices() {
+    int sliceBytes = 64 << 10;
+    for (long sessionId = 1; sessionId <= 420_000; sessionId++) {
+      state.getMutator().raiseSessionEpoch(sessionId << 20, sessionId << 20, log.clear());
+    }
+    WireWriter output = new WireWriter();
+
+    SlicedTask snapshot = state.beginSnapshot(output);
+    boolean isEncoded = false;
+    for (int sliceCount = 1; !isEncoded; sliceCount++) {
+      isEncoded = snapshot.runSlice(sliceBytes);
+      assertThat(output.getSize()).isLessThan(sliceCount * (sliceBytes + 32));
+    }
+    StreamShardState restored = new StreamShardState(TopicTemplate.NONE);
+    SlicedTask restore = restored.beginRestore(output.toByteArray());
+    int restoreSliceCount = 1;
+    while (!restore.runSlice(sliceBytes)) {
+      restoreSliceCount++;
+    }
+
+    assertThat(restoreSliceCount).isGreaterThanOrEqualTo(output.getSize() / (sliceBytes + 32));
+    assertThat(restored.takeSnapshot()).isEqualTo(state.takeSnapshot());
+  }
+
+  @Test
+  void shouldHoldPacketIdsLikeSet() {
+    SplittableRandom random = new SplittableRandom(1);
+    SessionFence session = new SessionFence();
+    Set<Integer> expected = new HashSet<>();
+    for (int i = 0; i < 2000; i++) {
+      int packetId = random.nextInt(65_531, 65_536);
+      if (random.nextBoolean()) {
+        assertThat(session.holdPacketId(packetId)).isEqualTo(expected.add(packetId));
+      } else {
+        assertThat(session.releasePacketId(packetId)).isEqualTo(expected.remove(packetId));
+      }
+      assertThat(session.getSortedPacketIds())
+          .containsExactly(expected.stream().mapToInt(id -> id).sorted().toArray());
+    }
+  }
+
+  @Test
+  void shouldRememberLastFiveBatches() {
+    for (int sequence = 0; sequence < 6; sequence++) {
+      addBatch(1, 0, sequence, 0);
+    }
+
+    assertThat(state.getProducers().findDuplicate(wrapBatch(1, 0, 0))).isNull();
+    assertThat(state.getProducers().findDuplicate(wrapBatch(1, 0, 1))).isNotNull();
+  }
+
+  @Test
+  void shouldCheckSequencesAndEpochs() {
+    addBatch(1, 3, 0, 0);
+    addBatch(2, 0, Integer.MAX_VALUE, 0);
+
+    assertThat(findError(1, 3, 1)).isEqualTo(ProduceError.NONE);
+    assertThat(findError(1, 3, 2)).isEqualTo(ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(findError(1, 2, 1)).isEqualTo(ProduceError.INVALID_PRODUCER_EPOCH);
+    assertThat(findError(1, 4, 1)).isEqualTo(ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(findError(1, 4, 0)).isEqualTo(ProduceError.NONE);
+    assertThat(findError(2, 0, 0)).isEqualTo(ProduceError.NONE);
+  }
+
+  @Test
+  void shouldAcceptOnlyLowestRepeatedSequenceOfProducerWithLostState() {
+    assertThat(findError(5, 0, 9)).isEqualTo(ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    FirstSequenceGate gate = new FirstSequenceGate();
+
+    for (int sequence : List.of(10, 9, 10)) {
+      assertThatThrownBy(() -> gate.checkFirstBatch(wrapBatch(5, 0, sequence)))
+          .hasMessageContaining("resend");
+    }
+    gate.checkFirstBatch(wrapBatch(5, 0, 9));
+    gate.checkFirstBatch(wrapBatch(6, 0, 0));
+  }
+
+  @Test
+  void shouldRecognizeOldDuplicateAfterExpiryOfAnotherProducer() {
+    for (int sequence = 0; sequence < 7; sequence++) {
+      addBatch(4, 0, sequence, 0);
+    }
+    state.getMutator().expireProducer(5, log);
+
+    assertThat(state.getProducers().isForgottenDuplicate(wrapBatch(4, 0, 0))).isTrue();
+  }
+
+  @Test
+  void shouldNotTakeEarlierSequenceForDuplicateIfProducerWasAdopted() {
+    state.getMutator().adoptProducer(5, log);
+    addBatch(5, 0, 9, 0);
+
+    assertThat(state.getProducers().isForgottenDuplicate(wrapBatch(5, 0, 8))).isFalse();
+  }
+
+  @Test
+  void shouldExpireLeastRecentProducerByLoggedTime() {
+    long expiryMs = ShardConfig.DEFAULT.producerExpiry().toMillis();
+    addBatch(1, 0, 0, 0);
+    addBatch(2, 0, 0, 0);
+    addBatch(1, 0, 1, expiryMs);
+    assertThat(
+            state
+                .getProducers()
+                .findProducerIdleSince(state.getProducers().getLoggedTimeMs() - expiryMs))
+        .isNegative();
+
+    addBatch(1, 0, 2, expiryMs + 1);
+
+    assertThat(
+            state
+                .getProducers()
+                .findProducerIdleSince(state.getProducers().getLoggedTimeMs() - expiryMs))
+        .isEqualTo(2);
+  }
+
+  @Test
+  void shouldRefuseUnknownFormatVersion() {
+    assertThatThrownBy(() -> state.apply(ByteBuffer.wrap(new byte[] {2})))
+        .hasMessageContaining("version=2");
+  }
+
+  private void changeRandomly(StreamShardState leader, SplittableRandom random) {
+    long id = random.nextInt(1, 5);
+    int number = random.nextInt(1, 5);
+    boolean isOpen = leader.getSessions().findSession(id) != null;
+    switch (random.nextInt(isOpen ? 12 : 5)) {
+      case 0 -> {
+        SequenceList fenced = SequenceList.EMPTY.withAppended(new long[] {number, 300});
+        leader
+            .getMutator()
+            .putWriter(id, number, 301, fenced, number % 2 == 0 ? fenced : SequenceList.EMPTY, log);
+      }
+      case 1 -> leader.getMutator().raiseSessionEpoch(id, number, log);
+      case 2 -> leader.getMutator().closeSession(id, log);
+      case 3 ->
+          leader
+              .getMutator()
+              .addProducerBatch(
+                  new ProducerTable.Batch(id, number / 4, 1, 2, 3, number - 1, 4, number), log);
+      case 4 -> {
+        leader.getMutator().expireProducer(id, log);
+        leader.getMutator().adoptProducer(number, log);
+      }
+      case 5, 6 -> leader.getMutator().releasePacketId(id, number, log);
+      default -> leader.getMutator().holdPacketId(id, number, log);
+    }
+  }
+
+  private void addBatch(long producerId, int epoch, int sequence, long loggedTimeMs) {
+    state
+        .getMutator()
+        .addProducerBatch(
+            new ProducerTable.Batch(producerId, epoch, sequence, 1, sequence, -1, loggedTimeMs, 1),
+            log);
+  }
+
+  private ProduceError findError(long producerId, int epoch, int sequence) {
+    try {
+      state.getProducers().checkSequence(wrapBatch(producerId, epoch, sequence));
+      return ProduceError.NONE;
+    } catch (InvalidBatchException e) {
+      return e.getError();
+    }
+  }
+
+  private static RecordBatch wrapBatch(long producerId, int epoch, int sequence) {
+    return new RecordBatch().wrap(createIdempotentBatch(producerId, epoch, sequence, "a"), 0);
+  }
+}
