@@ -92,7 +92,7 @@ end:
   :: d_step { SELF.phase != 0 && !SELF.is_closed ->
        printf("the close of %d reaches its host\n", self);
        SELF.is_closed = true }
-  /* EpochHistory.findEpochLimit */
+  /* ConnectionEpochHistory.findEpochLimit */
   :: d_step { SELF.phase == IN_NETWORK || SELF.phase == IN_SOCKET ->
        printf("gateway %d reads CONNECT\n", self);
        SELF.limit = (SELF.phase == IN_SOCKET && HAS_RULE(ARRIVAL_LIMIT) -> SELF.limit : last_epoch + 1);
@@ -100,7 +100,7 @@ end:
   :: d_step { SELF.phase == IN_SOCKET && SELF.limit > 1 ->
        printf("gateway %d has not heard of any connect\n", self);
        SELF.limit = 1 }
-  /* ClientConnection.sendConnect */
+  /* SessionConnection.sendConnect */
   :: d_step { SELF.phase == READY ->
        printf("gateway %d sends Connect\n", self);
        SELF.is_client_waiting = !SELF.is_closed;

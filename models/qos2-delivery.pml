@@ -111,7 +111,7 @@ inline close_channel() {
   is_attached = false
 }
 
-/* ClientConnection.markReceived */
+/* SessionConnection.markReceived */
 inline mark_received(packet_id) {
   steps[packet_id] = AWAIT_RELEASE;
   if
@@ -120,7 +120,7 @@ inline mark_received(packet_id) {
   fi
 }
 
-/* ClientConnection.endExchange */
+/* SessionConnection.endExchange */
 inline end_exchange(packet_id) {
   steps[packet_id] = 0;
   if
@@ -243,7 +243,7 @@ end:
 active proctype run_gateway() {
 end:
   do
-  /* ClientConnection.handleDeliver and handleRelease, and the device's reaction */
+  /* SessionConnection.handleDeliver and handleRelease, and the device's reaction */
   :: d_step {
       events ? type, sequence, event_message ->
       if
@@ -286,7 +286,7 @@ end:
       fi;
       clear_variables()
     }
-  /* ClientConnection.replayPosition and Dispatcher.restorePosition */
+  /* SessionConnection.replayPosition and Dispatcher.restorePosition */
   :: d_step {
       !is_attached ->
       is_attached = true;

@@ -23,15 +23,15 @@ import io.onelog.replication.protocol.AppendFrame;
 import io.onelog.replication.protocol.RepairRequest;
 import io.onelog.replication.protocol.RepairResponse;
 import io.onelog.replication.protocol.SnapshotChunk;
-import io.onelog.session.protocol.Event;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.Poll;
 import io.onelog.session.protocol.ReadFrame;
-import io.onelog.session.protocol.Request;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.protocol.ShardFrame;
 import io.onelog.session.protocol.ShareFrame;
 import io.onelog.session.protocol.UnreadOffsetsQuery;
-import io.onelog.session.state.Operation;
+import io.onelog.session.state.SessionOperation;
 import io.onelog.storage.Snapshot;
 import io.onelog.stream.protocol.ShardBatch;
 import io.onelog.stream.protocol.ShardBatchResult;
@@ -92,15 +92,15 @@ class InternalFormatsFuzzTest {
             RepairRequest.class,
             RepairResponse.class,
             SnapshotChunk.class,
-            Event.class,
+            SessionEvent.class,
             GatewayFrame.class,
             Poll.class,
             ReadFrame.class,
-            Request.class,
+            SessionRequest.class,
             ShardFrame.class,
             ShareFrame.class,
             UnreadOffsetsQuery.class,
-            Operation.class,
+            SessionOperation.class,
             CompactedChunkIndex.class,
             loadClass("metadata.identity.DiskIdentity"),
             loadClass("metadata.state.ControllerState$Snapshot"),

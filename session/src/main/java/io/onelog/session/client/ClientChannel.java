@@ -3,11 +3,11 @@ package io.onelog.session.client;
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.SessionConfig;
-import io.onelog.session.protocol.Event;
-import io.onelog.session.protocol.FrameBatcher;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.MessageSizes;
-import io.onelog.session.protocol.Request;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.protocol.SessionFrameBatcher;
+import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.protocol.ShardFrame;
 import io.onelog.transport.Endpoint;
 import java.util.ArrayList;
@@ -27,20 +27,20 @@ final class ClientChannel {
   private final EventLoop loop;
   private final SessionConfig.Limits limits;
   private final IntSupplier connectWindow;
-  private final FrameBatcher<GatewayFrame.Section> batcher;
+  private final SessionFrameBatcher<GatewayFrame.RequestBatch> batcher;
   private final Runnable flushRequester;
   private final Counter staleConnects;
-  private final EpochHistory epochHistory = new EpochHistory();
+  private final ConnectionEpochHistory epochHistory = new ConnectionEpochHistory();
 
   /** The connections that the shard may know of, until it reports them closed. */
-  private final Long2ObjectHashMap<ClientConnection> connections = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<SessionConnection> connections = new Long2ObjectHashMap<>();
 
   /** The ended connections that have pending publishes. */
-  private final Long2ObjectHashMap<ClientConnection> drainingConnections =
+  private final Long2ObjectHashMap<SessionConnection> drainingConnections =
       new Long2ObjectHashMap<>();
 
-  private final SequencedSet<ClientConnection> connectsInFlight = new LinkedHashSet<>();
-  private final SequencedSet<ClientConnection> waitingConnects = new LinkedHashSet<>();
+  private final SequencedSet<SessionConnection> connectsInFlight = new LinkedHashSet<>();
+  private final SequencedSet<SessionConnection> waitingConnects = new LinkedHashSet<>();
 
   /** Null while there is no channel. */
   private @Nullable Endpoint leader;
@@ -54,7 +54,7 @@ final class ClientChannel {
   private int unansweredHeartbeatCount;
   private boolean heartbeatDue;
   private boolean windowUpdateDue;
-  private List<Request> requests = new ArrayList<>();
+  private List<SessionRequest> requests = new ArrayList<>();
   private long requestBytes;
 
   ClientChannel(
@@ -62,7 +62,7 @@ final class ClientChannel {
       EventLoop loop,
       SessionConfig.Limits limits,
       IntSupplier connectWindow,
-      FrameBatcher<GatewayFrame.Section> batcher,
+      SessionFrameBatcher<GatewayFrame.RequestBatch> batcher,
       Runnable flushRequester,
       Counter staleConnects) {
     this.staleConnects = staleConnects;
@@ -96,7 +96,7 @@ final class ClientChannel {
     staleConnects.increment();
   }
 
-  void setDraining(ClientConnection connection, boolean isDraining) {
+  void setDraining(SessionConnection connection, boolean isDraining) {
     if (isDraining) {
       drainingConnections.put(connection.getConnectionId(), connection);
     } else {
@@ -139,7 +139,7 @@ final class ClientChannel {
   }
 
   /** Sends or queues the connect of {@code connection}, unless too many are waiting. */
-  boolean addConnection(ClientConnection connection) {
+  boolean addConnection(SessionConnection connection) {
     if (isOpen() && waitingConnects.isEmpty() && hasRoomForConnect()) {
       admitConnect(connection);
       connection.replayRequests();
@@ -149,19 +149,19 @@ final class ClientChannel {
   }
 
   /** Forgets {@code connection} and returns true if the shard has never been told of it. */
-  boolean cancelUnsentConnect(ClientConnection connection) {
+  boolean cancelUnsentConnect(SessionConnection connection) {
     waitingConnects.remove(connection);
     return !connections.containsKey(connection.getConnectionId());
   }
 
-  void sendRequest(Request request) {
+  void sendRequest(SessionRequest request) {
     if (!isOpen()) {
       return;
     }
     requests.add(request);
     requestBytes += MessageSizes.estimateBytes(request);
-    if (requestBytes >= FrameBatcher.TARGET_FRAME_BYTES) {
-      flushSection();
+    if (requestBytes >= SessionFrameBatcher.TARGET_FRAME_BYTES) {
+      flushBatch();
     }
     if (requests.size() <= 1) {
       flushRequester.run();
@@ -169,13 +169,13 @@ final class ClientChannel {
   }
 
   /** Hands the pending requests to the batcher, if there is anything to send. */
-  void flushSection() {
+  void flushBatch() {
     if (leader == null || (requests.isEmpty() && !heartbeatDue && !windowUpdateDue)) {
       return;
     }
     batcher.addItem(
         leader,
-        new GatewayFrame.Section(
+        new GatewayFrame.RequestBatch(
             shardIndex,
             leaderEpoch,
             channelId,
@@ -191,55 +191,55 @@ final class ClientChannel {
     windowUpdateDue = false;
   }
 
-  /** Processes {@code section}, and returns false if it ends the current channel. */
-  boolean handleSection(ShardFrame.Section section) {
-    if (leader == null || section.channelId() != channelId) {
+  /** Processes {@code batch}, and returns false if it ends the current channel. */
+  boolean handleBatch(ShardFrame.EventBatch batch) {
+    if (leader == null || batch.channelId() != channelId) {
       return true;
     }
-    if (section.sequence() != nextReceiveSequence++) {
+    if (batch.sequence() != nextReceiveSequence++) {
       return false;
     }
     unansweredHeartbeatCount = 0;
-    epochHistory.recordNextEpoch(section.nextConnectionEpoch(), loop.getMonotonicNanos());
-    if (section.sequence() == 0) {
+    epochHistory.recordNextEpoch(batch.nextConnectionEpoch(), loop.getMonotonicNanos());
+    if (batch.sequence() == 0) {
       replayConnections();
     }
-    section.events().forEach(this::handleEvent);
-    if (section.sentBytes() != receivedBytes) {
-      // Every section reports the new value. Acknowledgments usually cause one soon enough.
+    batch.events().forEach(this::handleEvent);
+    if (batch.sentBytes() != receivedBytes) {
+      // Every batch reports the new value. Acknowledgments usually cause one soon enough.
       long step = ShardFrame.computeWindowStep(limits.channelWindowBytes());
-      windowUpdateDue |= section.sentBytes() / step != receivedBytes / step;
-      receivedBytes = section.sentBytes();
+      windowUpdateDue |= batch.sentBytes() / step != receivedBytes / step;
+      receivedBytes = batch.sentBytes();
       if (windowUpdateDue) {
         flushRequester.run();
       }
     }
     while (!waitingConnects.isEmpty() && hasRoomForConnect()) {
-      ClientConnection connection = waitingConnects.removeFirst();
+      SessionConnection connection = waitingConnects.removeFirst();
       admitConnect(connection);
       connection.replayRequests();
     }
     return true;
   }
 
-  private void handleEvent(Event event) {
-    if (event instanceof Event.OwnershipConfirmed confirmed) {
+  private void handleEvent(SessionEvent event) {
+    if (event instanceof SessionEvent.OwnershipConfirmed confirmed) {
       ownershipEpoch = Math.max(ownershipEpoch, confirmed.epoch());
       return;
     }
-    ClientConnection connection = connections.get(event.connectionId());
+    SessionConnection connection = connections.get(event.connectionId());
     if (connection == null) {
       connection = drainingConnections.get(event.connectionId());
     }
     if (connection == null) {
       return;
     }
-    if (event instanceof Event.Closed) {
+    if (event instanceof SessionEvent.Closed) {
       connections.remove(event.connectionId());
     }
     connection.handleEvent(event);
-    if (event instanceof Event.Closed
-        || (event instanceof Event.Connected && connection.isEstablished())) {
+    if (event instanceof SessionEvent.Closed
+        || (event instanceof SessionEvent.Connected && connection.isEstablished())) {
       connectsInFlight.remove(connection);
     }
   }
@@ -247,18 +247,18 @@ final class ClientChannel {
   /** Established connections go first, so that a connect finds the connection that it replaces. */
   private void replayConnections() {
 
-    for (ClientConnection connection : connections.values()) {
+    for (SessionConnection connection : connections.values()) {
       if (connection.isEstablished()) {
         connection.replayRequests();
       }
     }
-    connectsInFlight.forEach(ClientConnection::replayRequests);
+    connectsInFlight.forEach(SessionConnection::replayRequests);
     requestOwnershipEpoch();
   }
 
   private void requestOwnershipEpoch() {
     if (!connections.isEmpty()) {
-      sendRequest(new Request.ConfirmOwnership());
+      sendRequest(new SessionRequest.ConfirmOwnership());
     }
   }
 
@@ -266,7 +266,7 @@ final class ClientChannel {
     return connectsInFlight.size() < connectWindow.getAsInt();
   }
 
-  private void admitConnect(ClientConnection connection) {
+  private void admitConnect(SessionConnection connection) {
     connections.put(connection.getConnectionId(), connection);
     connectsInFlight.add(connection);
   }

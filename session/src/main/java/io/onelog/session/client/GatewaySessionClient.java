@@ -18,10 +18,10 @@ import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionListener;
 import io.onelog.session.protocol.ClientIdPartitioner;
 import io.onelog.session.protocol.ClientKeys;
-import io.onelog.session.protocol.FrameBatcher;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.LargeDeliveryFrame;
-import io.onelog.session.protocol.Request;
+import io.onelog.session.protocol.SessionFrameBatcher;
+import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.protocol.ShardFrame;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -39,7 +39,7 @@ public final class GatewaySessionClient implements SessionClient {
   private final EventLoop loop;
   private final SessionConfig config;
   private final MetadataView metadataView;
-  private final FrameBatcher<GatewayFrame.Section> batcher;
+  private final SessionFrameBatcher<GatewayFrame.RequestBatch> batcher;
   private final CoalescingTimer flushTimer;
   private final SortedMap<Integer, ClientChannel> channels = new TreeMap<>();
   private final LargePayloadCache largePayloads;
@@ -60,7 +60,7 @@ public final class GatewaySessionClient implements SessionClient {
     this.config = config;
     this.metadataView = metadataView;
     long gatewayId = loop.getRandom().nextLong();
-    batcher = new FrameBatcher<>(messenger, sections -> new GatewayFrame(gatewayId, sections));
+    batcher = new SessionFrameBatcher<>(messenger, batches -> new GatewayFrame(gatewayId, batches));
     flushTimer = new CoalescingTimer(loop, config.timeouts().batchInterval(), this::sendFrames);
     refusedConnects = environment.metrics().counter("onelog.session.connects.busy");
     staleConnects = environment.metrics().counter("onelog.session.connects.stale");
@@ -92,8 +92,8 @@ public final class GatewaySessionClient implements SessionClient {
   public SessionHandle connect(ConnectOptions options, SessionListener listener) {
     StreamInfo sessionStream = metadataView.getMetadata().getSessionStream();
     ClientChannel channel = getChannel(sessionStream, options.clientId());
-    ClientConnection connection =
-        new ClientConnection(loop, channel, ++lastConnectionId, options, listener);
+    SessionConnection connection =
+        new SessionConnection(loop, channel, ++lastConnectionId, options, listener);
     if (sessionStream == null || !channel.addConnection(connection)) {
       refusedConnects.increment();
       loop.execute(() -> connection.close(CloseReason.SERVER_BUSY));
@@ -105,8 +105,9 @@ public final class GatewaySessionClient implements SessionClient {
   public Cancellable announceConnect(String clientId, long turnStartNanos) {
     ClientChannel channel = getChannel(metadataView.getMetadata().getSessionStream(), clientId);
     long clientKey = ClientKeys.computeClientKey(clientId);
-    channel.sendRequest(new Request.AnnounceConnect(clientKey, turnStartNanos, false));
-    return () -> channel.sendRequest(new Request.AnnounceConnect(clientKey, turnStartNanos, true));
+    channel.sendRequest(new SessionRequest.AnnounceConnect(clientKey, turnStartNanos, false));
+    return () ->
+        channel.sendRequest(new SessionRequest.AnnounceConnect(clientKey, turnStartNanos, true));
   }
 
   private void onMetadataChanged(ClusterMetadata metadata) {
@@ -161,18 +162,18 @@ public final class GatewaySessionClient implements SessionClient {
   }
 
   private void handleFrame(ShardFrame frame) {
-    for (ShardFrame.Section section : frame.sections()) {
-      ClientChannel channel = channels.get(section.shardIndex());
-      if (channel != null && !channel.handleSection(section)) {
+    for (ShardFrame.EventBatch batch : frame.batches()) {
+      ClientChannel channel = channels.get(batch.shardIndex());
+      if (channel != null && !channel.handleBatch(batch)) {
         resetChannel(channel);
       }
     }
   }
 
   private void handleLargeDelivery(Endpoint node, LargeDeliveryFrame frame) {
-    ShardFrame.Section section = largePayloads.resolveSection(node, frame);
-    ClientChannel channel = channels.get(frame.section().shardIndex());
-    if (channel != null && (section == null || !channel.handleSection(section))) {
+    ShardFrame.EventBatch batch = largePayloads.resolveBatch(node, frame);
+    ClientChannel channel = channels.get(frame.batch().shardIndex());
+    if (channel != null && (batch == null || !channel.handleBatch(batch))) {
       resetChannel(channel);
     }
   }
@@ -206,7 +207,7 @@ public final class GatewaySessionClient implements SessionClient {
   }
 
   private void sendFrames() {
-    channels.values().forEach(ClientChannel::flushSection);
+    channels.values().forEach(ClientChannel::flushBatch);
     batcher.sendFrames();
   }
 }

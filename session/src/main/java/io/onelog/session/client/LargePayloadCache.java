@@ -21,8 +21,8 @@ final class LargePayloadCache {
     this.loop = loop;
   }
 
-  /** Returns the section of {@code frame} with its payload, or null if that has been lost. */
-  ShardFrame.@Nullable Section resolveSection(Endpoint node, LargeDeliveryFrame frame) {
+  /** Returns the batch of {@code frame} with its payload, or null if that has been lost. */
+  ShardFrame.@Nullable EventBatch resolveBatch(Endpoint node, LargeDeliveryFrame frame) {
     LargeDeliveryFrame original = frame;
     if (frame.omitsPayload()) {
       Entry entry = entriesByNode.get(node);

@@ -1,8 +1,8 @@
 package io.onelog.session.client;
 
 import io.onelog.session.ClientState;
-import io.onelog.session.protocol.Event;
-import io.onelog.session.protocol.Request;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.protocol.SessionRequest;
 import java.time.Duration;
 
 /**
@@ -63,7 +63,7 @@ final class PendingConnect {
   }
 
   /** Returns whether to repeat the request after {@code conflict}. */
-  boolean resolveConflict(Event.ConnectConflict conflict, ClientState state, long nowNanos) {
+  boolean resolveConflict(SessionEvent.ConnectConflict conflict, ClientState state, long nowNanos) {
     isAwaitingAnswer = false;
     if (state == ClientState.UNDETERMINED) {
       return true;
@@ -90,12 +90,13 @@ final class PendingConnect {
     return true;
   }
 
-  private boolean canRaiseLimit(Event.ConnectConflict conflict, ClientState state, long nowNanos) {
+  private boolean canRaiseLimit(
+      SessionEvent.ConnectConflict conflict, ClientState state, long nowNanos) {
     // A request that was accepted, at its limit or later, must not take the session a second time.
     boolean mayHaveBeenDisplaced = mayHaveBeenAccepted && conflict.connectionEpoch() > epochLimit;
     boolean hasNoSuccessor =
         !mayHaveBeenDisplaced
-            && (nowNanos - limitSetAtNanos <= Request.Connect.UNORDERED_WINDOW_NANOS
+            && (nowNanos - limitSetAtNanos <= SessionRequest.Connect.UNORDERED_WINDOW_NANOS
                 || getAgeNanos(nowNanos) <= conflict.orderAgeNanos());
     boolean isOpenSocketSufficient =
         !conflict.hasSession()

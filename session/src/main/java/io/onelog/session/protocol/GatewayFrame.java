@@ -8,23 +8,24 @@ import java.util.List;
  * A gateway's requests to the session shards that one storage node leads.
  *
  * <p>A <em>channel</em> joins one gateway to one leader of one session shard. It numbers its
- * sections in each direction, so it either delivers everything in order or ends; the gateway then
+ * batches in each direction, so it either delivers everything in order or ends; the gateway then
  * opens another and replays the state of its connections.
  *
  * @param gatewayId random, and different after each restart of the gateway
  */
 @TypeId(400)
-public record GatewayFrame(long gatewayId, List<Section> sections) implements Message {
+public record GatewayFrame(long gatewayId, List<RequestBatch> batches) implements Message {
   /**
    * The next requests of one channel.
    *
    * @param leaderEpoch the epoch of the leader that the gateway expects
-   * @param sequence counts the channel's sections. Section 0 opens it and is empty.
-   * @param receivedBytes the last {@link ShardFrame.Section#sentBytes} that the gateway processed
+   * @param sequence counts the channel's batches. Batch 0 opens it and is empty.
+   * @param receivedBytes the last {@link ShardFrame.EventBatch#sentBytes} that the gateway
+   *     processed
    * @param sentAtNanos the gateway's monotonic time
    * @param heartbeat whether the shard must answer even if it has no event
    */
-  public record Section(
+  public record RequestBatch(
       int shardIndex,
       int leaderEpoch,
       long channelId,
@@ -32,5 +33,5 @@ public record GatewayFrame(long gatewayId, List<Section> sections) implements Me
       long receivedBytes,
       long sentAtNanos,
       boolean heartbeat,
-      List<Request> requests) {}
+      List<SessionRequest> requests) {}
 }

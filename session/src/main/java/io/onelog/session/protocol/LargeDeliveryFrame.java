@@ -8,13 +8,13 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * A section whose only event is a large {@link Event.Deliver}. A gateway keeps the latest such
+ * A batch whose only event is a large {@link SessionEvent.Deliver}. A gateway keeps the latest such
  * payload of each node, so that the deliveries to further subscribers need not carry it.
  *
  * @param omitsPayload whether the payload is that of an earlier frame with {@code payloadId}
  */
 @TypeId(402)
-public record LargeDeliveryFrame(long payloadId, boolean omitsPayload, ShardFrame.Section section)
+public record LargeDeliveryFrame(long payloadId, boolean omitsPayload, ShardFrame.EventBatch batch)
     implements Message {
   /** A node omits a payload for this long after its last use. A gateway keeps it twice as long. */
   public static final Duration REUSE_TIMEOUT = Duration.ofSeconds(5);
@@ -23,25 +23,25 @@ public record LargeDeliveryFrame(long payloadId, boolean omitsPayload, ShardFram
     return getDeliver().delivery().message().payload();
   }
 
-  /** Returns a copy of the section whose delivery has {@code payload}. */
-  public ShardFrame.Section replacePayload(byte[] payload) {
-    Event.Deliver deliver = getDeliver();
+  /** Returns a copy of the batch whose delivery has {@code payload}. */
+  public ShardFrame.EventBatch replacePayload(byte[] payload) {
+    SessionEvent.Deliver deliver = getDeliver();
     Delivery delivery = deliver.delivery();
     MqttMessage message = delivery.message();
     Delivery replaced =
         delivery.withMessage(
             new MqttMessage(
                 message.topic(), message.qos(), message.retain(), payload, message.properties()));
-    return new ShardFrame.Section(
-        section.shardIndex(),
-        section.channelId(),
-        section.sequence(),
-        section.sentBytes(),
-        section.nextConnectionEpoch(),
-        List.of(new Event.Deliver(deliver.connectionId(), deliver.sequence(), replaced)));
+    return new ShardFrame.EventBatch(
+        batch.shardIndex(),
+        batch.channelId(),
+        batch.sequence(),
+        batch.sentBytes(),
+        batch.nextConnectionEpoch(),
+        List.of(new SessionEvent.Deliver(deliver.connectionId(), deliver.sequence(), replaced)));
   }
 
-  private Event.Deliver getDeliver() {
-    return (Event.Deliver) section.events().getFirst();
+  private SessionEvent.Deliver getDeliver() {
+    return (SessionEvent.Deliver) batch.events().getFirst();
   }
 }

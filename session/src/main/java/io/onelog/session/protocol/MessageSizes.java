@@ -31,22 +31,22 @@ public final class MessageSizes {
   }
 
   /** Estimates the size of {@code request}. */
-  public static int estimateBytes(Request request) {
+  public static int estimateBytes(SessionRequest request) {
     return OVERHEAD_BYTES
         + switch (request) {
-          case Request.Connect connect -> {
+          case SessionRequest.Connect connect -> {
             Will will = connect.options().will();
             yield connect.options().clientId().length()
                 + (will == null ? 0 : estimateBytes(will.message()));
           }
-          case Request.Attach attach ->
+          case SessionRequest.Attach attach ->
               attach.clientId().length() + attach.inFlightSequences().length * Long.BYTES;
-          case Request.Disconnect disconnect -> disconnect.clientId().length();
-          case Request.Subscribe subscribe ->
+          case SessionRequest.Disconnect disconnect -> disconnect.clientId().length();
+          case SessionRequest.Subscribe subscribe ->
               subscribe.subscriptions().stream()
                   .mapToInt(subscription -> Long.BYTES + subscription.filter().length())
                   .sum();
-          case Request.Unsubscribe unsubscribe ->
+          case SessionRequest.Unsubscribe unsubscribe ->
               unsubscribe.filters().stream().mapToInt(filter -> 1 + filter.length()).sum();
           default -> 0;
         };

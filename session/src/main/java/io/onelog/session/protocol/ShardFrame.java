@@ -6,7 +6,7 @@ import java.util.List;
 
 /** The events for one gateway from the session shards that one storage node leads. */
 @TypeId(401)
-public record ShardFrame(List<Section> sections) implements Message {
+public record ShardFrame(List<EventBatch> batches) implements Message {
   private static final int MAX_WINDOW_STEP_BYTES = 4096;
 
   /**
@@ -19,20 +19,20 @@ public record ShardFrame(List<Section> sections) implements Message {
   /**
    * The next events of one channel.
    *
-   * @param sequence counts the channel's sections from 0, which confirms that it is open
+   * @param sequence counts the channel's batches from 0, which confirms that it is open
    * @param sentBytes the size of all deliveries on the channel so far, for flow control
    * @param nextConnectionEpoch the epoch that the shard will give to its next connect
    */
-  public record Section(
+  public record EventBatch(
       int shardIndex,
       long channelId,
       long sequence,
       long sentBytes,
       long nextConnectionEpoch,
-      List<Event> events) {
-    /** Returns a section that is out of sequence on any channel, and therefore ends it. */
-    public static Section reset(int shardIndex, long channelId) {
-      return new Section(shardIndex, channelId, -1, 0, 0, List.of());
+      List<SessionEvent> events) {
+    /** Returns a batch that is out of sequence on any channel, and therefore ends it. */
+    public static EventBatch reset(int shardIndex, long channelId) {
+      return new EventBatch(shardIndex, channelId, -1, 0, 0, List.of());
     }
   }
 }

@@ -10,10 +10,10 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.session.SessionConfig;
-import io.onelog.session.protocol.FrameBatcher;
 import io.onelog.session.protocol.MessagePage;
 import io.onelog.session.protocol.ReadFrame;
 import io.onelog.session.protocol.Selection;
+import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
@@ -50,7 +50,7 @@ public final class LogReader {
   private final EventLoop loop;
   private final SessionConfig config;
   private final MetadataView metadataView;
-  private final FrameBatcher<ReadFrame.Read> batcher;
+  private final SessionFrameBatcher<ReadFrame.Read> batcher;
   private final CoalescingTimer sendTimer;
   private final CoalescingTimer frameTimer;
   private final Counter reads;
@@ -81,7 +81,7 @@ public final class LogReader {
     supersededFilter = new SupersededMessageFilter(this, metadataView);
     // A reply to an earlier boot of this node must not match a read of this one.
     lastReadId = loop.getRandom().nextLong();
-    batcher = new FrameBatcher<>(messenger, ReadFrame::new);
+    batcher = new SessionFrameBatcher<>(messenger, ReadFrame::new);
     sendJob = new BudgetedJob(loop, this::startNextRead);
     sendTimer = new CoalescingTimer(loop, Duration.ZERO, sendJob::runSteps);
     frameTimer = new CoalescingTimer(loop, Duration.ZERO, batcher::sendFrames);

@@ -6,7 +6,7 @@ import io.onelog.core.loop.WorkBudget;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.session.state.ActiveSubscription;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionShardState;
 import io.onelog.session.state.SubscriptionIndex;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,7 +34,7 @@ final class SubscriptionCounter {
 
   // The count in progress.
   private final List<StreamInterest> uncountedInterests = new ArrayList<>();
-  private Iterator<ShardState> remainingShards = Collections.emptyIterator();
+  private Iterator<SessionShardState> remainingShards = Collections.emptyIterator();
   private Iterator<Session> remainingSessions = Collections.emptyIterator();
 
   /** Creates a counter for {@code interests}, which is a view of the node's current ones. */

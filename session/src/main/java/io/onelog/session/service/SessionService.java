@@ -24,7 +24,7 @@ import io.onelog.session.shard.MessageCache;
 import io.onelog.session.shard.SessionAccess;
 import io.onelog.session.shard.SessionMetrics;
 import io.onelog.session.shard.SessionShard;
-import io.onelog.session.shard.ShardContext;
+import io.onelog.session.shard.SessionShardContext;
 import io.onelog.session.shard.ShardLeader;
 import io.onelog.session.shard.ShareTransport;
 import io.onelog.session.source.CommitOffsetAnnouncer;
@@ -49,7 +49,7 @@ import java.util.function.Consumer;
 public final class SessionService {
   private final Messenger messenger;
   private final ReplicaManager replicas;
-  private final ShardContext context;
+  private final SessionShardContext context;
   private final SourceService source;
   private final UnreadRecordGuard retentionGuard;
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
@@ -67,7 +67,7 @@ public final class SessionService {
       Messenger messenger,
       MetadataView metadataView,
       ReplicaManager replicas,
-      ShardContext.FenceClientFactory fenceClients,
+      SessionShardContext.FenceClientFactory fenceClients,
       Decompressor decompressor) {
     this.messenger = messenger;
     this.replicas = replicas;
@@ -75,7 +75,7 @@ public final class SessionService {
     ShareTransport shareTransport =
         new ShareTransport(environment.loop(), messenger, metadataView, leaders);
     context =
-        new ShardContext(
+        new SessionShardContext(
             environment.loop(),
             config,
             new SessionMetrics(environment),
@@ -102,17 +102,17 @@ public final class SessionService {
         .register(environment.metrics());
     Gauge.builder("onelog.session.inbox.references", referenceCount::get)
         .register(environment.metrics());
-    SectionQueue sections =
-        new SectionQueue(
-            environment.loop(), config.limits().requestsPerCycle(), this::handleSection);
-    messenger.register(GatewayFrame.class, sections::addFrame);
+    RequestBatchQueue batches =
+        new RequestBatchQueue(
+            environment.loop(), config.limits().requestsPerCycle(), this::handleBatch);
+    messenger.register(GatewayFrame.class, batches::addFrame);
     messenger.register(UnreadOffsetsQuery.class, this::handleQuery);
     messenger.register(CredentialRequest.class, this::handleCredentialRequest);
     messenger.addListener(
         new PeerListener() {
           @Override
           public void onDisconnected(Endpoint peer) {
-            sections.removeSections(peer);
+            batches.removeBatches(peer);
             leaders.values().forEach(leader -> leader.onGatewayDisconnected(peer));
           }
         });
@@ -136,12 +136,12 @@ public final class SessionService {
     return retentionGuard;
   }
 
-  private void handleSection(Endpoint gateway, long gatewayId, GatewayFrame.Section section) {
-    ShardLeader leader = leaders.get(section.shardIndex());
+  private void handleBatch(Endpoint gateway, long gatewayId, GatewayFrame.RequestBatch batch) {
+    ShardLeader leader = leaders.get(batch.shardIndex());
     if (leader == null) {
-      context.eventSender().sendReset(gateway, section.shardIndex(), section.channelId());
+      context.eventSender().sendReset(gateway, batch.shardIndex(), batch.channelId());
     } else {
-      leader.handleSection(gateway, gatewayId, section);
+      leader.handleBatch(gateway, gatewayId, batch);
     }
   }
 

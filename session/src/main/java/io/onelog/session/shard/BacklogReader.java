@@ -16,10 +16,10 @@ import io.onelog.session.state.BacklogCursor;
 import io.onelog.session.state.DeliveryOptions;
 import io.onelog.session.state.FilterQueues;
 import io.onelog.session.state.InboxEntry;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.PublishOptions;
 import io.onelog.session.state.RetainedScan;
 import io.onelog.session.state.Session;
+import io.onelog.session.state.SessionOperation;
 import io.onelog.stream.mapping.TopicFilter;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,7 +49,7 @@ final class BacklogReader<T extends InboxOwner> {
   /** Reads per inbox. With one, a wide subscription gets a single reply per round trip. */
   private static final int MAX_CONCURRENT_READS = 4;
 
-  private final ShardContext context;
+  private final SessionShardContext context;
   private final Replica replica;
   private final OperationLog log;
   private final MessageSink<T> cache;
@@ -73,7 +73,7 @@ final class BacklogReader<T extends InboxOwner> {
   private final Map<Integer, Boolean> isProbePending = new HashMap<>();
 
   BacklogReader(
-      ShardContext context,
+      SessionShardContext context,
       Replica replica,
       OperationLog log,
       MessageSink<T> cache,
@@ -208,7 +208,8 @@ final class BacklogReader<T extends InboxOwner> {
           } else {
             cursors.checkpointStream(source.streamId());
             log.appendOperation(
-                new Operation.ResolveStart(owner.session.getSessionId(), source, fromOffset));
+                new SessionOperation.ResolveStart(
+                    owner.session.getSessionId(), source, fromOffset));
           }
         });
   }
@@ -315,7 +316,7 @@ final class BacklogReader<T extends InboxOwner> {
       }
     }
     log.appendOperation(
-        new Operation.RefillRetained(session.getSessionId(), source, entries, afterTopic));
+        new SessionOperation.RefillRetained(session.getSessionId(), source, entries, afterTopic));
     if (cursor.offset() >= cursors.getPosition(source)) {
       appendRefill(session, source, List.of(), cursor.offset());
     }
@@ -350,7 +351,8 @@ final class BacklogReader<T extends InboxOwner> {
       Session session, ShardId source, List<InboxEntry> entries, long nextOffset) {
     // Whether the session has caught up is decided against the logged cursor.
     cursors.checkpointStream(source.streamId());
-    log.appendOperation(new Operation.Refill(session.getSessionId(), source, entries, nextOffset));
+    log.appendOperation(
+        new SessionOperation.Refill(session.getSessionId(), source, entries, nextOffset));
   }
 
   /** Returns how a {@code message} behind {@code cursor} is delivered, or null if it is not. */

@@ -2,9 +2,9 @@ package io.onelog.session.shard;
 
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.EventLoop;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionOperation;
+import io.onelog.session.state.SessionShardState;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -13,13 +13,14 @@ import java.util.function.IntPredicate;
 /** Removes the sessions' own cursors in streams that the shard no longer reads, in slices. */
 final class BacklogRemover {
   private final EventLoop loop;
-  private final ShardState state;
+  private final SessionShardState state;
   private final OperationLog log;
   private final IntPredicate isStreamUnused;
   private final BudgetedJob job;
   private Iterator<Session> remainingSessions = Collections.emptyIterator();
 
-  BacklogRemover(EventLoop loop, ShardState state, OperationLog log, IntPredicate isStreamUnused) {
+  BacklogRemover(
+      EventLoop loop, SessionShardState state, OperationLog log, IntPredicate isStreamUnused) {
     this.loop = loop;
     this.state = state;
     this.log = log;
@@ -54,7 +55,7 @@ final class BacklogRemover {
               .filter(isStreamUnused)
               .toArray();
       for (int streamId : streamIds) {
-        log.appendOperation(new Operation.DropBacklog(session.getSessionId(), streamId));
+        log.appendOperation(new SessionOperation.DropBacklog(session.getSessionId(), streamId));
       }
     }
     return true;

@@ -6,12 +6,12 @@ import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionInfo;
-import io.onelog.session.protocol.Event;
-import io.onelog.session.protocol.Request;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.state.Credential;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionOperation;
+import io.onelog.session.state.SessionShardState;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +30,9 @@ final class ConnectHandler {
   /** The same bound while memory is exhausted: one connection's drain or wait, and its will. */
   private static final int MAX_TASKS_WITHOUT_MEMORY = 2;
 
-  private final ShardContext context;
+  private final SessionShardContext context;
   private final Replica replica;
-  private final ShardState state;
+  private final SessionShardState state;
   private final MemoryAdmission memory;
   private final OperationLog log;
   private final AttachmentTable attachments;
@@ -44,9 +44,9 @@ final class ConnectHandler {
   private final ShareMembers members;
 
   ConnectHandler(
-      ShardContext context,
+      SessionShardContext context,
       Replica replica,
-      ShardState state,
+      SessionShardState state,
       MemoryAdmission memory,
       OperationLog log,
       AttachmentTable attachments,
@@ -68,7 +68,7 @@ final class ConnectHandler {
     this.dispatcher = dispatcher;
   }
 
-  void handleConnect(GatewayChannel channel, Request.Connect request) {
+  void handleConnect(GatewayChannel channel, SessionRequest.Connect request) {
     ConnectOptions options = request.options();
     long connectionId = request.connectionId();
 
@@ -102,11 +102,11 @@ final class ConnectHandler {
   /**
    * Answers {@code request} and returns true if a connection of its client id conflicts with it.
    */
-  boolean reportConflict(GatewayChannel channel, Request.Connect request) {
+  boolean reportConflict(GatewayChannel channel, SessionRequest.Connect request) {
     return lifecycle.getConnectOrder().reportConflict(channel, request, attachments);
   }
 
-  void handleDrain(GatewayChannel channel, Request.Drain request) {
+  void handleDrain(GatewayChannel channel, SessionRequest.Drain request) {
     long connectionId = request.connectionId();
     if (request.isComplete()) {
       drains.completeDrain(channel, connectionId);
@@ -132,7 +132,7 @@ final class ConnectHandler {
     drains.close();
   }
 
-  void handleAttach(GatewayChannel channel, Request.Attach request) {
+  void handleAttach(GatewayChannel channel, SessionRequest.Attach request) {
     Session session = state.findSession(request.clientId());
     if (session == null || !session.isOwnedBy(channel.getGatewayId(), request.connectionId())) {
       sendClosed(channel, request.connectionId(), explainLoss(request.clientId(), session));
@@ -153,7 +153,7 @@ final class ConnectHandler {
     members.requestReports(session);
   }
 
-  void handleDisconnect(GatewayChannel channel, Request.Disconnect request) {
+  void handleDisconnect(GatewayChannel channel, SessionRequest.Disconnect request) {
     Session session = state.findSession(request.clientId());
     if (session != null && session.isOwnedBy(channel.getGatewayId(), request.connectionId())) {
       long expirySeconds =
@@ -210,7 +210,7 @@ final class ConnectHandler {
   /**
    * A connection without an attachment has lost its session, or is in an inherited grace period.
    */
-  void handleRelease(GatewayChannel channel, Request.Release request) {
+  void handleRelease(GatewayChannel channel, SessionRequest.Release request) {
     Attachment attachment = channel.findAttachment(request.connectionId());
     if (attachment != null && !attachment.released) {
       attachments.releaseAttachment(attachment);
@@ -238,12 +238,12 @@ final class ConnectHandler {
   }
 
   private Session connectSession(
-      @Nullable Session resumed, GatewayChannel channel, Request.Connect request) {
+      @Nullable Session resumed, GatewayChannel channel, SessionRequest.Connect request) {
     ConnectOptions options = request.options();
     long epoch = state.getNextConnectionEpoch();
     long sessionId = resumed == null ? epoch : resumed.getSessionId();
     log.appendOperation(
-        new Operation.Connect(
+        new SessionOperation.Connect(
             options.clientId(),
             sessionId,
             epoch,
@@ -318,14 +318,14 @@ final class ConnectHandler {
   }
 
   private void resumeAfterCommit(Attachment attachment) {
-    Event resume = new Event.ResumePublishes(attachment.connectionId);
+    SessionEvent resume = new SessionEvent.ResumePublishes(attachment.connectionId);
     log.runAfterCommit(() -> attachment.channel.sendEvent(resume));
   }
 
   private void sendConnectedAfterCommit(
       Attachment attachment, SessionInfo info, boolean arePublishesHeld) {
-    Event.Connected connected =
-        new Event.Connected(
+    SessionEvent.Connected connected =
+        new SessionEvent.Connected(
             attachment.connectionId,
             info,
             attachment.session.hasNoLocalSubscription(),
@@ -333,7 +333,7 @@ final class ConnectHandler {
     log.runAfterCommit(() -> sendConnected(attachment, connected));
   }
 
-  private void sendConnected(Attachment attachment, Event.Connected connected) {
+  private void sendConnected(Attachment attachment, SessionEvent.Connected connected) {
     // A connection that is already displaced may have publishes that wait for its CONNACK.
     if (attachment.isActive() || drains.hasDrain(attachment.channel, attachment.connectionId)) {
       attachment.channel.sendEvent(connected);
@@ -346,7 +346,7 @@ final class ConnectHandler {
   }
 
   private void sendClosed(GatewayChannel channel, long connectionId, CloseReason reason) {
-    log.runAfterCommit(() -> channel.sendEvent(new Event.Closed(connectionId, reason)));
+    log.runAfterCommit(() -> channel.sendEvent(new SessionEvent.Closed(connectionId, reason)));
   }
 
   private long limitExpiry(long expirySeconds) {

@@ -2,18 +2,18 @@ package io.onelog.session.shard;
 
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.ClientState;
-import io.onelog.session.protocol.Event;
-import io.onelog.session.protocol.Request;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionShardState;
 import java.util.Arrays;
 import org.agrona.collections.Hashing;
 
-/** Checks the epoch limit of each {@link Request.Connect}. */
+/** Checks the epoch limit of each {@link SessionRequest.Connect}. */
 final class ConnectOrder {
   private static final int BUCKET_COUNT = 4096;
 
-  private final ShardState state;
+  private final SessionShardState state;
   private final EventLoop loop;
   private final ConnectTimes connectTimes;
   private final ConnectQueues queues = new ConnectQueues();
@@ -24,7 +24,7 @@ final class ConnectOrder {
    */
   private final long[] maxEpochs = new long[BUCKET_COUNT];
 
-  ConnectOrder(ShardState state, EventLoop loop) {
+  ConnectOrder(SessionShardState state, EventLoop loop) {
     this.state = state;
     this.loop = loop;
     connectTimes = new ConnectTimes(loop.getMonotonicNanos());
@@ -40,7 +40,7 @@ final class ConnectOrder {
    * Answers {@code request} and returns true if a connection of its client id conflicts with it.
    */
   boolean reportConflict(
-      GatewayChannel channel, Request.Connect request, AttachmentTable attachments) {
+      GatewayChannel channel, SessionRequest.Connect request, AttachmentTable attachments) {
     String clientId = request.options().clientId();
     Session session = state.findSession(clientId);
     if (session != null && session.isOwnedBy(channel.getGatewayId(), request.connectionId())) {
@@ -63,7 +63,7 @@ final class ConnectOrder {
       long orderAgeNanos = nowNanos - connectTimes.getOrderNanos(clientId);
       Attachment owner = session == null ? null : attachments.findActiveAttachment(session);
       channel.sendEvent(
-          new Event.ConnectConflict(
+          new SessionEvent.ConnectConflict(
               request.connectionId(),
               latestEpoch,
               session != null,
@@ -75,7 +75,7 @@ final class ConnectOrder {
     return isConflict;
   }
 
-  void handleAnnouncement(GatewayChannel channel, Request.AnnounceConnect announcement) {
+  void handleAnnouncement(GatewayChannel channel, SessionRequest.AnnounceConnect announcement) {
     queues.handleAnnouncement(channel, announcement, loop.getMonotonicNanos());
   }
 

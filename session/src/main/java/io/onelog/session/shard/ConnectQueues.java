@@ -1,7 +1,7 @@
 package io.onelog.session.shard;
 
 import io.onelog.session.protocol.ClientKeys;
-import io.onelog.session.protocol.Request;
+import io.onelog.session.protocol.SessionRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -38,7 +38,7 @@ final class ConnectQueues {
 
   /** Adds or renews the entry of {@code request}, and returns whether another one precedes it. */
   boolean enqueueRequest(
-      GatewayChannel channel, Request.Connect request, long arrivalNanos, long nowNanos) {
+      GatewayChannel channel, SessionRequest.Connect request, long arrivalNanos, long nowNanos) {
     long clientKey = ClientKeys.computeClientKey(request.options().clientId());
     long expiryNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
     Entry entry =
@@ -51,14 +51,15 @@ final class ConnectQueues {
    * The sender is not authenticated, so the entry cannot be renewed, and precedes only CONNECTs
    * that come close to superseding it.
    */
-  void handleAnnouncement(GatewayChannel channel, Request.AnnounceConnect request, long nowNanos) {
+  void handleAnnouncement(
+      GatewayChannel channel, SessionRequest.AnnounceConnect request, long nowNanos) {
     if (request.isCanceled()) {
       removeEntry(request.clientKey(), channel.getGatewayId(), ANNOUNCED);
       return;
     }
     long arrivalNanos =
         channel.getClock().toLeaderNanos(request.turnStartNanos())
-            + Request.Connect.UNORDERED_WINDOW_NANOS / 2;
+            + SessionRequest.Connect.UNORDERED_WINDOW_NANOS / 2;
     long expiryNanos = arrivalNanos + SILENCE_TIMEOUT_NANOS;
     Entry entry = new Entry(channel.getGatewayId(), ANNOUNCED, arrivalNanos, expiryNanos);
     putEntry(request.clientKey(), entry, nowNanos);

@@ -1,7 +1,7 @@
 package io.onelog.session.shard;
 
 import io.onelog.session.ClientState;
-import io.onelog.session.protocol.Request;
+import io.onelog.session.protocol.SessionRequest;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -22,11 +22,11 @@ final class ConnectTimes {
     floorNanos = nowNanos;
   }
 
-  void recordConnect(Request.Connect request, long arrivalNanos, long nowNanos) {
+  void recordConnect(SessionRequest.Connect request, long arrivalNanos, long nowNanos) {
     long orderNanos =
         request.clientState() == ClientState.WAITING
             ? nowNanos
-            : arrivalNanos - Request.Connect.UNORDERED_WINDOW_NANOS;
+            : arrivalNanos - SessionRequest.Connect.UNORDERED_WINDOW_NANOS;
     String clientId = request.options().clientId();
     orderTimes.putLast(clientId.hashCode(), Math.max(orderNanos, getOrderNanos(clientId)));
     if (orderTimes.size() > MAX_ENTRY_COUNT) {

@@ -7,9 +7,9 @@ import io.onelog.session.CredentialChange;
 import io.onelog.session.CredentialOutcome;
 import io.onelog.session.protocol.CredentialRequest;
 import io.onelog.session.state.Credential;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionOperation;
+import io.onelog.session.state.SessionShardState;
 import java.util.function.Consumer;
 
 /**
@@ -18,8 +18,8 @@ import java.util.function.Consumer;
  * a will.
  */
 final class CredentialHandler {
-  private final ShardContext context;
-  private final ShardState state;
+  private final SessionShardContext context;
+  private final SessionShardState state;
   private final MemoryAdmission memory;
   private final OperationLog log;
   private final SessionLifecycle lifecycle;
@@ -29,8 +29,8 @@ final class CredentialHandler {
   private long version;
 
   CredentialHandler(
-      ShardContext context,
-      ShardState state,
+      SessionShardContext context,
+      SessionShardState state,
       MemoryAdmission memory,
       OperationLog log,
       SessionLifecycle lifecycle,
@@ -58,7 +58,7 @@ final class CredentialHandler {
     CredentialRequest.Reply reply =
         new CredentialRequest.Reply(request.requestId(), request.shardIndex(), version, outcome);
     // "Unchanged" is true only if this replica still leads, which the commit of a write proves.
-    log.appendOperation(new Operation.Barrier());
+    log.appendOperation(new SessionOperation.Barrier());
     log.runAfterCommit(() -> replySender.accept(reply));
   }
 

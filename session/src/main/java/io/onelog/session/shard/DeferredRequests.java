@@ -1,6 +1,6 @@
 package io.onelog.session.shard;
 
-import io.onelog.session.protocol.Request;
+import io.onelog.session.protocol.SessionRequest;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -10,21 +10,21 @@ import java.util.SequencedMap;
  */
 final class DeferredRequests {
 
-  private final SequencedMap<Long, Request> requestsByConnectionId = new LinkedHashMap<>();
+  private final SequencedMap<Long, SessionRequest> requestsByConnectionId = new LinkedHashMap<>();
 
   /** Returns whether {@code request} starts new work. The others only finish what has started. */
-  static boolean isDeferrable(Request request) {
-    return request instanceof Request.Connect
-        || request instanceof Request.Subscribe
-        || request instanceof Request.Unsubscribe
-        || request instanceof Request.UseShard;
+  static boolean isDeferrable(SessionRequest request) {
+    return request instanceof SessionRequest.Connect
+        || request instanceof SessionRequest.Subscribe
+        || request instanceof SessionRequest.Unsubscribe
+        || request instanceof SessionRequest.UseShard;
   }
 
   boolean isEmpty() {
     return requestsByConnectionId.isEmpty();
   }
 
-  void addRequest(Request request) {
+  void addRequest(SessionRequest request) {
     requestsByConnectionId.put(request.connectionId(), request);
   }
 
@@ -32,7 +32,7 @@ final class DeferredRequests {
     requestsByConnectionId.remove(connectionId);
   }
 
-  Request removeOldestRequest() {
+  SessionRequest removeOldestRequest() {
     return requestsByConnectionId.pollFirstEntry().getValue();
   }
 }

@@ -3,7 +3,7 @@ package io.onelog.session.shard;
 import io.onelog.session.state.InboxEntry;
 import io.onelog.session.state.Membership;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionShardState;
 import java.util.function.Consumer;
 
 /**
@@ -18,11 +18,12 @@ final class DeliveryGuard {
     KEEP
   }
 
-  private final ShardContext context;
-  private final ShardState state;
+  private final SessionShardContext context;
+  private final SessionShardState state;
   private final Consumer<Session> connectionEvictor;
 
-  DeliveryGuard(ShardContext context, ShardState state, Consumer<Session> connectionEvictor) {
+  DeliveryGuard(
+      SessionShardContext context, SessionShardState state, Consumer<Session> connectionEvictor) {
     this.context = context;
     this.state = state;
     this.connectionEvictor = connectionEvictor;

@@ -4,15 +4,15 @@ import io.onelog.core.LatencySampler;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.replication.Replica;
 import io.onelog.session.Delivery;
-import io.onelog.session.protocol.Event;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.PacketIds;
+import io.onelog.session.protocol.SessionEvent;
 import io.onelog.session.protocol.SourceMessage;
 import io.onelog.session.state.DeliveryOptions;
 import io.onelog.session.state.Inbox;
 import io.onelog.session.state.InboxEntry;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
+import io.onelog.session.state.SessionOperation;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import java.util.Arrays;
@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 
 /** Sends committed inbox entries to their connections in order, and records acknowledgments. */
 final class Dispatcher {
-  private final ShardContext context;
+  private final SessionShardContext context;
   private final OperationLog log;
   private final MessageCache cache;
   private final Consumer<Session> onEntryCompleted;
@@ -35,7 +35,7 @@ final class Dispatcher {
   private final BacklogReader<Attachment> backlogs;
 
   Dispatcher(
-      ShardContext context,
+      SessionShardContext context,
       Replica replica,
       OperationLog log,
       MessageCache cache,
@@ -132,10 +132,13 @@ final class Dispatcher {
   void handleReceived(Attachment attachment, long sequence) {
     InboxEntry entry = attachment.session.getInbox().getEntry(sequence);
     if (entry != null && !entry.received()) {
-      log.appendOperation(new Operation.MarkReceived(attachment.session.getSessionId(), sequence));
+      log.appendOperation(
+          new SessionOperation.MarkReceived(attachment.session.getSessionId(), sequence));
     }
     log.runAfterCommit(
-        () -> attachment.channel.sendEvent(new Event.Release(attachment.connectionId, sequence)));
+        () ->
+            attachment.channel.sendEvent(
+                new SessionEvent.Release(attachment.connectionId, sequence)));
   }
 
   void setWritable(Attachment attachment, boolean writable) {
@@ -187,7 +190,7 @@ final class Dispatcher {
     }
     if (entry.received()) {
       attachment.inFlightCount++;
-      attachment.channel.sendEvent(new Event.Release(attachment.connectionId, sequence));
+      attachment.channel.sendEvent(new SessionEvent.Release(attachment.connectionId, sequence));
       return true;
     }
     if (entry.options().qos() > 0 && attachment.inFlightCount >= attachment.receiveMaximum) {
@@ -227,7 +230,8 @@ final class Dispatcher {
       completeEntry(attachment, sequence);
       return true;
     }
-    log.appendOperation(new Operation.MarkReceived(attachment.session.getSessionId(), sequence));
+    log.appendOperation(
+        new SessionOperation.MarkReceived(attachment.session.getSessionId(), sequence));
     attachment.committedSequence = sequence;
     dispatchAfterCommit(attachment);
     return false;
@@ -261,12 +265,13 @@ final class Dispatcher {
             options.retain(),
             options.subscriptionIds(),
             message);
-    attachment.channel.sendDelivery(new Event.Deliver(attachment.connectionId, sequence, delivery));
+    attachment.channel.sendDelivery(
+        new SessionEvent.Deliver(attachment.connectionId, sequence, delivery));
   }
 
   private void completeEntry(Attachment attachment, long sequence) {
     log.appendOperation(
-        new Operation.CompleteDelivery(attachment.session.getSessionId(), sequence));
+        new SessionOperation.CompleteDelivery(attachment.session.getSessionId(), sequence));
     onEntryCompleted.accept(attachment.session);
   }
 }

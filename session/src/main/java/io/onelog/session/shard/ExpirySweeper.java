@@ -14,10 +14,10 @@ import io.onelog.session.state.FilterQueue;
 import io.onelog.session.state.FilterQueues;
 import io.onelog.session.state.Inbox;
 import io.onelog.session.state.InboxEntry;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.QueuedRecord;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionOperation;
+import io.onelog.session.state.SessionShardState;
 import io.onelog.stream.mapping.TopicFilter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -55,9 +55,9 @@ final class ExpirySweeper {
     }
   }
 
-  private final ShardContext context;
+  private final SessionShardContext context;
   private final Replica replica;
-  private final ShardState state;
+  private final SessionShardState state;
   private final OperationLog log;
   private final StreamCursors cursors;
   private final BudgetedJob job;
@@ -70,9 +70,9 @@ final class ExpirySweeper {
   private boolean closed;
 
   ExpirySweeper(
-      ShardContext context,
+      SessionShardContext context,
       Replica replica,
-      ShardState state,
+      SessionShardState state,
       OperationLog log,
       StreamCursors cursors) {
     this.context = context;
@@ -186,7 +186,8 @@ final class ExpirySweeper {
                 skipExpiredMessages(
                     sweep, page, message -> TopicFilter.matches(filter, message.message().topic()));
             if (nextOffset > first.offset()) {
-              log.appendOperation(new Operation.ReleaseQueued(filter, sweep.source, nextOffset));
+              log.appendOperation(
+                  new SessionOperation.ReleaseQueued(filter, sweep.source, nextOffset));
             }
           }
         });
@@ -231,7 +232,8 @@ final class ExpirySweeper {
         PayloadReader.dropDeletedEntry(context, log, session, sequence);
       } else if (hasExpired(message) && !session.isStartedExchange(sequence)) {
         context.metrics().expiredMessages.increment();
-        log.appendOperation(new Operation.CompleteDelivery(session.getSessionId(), sequence));
+        log.appendOperation(
+            new SessionOperation.CompleteDelivery(session.getSessionId(), sequence));
       } else {
         sweep.endOffset = Math.min(sweep.endOffset, entry.offset());
       }
@@ -249,7 +251,7 @@ final class ExpirySweeper {
     if (nextOffset > cursor.offset()) {
       cursors.checkpointStream(sweep.source.streamId());
       log.appendOperation(
-          new Operation.Refill(session.getSessionId(), sweep.source, List.of(), nextOffset));
+          new SessionOperation.Refill(session.getSessionId(), sweep.source, List.of(), nextOffset));
     }
   }
 

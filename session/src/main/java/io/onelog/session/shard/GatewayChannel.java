@@ -1,11 +1,11 @@
 package io.onelog.session.shard;
 
-import io.onelog.session.protocol.Event;
-import io.onelog.session.protocol.FrameBatcher;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.MessageSizes;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.session.protocol.ShardFrame;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionShardState;
 import io.onelog.transport.Endpoint;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,7 +24,7 @@ final class GatewayChannel {
   private final int windowBytes;
   private final EventSender sender;
   private final DeliveryWindow nodeWindow;
-  private final ShardState state;
+  private final SessionShardState state;
   private final Long2ObjectHashMap<Attachment> attachmentsByConnectionId =
       new Long2ObjectHashMap<>();
   private final SequencedSet<Attachment> waitingForWindow = new LinkedHashSet<>();
@@ -41,19 +41,19 @@ final class GatewayChannel {
   private boolean isResponsive = true;
   private boolean closed;
 
-  /** Null while no section is due. */
-  private @Nullable List<Event> events;
+  /** Null while no batch is due. */
+  private @Nullable List<SessionEvent> events;
 
   private long eventBytes;
 
   GatewayChannel(
       Endpoint gateway,
       long gatewayId,
-      GatewayFrame.Section first,
+      GatewayFrame.RequestBatch first,
       int windowBytes,
       EventSender sender,
       DeliveryWindow nodeWindow,
-      ShardState state) {
+      SessionShardState state) {
     this.gateway = gateway;
     this.gatewayId = gatewayId;
     this.shardIndex = first.shardIndex();
@@ -89,27 +89,27 @@ final class GatewayChannel {
     return !closed;
   }
 
-  /** Takes the header of {@code section}, and returns false if it is out of sequence. */
-  boolean acceptSection(GatewayFrame.Section section) {
-    if (section.sequence() != nextReceiveSequence++) {
+  /** Takes the header of {@code batch}, and returns false if it is out of sequence. */
+  boolean acceptBatch(GatewayFrame.RequestBatch batch) {
+    if (batch.sequence() != nextReceiveSequence++) {
       return false;
     }
     silentTickCount = 0;
     isResponsive = true;
-    receivedBytes = section.receivedBytes();
+    receivedBytes = batch.receivedBytes();
     updateNodeWindow();
-    if (section.heartbeat()) {
-      startSection();
+    if (batch.heartbeat()) {
+      startBatch();
     }
     return true;
   }
 
-  /** Counts a tick, and returns how many have passed since the last section. */
+  /** Counts a tick, and returns how many have passed since the last batch. */
   int countSilentTick() {
     return ++silentTickCount;
   }
 
-  /** Records that a drain report or a heartbeat is overdue, until the next section. */
+  /** Records that a drain report or a heartbeat is overdue, until the next batch. */
   void markUnresponsive() {
     isResponsive = false;
   }
@@ -193,11 +193,11 @@ final class GatewayChannel {
     return waitingForWindow.isEmpty() || !hasWindow() ? null : waitingForWindow.removeFirst();
   }
 
-  void sendDelivery(Event.Deliver deliver) {
+  void sendDelivery(SessionEvent.Deliver deliver) {
     byte[] payload = deliver.delivery().message().payload();
     boolean isLarge = payload.length >= windowBytes;
     if (isLarge) {
-      flushSection();
+      flushBatch();
     }
     int sizeBytes = MessageSizes.estimateBytes(deliver.delivery().message());
     sentBytes += sizeBytes;
@@ -206,41 +206,41 @@ final class GatewayChannel {
       eventBytes += sizeBytes;
       sendEvent(deliver);
     } else if (!closed) {
-      sender.sendLargeSection(gateway, createSection(List.of(deliver)), payload);
+      sender.sendLargeBatch(gateway, createBatch(List.of(deliver)), payload);
     }
   }
 
   /** Queues {@code event}, unless the channel is closed. */
-  void sendEvent(Event event) {
+  void sendEvent(SessionEvent event) {
     if (closed) {
       return;
     }
-    startSection().add(event);
+    startBatch().add(event);
     eventBytes += MessageSizes.OVERHEAD_BYTES;
-    if (eventBytes >= FrameBatcher.TARGET_FRAME_BYTES) {
-      flushSection();
+    if (eventBytes >= SessionFrameBatcher.TARGET_FRAME_BYTES) {
+      flushBatch();
     }
   }
 
-  void flushSection() {
+  void flushBatch() {
     if (events != null) {
-      sender.sendSection(gateway, createSection(events), eventBytes);
+      sender.sendBatch(gateway, createBatch(events), eventBytes);
       events = null;
       eventBytes = 0;
     }
   }
 
-  private ShardFrame.Section createSection(List<Event> sectionEvents) {
-    return new ShardFrame.Section(
+  private ShardFrame.EventBatch createBatch(List<SessionEvent> batchEvents) {
+    return new ShardFrame.EventBatch(
         shardIndex,
         channelId,
         nextSendSequence++,
         sentBytes,
         state.getNextConnectionEpoch(),
-        sectionEvents);
+        batchEvents);
   }
 
-  private List<Event> startSection() {
+  private List<SessionEvent> startBatch() {
     if (events == null) {
       events = new ArrayList<>();
       sender.scheduleFlush(this);

@@ -4,8 +4,8 @@ import java.time.Duration;
 
 /**
  * Converts a gateway's monotonic times to the leader's. The result is too late by the shortest
- * recent transit time, so one delayed section does not affect it. Old samples are dropped because
- * the clocks drift.
+ * recent transit time, so one delayed batch does not affect it. Old samples are dropped because the
+ * clocks drift.
  */
 final class GatewayClock {
   /** Spans more than one heartbeat. */

@@ -8,7 +8,7 @@ import io.onelog.session.protocol.UnreadOffsetsQuery;
 import io.onelog.session.routing.StreamInterest;
 import io.onelog.session.routing.StreamInterests;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionShardState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +29,8 @@ final class HoldReporter {
   private record Batch(
       HoldScan scan, int nextStreamId, List<Integer> pendingStreamIds, List<Waiter> waiters) {}
 
-  private final ShardContext context;
-  private final ShardState state;
+  private final SessionShardContext context;
+  private final SessionShardState state;
   private final IntPredicate isStreamPinned;
   private final Consumer<HoldScan> onScanned;
   private final BudgetedJob job;
@@ -38,8 +38,8 @@ final class HoldReporter {
   private @Nullable Batch running;
 
   HoldReporter(
-      ShardContext context,
-      ShardState state,
+      SessionShardContext context,
+      SessionShardState state,
       IntPredicate isStreamPinned,
       Consumer<HoldScan> onScanned) {
     this.context = context;

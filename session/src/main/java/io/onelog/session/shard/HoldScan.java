@@ -3,11 +3,11 @@ package io.onelog.session.shard;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.WorkBudget;
 import io.onelog.session.state.FilterQueue;
-import io.onelog.session.state.GroupMember;
 import io.onelog.session.state.Inbox;
 import io.onelog.session.state.InboxEntry;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionShardState;
+import io.onelog.session.state.ShareGroupMember;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -31,7 +31,7 @@ final class HoldScan {
   static final int ENTRIES_PER_WORK_UNIT = 16;
   private static final Comparator<Hold> BY_OFFSET = Comparator.comparingLong(Hold::offset);
 
-  private final ShardState state;
+  private final SessionShardState state;
   private final Map<ShardId, Long> candidateOffsets;
   private final WorkBudget budget;
   private final Map<ShardId, Long> unreadOffsets = new TreeMap<>();
@@ -40,7 +40,7 @@ final class HoldScan {
   private @Nullable Iterator<Session> remainingSessions;
 
   /** Starts a scan that also collects the holds below {@code candidateOffsets}. */
-  HoldScan(ShardState state, Map<ShardId, Long> candidateOffsets, WorkBudget budget) {
+  HoldScan(SessionShardState state, Map<ShardId, Long> candidateOffsets, WorkBudget budget) {
     this.state = state;
     this.candidateOffsets = candidateOffsets;
     this.budget = budget;
@@ -109,7 +109,7 @@ final class HoldScan {
         offsets.merge(entry.source(), entry.offset(), Math::min);
       }
     }
-    for (GroupMember member : state.getShares().getMembers(session).values()) {
+    for (ShareGroupMember member : state.getShares().getMembers(session).values()) {
       member
           .getLeases()
           .values()

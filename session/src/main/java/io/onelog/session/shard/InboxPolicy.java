@@ -3,7 +3,7 @@ package io.onelog.session.shard;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionShardState;
 
 /** The rules that live routing and refills share: what an inbox takes, and how much. */
 final class InboxPolicy {
@@ -24,11 +24,14 @@ final class InboxPolicy {
 
   private final StateBudget.Account account;
   private final SessionConfig.Limits limits;
-  private final ShardState state;
+  private final SessionShardState state;
   private final MemoryAdmission memory;
 
   InboxPolicy(
-      ShardContext context, ShardState state, StateBudget.Account account, MemoryAdmission memory) {
+      SessionShardContext context,
+      SessionShardState state,
+      StateBudget.Account account,
+      MemoryAdmission memory) {
     this.memory = memory;
     this.account = account;
     this.limits = context.config().limits();

@@ -8,10 +8,10 @@ import io.onelog.session.state.ActiveSubscription;
 import io.onelog.session.state.DeliveryOptions;
 import io.onelog.session.state.FilterQueues;
 import io.onelog.session.state.IndexEntry;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.PublishOptions;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionOperation;
+import io.onelog.session.state.SessionShardState;
 import io.onelog.session.state.SubscriberSet;
 import io.onelog.session.state.SubscriptionRing;
 import java.util.ArrayList;
@@ -41,16 +41,16 @@ final class InboxRouter implements RouteTarget {
 
   // The outcome of the record being routed.
   private final List<ActiveSubscription> matches = new ArrayList<>();
-  private final List<Operation.Recipient> recipients = new ArrayList<>();
+  private final List<SessionOperation.Recipient> recipients = new ArrayList<>();
   private final List<Long> overflowedSessionIds = new ArrayList<>();
   private final List<Session> routedGroups = new ArrayList<>();
   private final List<Attachment> recipientAttachments = new ArrayList<>();
   private final List<Attachment> overflowedAttachments = new ArrayList<>();
 
   InboxRouter(
-      ShardContext context,
+      SessionShardContext context,
       Replica replica,
-      ShardState state,
+      SessionShardState state,
       OperationLog log,
       StreamCursors cursors,
       InboxPolicy policy,
@@ -168,7 +168,7 @@ final class InboxRouter implements RouteTarget {
       return;
     }
     log.appendOperation(
-        new Operation.Route(source, message.offset(), recipients, overflowedSessionIds));
+        new SessionOperation.Route(source, message.offset(), recipients, overflowedSessionIds));
     for (Attachment attachment : recipientAttachments) {
       dispatcher.addRoutedMessage(attachment, message);
     }
@@ -197,7 +197,7 @@ final class InboxRouter implements RouteTarget {
     }
     boolean hasRoom = policy.hasRoomForLiveRecord(session);
     if (hasRoom) {
-      recipients.add(new Operation.Recipient(session.getSessionId(), options));
+      recipients.add(new SessionOperation.Recipient(session.getSessionId(), options));
     } else {
       metrics.inboxOverflows.increment();
       overflowedSessionIds.add(session.getSessionId());

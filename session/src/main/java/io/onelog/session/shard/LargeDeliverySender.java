@@ -25,8 +25,8 @@ final class LargeDeliverySender {
     loop.schedulePeriodic(LargeDeliveryFrame.REUSE_TIMEOUT, this::releaseIdlePayload);
   }
 
-  /** Sends {@code section}, whose only event delivers {@code deliveredPayload}. */
-  void sendSection(Endpoint gateway, ShardFrame.Section section, byte[] deliveredPayload) {
+  /** Sends {@code batch}, whose only event delivers {@code deliveredPayload}. */
+  void sendBatch(Endpoint gateway, ShardFrame.EventBatch batch, byte[] deliveredPayload) {
     releaseIdlePayload();
     if (!Arrays.equals(payload, deliveredPayload)) {
       // The id must differ from those of this node's earlier boots.
@@ -35,7 +35,7 @@ final class LargeDeliverySender {
     }
     payload = deliveredPayload;
     long expiryNanos = loop.getMonotonicNanos() + LargeDeliveryFrame.REUSE_TIMEOUT.toNanos();
-    LargeDeliveryFrame frame = new LargeDeliveryFrame(payloadId, false, section);
+    LargeDeliveryFrame frame = new LargeDeliveryFrame(payloadId, false, batch);
     if (expiryNanosByGateway.put(gateway, expiryNanos) != null) {
       frame = new LargeDeliveryFrame(payloadId, true, frame.replacePayload(NO_PAYLOAD));
     }

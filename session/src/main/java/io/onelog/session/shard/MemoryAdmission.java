@@ -7,7 +7,7 @@ import io.onelog.session.SharedFilter;
 import io.onelog.session.routing.CursorReserve;
 import io.onelog.session.state.FilterQueues;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionShardState;
 import io.onelog.session.state.StateSize;
 import org.jspecify.annotations.Nullable;
 
@@ -49,12 +49,13 @@ final class MemoryAdmission {
   /** A session with fewer subscriptions may always repeat one that scans a single shard. */
   private static final int MAX_UNCHECKED_SUBSCRIPTIONS = 64;
 
-  private final ShardState state;
+  private final SessionShardState state;
   private final StateBudget.Account account;
-  private final ShardContext context;
+  private final SessionShardContext context;
   private final RangeAdmission ranges;
 
-  MemoryAdmission(ShardContext context, ShardState state, StateBudget.Account account) {
+  MemoryAdmission(
+      SessionShardContext context, SessionShardState state, StateBudget.Account account) {
     this.context = context;
     this.state = state;
     this.account = account;

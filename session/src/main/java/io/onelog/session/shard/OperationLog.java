@@ -7,8 +7,8 @@ import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.WorkBudget;
 import io.onelog.replication.Replica;
-import io.onelog.session.state.Operation;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionOperation;
+import io.onelog.session.state.SessionShardState;
 import io.onelog.storage.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -27,12 +27,12 @@ import java.util.Queue;
 final class OperationLog {
   private static final byte VERSION = 2;
   private static final int TARGET_ENTRY_BYTES = 256 << 10;
-  private static final RecordCodec<Operation> CODEC = RecordCodec.of(Operation.class);
+  private static final RecordCodec<SessionOperation> CODEC = RecordCodec.of(SessionOperation.class);
 
   private record Waiter(long index, Runnable action) {}
 
   private final Replica replica;
-  private final ShardState state;
+  private final SessionShardState state;
   private final WireWriter buffer = new WireWriter();
   private final ByteBuffer noRecords = ByteBuffer.allocate(0);
   private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -40,7 +40,7 @@ final class OperationLog {
   private final BudgetedJob waiterJob;
   private boolean closed;
 
-  OperationLog(EventLoop loop, Replica replica, ShardState state) {
+  OperationLog(EventLoop loop, Replica replica, SessionShardState state) {
     workBudget = loop.getWorkBudget();
     waiterJob = new BudgetedJob(loop, this::runNextWaiter);
     this.replica = replica;
@@ -48,7 +48,7 @@ final class OperationLog {
   }
 
   /** Applies the operations of {@code entry}, as a follower or in recovery. */
-  static void applyEntry(Entry entry, ShardState state) {
+  static void applyEntry(Entry entry, SessionShardState state) {
     WireReader reader = new WireReader(entry.sliceState());
     int version = reader.readByte();
     if (version != VERSION) {
@@ -64,18 +64,18 @@ final class OperationLog {
    * Applies and buffers {@code operation}. It causes no write by itself: it reaches the log with
    * the next operation that something waits for, or at the next tick.
    */
-  void appendOperation(Operation operation) {
+  void appendOperation(SessionOperation operation) {
     bufferOperation(operation);
     flushIfLarge();
   }
 
   /** Appends {@code operations} to one entry, so that a failover keeps all of them or none. */
-  void appendOperations(List<Operation> operations) {
+  void appendOperations(List<SessionOperation> operations) {
     operations.forEach(this::bufferOperation);
     flushIfLarge();
   }
 
-  private void bufferOperation(Operation operation) {
+  private void bufferOperation(SessionOperation operation) {
     state.apply(operation);
     if (buffer.getSize() == 0) {
       buffer.writeByte(VERSION);

@@ -1,19 +1,19 @@
 package io.onelog.session.shard;
 
-import io.onelog.session.protocol.Event;
-import io.onelog.session.protocol.Request;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.protocol.SessionRequest;
+import io.onelog.session.state.SessionShardState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Answers {@link Request.ConfirmOwnership}, once per tick for all gateways. */
+/** Answers {@link SessionRequest.ConfirmOwnership}, once per tick for all gateways. */
 final class OwnershipConfirmer {
-  private final ShardState state;
+  private final SessionShardState state;
   private final OperationLog log;
   private final Set<GatewayChannel> requesters = new LinkedHashSet<>();
 
-  OwnershipConfirmer(ShardState state, OperationLog log) {
+  OwnershipConfirmer(SessionShardState state, OperationLog log) {
     this.state = state;
     this.log = log;
   }
@@ -26,7 +26,7 @@ final class OwnershipConfirmer {
   void answerRequests(boolean isWritable) {
     if (isWritable && !requesters.isEmpty()) {
       List<GatewayChannel> channels = List.copyOf(requesters);
-      Event answer = new Event.OwnershipConfirmed(state.getLastConnectionEpoch());
+      SessionEvent answer = new SessionEvent.OwnershipConfirmed(state.getLastConnectionEpoch());
       // This follows the Closed event of every connection that has ended so far.
       log.runAfterCommit(() -> channels.forEach(channel -> channel.sendEvent(answer)));
     }

@@ -5,8 +5,8 @@ import io.onelog.session.protocol.MessagePage;
 import io.onelog.session.protocol.Selection;
 import io.onelog.session.protocol.SourceMessage;
 import io.onelog.session.state.InboxEntry;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
+import io.onelog.session.state.SessionOperation;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -14,13 +14,16 @@ import org.agrona.collections.LongArrayList;
 
 /** Reads the messages of inbox entries that are not in the {@link MessageCache}. */
 final class PayloadReader {
-  private final ShardContext context;
+  private final SessionShardContext context;
   private final OperationLog log;
   private final MessageCache cache;
   private final Consumer<Attachment> onRead;
 
   PayloadReader(
-      ShardContext context, OperationLog log, MessageCache cache, Consumer<Attachment> onRead) {
+      SessionShardContext context,
+      OperationLog log,
+      MessageCache cache,
+      Consumer<Attachment> onRead) {
     this.context = context;
     this.log = log;
     this.cache = cache;
@@ -87,11 +90,11 @@ final class PayloadReader {
 
   /** A started QoS 2 exchange continues with PUBREL, which frees the packet id in the device. */
   static void dropDeletedEntry(
-      ShardContext context, OperationLog log, Session session, long sequence) {
+      SessionShardContext context, OperationLog log, Session session, long sequence) {
     context.metrics().deletedMessages.increment();
     log.appendOperation(
         session.isStartedExchange(sequence)
-            ? new Operation.MarkReceived(session.getSessionId(), sequence)
-            : new Operation.CompleteDelivery(session.getSessionId(), sequence));
+            ? new SessionOperation.MarkReceived(session.getSessionId(), sequence)
+            : new SessionOperation.CompleteDelivery(session.getSessionId(), sequence));
   }
 }

@@ -2,7 +2,7 @@ package io.onelog.session.shard;
 
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
-import io.onelog.session.protocol.Request;
+import io.onelog.session.protocol.SessionRequest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * long as the gateway keeps reporting. Order does not depend on this wait, which is not replicated.
  */
 final class PublishDrains {
-  static final Duration SILENCE_TIMEOUT = Request.Drain.MAX_INTERVAL.multipliedBy(6);
+  static final Duration SILENCE_TIMEOUT = SessionRequest.Drain.MAX_INTERVAL.multipliedBy(6);
 
   private record ConnectionKey(long gatewayId, long connectionId) {}
 

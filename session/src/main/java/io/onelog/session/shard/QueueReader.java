@@ -6,8 +6,8 @@ import io.onelog.session.protocol.SourceMessage;
 import io.onelog.session.state.FilterQueues;
 import io.onelog.session.state.Inbox;
 import io.onelog.session.state.InboxEntry;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
+import io.onelog.session.state.SessionOperation;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.SequencedSet;
@@ -26,7 +26,7 @@ final class QueueReader {
   /** The records that a connection takes in one turn while others wait. */
   private static final int TURN_RECORDS = 32;
 
-  private final ShardContext context;
+  private final SessionShardContext context;
   private final Replica replica;
   private final OperationLog log;
   private final InboxPolicy policy;
@@ -42,7 +42,7 @@ final class QueueReader {
   private int uncommittedCount;
 
   QueueReader(
-      ShardContext context,
+      SessionShardContext context,
       Replica replica,
       OperationLog log,
       InboxPolicy policy,
@@ -118,7 +118,7 @@ final class QueueReader {
     Inbox inbox = session.getInbox();
     long firstSequence = inbox.getEndSequence();
     log.appendOperation(
-        new Operation.Dequeue(
+        new SessionOperation.Dequeue(
             session.getSessionId(), Math.min(maxCount, policy.getFreeCount(session))));
     attachment.dequeuedSequence = inbox.getEndSequence();
     for (long sequence = firstSequence; sequence < inbox.getEndSequence(); sequence++) {

@@ -5,10 +5,10 @@ import io.onelog.session.protocol.SourceMessage;
 import io.onelog.session.state.ActiveSubscription;
 import io.onelog.session.state.FilterQueue;
 import io.onelog.session.state.IndexEntry;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.PublishOptions;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionOperation;
+import io.onelog.session.state.SessionShardState;
 import io.onelog.session.state.SubscriberSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,16 +19,16 @@ import java.util.function.Consumer;
  * Routes a record to the queues of its filters, at a cost that no number of subscribers changes.
  */
 final class QueueWriter {
-  private final ShardContext context;
-  private final ShardState state;
+  private final SessionShardContext context;
+  private final SessionShardState state;
   private final OperationLog log;
   private final InboxPolicy policy;
   private final QueueNotifier notifier;
 
   /** Creates a writer that calls {@code onRecordQueued} for each connected subscriber, in time. */
   QueueWriter(
-      ShardContext context,
-      ShardState state,
+      SessionShardContext context,
+      SessionShardState state,
       OperationLog log,
       InboxPolicy policy,
       Consumer<Session> onRecordQueued) {
@@ -50,7 +50,7 @@ final class QueueWriter {
     if (filters.isEmpty()) {
       return;
     }
-    log.appendOperation(new Operation.Enqueue(source, message.offset(), options, filters));
+    log.appendOperation(new SessionOperation.Enqueue(source, message.offset(), options, filters));
     context.metrics().queuedRecords.increment();
     context.logReader().getCache().putMessage(source, message);
     filters.forEach(this::compactQueueIfFull);
@@ -79,7 +79,7 @@ final class QueueWriter {
   private void compactQueueIfFull(String filter) {
     FilterQueue queue = Objects.requireNonNull(state.getQueues().getQueuesByFilter().get(filter));
     if (queue.needsCompaction(policy.getQueueCapacity())) {
-      log.appendOperation(new Operation.CompactQueue(filter));
+      log.appendOperation(new SessionOperation.CompactQueue(filter));
       context.metrics().queueCompactions.increment();
       context.loop().getWorkBudget().exhaust();
     }

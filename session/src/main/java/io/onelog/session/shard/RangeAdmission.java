@@ -3,7 +3,7 @@ package io.onelog.session.shard;
 import io.onelog.session.state.Backlog;
 import io.onelog.session.state.FilterQueues;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionShardState;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,12 +21,12 @@ final class RangeAdmission {
   /** Bounds the sessions that {@link #removeFinishedSessions} visits. */
   private static final int MAX_SESSIONS_PER_ALLOWANCE = 64;
 
-  private final ShardState state;
+  private final SessionShardState state;
   private final Map<Long, Long> chargedBytesBySessionId = new HashMap<>();
   private long chargedBytes;
   private long lastAdmissionNanos;
 
-  RangeAdmission(ShardState state) {
+  RangeAdmission(SessionShardState state) {
     this.state = state;
   }
 

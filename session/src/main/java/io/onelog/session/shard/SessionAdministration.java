@@ -5,7 +5,7 @@ import io.onelog.session.CloseReason;
 import io.onelog.session.state.Credential;
 import io.onelog.session.state.Session;
 import io.onelog.session.state.SessionDescription;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionShardState;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ public final class SessionAdministration {
   public record Report(@Nullable SessionDescription session, CredentialState credential) {}
 
   private final Replica replica;
-  private final ShardState state;
+  private final SessionShardState state;
   private final OperationLog log;
   private final AttachmentTable attachments;
   private final SessionLifecycle lifecycle;
@@ -39,7 +39,7 @@ public final class SessionAdministration {
 
   SessionAdministration(
       Replica replica,
-      ShardState state,
+      SessionShardState state,
       OperationLog log,
       AttachmentTable attachments,
       SessionLifecycle lifecycle,

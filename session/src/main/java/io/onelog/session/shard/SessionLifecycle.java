@@ -3,9 +3,9 @@ package io.onelog.session.shard;
 import io.onelog.session.Will;
 import io.onelog.session.state.Inbox;
 import io.onelog.session.state.InboxEntry;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionOperation;
+import io.onelog.session.state.SessionShardState;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -25,8 +25,8 @@ final class SessionLifecycle {
   /** Checks that are listed and run from {@code endTick} on. */
   private record GracePeriod(long endTick, Supplier<Iterator<Runnable>> checks) {}
 
-  private final ShardContext context;
-  private final ShardState state;
+  private final SessionShardContext context;
+  private final SessionShardState state;
   private final OperationLog log;
   private final AttachmentTable attachments;
   private final WillPublisher wills;
@@ -47,8 +47,8 @@ final class SessionLifecycle {
   private int remainingDeadlineCount;
 
   SessionLifecycle(
-      ShardContext context,
-      ShardState state,
+      SessionShardContext context,
+      SessionShardState state,
       OperationLog log,
       AttachmentTable attachments,
       WillPublisher wills,
@@ -118,7 +118,7 @@ final class SessionLifecycle {
             (long) session.getSubscriptions().size()
                 + session.getInbox().getSpan() / HoldScan.ENTRIES_PER_WORK_UNIT);
     log.appendOperation(
-        new Operation.Disconnect(
+        new SessionOperation.Disconnect(
             session.getSessionId(), nowMs, expirySeconds, keepWill, startedSequence));
     members.requestReports(session);
     checkDeadline(session);
@@ -155,7 +155,7 @@ final class SessionLifecycle {
     }
     deadlines.removeSession(session);
     if (session.getWill() != null) {
-      log.appendOperation(new Operation.DiscardWill(session.getSessionId()));
+      log.appendOperation(new SessionOperation.DiscardWill(session.getSessionId()));
     }
     if (endsSession) {
       endSession(session);
@@ -199,7 +199,7 @@ final class SessionLifecycle {
     Session session = correction.session();
     deadlines.removeSession(session);
     log.appendOperation(
-        new Operation.Disconnect(
+        new SessionOperation.Disconnect(
             session.getSessionId(),
             correction.atMs(),
             session.getExpirySeconds(),
@@ -276,7 +276,7 @@ final class SessionLifecycle {
     disconnectTimes.removeSession(session);
     connectOrder.recordEndedSession(session);
     context.metrics().endedSessionMessages.increment(session.getInbox().getSpan());
-    log.appendOperation(new Operation.EndSession(session.getSessionId()));
+    log.appendOperation(new SessionOperation.EndSession(session.getSessionId()));
     usedShards.closeEndedSession(session.getSessionId());
     members.requestReports(session);
   }

@@ -7,8 +7,8 @@ import io.onelog.replication.Replica;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.SlicedTask;
 import io.onelog.session.protocol.UnreadOffsetsQuery;
-import io.onelog.session.state.ShardSnapshot;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionShardSnapshot;
+import io.onelog.session.state.SessionShardState;
 import io.onelog.storage.Entry;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -21,24 +21,25 @@ import org.jspecify.annotations.Nullable;
 public final class SessionShard implements ShardStateMachine {
   private static final int SNAPSHOT_BYTES_PER_SESSION = 100;
 
-  private final ShardContext context;
+  private final SessionShardContext context;
   private final Replica replica;
   private final int shardIndex;
   private final Map<Integer, ShardLeader> leaders;
   private final StateBudget.Account sessionAccount;
   private final StateBudget.Account inboxAccount;
-  private ShardState state;
+  private SessionShardState state;
   private @Nullable ShardLeader leader;
 
   /** Creates an empty shard, which lists itself in {@code leaders} while it leads. */
-  public SessionShard(ShardContext context, Replica replica, Map<Integer, ShardLeader> leaders) {
+  public SessionShard(
+      SessionShardContext context, Replica replica, Map<Integer, ShardLeader> leaders) {
     this.context = context;
     this.replica = replica;
     this.shardIndex = replica.getShardId().index();
     this.leaders = leaders;
     sessionAccount = context.sessionBudget().openAccount(replica.getShardId());
     inboxAccount = context.inboxBudget().openAccount(replica.getShardId());
-    state = new ShardState(shardIndex, context.subscriptionIndex());
+    state = new SessionShardState(shardIndex, context.subscriptionIndex());
   }
 
   /** Returns null unless this replica leads. */
@@ -69,7 +70,7 @@ public final class SessionShard implements ShardStateMachine {
 
   @Override
   public SlicedTask beginSnapshot(WireWriter output) {
-    return ShardSnapshot.beginEncoding(state, output);
+    return SessionShardSnapshot.beginEncoding(state, output);
   }
 
   @Override
@@ -80,9 +81,9 @@ public final class SessionShard implements ShardStateMachine {
   @Override
   public SlicedTask beginRestore(byte @Nullable [] snapshot) {
     state.close();
-    state = new ShardState(shardIndex, context.subscriptionIndex());
+    state = new SessionShardState(shardIndex, context.subscriptionIndex());
     SlicedTask restore =
-        snapshot == null ? SlicedTask.COMPLETE : ShardSnapshot.beginRestore(snapshot, state);
+        snapshot == null ? SlicedTask.COMPLETE : SessionShardSnapshot.beginRestore(snapshot, state);
     return sliceBytes -> {
       boolean isComplete =
           context

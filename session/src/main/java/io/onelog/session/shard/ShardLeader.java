@@ -8,10 +8,10 @@ import io.onelog.session.CredentialChange;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.CredentialRequest;
 import io.onelog.session.protocol.GatewayFrame;
-import io.onelog.session.protocol.Request;
+import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.protocol.UnreadOffsetsQuery;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionShardState;
 import io.onelog.stream.client.FenceClient;
 import io.onelog.transport.Endpoint;
 import java.util.List;
@@ -21,9 +21,9 @@ import java.util.function.Consumer;
 
 /** One term of leadership of a session shard: its channels, and the parts that serve them. */
 public final class ShardLeader {
-  private final ShardContext context;
+  private final SessionShardContext context;
   private final Replica replica;
-  private final ShardState state;
+  private final SessionShardState state;
   private final int leaderEpoch;
   private final OperationLog log;
   private final MessageCache cache;
@@ -49,9 +49,9 @@ public final class ShardLeader {
   private boolean closed;
 
   ShardLeader(
-      ShardContext context,
+      SessionShardContext context,
       Replica replica,
-      ShardState state,
+      SessionShardState state,
       MemoryAdmission memory,
       InboxPolicy policy) {
     this.memory = memory;
@@ -140,8 +140,8 @@ public final class ShardLeader {
   }
 
   /** Processes the next requests of a channel, or resets it if they are not the next. */
-  public void handleSection(Endpoint gateway, long gatewayId, GatewayFrame.Section section) {
-    if (section.sequence() == 0 && section.leaderEpoch() == leaderEpoch) {
+  public void handleBatch(Endpoint gateway, long gatewayId, GatewayFrame.RequestBatch batch) {
+    if (batch.sequence() == 0 && batch.leaderEpoch() == leaderEpoch) {
       closeChannel(gateway);
       int windowBytes = context.config().limits().channelWindowBytes();
       channels.put(
@@ -149,18 +149,18 @@ public final class ShardLeader {
           new GatewayChannel(
               gateway,
               gatewayId,
-              section,
+              batch,
               windowBytes,
               context.eventSender(),
               context.deliveryWindow(),
               state));
     }
     GatewayChannel channel = channels.get(gateway);
-    if (channel == null || channel.getChannelId() != section.channelId()) {
-      context.eventSender().sendReset(gateway, section.shardIndex(), section.channelId());
-    } else if (channel.acceptSection(section)) {
-      channel.getClock().recordSample(section.sentAtNanos(), context.loop().getMonotonicNanos());
-      section.requests().forEach(request -> admitRequest(channel, request));
+    if (channel == null || channel.getChannelId() != batch.channelId()) {
+      context.eventSender().sendReset(gateway, batch.shardIndex(), batch.channelId());
+    } else if (channel.acceptBatch(batch)) {
+      channel.getClock().recordSample(batch.sentAtNanos(), context.loop().getMonotonicNanos());
+      batch.requests().forEach(request -> admitRequest(channel, request));
       dispatcher.resumeChannel(channel);
     } else {
       closeChannel(gateway);
@@ -300,32 +300,32 @@ public final class ShardLeader {
     members.requestReports(session);
   }
 
-  private void admitRequest(GatewayChannel channel, Request request) {
+  private void admitRequest(GatewayChannel channel, SessionRequest request) {
     DeferredRequests deferred = channel.getDeferredRequests();
     if (DeferredRequests.isDeferrable(request) && (!deferred.isEmpty() || !replica.isWritable())) {
       // A conflict is reported at once, while the gateway may still raise the epoch limit.
-      if (!(request instanceof Request.Connect connect
+      if (!(request instanceof SessionRequest.Connect connect
           && connects.reportConflict(channel, connect))) {
         deferred.addRequest(request);
       }
       return;
     }
-    if (request instanceof Request.Disconnect) {
+    if (request instanceof SessionRequest.Disconnect) {
       deferred.removeRequest(request.connectionId());
     }
     handleRequest(channel, request);
   }
 
-  private void handleRequest(GatewayChannel channel, Request request) {
+  private void handleRequest(GatewayChannel channel, SessionRequest request) {
     switch (request) {
-      case Request.Connect connect -> connects.handleConnect(channel, connect);
-      case Request.AnnounceConnect announcement ->
+      case SessionRequest.Connect connect -> connects.handleConnect(channel, connect);
+      case SessionRequest.AnnounceConnect announcement ->
           lifecycle.getConnectOrder().handleAnnouncement(channel, announcement);
-      case Request.Attach attach -> connects.handleAttach(channel, attach);
-      case Request.Disconnect disconnect -> connects.handleDisconnect(channel, disconnect);
-      case Request.Drain drain -> connects.handleDrain(channel, drain);
-      case Request.ConfirmOwnership _ -> ownership.addRequest(channel);
-      case Request.Release release -> connects.handleRelease(channel, release);
+      case SessionRequest.Attach attach -> connects.handleAttach(channel, attach);
+      case SessionRequest.Disconnect disconnect -> connects.handleDisconnect(channel, disconnect);
+      case SessionRequest.Drain drain -> connects.handleDrain(channel, drain);
+      case SessionRequest.ConfirmOwnership _ -> ownership.addRequest(channel);
+      case SessionRequest.Release release -> connects.handleRelease(channel, release);
       default -> {
         // Without an attachment the connection has lost its session, and is about to be told.
         Attachment attachment = channel.findAttachment(request.connectionId());
@@ -336,17 +336,19 @@ public final class ShardLeader {
     }
   }
 
-  private void handleSessionRequest(Attachment attachment, Request request) {
+  private void handleSessionRequest(Attachment attachment, SessionRequest request) {
     switch (request) {
-      case Request.Complete complete -> dispatcher.handleComplete(attachment, complete.sequence());
-      case Request.MarkReceived received ->
+      case SessionRequest.Complete complete ->
+          dispatcher.handleComplete(attachment, complete.sequence());
+      case SessionRequest.MarkReceived received ->
           dispatcher.handleReceived(attachment, received.sequence());
-      case Request.SetWritable change -> dispatcher.setWritable(attachment, change.writable());
-      case Request.Subscribe subscribe -> subscribes.handleSubscribe(attachment, subscribe);
-      case Request.Unsubscribe unsubscribe ->
+      case SessionRequest.SetWritable change ->
+          dispatcher.setWritable(attachment, change.writable());
+      case SessionRequest.Subscribe subscribe -> subscribes.handleSubscribe(attachment, subscribe);
+      case SessionRequest.Unsubscribe unsubscribe ->
           subscribes.handleUnsubscribe(attachment, unsubscribe.filters());
-      case Request.AwaitPredecessors _ -> connects.resumeAfterPredecessors(attachment);
-      case Request.UseShard use -> handleUseShard(attachment, use.shard());
+      case SessionRequest.AwaitPredecessors _ -> connects.resumeAfterPredecessors(attachment);
+      case SessionRequest.UseShard use -> handleUseShard(attachment, use.shard());
       default -> throw new IllegalArgumentException("request=" + request + " needs no attachment");
     }
   }

@@ -9,12 +9,12 @@ import io.onelog.session.SharedFilter;
 import io.onelog.session.Subscription;
 import io.onelog.session.protocol.ShareFrame;
 import io.onelog.session.state.FilterQueues;
-import io.onelog.session.state.GroupMember;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
 import io.onelog.session.state.SessionIds;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionOperation;
+import io.onelog.session.state.SessionShardState;
 import io.onelog.session.state.ShareChange;
+import io.onelog.session.state.ShareGroupMember;
 import io.onelog.transport.Endpoint;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,9 +53,9 @@ final class ShareGroups {
     }
   }
 
-  private final ShardContext context;
+  private final SessionShardContext context;
   private final Replica replica;
-  private final ShardState state;
+  private final SessionShardState state;
   private final OperationLog log;
   private final StreamCursors cursors;
   private final BacklogReader<Group> backlogs;
@@ -70,9 +70,9 @@ final class ShareGroups {
   private boolean closed;
 
   ShareGroups(
-      ShardContext context,
+      SessionShardContext context,
       Replica replica,
-      ShardState state,
+      SessionShardState state,
       OperationLog log,
       StreamCursors cursors,
       InboxPolicy policy) {
@@ -153,20 +153,20 @@ final class ShareGroups {
       return;
     }
     long sessionId = state.getNextConnectionEpoch();
-    List<Operation> operations = new ArrayList<>();
+    List<SessionOperation> operations = new ArrayList<>();
     operations.add(
-        new Operation.Connect(
+        new SessionOperation.Connect(
             groupId, sessionId, sessionId, 0, 0, 0, 0, null, Principal.ANONYMOUS));
     // These options leave each message's own QoS and RETAIN flag in its entry.
     operations.add(
-        new Operation.Subscribe(sessionId, new Subscription(filter, 2, false, true, 2, 0)));
+        new SessionOperation.Subscribe(sessionId, new Subscription(filter, 2, false, true, 2, 0)));
     barrier.createDeferStart(context, sessionId, filter).ifPresent(operations::add);
     reporters
         .keySet()
         .forEach(
             memberId ->
                 operations.add(
-                    new Operation.Share(new ShareChange.AddMember(sessionId, memberId))));
+                    new SessionOperation.Share(new ShareChange.AddMember(sessionId, memberId))));
     cursors.checkpointAllStreams();
     log.appendOperations(operations);
     reporters.values().forEach(reporter -> handleReport(reporter.peer(), reporter.report()));
@@ -223,14 +223,15 @@ final class ShareGroups {
     long sessionId = group.session.getSessionId();
     group.reporters.remove(memberId);
     group.readyMemberIds.remove(memberId);
-    Operation removal = new Operation.Share(new ShareChange.RemoveMember(sessionId, memberId));
+    SessionOperation removal =
+        new SessionOperation.Share(new ShareChange.RemoveMember(sessionId, memberId));
     if (state.getShares().getMembers(group.session).size() > 1) {
       log.appendOperation(removal);
       return;
     }
     context.metrics().endedSessionMessages.increment(group.session.getInbox().getSpan());
     groups.remove(sessionId);
-    log.appendOperations(List.of(removal, new Operation.EndSession(sessionId)));
+    log.appendOperations(List.of(removal, new SessionOperation.EndSession(sessionId)));
   }
 
   private void scheduleLeases(Group group) {
@@ -256,7 +257,7 @@ final class ShareGroups {
     if (count > 0
         && !group.readyMemberIds.isEmpty()
         && FilterQueues.hasQueuedRecords(group.session)) {
-      log.appendOperation(new Operation.Dequeue(group.session.getSessionId(), count));
+      log.appendOperation(new SessionOperation.Dequeue(group.session.getSessionId(), count));
       context.loop().getWorkBudget().charge(count);
       dueGroups.add(group);
     }
@@ -299,11 +300,11 @@ final class ShareGroups {
     log.runAfterCommit(() -> context.shareTransport().sendGrant(reporter.peer(), grant));
   }
 
-  private GroupMember getMember(Group group, long memberId) {
+  private ShareGroupMember getMember(Group group, long memberId) {
     return requireNonNull(state.getShares().getMembers(group.session).get(memberId));
   }
 
   private void appendChange(ShareChange change) {
-    log.appendOperation(new Operation.Share(change));
+    log.appendOperation(new SessionOperation.Share(change));
   }
 }

@@ -8,9 +8,9 @@ import io.onelog.session.SharedFilter;
 import io.onelog.session.Subscription;
 import io.onelog.session.protocol.ShareFrame;
 import io.onelog.session.state.Membership;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionOperation;
+import io.onelog.session.state.SessionShardState;
 import io.onelog.session.state.ShareChange;
 import java.util.Collection;
 import java.util.Collections;
@@ -35,8 +35,8 @@ final class ShareMembers {
 
   private static final int REPORT_COUNTER_BITS = 40;
 
-  private final ShardContext context;
-  private final ShardState state;
+  private final SessionShardContext context;
+  private final SessionShardState state;
   private final OperationLog log;
   private final AttachmentTable attachments;
   private final InboxPolicy policy;
@@ -61,8 +61,8 @@ final class ShareMembers {
   private boolean closed;
 
   ShareMembers(
-      ShardContext context,
-      ShardState state,
+      SessionShardContext context,
+      SessionShardState state,
       OperationLog log,
       AttachmentTable attachments,
       InboxPolicy policy,
@@ -268,6 +268,6 @@ final class ShareMembers {
   }
 
   private void appendChange(ShareChange change) {
-    log.appendOperation(new Operation.Share(change));
+    log.appendOperation(new SessionOperation.Share(change));
   }
 }

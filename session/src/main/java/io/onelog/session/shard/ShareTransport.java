@@ -7,8 +7,8 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.protocol.ClientIdPartitioner;
-import io.onelog.session.protocol.FrameBatcher;
 import io.onelog.session.protocol.MessageSizes;
+import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.session.protocol.ShareFrame;
 import io.onelog.session.state.SessionIds;
 import io.onelog.transport.Endpoint;
@@ -21,8 +21,8 @@ import java.util.Map;
  */
 public final class ShareTransport {
   private final MetadataView metadataView;
-  private final FrameBatcher<ShareFrame.Report> reports;
-  private final FrameBatcher<ShareFrame.Grant> grants;
+  private final SessionFrameBatcher<ShareFrame.Report> reports;
+  private final SessionFrameBatcher<ShareFrame.Grant> grants;
   private final CoalescingTimer timer;
 
   /** Creates the transport, which passes what it receives to the node's current {@code leaders}. */
@@ -32,8 +32,8 @@ public final class ShareTransport {
       MetadataView metadataView,
       Map<Integer, ShardLeader> leaders) {
     this.metadataView = metadataView;
-    reports = new FrameBatcher<>(messenger, ShareFrame::new);
-    grants = new FrameBatcher<>(messenger, ShareFrame.Reply::new);
+    reports = new SessionFrameBatcher<>(messenger, ShareFrame::new);
+    grants = new SessionFrameBatcher<>(messenger, ShareFrame.Reply::new);
     timer = new CoalescingTimer(loop, Duration.ZERO, this::sendFrames);
     messenger.register(
         ShareFrame.class,

@@ -5,8 +5,8 @@ import io.onelog.core.loop.BudgetedJob;
 import io.onelog.session.protocol.Poll;
 import io.onelog.session.routing.StreamInterest;
 import io.onelog.session.routing.StreamInterests;
-import io.onelog.session.state.Operation;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionOperation;
+import io.onelog.session.state.SessionShardState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,9 +31,9 @@ final class StreamCursors {
   private record Barrier(
       long[] offsets, Set<ShardId> unconfirmedSources, Consumer<List<ShardId>> callback) {}
 
-  private final ShardContext context;
+  private final SessionShardContext context;
   private final StreamInterests interests;
-  private final ShardState state;
+  private final SessionShardState state;
   private final OperationLog log;
   private final Map<Integer, long[]> positionsByStreamId = new TreeMap<>();
 
@@ -50,7 +50,7 @@ final class StreamCursors {
   private long nextCheckpointNanos;
   private boolean closed;
 
-  StreamCursors(ShardContext context, ShardState state, OperationLog log) {
+  StreamCursors(SessionShardContext context, SessionShardState state, OperationLog log) {
     this.context = context;
     this.interests = context.router().getInterests();
     this.state = state;
@@ -106,7 +106,7 @@ final class StreamCursors {
   void checkpointStream(int streamId) {
     long[] positions = getPositions(streamId);
     if (positions != null && !Arrays.equals(positions, state.getCursors().get(streamId))) {
-      log.appendOperation(new Operation.SetCursors(streamId, positions));
+      log.appendOperation(new SessionOperation.SetCursors(streamId, positions));
     }
   }
 
@@ -138,7 +138,7 @@ final class StreamCursors {
             .router()
             .recordCommitOffsets(
                 streamId, Objects.requireNonNull(positionsByStreamId.remove(streamId)));
-        log.appendOperation(new Operation.DropCursors(streamId));
+        log.appendOperation(new SessionOperation.DropCursors(streamId));
         completeBarriers();
       }
     }

@@ -4,7 +4,7 @@ import io.onelog.core.ShardId;
 import io.onelog.session.protocol.StartTime;
 import io.onelog.session.routing.StreamInterest;
 import io.onelog.session.routing.StreamInterests;
-import io.onelog.session.state.Operation;
+import io.onelog.session.state.SessionOperation;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,14 +63,15 @@ final class SubscribeBarrier {
     }
 
     /** Returns the operation, if any, that must follow a new subscription to {@code filter}. */
-    Optional<Operation> createDeferStart(ShardContext context, long sessionId, String filter) {
+    Optional<SessionOperation> createDeferStart(
+        SessionShardContext context, long sessionId, String filter) {
       List<ShardId> sources = listSkippedSources(filter);
       if (sources.isEmpty()) {
         return Optional.empty();
       }
       Map<ShardId, StartTime> times = new LinkedHashMap<>();
       sources.forEach(source -> times.put(source, context.router().getStartTime(source)));
-      return Optional.of(new Operation.DeferStart(sessionId, filter, times));
+      return Optional.of(new SessionOperation.DeferStart(sessionId, filter, times));
     }
   }
 

@@ -4,14 +4,14 @@ import io.onelog.core.ShardId;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.SubscribeResult;
 import io.onelog.session.Subscription;
-import io.onelog.session.protocol.Event;
-import io.onelog.session.protocol.Request;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.routing.StreamInterest;
 import io.onelog.session.state.ActiveSubscription;
 import io.onelog.session.state.FilterQueues;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionOperation;
+import io.onelog.session.state.SessionShardState;
 import io.onelog.session.state.StateSize;
 import io.onelog.session.state.SubscriptionQuota;
 import java.util.ArrayList;
@@ -29,8 +29,8 @@ final class SubscribeHandler {
   private static final int SEND_RETAINED_ALWAYS = 0;
   private static final int SEND_RETAINED_IF_NEW = 1;
 
-  private final ShardContext context;
-  private final ShardState state;
+  private final SessionShardContext context;
+  private final SessionShardState state;
   private final MemoryAdmission memory;
   private final OperationLog log;
   private final StreamCursors cursors;
@@ -38,8 +38,8 @@ final class SubscribeHandler {
   private final ShareMembers members;
 
   SubscribeHandler(
-      ShardContext context,
-      ShardState state,
+      SessionShardContext context,
+      SessionShardState state,
       MemoryAdmission memory,
       OperationLog log,
       StreamCursors cursors,
@@ -54,7 +54,7 @@ final class SubscribeHandler {
     this.members = members;
   }
 
-  void handleSubscribe(Attachment attachment, Request.Subscribe request) {
+  void handleSubscribe(Attachment attachment, SessionRequest.Subscribe request) {
     Session session = attachment.session;
     Set<String> newFilters = new HashSet<>();
     SubscriptionQuota quota =
@@ -116,7 +116,7 @@ final class SubscribeHandler {
                   () -> {
                     replyAfterCommit(
                         attachment,
-                        new Event.Subscribed(
+                        new SessionEvent.Subscribed(
                             attachment.connectionId, results, session.hasNoLocalSubscription()));
                     if (!session.getBacklog().isEmpty()) {
                       dispatcher.dispatchAfterCommit(attachment);
@@ -134,12 +134,13 @@ final class SubscribeHandler {
       if (existed.getLast() && SharedFilter.isShared(filter)) {
         members.leaveGroup(session, filter);
       } else if (existed.getLast()) {
-        log.appendOperation(new Operation.Unsubscribe(session.getSessionId(), filter));
+        log.appendOperation(new SessionOperation.Unsubscribe(session.getSessionId(), filter));
       }
     }
     replyAfterCommit(
         attachment,
-        new Event.Unsubscribed(attachment.connectionId, existed, session.hasNoLocalSubscription()));
+        new SessionEvent.Unsubscribed(
+            attachment.connectionId, existed, session.hasNoLocalSubscription()));
   }
 
   private boolean hasSubscription(Session session, String filter) {
@@ -191,7 +192,7 @@ final class SubscribeHandler {
       long callNumber,
       Collection<Subscription> subscriptions,
       SubscribeBarrier.Result barrier) {
-    List<Operation> operations = new ArrayList<>();
+    List<SessionOperation> operations = new ArrayList<>();
     for (Subscription subscription : subscriptions) {
       String filter = subscription.filter();
       if (SharedFilter.isShared(filter)) {
@@ -199,7 +200,7 @@ final class SubscribeHandler {
       }
       ActiveSubscription existing = session.findSubscription(filter);
       if (existing == null || !existing.getOptions().equals(subscription)) {
-        operations.add(new Operation.Subscribe(session.getSessionId(), subscription));
+        operations.add(new SessionOperation.Subscribe(session.getSessionId(), subscription));
       }
       if (existing == null) {
         barrier
@@ -214,7 +215,8 @@ final class SubscribeHandler {
         // Unless its call number is logged, a replay would scan what has since arrived live.
         if (!sources.isEmpty() || existing == null) {
           operations.add(
-              new Operation.StartRetainedScan(session.getSessionId(), callNumber, filter, sources));
+              new SessionOperation.StartRetainedScan(
+                  session.getSessionId(), callNumber, filter, sources));
         }
       }
     }
@@ -236,7 +238,7 @@ final class SubscribeHandler {
     return List.copyOf(sources);
   }
 
-  private void replyAfterCommit(Attachment attachment, Event reply) {
+  private void replyAfterCommit(Attachment attachment, SessionEvent reply) {
     log.runAfterCommit(() -> attachment.channel.sendEvent(reply));
   }
 }

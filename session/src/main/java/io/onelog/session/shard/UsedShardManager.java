@@ -1,11 +1,11 @@
 package io.onelog.session.shard;
 
 import io.onelog.core.ShardId;
-import io.onelog.session.protocol.Event;
+import io.onelog.session.protocol.SessionEvent;
 import io.onelog.session.state.EndedSession;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionOperation;
+import io.onelog.session.state.SessionShardState;
 import io.onelog.stream.client.FenceClient;
 import java.util.List;
 
@@ -15,11 +15,11 @@ import java.util.List;
  * that every later connection releases packet ids there.
  */
 final class UsedShardManager {
-  private final ShardState state;
+  private final SessionShardState state;
   private final OperationLog log;
   private final FenceClient fences;
 
-  UsedShardManager(ShardState state, OperationLog log, FenceClient fences) {
+  UsedShardManager(SessionShardState state, OperationLog log, FenceClient fences) {
     this.state = state;
     this.log = log;
     this.fences = fences;
@@ -32,7 +32,7 @@ final class UsedShardManager {
       return;
     }
     long epoch = session.getConnectionEpoch();
-    log.appendOperation(new Operation.UseShard(session.getSessionId(), shard, false));
+    log.appendOperation(new SessionOperation.UseShard(session.getSessionId(), shard, false));
     log.runAfterCommit(
         () ->
             fences.openSession(
@@ -58,19 +58,20 @@ final class UsedShardManager {
 
   private void markShardOpen(Attachment attachment, ShardId shard) {
     if (attachment.isActive()) {
-      log.appendOperation(new Operation.UseShard(attachment.session.getSessionId(), shard, true));
+      log.appendOperation(
+          new SessionOperation.UseShard(attachment.session.getSessionId(), shard, true));
       replyAfterCommit(attachment);
     }
   }
 
   private void replyAfterCommit(Attachment attachment) {
     log.runAfterCommit(
-        () -> attachment.channel.sendEvent(new Event.ShardOpened(attachment.connectionId)));
+        () -> attachment.channel.sendEvent(new SessionEvent.ShardOpened(attachment.connectionId)));
   }
 
   private void closeShards(EndedSession ended, int shardIndex) {
     if (shardIndex == ended.usedShards().size()) {
-      log.appendOperation(new Operation.CompleteClose(ended.sessionId()));
+      log.appendOperation(new SessionOperation.CompleteClose(ended.sessionId()));
     } else {
       fences.closeSession(
           ended.usedShards().get(shardIndex),

@@ -3,10 +3,10 @@ package io.onelog.session.shard;
 import io.onelog.core.ShardId;
 import io.onelog.session.protocol.ClientKeys;
 import io.onelog.session.state.DueWill;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.Session;
 import io.onelog.session.state.SessionIds;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionOperation;
+import io.onelog.session.state.SessionShardState;
 import io.onelog.stream.client.FenceClient;
 import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.PublishListener;
@@ -24,8 +24,8 @@ import java.util.Objects;
 final class WillPublisher {
   private static final int WILL_PACKET_ID = 1;
 
-  private final ShardContext context;
-  private final ShardState state;
+  private final SessionShardContext context;
+  private final SessionShardState state;
   private final OperationLog log;
   private final FenceClient fences;
   private final UsedShardManager usedShards;
@@ -34,8 +34,8 @@ final class WillPublisher {
   private boolean closed;
 
   WillPublisher(
-      ShardContext context,
-      ShardState state,
+      SessionShardContext context,
+      SessionShardState state,
       OperationLog log,
       FenceClient fences,
       UsedShardManager usedShards,
@@ -61,11 +61,13 @@ final class WillPublisher {
     String topic = Objects.requireNonNull(session.getWill()).message().topic();
     if (!context.access().canPublish(session, topic)) {
       context.metrics().unauthorizedWills.increment();
-      log.appendOperation(new Operation.DiscardWill(session.getSessionId()));
+      log.appendOperation(new SessionOperation.DiscardWill(session.getSessionId()));
       return;
     }
     log.appendOperations(
-        List.of(new Operation.TriggerWill(session.getSessionId()), new Operation.SkipEpoch()));
+        List.of(
+            new SessionOperation.TriggerWill(session.getSessionId()),
+            new SessionOperation.SkipEpoch()));
     startWill(Objects.requireNonNull(state.getDueWills().get(session.getConnectionEpoch())));
   }
 
@@ -113,7 +115,7 @@ final class WillPublisher {
       return;
     }
     (published ? context.metrics().publishedWills : context.metrics().droppedWills).increment();
-    log.appendOperation(new Operation.CompleteWill(will.connectionEpoch(), openedShards));
+    log.appendOperation(new SessionOperation.CompleteWill(will.connectionEpoch(), openedShards));
     usedShards.closeEndedSession(SessionIds.getWillId(will.connectionEpoch()));
     log.runAfterCommit(onComplete);
   }

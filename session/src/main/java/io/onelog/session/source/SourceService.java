@@ -11,12 +11,12 @@ import io.onelog.metadata.MetadataView;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.session.SessionConfig;
-import io.onelog.session.protocol.FrameBatcher;
 import io.onelog.session.protocol.KeyFilter;
 import io.onelog.session.protocol.MessagePage;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.Poll;
 import io.onelog.session.protocol.ReadFrame;
+import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.session.protocol.SourceMessage;
 import io.onelog.session.protocol.StartTime;
 import io.onelog.stream.record.Decompressor;
@@ -49,7 +49,7 @@ public final class SourceService {
   private final LogScanner scanner;
   private final PollWindow pollWindow;
   private final RetainedReader retainedReader;
-  private final FrameBatcher<ReadFrame.Result> results;
+  private final SessionFrameBatcher<ReadFrame.Result> results;
   private final CoalescingTimer resultTimer;
   private final StageSampler pollStage;
 
@@ -75,7 +75,7 @@ public final class SourceService {
     pollWindow = new PollWindow(config, environment.metrics());
     pollStage = new StageSampler(environment, Stage.DELIVERY_POLL);
     retainedReader = new RetainedReader(metadataView);
-    results = new FrameBatcher<>(messenger, ReadFrame.Reply::new);
+    results = new SessionFrameBatcher<>(messenger, ReadFrame.Reply::new);
     resultTimer = new CoalescingTimer(loop, Duration.ZERO, results::sendFrames);
     messenger.register(Poll.class, this::handlePoll);
     BudgetedJob readJob = new BudgetedJob(loop, this::handleNextRead);

@@ -82,8 +82,8 @@ public final class Credential {
   }
 
   /** Returns the operation that stores this entry, or removes it if it is empty. */
-  public Operation.PutCredential toOperation() {
-    return new Operation.PutCredential(bytes);
+  public SessionOperation.PutCredential toOperation() {
+    return new SessionOperation.PutCredential(bytes);
   }
 
   @Override

@@ -35,13 +35,13 @@ public final class FilterQueues {
     }
   }
 
-  private final ShardState shard;
+  private final SessionShardState shard;
   private final SubscriptionIndex index;
   private final NavigableMap<String, FilterQueue> queuesByFilter = new TreeMap<>();
   private long nextSequence;
   private long recordCount;
 
-  FilterQueues(ShardState shard, SubscriptionIndex index) {
+  FilterQueues(SessionShardState shard, SubscriptionIndex index) {
     this.shard = shard;
     this.index = index;
   }
@@ -135,7 +135,7 @@ public final class FilterQueues {
     index.removeSubscription(subscription);
   }
 
-  void applyEnqueue(Operation.Enqueue enqueue) {
+  void applyEnqueue(SessionOperation.Enqueue enqueue) {
     QueuedRecord added =
         new QueuedRecord(
             nextSequence,
@@ -156,7 +156,7 @@ public final class FilterQueues {
   }
 
   /** Merges the session's queues by sequence, so that a record in several is delivered once. */
-  void applyDequeue(Operation.Dequeue dequeue) {
+  void applyDequeue(SessionOperation.Dequeue dequeue) {
     Session session = shard.getSession(dequeue.sessionId());
     Queue<Run> runs = listRuns(session);
     for (int count = 0; count < dequeue.maxCount() && !runs.isEmpty(); ) {
@@ -170,11 +170,11 @@ public final class FilterQueues {
     }
   }
 
-  void applyCompact(Operation.CompactQueue compact) {
+  void applyCompact(SessionOperation.CompactQueue compact) {
     shrinkQueue(getQueue(compact.filter()), FilterQueue::compactRecords);
   }
 
-  void applyRelease(Operation.ReleaseQueued release) {
+  void applyRelease(SessionOperation.ReleaseQueued release) {
     long routedOffset = shard.getCursor(release.source());
     shrinkQueue(
         getQueue(release.filter()),

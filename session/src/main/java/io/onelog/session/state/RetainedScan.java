@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param afterTopic the last topic examined, or the empty string
  * @param endOffset where the subscription started; later messages reach it through the log
  * @param deferredStart if not null, {@code endOffset} is only a lower bound, and neither the scan
- *     nor its cursor proceeds before {@link Operation.ResolveStart}
+ *     nor its cursor proceeds before {@link SessionOperation.ResolveStart}
  */
 public record RetainedScan(
     String filter,

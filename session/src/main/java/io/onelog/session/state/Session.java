@@ -13,7 +13,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state of one MQTT session. Only {@link ShardState} changes it. A node holds
+ * The replicated state of one MQTT session. Only {@link SessionShardState} changes it. A node holds
  * millions, so every part that most sessions lack is null or a shared empty value.
  */
 public final class Session {
@@ -190,7 +190,7 @@ public final class Session {
     return inbox.getSpan() > 0 || backlog != null;
   }
 
-  void connect(Operation.Connect connect) {
+  void connect(SessionOperation.Connect connect) {
     long previousBytes = StateSize.estimateConnectionBytes(this);
     connectionEpoch = connect.connectionEpoch();
     gatewayId = connect.gatewayId();
@@ -213,7 +213,7 @@ public final class Session {
     return connecting.equals(new Principal.Device(clientId)) ? null : connecting;
   }
 
-  void disconnect(Operation.Disconnect disconnect) {
+  void disconnect(SessionOperation.Disconnect disconnect) {
     disconnectedAtMs = disconnect.atMs();
     expirySeconds = disconnect.expirySeconds();
     startedSequence = Math.max(startedSequence, disconnect.startedSequence());
@@ -302,7 +302,7 @@ public final class Session {
 
   Image takeImage() {
     return new Image(
-        new Operation.Connect(
+        new SessionOperation.Connect(
             clientId,
             sessionId,
             connectionEpoch,
@@ -342,7 +342,7 @@ public final class Session {
 
   /** A session in a snapshot. */
   public record Image(
-      Operation.Connect connect,
+      SessionOperation.Connect connect,
       long disconnectedAtMs,
       long startedSequence,
       long retainedCallNumber,

@@ -21,14 +21,14 @@ import org.jspecify.annotations.Nullable;
  * backlogs and retention treat it like any other.
  */
 public final class ShareState {
-  private final ShardState shard;
+  private final SessionShardState shard;
   private final SortedMap<Long, Membership> memberships = new TreeMap<>();
   private final Long2ObjectHashMap<List<Membership>> membershipsBySessionId =
       new Long2ObjectHashMap<>();
-  private final SortedMap<Long, SortedMap<Long, GroupMember>> membersByGroup = new TreeMap<>();
+  private final SortedMap<Long, SortedMap<Long, ShareGroupMember>> membersByGroup = new TreeMap<>();
   private final SortedMap<Integer, Integer> memberShardEpochs = new TreeMap<>();
 
-  ShareState(ShardState shard) {
+  ShareState(SessionShardState shard) {
     this.shard = shard;
   }
 
@@ -71,7 +71,7 @@ public final class ShareState {
   }
 
   /** Returns the members of {@code group} by member id. */
-  public Map<Long, GroupMember> getMembers(Session group) {
+  public Map<Long, ShareGroupMember> getMembers(Session group) {
     return membersByGroup.getOrDefault(group.getSessionId(), Collections.emptySortedMap());
   }
 
@@ -128,13 +128,13 @@ public final class ShareState {
   }
 
   Image takeImage() {
-    List<GroupMember.Image> members = new ArrayList<>();
+    List<ShareGroupMember.Image> members = new ArrayList<>();
     membersByGroup.forEach(
         (groupSessionId, group) ->
             group.forEach(
                 (memberId, member) ->
                     members.add(
-                        new GroupMember.Image(
+                        new ShareGroupMember.Image(
                             groupSessionId,
                             memberId,
                             member.lastLease,
@@ -147,8 +147,8 @@ public final class ShareState {
 
   void restoreImage(Image image) {
     image.memberships().forEach(membership -> addMembership(Membership.restoreImage(membership)));
-    for (GroupMember.Image stored : image.members()) {
-      GroupMember member = addMember(stored.groupSessionId(), stored.memberId());
+    for (ShareGroupMember.Image stored : image.members()) {
+      ShareGroupMember member = addMember(stored.groupSessionId(), stored.memberId());
       member.lastLease = stored.lastLease();
       stored.leases().forEach(lease -> member.leases.put(lease.number(), lease));
     }
@@ -210,14 +210,14 @@ public final class ShareState {
     }
   }
 
-  private GroupMember addMember(long groupSessionId, long memberId) {
-    GroupMember member = new GroupMember();
+  private ShareGroupMember addMember(long groupSessionId, long memberId) {
+    ShareGroupMember member = new ShareGroupMember();
     membersByGroup.computeIfAbsent(groupSessionId, _ -> new TreeMap<>()).put(memberId, member);
     return member;
   }
 
   private void removeMember(ShareChange.RemoveMember remove) {
-    SortedMap<Long, GroupMember> members =
+    SortedMap<Long, ShareGroupMember> members =
         requireNonNull(membersByGroup.get(remove.groupSessionId()));
     members.remove(remove.memberId());
     if (members.isEmpty()) {
@@ -228,7 +228,7 @@ public final class ShareState {
   /** The entry leaves the queue, so a member that never acknowledges does not block its head. */
   private void applyGrant(ShareChange.GrantLease grant) {
     Session group = shard.getSession(grant.groupSessionId());
-    GroupMember member = requireNonNull(getMembers(group).get(grant.memberId()));
+    ShareGroupMember member = requireNonNull(getMembers(group).get(grant.memberId()));
     long sequence = group.getInbox().getHeadSequence();
     InboxEntry entry = requireNonNull(group.getInbox().getEntry(sequence));
     shard.completeEntry(group, sequence);
@@ -245,7 +245,7 @@ public final class ShareState {
 
   private void applyEndLeases(ShareChange.EndLeases end) {
     Session group = shard.getSession(end.groupSessionId());
-    GroupMember member = requireNonNull(getMembers(group).get(end.memberId()));
+    ShareGroupMember member = requireNonNull(getMembers(group).get(end.memberId()));
     end.finished().forEach(member.leases::remove);
     for (Long number : end.returned()) {
       ShareFrame.Lease lease = requireNonNull(member.leases.remove(number));
@@ -267,6 +267,6 @@ public final class ShareState {
   /** The state in a snapshot. */
   public record Image(
       List<Membership.Image> memberships,
-      List<GroupMember.Image> members,
+      List<ShareGroupMember.Image> members,
       Map<Integer, Integer> memberShardEpochs) {}
 }

@@ -30,7 +30,7 @@ public final class SubscriptionIndex {
 
   private final SortedMap<FilterShape, Long2ObjectHashMap<IndexEntry>> tables =
       new TreeMap<>(FilterShape.BY_LEVEL_COUNT);
-  private final Set<ShardState> shards = new LinkedHashSet<>();
+  private final Set<SessionShardState> shards = new LinkedHashSet<>();
 
   /** By shard index, the sessions of a closed shard whose subscriptions are still in the index. */
   private final Int2ObjectHashMap<Iterator<Session>> closedSessions = new Int2ObjectHashMap<>();
@@ -44,7 +44,7 @@ public final class SubscriptionIndex {
   }
 
   /** Returns the shards whose subscriptions are in the index. */
-  public List<ShardState> listShards() {
+  public List<SessionShardState> listShards() {
     return List.copyOf(shards);
   }
 
@@ -110,11 +110,11 @@ public final class SubscriptionIndex {
     entry.cursorReserveBytes = reserveBytes;
   }
 
-  void addShard(ShardState shard) {
+  void addShard(SessionShardState shard) {
     shards.add(shard);
   }
 
-  void removeShard(ShardState shard) {
+  void removeShard(SessionShardState shard) {
     if (shards.remove(shard) && !shard.getSessions().isEmpty()) {
       removeClosedSessions(shard.getShardIndex(), Integer.MAX_VALUE);
       closedSessions.put(shard.getShardIndex(), new ArrayList<>(shard.getSessions()).iterator());

@@ -6,9 +6,9 @@ import io.onelog.core.ShardId;
 import io.onelog.security.Principal;
 import io.onelog.session.Subscription;
 import io.onelog.session.state.IndexEntry;
-import io.onelog.session.state.Operation;
 import io.onelog.session.state.PublishOptions;
-import io.onelog.session.state.ShardState;
+import io.onelog.session.state.SessionOperation;
+import io.onelog.session.state.SessionShardState;
 import io.onelog.session.state.SubscriptionIndex;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
@@ -28,7 +28,7 @@ class QueueNotifierTest {
   private final Simulator simulator = new Simulator(1);
   private final SimulatedProcess process = simulator.getHost("host").startProcess();
   private final SubscriptionIndex index = new SubscriptionIndex();
-  private final ShardState state = new ShardState(0, index);
+  private final SessionShardState state = new SessionShardState(0, index);
   private final List<String> notifiedClientIds = new ArrayList<>();
   private boolean isFirstLeaderClosed;
 
@@ -48,7 +48,7 @@ class QueueNotifierTest {
   void shouldNotifySubscriberThatReplacesItsOptions(int visitCount) {
     runPartialPass(visitCount);
 
-    state.apply(new Operation.Subscribe(getSessionId("d"), Subscription.of(FILTER, 2)));
+    state.apply(new SessionOperation.Subscribe(getSessionId("d"), Subscription.of(FILTER, 2)));
     simulator.runFor(TIMEOUT);
 
     assertThat(notifiedClientIds).isEqualTo(CLIENT_IDS);
@@ -63,7 +63,7 @@ class QueueNotifierTest {
     List<String> expected = new ArrayList<>(CLIENT_IDS);
     expected.remove(removedClientId);
 
-    state.apply(new Operation.Unsubscribe(getSessionId(removedClientId), FILTER));
+    state.apply(new SessionOperation.Unsubscribe(getSessionId(removedClientId), FILTER));
     addSubscriber("later");
     simulator.runFor(TIMEOUT);
 
@@ -71,7 +71,7 @@ class QueueNotifierTest {
     List<String> slowestClientIds = new ArrayList<>();
     while (slowestClientIds.size() < expected.size()) {
       slowestClientIds.add(queue.findSlowestReader().getClientId());
-      state.apply(new Operation.Dequeue(getSessionId(slowestClientIds.getLast()), 1));
+      state.apply(new SessionOperation.Dequeue(getSessionId(slowestClientIds.getLast()), 1));
     }
     assertThat(slowestClientIds).containsExactlyInAnyOrderElementsOf(expected);
   }
@@ -90,10 +90,10 @@ class QueueNotifierTest {
   }
 
   private void runPartialPass(int visitCount) {
-    state.apply(new Operation.SetCursors(1, new long[1]));
+    state.apply(new SessionOperation.SetCursors(1, new long[1]));
     CLIENT_IDS.forEach(this::addSubscriber);
     state.apply(
-        new Operation.Enqueue(
+        new SessionOperation.Enqueue(
             new ShardId(1, 0), 0, new PublishOptions(1, false, 0), List.of(FILTER)));
     startPass(() -> isFirstLeaderClosed, notifiedClientIds);
     simulator.runUntil(() -> notifiedClientIds.size() == visitCount, TIMEOUT);
@@ -117,8 +117,9 @@ class QueueNotifierTest {
   private void addSubscriber(String clientId) {
     long epoch = state.getNextConnectionEpoch();
     state.apply(
-        new Operation.Connect(clientId, epoch, epoch, 1, epoch, 0, 60, null, Principal.ANONYMOUS));
-    state.apply(new Operation.Subscribe(epoch, Subscription.of(FILTER, 1)));
+        new SessionOperation.Connect(
+            clientId, epoch, epoch, 1, epoch, 0, 60, null, Principal.ANONYMOUS));
+    state.apply(new SessionOperation.Subscribe(epoch, Subscription.of(FILTER, 1)));
   }
 
   private long getSessionId(String clientId) {

@@ -20,8 +20,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class QueueReplayTest {
   private static final int SOURCE_COUNT = 3;
 
-  private final ShardState leader = new ShardState(0, new SubscriptionIndex());
-  private final List<Operation> operations = new ArrayList<>();
+  private final SessionShardState leader = new SessionShardState(0, new SubscriptionIndex());
+  private final List<SessionOperation> operations = new ArrayList<>();
 
   static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("seedCount", 10));
@@ -32,18 +32,19 @@ class QueueReplayTest {
   void shouldReachLeaderStateFromAnySnapshot(int seed) {
     Random random = new Random(seed);
     SubscriptionIndex followerIndex = new SubscriptionIndex();
-    leader.apply(new Operation.SetCursors(1, new long[SOURCE_COUNT]));
+    leader.apply(new SessionOperation.SetCursors(1, new long[SOURCE_COUNT]));
     for (int round = 0; round < 20; round++) {
       operations.clear();
       WireWriter snapshot = new WireWriter();
-      SlicedTask encoding = ShardSnapshot.beginEncoding(leader, snapshot);
+      SlicedTask encoding = SessionShardSnapshot.beginEncoding(leader, snapshot);
       while (!encoding.runSlice(1)) {
         applyRandomOperations(random, 5);
       }
       applyRandomOperations(random, 100);
 
-      ShardState follower = new ShardState(0, followerIndex);
-      ShardSnapshot.beginRestore(snapshot.toByteArray(), follower).runSlice(Integer.MAX_VALUE);
+      SessionShardState follower = new SessionShardState(0, followerIndex);
+      SessionShardSnapshot.beginRestore(snapshot.toByteArray(), follower)
+          .runSlice(Integer.MAX_VALUE);
       operations.forEach(follower::apply);
 
       assertThat(describeState(follower)).isEqualTo(describeState(leader));
@@ -58,7 +59,7 @@ class QueueReplayTest {
     }
   }
 
-  private Operation drawOperation(Random random) {
+  private SessionOperation drawOperation(Random random) {
     String clientId = "c" + random.nextInt(5);
     Session session = leader.findSession(clientId);
     long epoch = leader.getNextConnectionEpoch();
@@ -68,37 +69,37 @@ class QueueReplayTest {
     long offset = leader.getCursor(source);
     int choice = random.nextInt(30);
     if (session == null || choice < 3) {
-      return new Operation.Connect(
+      return new SessionOperation.Connect(
           clientId, sessionId, epoch, 1, epoch, 0, 60, null, Principal.ANONYMOUS);
     }
     if (session.findSubscription(filter) == null || choice == 3) {
-      return new Operation.Subscribe(sessionId, Subscription.of(filter, random.nextInt(3)));
+      return new SessionOperation.Subscribe(sessionId, Subscription.of(filter, random.nextInt(3)));
     }
     if (choice < 7 && leader.getQueues().getQueuesByFilter().containsKey(filter)) {
       return choice == 4
-          ? new Operation.ReleaseQueued(filter, source, offset - random.nextInt(10))
-          : new Operation.CompactQueue(filter);
+          ? new SessionOperation.ReleaseQueued(filter, source, offset - random.nextInt(10))
+          : new SessionOperation.CompactQueue(filter);
     }
     return switch (choice) {
       case 7 ->
           random.nextBoolean()
-              ? new Operation.EndSession(sessionId)
-              : new Operation.Unsubscribe(sessionId, filter);
-      case 8 -> new Operation.Disconnect(sessionId, epoch, 60, false, 0);
+              ? new SessionOperation.EndSession(sessionId)
+              : new SessionOperation.Unsubscribe(sessionId, filter);
+      case 8 -> new SessionOperation.Disconnect(sessionId, epoch, 60, false, 0);
       default ->
           choice > 13 && session.isConnected()
-              ? new Operation.Enqueue(
+              ? new SessionOperation.Enqueue(
                   source,
                   offset,
                   new PublishOptions(random.nextInt(3), false, 0),
                   session.getSubscriptions().stream().map(ActiveSubscription::getFilter).toList())
-              : new Operation.Dequeue(sessionId, 1 + random.nextInt(8));
+              : new SessionOperation.Dequeue(sessionId, 1 + random.nextInt(8));
     };
   }
 
-  private static Map<String, Object> describeState(ShardState state) {
+  private static Map<String, Object> describeState(SessionShardState state) {
     Map<String, Object> parts = new TreeMap<>();
-    parts.put("sessions", ShardSnapshotTest.describeSessions(state));
+    parts.put("sessions", SessionShardSnapshotTest.describeSessions(state));
     parts.put("recordCount", state.getQueues().getRecordCount());
     state
         .getQueues()

@@ -10,9 +10,9 @@ import io.onelog.session.SessionListener;
 import io.onelog.session.SubscribeResult;
 import io.onelog.session.Subscription;
 import io.onelog.session.client.InFlightDeliveries.Step;
-import io.onelog.session.protocol.Event;
 import io.onelog.session.protocol.PacketIds;
-import io.onelog.session.protocol.Request;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.protocol.SessionRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * The gateway's state of one connection. It holds everything that the session shard may not have
  * committed, so that {@link #replayRequests} can continue the connection on a new channel.
  */
-final class ClientConnection implements SessionHandle {
-  private record Call(Request request, Consumer<Event> replyHandler) {}
+final class SessionConnection implements SessionHandle {
+  private record Call(SessionRequest request, Consumer<SessionEvent> replyHandler) {}
 
   private static final long MIN_POLL_DELAY_NANOS = Duration.ofMillis(1).toNanos();
 
@@ -47,7 +47,7 @@ final class ClientConnection implements SessionHandle {
   private @Nullable Queue<Call> calls;
 
   /** Set from {@link #disconnect} on. */
-  private @Nullable Request disconnectRequest;
+  private @Nullable SessionRequest disconnectRequest;
 
   /** Null once the connect request is answered. */
   private @Nullable PendingConnect pendingConnect;
@@ -68,7 +68,7 @@ final class ClientConnection implements SessionHandle {
   private boolean writable = true;
   private boolean hasNoLocalSubscription;
 
-  ClientConnection(
+  SessionConnection(
       EventLoop loop,
       ClientChannel channel,
       long connectionId,
@@ -98,9 +98,9 @@ final class ClientConnection implements SessionHandle {
   public void subscribe(
       List<Subscription> subscriptions, Consumer<List<SubscribeResult>> callback) {
     addCall(
-        new Request.Subscribe(connectionId, ++subscribeCount, List.copyOf(subscriptions)),
+        new SessionRequest.Subscribe(connectionId, ++subscribeCount, List.copyOf(subscriptions)),
         reply -> {
-          Event.Subscribed subscribed = (Event.Subscribed) reply;
+          SessionEvent.Subscribed subscribed = (SessionEvent.Subscribed) reply;
           hasNoLocalSubscription = subscribed.hasNoLocalSubscription();
           callback.accept(subscribed.results());
         });
@@ -111,9 +111,9 @@ final class ClientConnection implements SessionHandle {
   @Override
   public void unsubscribe(List<String> filters, Consumer<List<Boolean>> callback) {
     addCall(
-        new Request.Unsubscribe(connectionId, List.copyOf(filters)),
+        new SessionRequest.Unsubscribe(connectionId, List.copyOf(filters)),
         reply -> {
-          Event.Unsubscribed unsubscribed = (Event.Unsubscribed) reply;
+          SessionEvent.Unsubscribed unsubscribed = (SessionEvent.Unsubscribed) reply;
           hasNoLocalSubscription = unsubscribed.hasNoLocalSubscription();
           callback.accept(unsubscribed.existed());
         });
@@ -121,7 +121,7 @@ final class ClientConnection implements SessionHandle {
 
   @Override
   public void useShard(ShardId shard, Runnable callback) {
-    addCall(new Request.UseShard(connectionId, shard), _ -> callback.run());
+    addCall(new SessionRequest.UseShard(connectionId, shard), _ -> callback.run());
   }
 
   @Override
@@ -135,7 +135,8 @@ final class ClientConnection implements SessionHandle {
       endExchange(packetId, Step.PUBREC);
     } else if (listener != null && inFlight.getStep(packetId) == Step.PUBREC) {
       inFlight.setStep(packetId, Step.RELEASE);
-      channel.sendRequest(new Request.MarkReceived(connectionId, inFlight.getSequence(packetId)));
+      channel.sendRequest(
+          new SessionRequest.MarkReceived(connectionId, inFlight.getSequence(packetId)));
     }
   }
 
@@ -154,7 +155,7 @@ final class ClientConnection implements SessionHandle {
   public void setWritable(boolean writable) {
     if (listener != null && this.writable != writable) {
       this.writable = writable;
-      channel.sendRequest(new Request.SetWritable(connectionId, writable));
+      channel.sendRequest(new SessionRequest.SetWritable(connectionId, writable));
     }
   }
 
@@ -182,7 +183,8 @@ final class ClientConnection implements SessionHandle {
     options = options.withoutWill();
     if (!channel.cancelUnsentConnect(this)) {
       disconnectRequest =
-          new Request.Disconnect(connectionId, options.clientId(), publishWill, expirySeconds);
+          new SessionRequest.Disconnect(
+              connectionId, options.clientId(), publishWill, expirySeconds);
       channel.sendRequest(disconnectRequest);
     }
   }
@@ -191,7 +193,7 @@ final class ClientConnection implements SessionHandle {
   public void release() {
     if (listener != null && established && hasWill) {
       endConnection();
-      disconnectRequest = new Request.Release(connectionId);
+      disconnectRequest = new SessionRequest.Release(connectionId);
       channel.sendRequest(disconnectRequest);
     } else {
       disconnect(true, KEEP_EXPIRY);
@@ -217,23 +219,23 @@ final class ClientConnection implements SessionHandle {
     }
   }
 
-  void handleEvent(Event event) {
+  void handleEvent(SessionEvent event) {
     switch (event) {
-      case Event.Closed closed -> handleClosed(closed.reason());
-      case Event.ResumePublishes _ -> resumePublishes();
+      case SessionEvent.Closed closed -> handleClosed(closed.reason());
+      case SessionEvent.ResumePublishes _ -> resumePublishes();
       default -> notifyListener(event);
     }
   }
 
-  private void notifyListener(Event event) {
+  private void notifyListener(SessionEvent event) {
     SessionListener receiver = listener;
     if (receiver == null) {
       return;
     }
     switch (event) {
-      case Event.Deliver deliver -> handleDeliver(deliver, receiver);
-      case Event.Release release -> handleRelease(release.sequence(), receiver);
-      case Event.Connected connected -> {
+      case SessionEvent.Deliver deliver -> handleDeliver(deliver, receiver);
+      case SessionEvent.Release release -> handleRelease(release.sequence(), receiver);
+      case SessionEvent.Connected connected -> {
         established = true;
         options = options.withoutWill();
         pendingConnect = null;
@@ -241,8 +243,9 @@ final class ClientConnection implements SessionHandle {
         hasNoLocalSubscription = connected.hasNoLocalSubscription();
         receiver.onConnected(connected.session());
       }
-      case Event.ConnectConflict conflict -> handleConflict(conflict, receiver);
-      case Event.Subscribed _, Event.Unsubscribed _, Event.ShardOpened _ -> completeCall(event);
+      case SessionEvent.ConnectConflict conflict -> handleConflict(conflict, receiver);
+      case SessionEvent.Subscribed _, SessionEvent.Unsubscribed _, SessionEvent.ShardOpened _ ->
+          completeCall(event);
       default -> throw new IllegalArgumentException("event=" + event + " needs no listener");
     }
   }
@@ -258,7 +261,7 @@ final class ClientConnection implements SessionHandle {
   private void handleClosed(CloseReason reason) {
     close(reason);
     if (reason == CloseReason.TAKEN_OVER && drainingListener == null) {
-      channel.sendRequest(new Request.Drain(connectionId, options.clientId(), true));
+      channel.sendRequest(new SessionRequest.Drain(connectionId, options.clientId(), true));
     }
   }
 
@@ -278,7 +281,7 @@ final class ClientConnection implements SessionHandle {
     long elapsedNanos = loop.getMonotonicNanos() - startNanos;
     boolean isComplete =
         elapsedNanos >= MAX_DRAIN_TIME.toNanos() || !receiver.hasPendingPublishes();
-    channel.sendRequest(new Request.Drain(connectionId, options.clientId(), isComplete));
+    channel.sendRequest(new SessionRequest.Drain(connectionId, options.clientId(), isComplete));
     if (isComplete) {
       drainingListener = null;
       channel.setDraining(this, false);
@@ -305,7 +308,7 @@ final class ClientConnection implements SessionHandle {
       scheduleConnect(pendingConnect);
     } else {
       channel.sendRequest(
-          new Request.Connect(
+          new SessionRequest.Connect(
               connectionId,
               options,
               pendingConnect.startTransmission(loop.getMonotonicNanos()),
@@ -324,7 +327,7 @@ final class ClientConnection implements SessionHandle {
         });
   }
 
-  private void handleConflict(Event.ConnectConflict conflict, SessionListener receiver) {
+  private void handleConflict(SessionEvent.ConnectConflict conflict, SessionListener receiver) {
     PendingConnect pending = Objects.requireNonNull(pendingConnect);
     ClientState state = receiver.pollClientState();
     if (!pending.resolveConflict(conflict, state, loop.getMonotonicNanos())) {
@@ -340,7 +343,7 @@ final class ClientConnection implements SessionHandle {
 
   /** The delay grows with the {@code elapsedNanos} of the wait. */
   private void schedulePoll(long elapsedNanos, Runnable task) {
-    long maxDelayNanos = Request.Drain.MAX_INTERVAL.toNanos();
+    long maxDelayNanos = SessionRequest.Drain.MAX_INTERVAL.toNanos();
     loop.schedule(
         Duration.ofNanos(Math.clamp(elapsedNanos / 4, MIN_POLL_DELAY_NANOS, maxDelayNanos)), task);
   }
@@ -348,7 +351,7 @@ final class ClientConnection implements SessionHandle {
   private void replayPosition() {
     long[] sequences = inFlight.listSequences();
     channel.sendRequest(
-        new Request.Attach(
+        new SessionRequest.Attach(
             connectionId,
             options.clientId(),
             options.receiveMaximum(),
@@ -356,22 +359,22 @@ final class ClientConnection implements SessionHandle {
             sequences));
     for (long sequence : sequences) {
       if (inFlight.getStep(PacketIds.toPacketId(sequence)) == Step.RELEASE) {
-        channel.sendRequest(new Request.MarkReceived(connectionId, sequence));
+        channel.sendRequest(new SessionRequest.MarkReceived(connectionId, sequence));
       }
     }
     if (arePublishesHeld) {
-      channel.sendRequest(new Request.AwaitPredecessors(connectionId));
+      channel.sendRequest(new SessionRequest.AwaitPredecessors(connectionId));
     }
     if (!writable) {
-      channel.sendRequest(new Request.SetWritable(connectionId, false));
+      channel.sendRequest(new SessionRequest.SetWritable(connectionId, false));
     }
   }
 
-  private void handleDeliver(Event.Deliver deliver, SessionListener receiver) {
+  private void handleDeliver(SessionEvent.Deliver deliver, SessionListener receiver) {
     inFlight.advancePast(deliver.sequence());
     int qos = deliver.delivery().qos();
     if (qos == 0) {
-      channel.sendRequest(new Request.Complete(connectionId, deliver.sequence()));
+      channel.sendRequest(new SessionRequest.Complete(connectionId, deliver.sequence()));
     } else {
       inFlight.setStep(deliver.delivery().packetId(), qos == 1 ? Step.PUBACK : Step.PUBREC);
     }
@@ -393,11 +396,12 @@ final class ClientConnection implements SessionHandle {
   private void endExchange(int packetId, Step expectedStep) {
     if (listener != null && inFlight.getStep(packetId) == expectedStep) {
       inFlight.removeExchange(packetId);
-      channel.sendRequest(new Request.Complete(connectionId, inFlight.getSequence(packetId)));
+      channel.sendRequest(
+          new SessionRequest.Complete(connectionId, inFlight.getSequence(packetId)));
     }
   }
 
-  private void addCall(Request request, Consumer<Event> replyHandler) {
+  private void addCall(SessionRequest request, Consumer<SessionEvent> replyHandler) {
     if (listener == null) {
       return;
     }
@@ -408,7 +412,7 @@ final class ClientConnection implements SessionHandle {
     calls.add(new Call(request, replyHandler));
   }
 
-  private void completeCall(Event reply) {
+  private void completeCall(SessionEvent reply) {
     Queue<Call> pending = Objects.requireNonNull(calls);
     Call completed = pending.remove();
     if (pending.isEmpty()) {

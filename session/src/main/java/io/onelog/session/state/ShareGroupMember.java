@@ -7,7 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** A member of a shared subscription, as its group knows it. */
-public final class GroupMember {
+public final class ShareGroupMember {
   final NavigableMap<Long, ShareFrame.Lease> leases = new TreeMap<>();
   long lastLease;
 

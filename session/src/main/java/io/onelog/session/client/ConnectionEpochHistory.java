@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 
 /** The next connection epochs that one session shard has reported, by time of receipt. */
-final class EpochHistory {
+final class ConnectionEpochHistory {
   private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
   /** Covers the longest time for which a gateway holds a CONNECT. */

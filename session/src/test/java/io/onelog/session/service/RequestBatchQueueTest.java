@@ -12,18 +12,16 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class SectionQueueTest {
+class RequestBatchQueueTest {
   private static final Endpoint FIRST = new Endpoint(3, 1);
   private static final Endpoint SECOND = new Endpoint(4, 1);
 
   private final Simulator simulator = new Simulator(0);
   private final EventLoop loop = simulator.getHost("storage").startProcess();
   private final List<String> events = new ArrayList<>();
-  private final SectionQueue queue =
-      new SectionQueue(
-          loop,
-          2,
-          (gateway, _, section) -> events.add(gateway.nodeId() + ":" + section.sequence()));
+  private final RequestBatchQueue queue =
+      new RequestBatchQueue(
+          loop, 2, (gateway, _, batch) -> events.add(gateway.nodeId() + ":" + batch.sequence()));
 
   @Test
   void shouldYieldToOtherWorkAndKeepOrder() {
@@ -36,21 +34,22 @@ class SectionQueueTest {
   }
 
   @Test
-  void shouldDiscardOnlySectionsOfDisconnectedGateway() {
+  void shouldDiscardOnlyBatchesOfDisconnectedGateway() {
     queue.addFrame(FIRST, createFrame(3));
     queue.addFrame(SECOND, createFrame(3));
-    queue.removeSections(FIRST);
+    queue.removeBatches(FIRST);
     simulator.runFor(Duration.ofSeconds(1));
 
     assertThat(events).containsExactly("4:0", "4:1", "4:2");
   }
 
-  private static GatewayFrame createFrame(int sectionCount) {
+  private static GatewayFrame createFrame(int batchCount) {
     return new GatewayFrame(
         1,
-        LongStream.range(0, sectionCount)
+        LongStream.range(0, batchCount)
             .mapToObj(
-                sequence -> new GatewayFrame.Section(0, 1, 1, sequence, 0, 0, false, List.of()))
+                sequence ->
+                    new GatewayFrame.RequestBatch(0, 1, 1, sequence, 0, 0, false, List.of()))
             .toList());
   }
 }

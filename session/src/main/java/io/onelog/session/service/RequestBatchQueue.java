@@ -7,23 +7,23 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Handles the gateways' sections in order of arrival, but only a limited number of requests per
- * loop cycle. After a failover every gateway replays its connections at once, and publishes share
- * the loop with that work. To the protocol this queue is part of the network.
+ * Handles the gateways' batches in order of arrival, but only a limited number of requests per loop
+ * cycle. After a failover every gateway replays its connections at once, and publishes share the
+ * loop with that work. To the protocol this queue is part of the network.
  */
-final class SectionQueue {
-  /** Receives each section once, unless its gateway disconnects first. */
+final class RequestBatchQueue {
+  /** Receives each batch once, unless its gateway disconnects first. */
   interface Handler {
-    void handleSection(Endpoint gateway, long gatewayId, GatewayFrame.Section section);
+    void handleBatch(Endpoint gateway, long gatewayId, GatewayFrame.RequestBatch batch);
   }
 
-  private record Item(Endpoint gateway, long gatewayId, GatewayFrame.Section section) {
+  private record Item(Endpoint gateway, long gatewayId, GatewayFrame.RequestBatch batch) {
     int getCost() {
-      return 1 + section.requests().size();
+      return 1 + batch.requests().size();
     }
   }
 
-  /** The bound of the queue, in cycles. Beyond it, sections are handled without yielding. */
+  /** The bound of the queue, in cycles. Beyond it, batches are handled without yielding. */
   private static final int MAX_QUEUED_CYCLES = 2048;
 
   private final EventLoop loop;
@@ -33,42 +33,42 @@ final class SectionQueue {
   private long queuedCost;
   private boolean scheduled;
 
-  SectionQueue(EventLoop loop, int requestsPerCycle, Handler handler) {
+  RequestBatchQueue(EventLoop loop, int requestsPerCycle, Handler handler) {
     this.loop = loop;
     this.requestsPerCycle = requestsPerCycle;
     this.handler = handler;
   }
 
   void addFrame(Endpoint gateway, GatewayFrame frame) {
-    for (GatewayFrame.Section section : frame.sections()) {
-      Item item = new Item(gateway, frame.gatewayId(), section);
+    for (GatewayFrame.RequestBatch batch : frame.batches()) {
+      Item item = new Item(gateway, frame.gatewayId(), batch);
       items.add(item);
       queuedCost += item.getCost();
     }
     if (!scheduled) {
       scheduled = true;
-      loop.execute(this::handleSections);
+      loop.execute(this::handleBatches);
     }
   }
 
-  /** Discards the sections of {@code gateway}, whose connection has broken. */
-  void removeSections(Endpoint gateway) {
+  /** Discards the batches of {@code gateway}, whose connection has broken. */
+  void removeBatches(Endpoint gateway) {
     items.removeIf(item -> item.gateway().equals(gateway));
     queuedCost = items.stream().mapToLong(Item::getCost).sum();
   }
 
-  private void handleSections() {
+  private void handleBatches() {
     long targetCost =
         Math.min(queuedCost - requestsPerCycle, (long) MAX_QUEUED_CYCLES * requestsPerCycle);
     while (!items.isEmpty() && queuedCost > targetCost) {
       Item item = items.remove();
       queuedCost -= item.getCost();
-      handler.handleSection(item.gateway(), item.gatewayId(), item.section());
+      handler.handleBatch(item.gateway(), item.gatewayId(), item.batch());
     }
     scheduled = !items.isEmpty();
     if (scheduled) {
       loop.getWorkBudget().exhaust();
-      loop.executeInNextCycle(this::handleSections);
+      loop.executeInNextCycle(this::handleBatches);
     }
   }
 }

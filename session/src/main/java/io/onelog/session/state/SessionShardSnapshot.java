@@ -17,14 +17,14 @@ import java.util.List;
  * QueueSnapshot  parts, repeated to the end
  * </pre>
  */
-public final class ShardSnapshot {
+public final class SessionShardSnapshot {
   private static final byte VERSION = 4;
   private static final byte OLDEST_VERSION = 3;
   private static final RecordCodec<Header> HEADER_CODEC = RecordCodec.of(Header.class);
 
   record Header(
       long lastConnectionEpoch,
-      List<Operation.SetCursors> cursors,
+      List<SessionOperation.SetCursors> cursors,
       List<DueWill> dueWills,
       List<EndedSession> endedSessions,
       ShareState.Image shares,
@@ -32,17 +32,19 @@ public final class ShardSnapshot {
       @AddedIn(formatVersion = 4) long nextQueueSequence,
       @AddedIn(formatVersion = 4, defaultValue = Integer.MAX_VALUE) int sessionCount) {}
 
-  private ShardSnapshot() {}
+  private SessionShardSnapshot() {}
 
   /** Returns a task that appends {@code state}, as it is during this call, to {@code writer}. */
-  public static SlicedTask beginEncoding(ShardState state, WireWriter writer) {
+  public static SlicedTask beginEncoding(SessionShardState state, WireWriter writer) {
     writer.writeByte(VERSION);
     HEADER_CODEC.write(
         writer,
         new Header(
             state.getLastConnectionEpoch(),
             state.getCursors().entrySet().stream()
-                .map(cursors -> new Operation.SetCursors(cursors.getKey(), cursors.getValue()))
+                .map(
+                    cursors ->
+                        new SessionOperation.SetCursors(cursors.getKey(), cursors.getValue()))
                 .toList(),
             List.copyOf(state.getDueWills().values()),
             List.copyOf(state.getEndedSessions().values()),
@@ -56,7 +58,7 @@ public final class ShardSnapshot {
   }
 
   /** Returns a task that fills the empty {@code state} from {@code snapshot}. */
-  public static SlicedTask beginRestore(byte[] snapshot, ShardState state) {
+  public static SlicedTask beginRestore(byte[] snapshot, SessionShardState state) {
     WireReader reader = new WireReader(snapshot);
     int version = reader.readByte();
     if (version < OLDEST_VERSION || version > VERSION) {

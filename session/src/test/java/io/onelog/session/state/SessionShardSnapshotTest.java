@@ -15,12 +15,12 @@ import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ShardSnapshotTest {
+class SessionShardSnapshotTest {
   private static final int CLIENT_COUNT = 100;
   private static final int SLICE_BYTES = 100;
   private static final ShardId SOURCE = new ShardId(1, 0);
 
-  private final ShardState state = new ShardState(0, new SubscriptionIndex());
+  private final SessionShardState state = new SessionShardState(0, new SubscriptionIndex());
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5})
@@ -30,19 +30,19 @@ class ShardSnapshotTest {
       changeSessions(random, 5 * CLIENT_COUNT);
       if (snapshot % 2 == 1) {
         // An abandoned snapshot must not affect the next one.
-        ShardSnapshot.beginEncoding(state, new WireWriter()).runSlice(SLICE_BYTES);
+        SessionShardSnapshot.beginEncoding(state, new WireWriter()).runSlice(SLICE_BYTES);
         changeSessions(random, 10);
       }
       Map<Long, String> expected = describeSessions(state);
 
       WireWriter output = new WireWriter();
-      SlicedTask encoding = ShardSnapshot.beginEncoding(state, output);
+      SlicedTask encoding = SessionShardSnapshot.beginEncoding(state, output);
       while (!encoding.runSlice(SLICE_BYTES)) {
         changeSessions(random, 10);
       }
 
-      ShardState restored = new ShardState(0, new SubscriptionIndex());
-      SlicedTask restore = ShardSnapshot.beginRestore(output.toByteArray(), restored);
+      SessionShardState restored = new SessionShardState(0, new SubscriptionIndex());
+      SlicedTask restore = SessionShardSnapshot.beginRestore(output.toByteArray(), restored);
       int sliceCount = 1;
       while (!restore.runSlice(SLICE_BYTES)) {
         sliceCount++;
@@ -55,33 +55,35 @@ class ShardSnapshotTest {
 
   private void changeSessions(Random random, int count) {
     for (int change = 0; change < count; change++) {
-      state.apply(new Operation.SetCursors(SOURCE.streamId(), new long[1]));
+      state.apply(new SessionOperation.SetCursors(SOURCE.streamId(), new long[1]));
       state.apply(drawOperation(random));
     }
   }
 
-  private Operation drawOperation(Random random) {
+  private SessionOperation drawOperation(Random random) {
     String clientId = "client-" + random.nextInt(CLIENT_COUNT);
     Session session = state.findSession(clientId);
     long epoch = state.getNextConnectionEpoch();
     long sessionId = session == null ? epoch : session.getSessionId();
-    List<Operation.Recipient> recipients =
-        List.of(new Operation.Recipient(sessionId, new DeliveryOptions(1, false, List.of())));
+    List<SessionOperation.Recipient> recipients =
+        List.of(
+            new SessionOperation.Recipient(sessionId, new DeliveryOptions(1, false, List.of())));
     return switch (session == null ? 0 : random.nextInt(8)) {
       case 0 ->
-          new Operation.Connect(
+          new SessionOperation.Connect(
               clientId, sessionId, epoch, 1, epoch, 0, 60, null, Principal.ANONYMOUS);
-      case 1 -> new Operation.Disconnect(sessionId, epoch, 60, false, 0);
-      case 2 -> new Operation.EndSession(sessionId);
-      case 3 -> new Operation.Subscribe(sessionId, Subscription.of(clientId, random.nextInt(3)));
-      case 4 -> new Operation.UseShard(sessionId, SOURCE, true);
-      case 5 -> new Operation.Route(SOURCE, epoch, recipients, List.of());
-      case 6 -> new Operation.Route(SOURCE, epoch, List.of(), List.of(sessionId));
-      default -> new Operation.DropCursors(SOURCE.streamId());
+      case 1 -> new SessionOperation.Disconnect(sessionId, epoch, 60, false, 0);
+      case 2 -> new SessionOperation.EndSession(sessionId);
+      case 3 ->
+          new SessionOperation.Subscribe(sessionId, Subscription.of(clientId, random.nextInt(3)));
+      case 4 -> new SessionOperation.UseShard(sessionId, SOURCE, true);
+      case 5 -> new SessionOperation.Route(SOURCE, epoch, recipients, List.of());
+      case 6 -> new SessionOperation.Route(SOURCE, epoch, List.of(), List.of(sessionId));
+      default -> new SessionOperation.DropCursors(SOURCE.streamId());
     };
   }
 
-  static Map<Long, String> describeSessions(ShardState described) {
+  static Map<Long, String> describeSessions(SessionShardState described) {
     Map<Long, String> images = new TreeMap<>();
     for (Session session : described.getSessions()) {
       WireWriter writer = new WireWriter();

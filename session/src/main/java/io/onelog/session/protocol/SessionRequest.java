@@ -9,13 +9,13 @@ import java.time.Duration;
 import java.util.List;
 
 /** What a gateway tells a session shard about one connection. Every request may be repeated. */
-public sealed interface Request {
+public sealed interface SessionRequest {
   /** Returns the gateway's number for the connection, which the gateway never reuses. */
   long connectionId();
 
   /**
-   * Asks for a session. Answered by {@link Event.Connected}, {@link Event.Closed} or {@link
-   * Event.ConnectConflict}.
+   * Asks for a session. Answered by {@link SessionEvent.Connected}, {@link SessionEvent.Closed} or
+   * {@link SessionEvent.ConnectConflict}.
    *
    * @param epochLimit the request has no effect if the client id has had a connection at or above
    *     this epoch
@@ -31,7 +31,7 @@ public sealed interface Request {
       long epochLimit,
       ClientState clientState,
       long arrivalNanos)
-      implements Request {
+      implements SessionRequest {
     /** Within this, a client that does not wait for CONNACK has no order between gateways. */
     public static final long UNORDERED_WINDOW_NANOS = Duration.ofMillis(250).toNanos();
   }
@@ -48,65 +48,70 @@ public sealed interface Request {
       int receiveMaximum,
       long nextSequence,
       long[] inFlightSequences)
-      implements Request {}
+      implements SessionRequest {}
 
-  /** Ends a connection, established or not. Answered by {@link Event.Closed}. */
+  /** Ends a connection, established or not. Answered by {@link SessionEvent.Closed}. */
   @TypeId(3)
   record Disconnect(long connectionId, String clientId, boolean publishWill, long expirySeconds)
-      implements Request {}
+      implements SessionRequest {}
 
-  /** Ends an established connection, and defers its will. Answered by {@link Event.Closed}. */
+  /**
+   * Ends an established connection, and defers its will. Answered by {@link SessionEvent.Closed}.
+   */
   @TypeId(30)
-  record Release(long connectionId) implements Request {}
+  record Release(long connectionId) implements SessionRequest {}
 
-  /** Answered by {@link Event.Subscribed}. {@code callNumber} rises with each SUBSCRIBE, from 1. */
+  /**
+   * Answered by {@link SessionEvent.Subscribed}. {@code callNumber} rises with each SUBSCRIBE, from
+   * 1.
+   */
   @TypeId(4)
   record Subscribe(long connectionId, long callNumber, List<Subscription> subscriptions)
-      implements Request {}
+      implements SessionRequest {}
 
-  /** Answered by {@link Event.Unsubscribed}. */
+  /** Answered by {@link SessionEvent.Unsubscribed}. */
   @TypeId(5)
-  record Unsubscribe(long connectionId, List<String> filters) implements Request {}
+  record Unsubscribe(long connectionId, List<String> filters) implements SessionRequest {}
 
-  /** Answered by {@link Event.ShardOpened}. */
+  /** Answered by {@link SessionEvent.ShardOpened}. */
   @TypeId(6)
-  record UseShard(long connectionId, ShardId shard) implements Request {}
+  record UseShard(long connectionId, ShardId shard) implements SessionRequest {}
 
-  /** Reports a PUBREC. Answered by {@link Event.Release}. */
+  /** Reports a PUBREC. Answered by {@link SessionEvent.Release}. */
   @TypeId(7)
-  record MarkReceived(long connectionId, long sequence) implements Request {}
+  record MarkReceived(long connectionId, long sequence) implements SessionRequest {}
 
   /** Reports the end of a delivery. */
   @TypeId(8)
-  record Complete(long connectionId, long sequence) implements Request {}
+  record Complete(long connectionId, long sequence) implements SessionRequest {}
 
   /** Pauses or resumes deliveries. */
   @TypeId(9)
-  record SetWritable(long connectionId, boolean writable) implements Request {}
+  record SetWritable(long connectionId, boolean writable) implements SessionRequest {}
 
   /**
    * Reports whether the publishes of an ending connection are committed. Unless they are, it
    * precedes {@link Disconnect} and {@link Release}, and is repeated. It also answers a takeover.
    */
   @TypeId(40)
-  record Drain(long connectionId, String clientId, boolean isComplete) implements Request {
+  record Drain(long connectionId, String clientId, boolean isComplete) implements SessionRequest {
     /** The longest time between two reports on one connection. */
     public static final Duration MAX_INTERVAL = Duration.ofMillis(50);
   }
 
   /**
    * Follows the {@link Attach} of a connection whose publishes are held. Answered by {@link
-   * Event.ResumePublishes}.
+   * SessionEvent.ResumePublishes}.
    */
   @TypeId(41)
-  record AwaitPredecessors(long connectionId) implements Request {}
+  record AwaitPredecessors(long connectionId) implements SessionRequest {}
 
   /**
    * Concerns all connections of the channel, and follows their replay. Answered by {@link
-   * Event.OwnershipConfirmed}.
+   * SessionEvent.OwnershipConfirmed}.
    */
   @TypeId(42)
-  record ConfirmOwnership() implements Request {
+  record ConfirmOwnership() implements SessionRequest {
     @Override
     public long connectionId() {
       return 0;
@@ -120,7 +125,7 @@ public sealed interface Request {
    */
   @TypeId(43)
   record AnnounceConnect(long clientKey, long turnStartNanos, boolean isCanceled)
-      implements Request {
+      implements SessionRequest {
     @Override
     public long connectionId() {
       return 0;

@@ -8,8 +8,8 @@ import io.onelog.session.SubscribeResult;
 import java.util.List;
 
 /** What a session shard tells a gateway about one connection. It reflects committed state only. */
-public sealed interface Event {
-  /** Returns the {@link Request#connectionId} of the connection. */
+public sealed interface SessionEvent {
+  /** Returns the {@link SessionRequest#connectionId} of the connection. */
   long connectionId();
 
   /**
@@ -22,37 +22,37 @@ public sealed interface Event {
       SessionInfo session,
       boolean hasNoLocalSubscription,
       boolean arePublishesHeld)
-      implements Event {}
+      implements SessionEvent {}
 
   /** The connection does not own a session, and never will. */
   @TypeId(2)
-  record Closed(long connectionId, CloseReason reason) implements Event {}
+  record Closed(long connectionId, CloseReason reason) implements SessionEvent {}
 
   /** The inbox entry at {@code sequence}. A connection gets its entries in ascending order. */
   @TypeId(3)
-  record Deliver(long connectionId, long sequence, Delivery delivery) implements Event {}
+  record Deliver(long connectionId, long sequence, Delivery delivery) implements SessionEvent {}
 
   /** The PUBREC of the entry at {@code sequence} is committed. */
   @TypeId(4)
-  record Release(long connectionId, long sequence) implements Event {}
+  record Release(long connectionId, long sequence) implements SessionEvent {}
 
-  /** The outcome of {@link Request.Subscribe}. */
+  /** The outcome of {@link SessionRequest.Subscribe}. */
   @TypeId(5)
   record Subscribed(
       long connectionId, List<SubscribeResult> results, boolean hasNoLocalSubscription)
-      implements Event {}
+      implements SessionEvent {}
 
-  /** The outcome of {@link Request.Unsubscribe}. */
+  /** The outcome of {@link SessionRequest.Unsubscribe}. */
   @TypeId(6)
   record Unsubscribed(long connectionId, List<Boolean> existed, boolean hasNoLocalSubscription)
-      implements Event {}
+      implements SessionEvent {}
 
-  /** The outcome of {@link Request.UseShard}. */
+  /** The outcome of {@link SessionRequest.UseShard}. */
   @TypeId(7)
-  record ShardOpened(long connectionId) implements Event {}
+  record ShardOpened(long connectionId) implements SessionEvent {}
 
   /**
-   * The {@link Request.Connect} had no effect, because of the client id's connection {@code
+   * The {@link SessionRequest.Connect} had no effect, because of the client id's connection {@code
    * connectionEpoch} or an earlier CONNECT. Unless the client id {@code hasSession}, that epoch is
    * only an upper bound. The gateway repeats or cancels the request.
    *
@@ -66,18 +66,18 @@ public sealed interface Event {
       boolean hasSession,
       long orderAgeNanos,
       boolean isOwnerPending)
-      implements Event {}
+      implements SessionEvent {}
 
   /** The earlier connections of the client id have no publish or will left to wait for. */
   @TypeId(40)
-  record ResumePublishes(long connectionId) implements Event {}
+  record ResumePublishes(long connectionId) implements SessionEvent {}
 
   /**
    * Every connection of the channel that has had no {@link Closed} owned its session at {@code
    * epoch}.
    */
   @TypeId(41)
-  record OwnershipConfirmed(long epoch) implements Event {
+  record OwnershipConfirmed(long epoch) implements SessionEvent {
     @Override
     public long connectionId() {
       return 0;

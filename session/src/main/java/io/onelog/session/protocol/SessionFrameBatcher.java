@@ -13,7 +13,7 @@ import java.util.function.Function;
  * Collects items into one frame per peer. A frame is sent early once it is large, so that none
  * approaches the size limit of the transport.
  */
-public final class FrameBatcher<T> {
+public final class SessionFrameBatcher<T> {
   /** The size at which a frame, or an item that grows, should be sent. */
   public static final int TARGET_FRAME_BYTES = 1 << 20;
 
@@ -22,7 +22,7 @@ public final class FrameBatcher<T> {
   private final Map<Endpoint, Batch<T>> batches = new LinkedHashMap<>();
 
   /** Creates a batcher that wraps each peer's items with {@code frameFactory}. */
-  public FrameBatcher(Messenger messenger, Function<List<T>, Message> frameFactory) {
+  public SessionFrameBatcher(Messenger messenger, Function<List<T>, Message> frameFactory) {
     this.messenger = messenger;
     this.frameFactory = frameFactory;
   }

@@ -9,7 +9,7 @@ import io.onelog.session.state.SubscriptionIndex;
 import io.onelog.stream.client.FenceClient;
 
 /** What all session shards of a node share. */
-public record ShardContext(
+public record SessionShardContext(
     EventLoop loop,
     SessionConfig config,
     SessionMetrics metrics,

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One change to the state of a session shard, as stored in its log. An operation is atomic; a
  * failover may keep any prefix of the uncommitted operations.
  */
-public sealed interface Operation {
+public sealed interface SessionOperation {
   /** Connects a session that is disconnected, or creates it if {@code sessionId} is new. */
   @TypeId(1)
   record Connect(
@@ -27,52 +27,53 @@ public sealed interface Operation {
       long expirySeconds,
       @Nullable Will will,
       Principal principal)
-      implements Operation {}
+      implements SessionOperation {}
 
   /** Ends a connection that may have been sent the inbox entries below {@code startedSequence}. */
   @TypeId(2)
   record Disconnect(
       long sessionId, long atMs, long expirySeconds, boolean keepWill, long startedSequence)
-      implements Operation {}
+      implements SessionOperation {}
 
   /** Removes a session. Its used shards stay on record until {@link CompleteClose}. */
   @TypeId(3)
-  record EndSession(long sessionId) implements Operation {}
+  record EndSession(long sessionId) implements SessionOperation {}
 
   /** Makes a session's will due: from here on no reconnect cancels it. */
   @TypeId(4)
-  record TriggerWill(long sessionId) implements Operation {}
+  record TriggerWill(long sessionId) implements SessionOperation {}
 
   /**
    * Records that the due will of connection {@code connectionEpoch} has been published. Its
    * deduplication state in {@code openedShards} stays on record until {@link CompleteClose}.
    */
   @TypeId(5)
-  record CompleteWill(long connectionEpoch, List<ShardId> openedShards) implements Operation {}
+  record CompleteWill(long connectionEpoch, List<ShardId> openedShards)
+      implements SessionOperation {}
 
   /** Adds a subscription that starts at the shard's cursors, or replaces its options. */
   @TypeId(6)
-  record Subscribe(long sessionId, Subscription subscription) implements Operation {}
+  record Subscribe(long sessionId, Subscription subscription) implements SessionOperation {}
 
   /** Removes a subscription. */
   @TypeId(7)
-  record Unsubscribe(long sessionId, String filter) implements Operation {}
+  record Unsubscribe(long sessionId, String filter) implements SessionOperation {}
 
   /** Records that QoS 2 state may exist in {@code shard} or, if {@code open}, that it does. */
   @TypeId(8)
-  record UseShard(long sessionId, ShardId shard, boolean open) implements Operation {}
+  record UseShard(long sessionId, ShardId shard, boolean open) implements SessionOperation {}
 
   /** Records that the QoS 2 state of an ended session is gone from all of its used shards. */
   @TypeId(9)
-  record CompleteClose(long sessionId) implements Operation {}
+  record CompleteClose(long sessionId) implements SessionOperation {}
 
   /** Sets the next offset to route in each shard of a stream. */
   @TypeId(10)
-  record SetCursors(int streamId, long[] offsets) implements Operation {}
+  record SetCursors(int streamId, long[] offsets) implements SessionOperation {}
 
   /** Stops routing a stream. */
   @TypeId(11)
-  record DropCursors(int streamId) implements Operation {}
+  record DropCursors(int streamId) implements SessionOperation {}
 
   /**
    * Routes one record and moves the cursor of {@code source} past it.
@@ -84,7 +85,7 @@ public sealed interface Operation {
   @TypeId(12)
   record Route(
       ShardId source, long offset, List<Recipient> recipients, List<Long> overflowedSessionIds)
-      implements Operation {}
+      implements SessionOperation {}
 
   /** A session that a {@link Route} adds a reference to. */
   record Recipient(long sessionId, DeliveryOptions options) {}
@@ -95,15 +96,15 @@ public sealed interface Operation {
    */
   @TypeId(13)
   record Refill(long sessionId, ShardId source, List<InboxEntry> entries, long nextOffset)
-      implements Operation {}
+      implements SessionOperation {}
 
   /** Records the PUBREC of a QoS 2 delivery. */
   @TypeId(14)
-  record MarkReceived(long sessionId, long sequence) implements Operation {}
+  record MarkReceived(long sessionId, long sequence) implements SessionOperation {}
 
   /** Removes an inbox entry that was acknowledged or dropped. */
   @TypeId(15)
-  record CompleteDelivery(long sessionId, long sequence) implements Operation {}
+  record CompleteDelivery(long sessionId, long sequence) implements SessionOperation {}
 
   /**
    * Queues the retained messages of a subscription, as of the shard's cursors in {@code sources}.
@@ -113,7 +114,7 @@ public sealed interface Operation {
    */
   @TypeId(16)
   record StartRetainedScan(long sessionId, long callNumber, String filter, List<ShardId> sources)
-      implements Operation {}
+      implements SessionOperation {}
 
   /**
    * Adds {@code entries} from the first retained scan in {@code source}. A null {@code afterTopic}
@@ -122,23 +123,23 @@ public sealed interface Operation {
   @TypeId(17)
   record RefillRetained(
       long sessionId, ShardId source, List<InboxEntry> entries, @Nullable String afterTopic)
-      implements Operation {}
+      implements SessionOperation {}
 
   /** A change to a shared subscription, on the side of its group or of a member. */
   @TypeId(18)
-  record Share(ShareChange change) implements Operation {}
+  record Share(ShareChange change) implements SessionOperation {}
 
   /** Stores or removes one {@link Credential}, whose bytes are {@code entry}. */
   @TypeId(19)
-  record PutCredential(byte[] entry) implements Operation {}
+  record PutCredential(byte[] entry) implements SessionOperation {}
 
   /** Discards the will of a session. */
   @TypeId(20)
-  record DiscardWill(long sessionId) implements Operation {}
+  record DiscardWill(long sessionId) implements SessionOperation {}
 
   /** Changes nothing. Its commit shows that its leader still led after the preceding reads. */
   @TypeId(21)
-  record Barrier() implements Operation {}
+  record Barrier() implements SessionOperation {}
 
   /**
    * Routes one record to the queues of {@code filters}, and moves the cursor of {@code source} past
@@ -146,25 +147,26 @@ public sealed interface Operation {
    */
   @TypeId(22)
   record Enqueue(ShardId source, long offset, PublishOptions options, List<String> filters)
-      implements Operation {}
+      implements SessionOperation {}
 
   /** Has a session take about {@code maxCount} records from the queues of its filters. */
   @TypeId(23)
-  record Dequeue(long sessionId, int maxCount) implements Operation {}
+  record Dequeue(long sessionId, int maxCount) implements SessionOperation {}
 
   /** Replaces older records in the queue of {@code filter} with ranges of the log. */
   @TypeId(24)
-  record CompactQueue(String filter) implements Operation {}
+  record CompactQueue(String filter) implements SessionOperation {}
 
   /**
    * Drops the records of {@code source} below {@code nextOffset} from the queue of {@code filter}.
    */
   @TypeId(25)
-  record ReleaseQueued(String filter, ShardId source, long nextOffset) implements Operation {}
+  record ReleaseQueued(String filter, ShardId source, long nextOffset)
+      implements SessionOperation {}
 
   /** Removes a session's own cursors in a stream, ahead of {@link DropCursors}. */
   @TypeId(27)
-  record DropBacklog(long sessionId, int streamId) implements Operation {}
+  record DropBacklog(long sessionId, int streamId) implements SessionOperation {}
 
   /**
    * Blocks the session in each source of {@code timesBySource}, where the new subscription to
@@ -173,16 +175,16 @@ public sealed interface Operation {
    */
   @TypeId(28)
   record DeferStart(long sessionId, String filter, Map<ShardId, StartTime> timesBySource)
-      implements Operation {}
+      implements SessionOperation {}
 
   /**
    * Sets the deferred start of the first scan in {@code source} to {@code offset}, which is at most
    * the cursor of the session shard.
    */
   @TypeId(29)
-  record ResolveStart(long sessionId, ShardId source, long offset) implements Operation {}
+  record ResolveStart(long sessionId, ShardId source, long offset) implements SessionOperation {}
 
   /** Consumes a connection epoch, which is later than every connection that has ended so far. */
   @TypeId(40)
-  record SkipEpoch() implements Operation {}
+  record SkipEpoch() implements SessionOperation {}
 }

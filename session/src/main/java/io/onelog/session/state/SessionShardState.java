@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The sessions of one session shard and its cursors in the streams that they subscribe to, as of
  * the end of the log. The leader, followers and recovery all change it through {@link #apply}.
  */
-public final class ShardState {
+public final class SessionShardState {
   private final int shardIndex;
   private final SubscriptionIndex index;
   private final Map<String, Session> sessionsByClientId = new HashMap<>();
@@ -39,7 +39,7 @@ public final class ShardState {
   private @Nullable SessionEncoder encoder;
 
   /** Creates an empty shard that keeps its subscriptions in the node's {@code index}. */
-  public ShardState(int shardIndex, SubscriptionIndex index) {
+  public SessionShardState(int shardIndex, SubscriptionIndex index) {
     this.shardIndex = shardIndex;
     this.index = index;
     queues = new FilterQueues(this, index);
@@ -50,7 +50,7 @@ public final class ShardState {
     return shardIndex;
   }
 
-  /** Returns the epoch that the next {@link Operation.Connect} must carry. */
+  /** Returns the epoch that the next {@link SessionOperation.Connect} must carry. */
   public long getNextConnectionEpoch() {
     return SessionIds.getNextId(lastConnectionEpoch, shardIndex);
   }
@@ -127,42 +127,44 @@ public final class ShardState {
   }
 
   /** Applies {@code operation}, which must be valid in the current state. */
-  public void apply(Operation operation) {
+  public void apply(SessionOperation operation) {
     switch (operation) {
-      case Operation.Route route -> applyRoute(route);
-      case Operation.Enqueue enqueue -> applyEnqueue(enqueue);
-      case Operation.Dequeue dequeue -> queues.applyDequeue(dequeue);
-      case Operation.CompactQueue compact -> queues.applyCompact(compact);
-      case Operation.ReleaseQueued release -> queues.applyRelease(release);
-      case Operation.CompleteDelivery complete ->
+      case SessionOperation.Route route -> applyRoute(route);
+      case SessionOperation.Enqueue enqueue -> applyEnqueue(enqueue);
+      case SessionOperation.Dequeue dequeue -> queues.applyDequeue(dequeue);
+      case SessionOperation.CompactQueue compact -> queues.applyCompact(compact);
+      case SessionOperation.ReleaseQueued release -> queues.applyRelease(release);
+      case SessionOperation.CompleteDelivery complete ->
           completeEntry(getSession(complete.sessionId()), complete.sequence());
-      case Operation.MarkReceived received ->
+      case SessionOperation.MarkReceived received ->
           getSession(received.sessionId()).getInbox().markReceived(received.sequence());
-      case Operation.Refill refill -> applyRefill(refill);
-      case Operation.StartRetainedScan start -> startRetainedScan(start);
-      case Operation.DeferStart defer -> deferStart(defer);
-      case Operation.ResolveStart resolve -> resolveStart(resolve);
-      case Operation.RefillRetained refill -> refillRetained(refill);
-      case Operation.Share share -> shares.apply(share.change());
-      case Operation.Connect connect -> applyConnect(connect);
-      case Operation.Disconnect disconnect -> applyDisconnect(disconnect);
-      case Operation.EndSession end -> endSession(getSession(end.sessionId()));
-      case Operation.TriggerWill trigger -> triggerWill(getSession(trigger.sessionId()));
-      case Operation.CompleteWill complete -> completeWill(complete);
-      case Operation.Subscribe subscribe ->
+      case SessionOperation.Refill refill -> applyRefill(refill);
+      case SessionOperation.StartRetainedScan start -> startRetainedScan(start);
+      case SessionOperation.DeferStart defer -> deferStart(defer);
+      case SessionOperation.ResolveStart resolve -> resolveStart(resolve);
+      case SessionOperation.RefillRetained refill -> refillRetained(refill);
+      case SessionOperation.Share share -> shares.apply(share.change());
+      case SessionOperation.Connect connect -> applyConnect(connect);
+      case SessionOperation.Disconnect disconnect -> applyDisconnect(disconnect);
+      case SessionOperation.EndSession end -> endSession(getSession(end.sessionId()));
+      case SessionOperation.TriggerWill trigger -> triggerWill(getSession(trigger.sessionId()));
+      case SessionOperation.CompleteWill complete -> completeWill(complete);
+      case SessionOperation.Subscribe subscribe ->
           subscribe(getSession(subscribe.sessionId()), subscribe.subscription());
-      case Operation.Unsubscribe unsubscribe ->
+      case SessionOperation.Unsubscribe unsubscribe ->
           unsubscribe(getSession(unsubscribe.sessionId()), unsubscribe.filter());
-      case Operation.UseShard use ->
+      case SessionOperation.UseShard use ->
           getSession(use.sessionId()).addUsedShard(use.shard(), use.open());
-      case Operation.CompleteClose complete -> endedSessions.remove(complete.sessionId());
-      case Operation.SetCursors set -> cursorsByStreamId.put(set.streamId(), set.offsets().clone());
-      case Operation.PutCredential put -> credentials.putEntry(put.entry());
-      case Operation.DiscardWill discard -> getSession(discard.sessionId()).clearWill();
-      case Operation.Barrier _ -> {}
-      case Operation.SkipEpoch _ -> consumeId(getNextConnectionEpoch());
-      case Operation.DropBacklog drop -> dropBacklog(getSession(drop.sessionId()), drop.streamId());
-      case Operation.DropCursors drop -> dropCursors(drop.streamId());
+      case SessionOperation.CompleteClose complete -> endedSessions.remove(complete.sessionId());
+      case SessionOperation.SetCursors set ->
+          cursorsByStreamId.put(set.streamId(), set.offsets().clone());
+      case SessionOperation.PutCredential put -> credentials.putEntry(put.entry());
+      case SessionOperation.DiscardWill discard -> getSession(discard.sessionId()).clearWill();
+      case SessionOperation.Barrier _ -> {}
+      case SessionOperation.SkipEpoch _ -> consumeId(getNextConnectionEpoch());
+      case SessionOperation.DropBacklog drop ->
+          dropBacklog(getSession(drop.sessionId()), drop.streamId());
+      case SessionOperation.DropCursors drop -> dropCursors(drop.streamId());
     }
   }
 
@@ -178,7 +180,7 @@ public final class ShardState {
     return lastConnectionEpoch;
   }
 
-  void restoreHeader(ShardSnapshot.Header header) {
+  void restoreHeader(SessionShardSnapshot.Header header) {
     lastConnectionEpoch = header.lastConnectionEpoch();
     header.cursors().forEach(this::apply);
     queues.restoreNextSequence(header.nextQueueSequence());
@@ -249,7 +251,7 @@ public final class ShardState {
     trackUnreadMessages(session, previousSpan);
   }
 
-  private void applyConnect(Operation.Connect connect) {
+  private void applyConnect(SessionOperation.Connect connect) {
     Session session = sessionsById.get(connect.sessionId());
     if (session == null) {
       session = new Session(connect.clientId(), connect.sessionId());
@@ -262,7 +264,7 @@ public final class ShardState {
     lastConnectionEpoch = connect.connectionEpoch();
   }
 
-  private void applyDisconnect(Operation.Disconnect disconnect) {
+  private void applyDisconnect(SessionOperation.Disconnect disconnect) {
     Session session = getSession(disconnect.sessionId());
     shares.returnLeases(
         session, Math.max(session.getStartedSequence(), disconnect.startedSequence()));
@@ -320,20 +322,20 @@ public final class ShardState {
         : Math.min(session.getWillReserveBytes(), StateSize.estimateWillBytes(will.message()));
   }
 
-  private void completeWill(Operation.CompleteWill complete) {
+  private void completeWill(SessionOperation.CompleteWill complete) {
     DueWill will = dueWills.remove(complete.connectionEpoch());
     size.addBytes(will == null ? 0 : -getUnreservedBytes(will));
     long willId = SessionIds.getWillId(complete.connectionEpoch());
     endedSessions.put(willId, new EndedSession(willId, complete.openedShards()));
   }
 
-  private void startRetainedScan(Operation.StartRetainedScan start) {
+  private void startRetainedScan(SessionOperation.StartRetainedScan start) {
     Session session = getSession(start.sessionId());
     session.setRetainedCallNumber(start.callNumber());
     addScans(session, start.filter(), start.sources(), null);
   }
 
-  private void deferStart(Operation.DeferStart defer) {
+  private void deferStart(SessionOperation.DeferStart defer) {
     Session session = getSession(defer.sessionId());
     for (var source : defer.timesBySource().entrySet()) {
       var start = new RetainedScan.DeferredStart(source.getValue(), false);
@@ -341,7 +343,7 @@ public final class ShardState {
     }
   }
 
-  private void resolveStart(Operation.ResolveStart resolve) {
+  private void resolveStart(SessionOperation.ResolveStart resolve) {
     Session session = getSession(resolve.sessionId());
     BacklogCursor cursor = Objects.requireNonNull(session.findBacklogCursor(resolve.source()));
     session.putBacklogCursor(cursor.withResolvedStart(resolve.offset()));
@@ -363,7 +365,7 @@ public final class ShardState {
     trackUnreadMessages(session, session.getInbox().getSpan());
   }
 
-  private void refillRetained(Operation.RefillRetained refill) {
+  private void refillRetained(SessionOperation.RefillRetained refill) {
     Session session = getSession(refill.sessionId());
     BacklogCursor cursor = Objects.requireNonNull(session.findBacklogCursor(refill.source()));
     session.putBacklogCursor(cursor.withScanProgress(refill.afterTopic()));
@@ -412,14 +414,14 @@ public final class ShardState {
     trackUnreadMessages(session, session.getInbox().getSpan());
   }
 
-  private void applyEnqueue(Operation.Enqueue enqueue) {
+  private void applyEnqueue(SessionOperation.Enqueue enqueue) {
     getStreamCursors(enqueue.source())[enqueue.source().index()] = enqueue.offset() + 1;
     queues.applyEnqueue(enqueue);
   }
 
-  private void applyRoute(Operation.Route route) {
+  private void applyRoute(SessionOperation.Route route) {
     getStreamCursors(route.source())[route.source().index()] = route.offset() + 1;
-    for (Operation.Recipient recipient : route.recipients()) {
+    for (SessionOperation.Recipient recipient : route.recipients()) {
       addEntry(
           getSession(recipient.sessionId()),
           new InboxEntry(route.source(), route.offset(), recipient.options(), false));
@@ -431,7 +433,7 @@ public final class ShardState {
     }
   }
 
-  private void applyRefill(Operation.Refill refill) {
+  private void applyRefill(SessionOperation.Refill refill) {
     Session session = getSession(refill.sessionId());
     ShardId source = refill.source();
     int previousSpan = session.getInbox().getSpan();
