@@ -3,7 +3,6 @@ package io.onelog.mqtt;
 import static io.onelog.mqtt.codec.ReasonCode.SUCCESS;
 import static io.onelog.stream.client.PublishClient.NO_PACKET_ID;
 
-import io.onelog.core.LatencySampler;
 import io.onelog.core.ShardId;
 import io.onelog.mqtt.codec.PacketType;
 import io.onelog.mqtt.codec.ProtocolVersion;
@@ -17,7 +16,6 @@ import io.onelog.stream.client.PublishListener;
 import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.Publication;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -48,13 +46,11 @@ final class InboundPublisher implements PublishListener {
    */
   private static final long RESENDABLE_WRITE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** The latency of a connection that uses more slots does not indicate harm to other clients. */
-  private static final int MAX_ORDINARY_SLOT_COUNT = 8;
-
   private final GatewayContext context;
   private final ClientConnection connection;
   private final PacketOutput output;
   private final SessionHandle session;
+  private final PublishWindow window;
   private final long sessionId;
   private final long connectionEpoch;
   private final long clientKey;
@@ -85,18 +81,8 @@ final class InboundPublisher implements PublishListener {
   private boolean isWaitingForShard;
   private boolean hasLostSession;
 
-  /** The slots of the {@link PublishWindow} in use, and those that the current packet needs. */
-  private int usedSlotCount;
-
-  private int currentSlotCount;
-  private boolean isWaitingForSlots;
   private boolean isWaitingForWindow;
   private boolean isFinishing;
-
-  /** The slots that large publishes have taken since {@link #pacingStartNanos}. */
-  private int unpacedSlotCount;
-
-  private long pacingStartNanos;
 
   /** When the oldest pending acknowledgment became the oldest. */
   private long waitStartNanos;
@@ -118,7 +104,7 @@ final class InboundPublisher implements PublishListener {
     this.isDurable = info.sessionPresent() || info.expirySeconds() > 0;
     this.usedShards = info.usedShards().toArray(NO_SHARDS);
     Arrays.sort(usedShards);
-    this.pacingStartNanos = context.loop.getMonotonicNanos();
+    this.window = new PublishWindow(context, connection);
   }
 
   /** Returns since when an acknowledgment has been waiting, or {@code nowNanos} if none is. */
@@ -328,27 +314,8 @@ final class InboundPublisher implements PublishListener {
     if (qos > 0 && !tryReserveAcknowledgment()) {
       return false;
     }
-    currentSlotCount = PublishWindow.computeSlots(qos, packetBytes);
-    isWaitingForSlots = currentSlotCount > 0 && usedSlotCount >= PublishWindow.SLOT_COUNT;
-    return !isWaitingForSlots && checkOrAwaitPacing();
-  }
-
-  /** Each connection gets the same interval per MiB, so only the fastest senders wait. */
-  private boolean checkOrAwaitPacing() {
-    if (unpacedSlotCount < PublishWindow.SLOT_COUNT || hasLostSession) {
-      return true;
-    }
-    unpacedSlotCount %= PublishWindow.SLOT_COUNT;
-    long nowNanos = context.loop.getMonotonicNanos();
-    long elapsedNanos = nowNanos - pacingStartNanos;
-    long delayNanos =
-        Math.max(0, context.congestion.chargeMebibyte(nowNanos, elapsedNanos) - elapsedNanos);
-    pacingStartNanos = nowNanos + delayNanos;
-    if (delayNanos > 0) {
-      context.metrics.pacedPublishes.increment();
-      context.loop.schedule(Duration.ofNanos(delayNanos), connection::resume);
-    }
-    return delayNanos == 0;
+    return window.checkOrAwaitSlots(qos, packetBytes)
+        && (hasLostSession || window.checkOrAwaitPacing());
   }
 
   private boolean tryReserveAcknowledgment() {
@@ -370,20 +337,14 @@ final class InboundPublisher implements PublishListener {
                 sessionId,
                 connectionEpoch,
                 qos == 2 && isDurable ? packetId : NO_PACKET_ID,
-                qos == 0
-                    ? getQos0Listener()
-                    : addSlotRelease(getAcknowledgedListener(), currentSlotCount),
-                qos == 0 ? currentSlotCount : acknowledgments.getNextToken());
+                qos == 0 ? getQos0Listener() : window.wrapListener(this),
+                qos == 0 ? window.getCurrentSlotCount() : acknowledgments.getNextToken());
     if (!isAppended) {
       refuseOversizedRecord(qos, packetId);
       return;
     }
     context.metrics.receivedPublishes.increment();
-    usedSlotCount += currentSlotCount;
-    // A QoS 0 publish takes one slot however small it is.
-    if (qos > 0 || currentSlotCount > 1) {
-      unpacedSlotCount += currentSlotCount;
-    }
+    window.acquireSlots(qos);
     if (qos == 0) {
       pendingQos0Count++;
     } else {
@@ -397,47 +358,12 @@ final class InboundPublisher implements PublishListener {
     }
   }
 
-  private PublishListener getAcknowledgedListener() {
-    LatencySampler latency = context.metrics.acknowledgmentLatency;
-    if (!latency.selectEvent()) {
-      return this;
-    }
-    long startNanos = context.loop.getMonotonicNanos();
-    boolean isOrdinary = usedSlotCount + currentSlotCount <= MAX_ORDINARY_SLOT_COUNT;
-    return (token, outcome) -> {
-      long nowNanos = context.loop.getMonotonicNanos();
-      latency.recordLatency(nowNanos - startNanos, TimeUnit.NANOSECONDS);
-      if (isOrdinary) {
-        context.congestion.recordLatency(nowNanos, nowNanos - startNanos);
-      }
-      onComplete(token, outcome);
-    };
-  }
-
-  private PublishListener addSlotRelease(PublishListener listener, int slotCount) {
-    if (slotCount == 0) {
-      return listener;
-    }
-    return (token, outcome) -> {
-      listener.onComplete(token, outcome);
-      releaseSlots(slotCount);
-    };
-  }
-
-  private void releaseSlots(int slotCount) {
-    usedSlotCount -= slotCount;
-    if (isWaitingForSlots && usedSlotCount <= PublishWindow.SLOT_COUNT / 2) {
-      isWaitingForSlots = false;
-      connection.resume();
-    }
-  }
-
   private PublishListener getQos0Listener() {
     if (qos0Listener == null) {
       qos0Listener =
           (slotCount, outcome) -> {
             completeQos0Publish(outcome);
-            releaseSlots(slotCount);
+            window.releaseSlots(slotCount);
           };
     }
     return qos0Listener;
@@ -467,7 +393,7 @@ final class InboundPublisher implements PublishListener {
   /** The fault is permanent, so MQTT 5 gets a negative acknowledgment, which ends the retries. */
   private void refuseOversizedRecord(int qos, int packetId) {
     context.metrics.refusedPublishes.increment();
-    connection.countRefusedPublish(currentSlotCount);
+    connection.countRefusedPublish(window.getCurrentSlotCount());
     if (qos == 0 || !isVersion5()) {
       throw new ProtocolViolationException(
           ReasonCode.PACKET_TOO_LARGE,
