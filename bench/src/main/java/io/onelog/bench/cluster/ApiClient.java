@@ -68,8 +68,12 @@ public final class ApiClient implements AutoCloseable {
   /** Returns whether the node answers, and reports that every shard accepts writes. */
   public boolean isWritable(String address) throws InterruptedException {
     try {
-      fetchResource(address, "/health/writable");
-      return true;
+      int status = sendRequest(createRequest(address, "/health/writable").build()).statusCode();
+      if (status != HttpURLConnection.HTTP_OK && status < HttpURLConnection.HTTP_INTERNAL_ERROR) {
+        // Release 0.1.0 has this probe under another path.
+        status = sendRequest(createRequest(address, "/health/ready").build()).statusCode();
+      }
+      return status == HttpURLConnection.HTTP_OK;
     } catch (IOException _) {
       return false;
     }
