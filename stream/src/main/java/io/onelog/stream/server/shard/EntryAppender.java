@@ -1,5 +1,6 @@
 package io.onelog.stream.server.shard;
 
+import io.onelog.core.StageSampler;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.StreamConfig;
@@ -92,7 +93,17 @@ final class EntryAppender {
    */
   void awaitCommit(CommitWaiter waiter) {
     waiters.add(waiter);
-    waiterIndexes.addLong(replica.getLastIndex() + (openEntry == null ? 0 : 1));
+    waiterIndexes.addLong(getLastAcceptedIndex());
+  }
+
+  /** As {@link #awaitCommit(CommitWaiter)}, for a request in the open entry, which is timed. */
+  void awaitCommit(CommitWaiter waiter, StageSampler appendStage) {
+    appendStage.startStage(this, getLastAcceptedIndex());
+    awaitCommit(waiter);
+  }
+
+  private long getLastAcceptedIndex() {
+    return replica.getLastIndex() + (openEntry == null ? 0 : 1);
   }
 
   void flush() {
@@ -126,12 +137,19 @@ final class EntryAppender {
     ByteBuffer changes = entry.changes().getView();
     ClockStamp.fillChange(changes, context.loop().getClock(), nowMillis);
     replica.append(changes, records, batches.getRecordCount(), maxTimestamp);
-    context.metrics().appendedEntries.increment();
-    context.metrics().appendedRecords.increment(batches.getRecordCount());
+    ShardMetrics metrics = context.metrics();
+    metrics.publishAppendStage.finishStage(
+        this, replica.getLastIndex(), metrics.publishCommitStage);
+    metrics.produceAppendStage.finishStage(
+        this, replica.getLastIndex(), metrics.produceCommitStage);
+    metrics.appendedEntries.increment();
+    metrics.appendedRecords.increment(batches.getRecordCount());
     context.bufferPool().release(entry);
   }
 
   void onCommit(long commitIndex) {
+    context.metrics().publishCommitStage.finishStage(this, commitIndex);
+    context.metrics().produceCommitStage.finishStage(this, commitIndex);
     while (!waiters.isEmpty() && waiterIndexes.peekLong() <= commitIndex) {
       removeWaiter().onCommitted();
     }

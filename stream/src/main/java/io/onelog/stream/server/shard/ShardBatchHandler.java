@@ -120,7 +120,8 @@ final class ShardBatchHandler {
           new Reply(
               context.responses(),
               sender,
-              new ShardBatchResult.Committed(channel, endSequence, fenced, refused)));
+              new ShardBatchResult.Committed(channel, endSequence, fenced, refused)),
+          context.metrics().publishAppendStage);
       if (appender.isFull()) {
         appender.flush();
       }
