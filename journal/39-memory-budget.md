@@ -192,7 +192,6 @@ shared, so no latency was taken.
 
 - Routing's own cursors could only wait, which stopped that session shard's deliveries. The next section removes that.
 - A storage node holds the unanswered requests of all gateways, so their bound is the sum of the gateways' budgets and not its own share.
-- The shares of client fences, device passwords and storage caches were not exceeded on real processes.
 
 ## Routing without a pause
 
@@ -265,3 +264,33 @@ before it is logged if its client id has over 64 pending tasks, or over 2 above 
 
 The memory of cursors beyond the reserve remains unbounded by the share: 8 bytes for each session and shard in which a record has met a full inbox.
 Bounding it needs one position per session for all sources, and thus a new stored record.
+
+## Independent review of fences, passwords and caches
+
+Three processes with 160 MiB heaps, which hold 16 MB when idle. Each cell is one run, at load averages of 30 to 60 from other work. No node exited,
+and there was no election except after the deliberate restart of all nodes that each run included.
+
+| Input | Result |
+|---|---|
+| Importing passwords, with client ids of 8 and of 250 characters | Both got status 409 after 830,000. The share counted 47 MB, and the live heap grew by 49 MiB. A stored device could still be revoked, or get a new password. |
+| Then 50,000 revocations of unknown devices | All were stored, at 98% of the share. The bound of 115% was not reached in a minute. |
+| Then a new MQTT 3.1.1 client | **It was closed without a CONNACK**, although the documentation promised `Server unavailable`. It now gets that code (`RefusalEncodingTest`). |
+| Compacting 500,000 keys, written twice, with memory for about 39,000 | Exactly the later values remained. |
+| 32 readers at different offsets of 600 MB, with `max_index_bytes` at 1,024 | Each got the right 20,000 records. |
+| For 45 s, new client ids that each publish to 16 keys, beside 100 steady devices | **18 steady devices were disconnected**, beside 95,000 new ids. |
+
+A shard began to collect fences when the share was full. The first collection only ages the newer generation and frees nothing, so a second one followed a few hundred fences later.
+That raised the floor above the ownership epochs, which healthy gateways renew once per second. The tests had checked that an early collection is safe, but not whom it disconnects.
+
+| Rule | Steady devices disconnected | New ids | Peak of the share |
+|---|---|---|---|
+| Collect at a full share | 18 | 95,000 | 100% |
+| Collect when the newer generations take half of it | 6 | 66,000 | 100% |
+| **The same, with twice the share for generations younger than 3 s** | 0 | 95,000 | 198% |
+
+The last rule borrows up to 2% of the heap. A minimum age without a limit would make memory proportional to the rate of connects. A flood that is fast enough
+still disconnects devices; by arithmetic, that takes about a million fences per second with 2 GiB heaps. `StreamMemoryTest.shouldKeepRecentFencesWhileNewClientIdsExceedTheBudget`
+fails with the first rule, and `shouldKeepFencesOfABurstUpToTwiceTheBudget` with the second.
+
+One gap was found by reading, and was neither reproduced nor fixed. `max_index_bytes` counts only indexes that were loaded from disk, and an open segment's index takes at least 48 bytes
+per 32 KiB. With 8,000 shards whose segments are nearly full, that is 750 MiB of heap for 500 GiB of data. Closing segments early would bound it, but multiplies their number.
