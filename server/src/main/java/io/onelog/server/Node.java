@@ -22,7 +22,7 @@ import io.onelog.server.admin.QueryServer;
 import io.onelog.server.admin.StorageAccess;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.session.client.CredentialClient;
-import io.onelog.session.source.UnreadRecordGuard;
+import io.onelog.session.server.source.UnreadRecordGuard;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.InProcessNetwork;
 import io.onelog.transport.Messenger;

@@ -17,7 +17,7 @@ import io.onelog.server.admin.RetentionMonitor;
 import io.onelog.server.admin.StorageAccess;
 import io.onelog.server.config.ModuleConfigs;
 import io.onelog.server.config.NodeConfig;
-import io.onelog.session.service.SessionService;
+import io.onelog.session.server.SessionService;
 import io.onelog.storage.LogStore;
 import io.onelog.storage.log.DiskLogStore;
 import io.onelog.stream.record.Decompressor;

@@ -2,10 +2,10 @@ package io.onelog.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.onelog.session.shard.SessionAdministration.Action;
-import io.onelog.session.shard.SessionShard;
-import io.onelog.session.state.SessionDescription;
-import io.onelog.session.state.SessionDescription.DeliveryState;
+import io.onelog.session.server.shard.SessionAdministration.Action;
+import io.onelog.session.server.shard.SessionShard;
+import io.onelog.session.server.state.SessionDescription;
+import io.onelog.session.server.state.SessionDescription.DeliveryState;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;

@@ -1,8 +1,8 @@
 package io.onelog.server.api;
 
 import io.onelog.session.Subscription;
-import io.onelog.session.shard.SessionAdministration;
-import io.onelog.session.state.SessionDescription;
+import io.onelog.session.server.shard.SessionAdministration;
+import io.onelog.session.server.state.SessionDescription;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -6,7 +6,7 @@ import io.onelog.replication.CommitListener;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.session.SessionConfig;
-import io.onelog.session.service.SessionService;
+import io.onelog.session.server.SessionService;
 import io.onelog.testkit.Simulator;
 import io.onelog.transport.Endpoint;
 import java.util.ArrayList;

@@ -1,0 +1,74 @@
+package io.onelog.session.server;
+
+import io.onelog.core.loop.EventLoop;
+import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.transport.Endpoint;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Handles the gateways' batches in order of arrival, but only a limited number of requests per loop
+ * cycle. After a failover every gateway replays its connections at once, and publishes share the
+ * loop with that work. To the protocol this queue is part of the network.
+ */
+final class RequestBatchQueue {
+  /** Receives each batch once, unless its gateway disconnects first. */
+  interface Handler {
+    void handleBatch(Endpoint gateway, long gatewayId, GatewayFrame.RequestBatch batch);
+  }
+
+  private record Item(Endpoint gateway, long gatewayId, GatewayFrame.RequestBatch batch) {
+    int getCost() {
+      return 1 + batch.requests().size();
+    }
+  }
+
+  /** The bound of the queue, in cycles. Beyond it, batches are handled without yielding. */
+  private static final int MAX_QUEUED_CYCLES = 2048;
+
+  private final EventLoop loop;
+  private final int requestsPerCycle;
+  private final Handler handler;
+  private final Queue<Item> items = new ArrayDeque<>();
+  private long queuedCost;
+  private boolean scheduled;
+
+  RequestBatchQueue(EventLoop loop, int requestsPerCycle, Handler handler) {
+    this.loop = loop;
+    this.requestsPerCycle = requestsPerCycle;
+    this.handler = handler;
+  }
+
+  void addFrame(Endpoint gateway, GatewayFrame frame) {
+    for (GatewayFrame.RequestBatch batch : frame.batches()) {
+      Item item = new Item(gateway, frame.gatewayId(), batch);
+      items.add(item);
+      queuedCost += item.getCost();
+    }
+    if (!scheduled) {
+      scheduled = true;
+      loop.execute(this::handleBatches);
+    }
+  }
+
+  /** Discards the batches of {@code gateway}, whose connection has broken. */
+  void removeBatches(Endpoint gateway) {
+    items.removeIf(item -> item.gateway().equals(gateway));
+    queuedCost = items.stream().mapToLong(Item::getCost).sum();
+  }
+
+  private void handleBatches() {
+    long targetCost =
+        Math.min(queuedCost - requestsPerCycle, (long) MAX_QUEUED_CYCLES * requestsPerCycle);
+    while (!items.isEmpty() && queuedCost > targetCost) {
+      Item item = items.remove();
+      queuedCost -= item.getCost();
+      handler.handleBatch(item.gateway(), item.gatewayId(), item.batch());
+    }
+    scheduled = !items.isEmpty();
+    if (scheduled) {
+      loop.getWorkBudget().exhaust();
+      loop.executeInNextCycle(this::handleBatches);
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package io.onelog.session.server;
+
+import io.micrometer.core.instrument.Gauge;
+import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.capacity.HeapShare;
+import io.onelog.metadata.capacity.StateBudget;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicaManager;
+import io.onelog.replication.RetentionGuard;
+import io.onelog.replication.ShardStateMachine;
+import io.onelog.security.Authorizer;
+import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.CredentialRequest;
+import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.session.server.protocol.UnreadOffsetsQuery;
+import io.onelog.session.server.routing.LogReader;
+import io.onelog.session.server.routing.Router;
+import io.onelog.session.server.shard.SessionAccess;
+import io.onelog.session.server.shard.SessionMetrics;
+import io.onelog.session.server.shard.SessionShard;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.shard.ShardLeader;
+import io.onelog.session.server.shard.connection.EventSender;
+import io.onelog.session.server.shard.delivery.DeliveryWindow;
+import io.onelog.session.server.shard.delivery.MessageCache;
+import io.onelog.session.server.shard.sharing.ShareTransport;
+import io.onelog.session.server.source.CommitOffsetAnnouncer;
+import io.onelog.session.server.source.SourceService;
+import io.onelog.session.server.source.UnreadRecordGuard;
+import io.onelog.session.server.state.SubscriptionIndex;
+import io.onelog.stream.record.Decompressor;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import io.onelog.transport.PeerListener;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * The session module on one storage node: it creates the state machines of session shards, serves
+ * gateways, routes records, and guards retention.
+ */
+public final class SessionService {
+  private final Messenger messenger;
+  private final ReplicaManager replicas;
+  private final SessionShardContext context;
+  private final SourceService source;
+  private final UnreadRecordGuard retentionGuard;
+  private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
+
+  // Gauges are read from other threads.
+  private final AtomicLong sessionCount = new AtomicLong();
+  private final AtomicLong credentialCount = new AtomicLong();
+  private final AtomicLong referenceCount = new AtomicLong();
+
+  /** Creates and starts the service. */
+  public SessionService(
+      Environment environment,
+      SessionConfig config,
+      Duration maxClockSkew,
+      Messenger messenger,
+      MetadataView metadataView,
+      ReplicaManager replicas,
+      SessionShardContext.FenceClientFactory fenceClients,
+      Decompressor decompressor) {
+    this.messenger = messenger;
+    this.replicas = replicas;
+    SubscriptionIndex index = new SubscriptionIndex();
+    ShareTransport shareTransport =
+        new ShareTransport(environment.loop(), messenger, metadataView, leaders);
+    context =
+        new SessionShardContext(
+            environment.loop(),
+            config,
+            new SessionMetrics(environment),
+            new SessionAccess(new Authorizer(metadataView)),
+            index,
+            new Router(environment, config, messenger, metadataView, index, maxClockSkew),
+            new LogReader(environment, config, messenger, metadataView),
+            new EventSender(environment, messenger),
+            shareTransport,
+            fenceClients,
+            new MessageCache.Capacity(config.limits().messageCacheBytes()),
+            new DeliveryWindow(config.limits().nodeWindowBytes()),
+            new StateBudget(
+                HeapShare.SESSIONS, StreamInfo::isInternal, metadataView, environment.metrics()),
+            new StateBudget(
+                HeapShare.INBOXES, StreamInfo::isInternal, metadataView, environment.metrics()));
+    retentionGuard = new UnreadRecordGuard(environment, config.timeouts(), messenger, metadataView);
+    source =
+        new SourceService(
+            environment, config.routing(), messenger, metadataView, replicas, decompressor);
+
+    Gauge.builder("onelog.session.stored", sessionCount::get).register(environment.metrics());
+    Gauge.builder("onelog.session.credentials.stored", credentialCount::get)
+        .register(environment.metrics());
+    Gauge.builder("onelog.session.inbox.references", referenceCount::get)
+        .register(environment.metrics());
+    RequestBatchQueue batches =
+        new RequestBatchQueue(
+            environment.loop(), config.limits().requestsPerCycle(), this::handleBatch);
+    messenger.register(GatewayFrame.class, batches::addFrame);
+    messenger.register(UnreadOffsetsQuery.class, this::handleQuery);
+    messenger.register(CredentialRequest.class, this::handleCredentialRequest);
+    messenger.addListener(
+        new PeerListener() {
+          @Override
+          public void onDisconnected(Endpoint peer) {
+            batches.removeBatches(peer);
+            leaders.values().forEach(leader -> leader.onGatewayDisconnected(peer));
+          }
+        });
+    environment.loop().schedulePeriodic(config.timeouts().tickInterval(), this::onTick);
+    environment
+        .loop()
+        .schedulePeriodic(
+            config.timeouts().heartbeatInterval(),
+            new CommitOffsetAnnouncer(
+                    messenger, metadataView, replicas, environment.loop().getClock())
+                ::announceOffsets);
+  }
+
+  /** Creates the state machine of {@code replica}, which belongs to the session stream. */
+  public ShardStateMachine createStateMachine(Replica replica) {
+    return new SessionShard(context, replica, leaders);
+  }
+
+  /** Returns the guard that keeps records until every session has read them. */
+  public RetentionGuard getRetentionGuard() {
+    return retentionGuard;
+  }
+
+  private void handleBatch(Endpoint gateway, long gatewayId, GatewayFrame.RequestBatch batch) {
+    ShardLeader leader = leaders.get(batch.shardIndex());
+    if (leader == null) {
+      context.eventSender().sendReset(gateway, batch.shardIndex(), batch.channelId());
+    } else {
+      leader.handleBatch(gateway, gatewayId, batch);
+    }
+  }
+
+  private void handleQuery(Endpoint peer, UnreadOffsetsQuery query) {
+    Consumer<UnreadOffsetsQuery.Reply> replySender = reply -> messenger.send(peer, reply);
+    if (query.needsConfirmation()) {
+      query.sessionShardIndexes().stream()
+          .map(leaders::get)
+          .filter(Objects::nonNull)
+          .forEach(leader -> leader.reportUnreadOffsets(query, replySender));
+      return;
+    }
+    for (int shardIndex : query.sessionShardIndexes()) {
+      Replica replica = replicas.getReplica(new ShardId(StreamInfo.SESSION_STREAM_ID, shardIndex));
+      if (replica != null && replica.getStateMachine() instanceof SessionShard shard) {
+        shard.reportUnconfirmedOffsets(query, replySender);
+      }
+    }
+  }
+
+  private void handleCredentialRequest(Endpoint peer, CredentialRequest request) {
+    ShardLeader leader = leaders.get(request.shardIndex());
+    if (leader != null) {
+      leader.changeCredentials(request, reply -> messenger.send(peer, reply));
+    }
+  }
+
+  private void onTick() {
+    long sessions = 0;
+    long credentials = 0;
+    long references = 0;
+    for (ShardLeader leader : leaders.values()) {
+      leader.onTick();
+      sessions += leader.getSessionCount();
+      credentials += leader.getCredentialCount();
+      references += leader.getReferenceCount();
+    }
+    sessionCount.set(sessions);
+    credentialCount.set(credentials);
+    referenceCount.set(references);
+    context.router().onTick();
+    context.logReader().onTick();
+    context.deliveryWindow().onTick();
+    source.onTick();
+  }
+}

@@ -1,0 +1,32 @@
+package io.onelog.session.server.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every requested record of a stream shard from {@code fromOffset} up to, but not including, {@code
+ * nextOffset}, in log order.
+ *
+ * @param afterTopic for retained messages, which are in topic order: where the next read continues,
+ *     or null if none remains
+ * @param changedTopics the answer to {@link Selection#ofChangedTopics}
+ */
+public record MessagePage(
+    int shardIndex,
+    long fromOffset,
+    long nextOffset,
+    List<SourceMessage> messages,
+    @Nullable String afterTopic,
+    List<String> changedTopics) {
+  /** Creates a page of the log. */
+  public MessagePage(
+      int shardIndex, long fromOffset, long nextOffset, List<SourceMessage> messages) {
+    this(shardIndex, fromOffset, nextOffset, messages, null, List.of());
+  }
+
+  /** Returns a page of retained messages that has only {@code subset}. */
+  public MessagePage withMessages(List<SourceMessage> subset, @Nullable String subsetAfterTopic) {
+    return new MessagePage(
+        shardIndex, fromOffset, nextOffset, subset, subsetAfterTopic, changedTopics);
+  }
+}

@@ -1,0 +1,67 @@
+package io.onelog.session.server.protocol;
+
+import io.onelog.session.protocol.StartTime;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which records of a stream shard a read returns. A read may stop before {@code endOffset}.
+ *
+ * @param offsets if not empty, the only offsets to return, in ascending order
+ * @param retained if not null, the read returns retained messages below {@code endOffset} in topic
+ *     order, and not records of the log
+ * @param beforeTime see {@link #ofRecordsBefore}
+ */
+public record Selection(
+    long fromOffset,
+    long endOffset,
+    long[] offsets,
+    KeyFilter filter,
+    int maxMessages,
+    @Nullable Retained retained,
+    @Nullable StartTime beforeTime) {
+  private static final long[] ANY_OFFSET = {};
+
+  /**
+   * The retained messages that match {@code topicFilter} and sort behind {@code afterTopic}.
+   *
+   * @param probedTopics if not empty, the read returns only {@link MessagePage#changedTopics}
+   */
+  public record Retained(String topicFilter, String afterTopic, List<String> probedTopics) {}
+
+  /** Asks which {@code topics} have had a retained record, once {@code endOffset} is committed. */
+  public static Selection ofChangedTopics(List<String> topics, long endOffset) {
+    return ofRetained(new Retained("", "", topics), endOffset, 0);
+  }
+
+  /** Selects the next {@code maxMessages} retained messages below {@code endOffset}. */
+  public static Selection ofRetained(Retained retained, long endOffset, int maxMessages) {
+    return new Selection(0, endOffset, ANY_OFFSET, KeyFilter.ALL_KEYS, maxMessages, retained, null);
+  }
+
+  /** Selects the records at the ascending {@code offsets}. */
+  public static Selection ofOffsets(long[] offsets) {
+    long endOffset = offsets[offsets.length - 1] + 1;
+    return new Selection(
+        offsets[0], endOffset, offsets, KeyFilter.ALL_KEYS, offsets.length, null, null);
+  }
+
+  /** Selects the first {@code maxMessages} records of a range that pass {@code filter}. */
+  public static Selection ofRange(
+      long fromOffset, long endOffset, KeyFilter filter, int maxMessages) {
+    return new Selection(fromOffset, endOffset, ANY_OFFSET, filter, maxMessages, null, null);
+  }
+
+  /**
+   * Selects no message. The page covers only records that were appended before {@code time}, and
+   * covers none only if {@code fromOffset} is the end of those records.
+   */
+  public static Selection ofRecordsBefore(long fromOffset, StartTime time) {
+    return new Selection(fromOffset, Long.MAX_VALUE, ANY_OFFSET, KeyFilter.ALL_KEYS, 0, null, time);
+  }
+
+  /** Returns whether the read returns messages of the log. */
+  public boolean selectsLogMessages() {
+    return retained == null && beforeTime == null;
+  }
+}

@@ -1,0 +1,242 @@
+package io.onelog.session.server.routing;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.SessionFrameBatcher;
+import io.onelog.session.server.protocol.MessagePage;
+import io.onelog.session.server.protocol.ReadFrame;
+import io.onelog.session.server.protocol.Selection;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import io.onelog.transport.PeerListener;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Reads committed records from stream shards on any node, in order of request and with a limit on
+ * reads in flight. A read is retried until it succeeds; retries also try the followers, so that
+ * inboxes are delivered while a shard has no leader.
+ */
+public final class LogReader {
+  private record Task(
+      ShardId source,
+      Selection selection,
+      BooleanSupplier isNeeded,
+      Consumer<MessagePage> callback,
+      int attemptCount,
+      boolean isLarge) {}
+
+  private record Attempt(Task task, Endpoint replica, long deadlineNanos) {}
+
+  private static final int READ_OVERHEAD_BYTES = 48;
+
+  private final EventLoop loop;
+  private final SessionConfig config;
+  private final MetadataView metadataView;
+  private final SessionFrameBatcher<ReadFrame.Read> batcher;
+  private final CoalescingTimer sendTimer;
+  private final CoalescingTimer frameTimer;
+  private final Counter reads;
+  private final Counter retries;
+  private final Queue<Task> waiting = new ArrayDeque<>();
+  private final List<Task> failed = new ArrayList<>();
+  private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private final ReadCache cache;
+  private final SupersededMessageFilter supersededFilter;
+
+  /** The reads that have met a large message. One of them at a time continues. */
+  private final Queue<Task> waitingLarge = new ArrayDeque<>();
+
+  private final BudgetedJob sendJob;
+  private long lastReadId;
+  private boolean isLargeReadInFlight;
+
+  /** Creates the reader and registers it with {@code messenger} and {@code metadataView}. */
+  public LogReader(
+      Environment environment,
+      SessionConfig config,
+      Messenger messenger,
+      MetadataView metadataView) {
+    this.loop = environment.loop();
+    this.config = config;
+    cache = new ReadCache(config.limits().messageCacheBytes() / 2);
+    this.metadataView = metadataView;
+    supersededFilter = new SupersededMessageFilter(this, metadataView);
+    // A reply to an earlier boot of this node must not match a read of this one.
+    lastReadId = loop.getRandom().nextLong();
+    batcher = new SessionFrameBatcher<>(messenger, ReadFrame::new);
+    sendJob = new BudgetedJob(loop, this::startNextRead);
+    sendTimer = new CoalescingTimer(loop, Duration.ZERO, sendJob::runSteps);
+    frameTimer = new CoalescingTimer(loop, Duration.ZERO, batcher::sendFrames);
+    reads = environment.metrics().counter("onelog.session.reads");
+    retries = environment.metrics().counter("onelog.session.reads.retried");
+    messenger.register(
+        ReadFrame.Reply.class, (_, reply) -> reply.results().forEach(this::handleResult));
+    messenger.addListener(
+        new PeerListener() {
+          @Override
+          public void onDisconnected(Endpoint peer) {
+            failAttempts(attempt -> attempt.replica().equals(peer));
+          }
+        });
+    metadataView.addListener(
+        metadata -> {
+          // A cached message has the default expiry of its stream, which may have changed or be
+          // deleted.
+          cache.clear();
+          failAttempts(attempt -> !metadata.isAlive(attempt.replica().nodeId()));
+        });
+  }
+
+  public SupersededMessageFilter getSupersededFilter() {
+    return supersededFilter;
+  }
+
+  public ReadCache getCache() {
+    return cache;
+  }
+
+  /**
+   * Gives {@code callback} a page that covers at least the first offset of {@code selection}. A
+   * deleted stream reads as empty. The callback never runs during this call, nor once {@code
+   * isNeeded} is false. The queue is bounded by the callers: a few reads per connection.
+   */
+  public void readRecords(
+      ShardId source,
+      Selection selection,
+      BooleanSupplier isNeeded,
+      Consumer<MessagePage> callback) {
+
+    waiting.add(new Task(source, selection, isNeeded, callback, 0, false));
+    sendTimer.request();
+  }
+
+  /** Repeats the reads that have failed or timed out. */
+  public void onTick() {
+    long nowNanos = loop.getMonotonicNanos();
+    failAttempts(attempt -> nowNanos >= attempt.deadlineNanos());
+    if (!failed.isEmpty()) {
+      failed.forEach(task -> (task.isLarge() ? waitingLarge : waiting).add(task));
+      failed.clear();
+      sendTimer.request();
+    }
+  }
+
+  private boolean startNextRead() {
+    Queue<Task> queue = isLargeReadInFlight || waitingLarge.isEmpty() ? waiting : waitingLarge;
+    if (queue.isEmpty() || attempts.size() >= config.routing().maxReadsInFlight()) {
+      return false;
+    }
+    Task task = queue.remove();
+    if (task.isNeeded().getAsBoolean()) {
+      MessagePage cached = cache.findPage(task.source(), task.selection());
+      if (cached == null) {
+        sendRead(task, metadataView.getMetadata());
+      } else {
+        loop.getWorkBudget().charge(cached.messages().size());
+        task.callback().accept(cached);
+      }
+    }
+    return true;
+  }
+
+  private void sendRead(Task task, ClusterMetadata metadata) {
+    Selection selection = task.selection();
+    reads.increment(task.attemptCount() == 0 ? 1 : 0);
+    if (metadata.isStreamDeleted(task.source().streamId())) {
+      task.callback()
+          .accept(
+              new MessagePage(
+                  task.source().index(), selection.fromOffset(), selection.endOffset(), List.of()));
+      return;
+    }
+    ShardInfo shard = metadata.getShard(task.source());
+    int nodeId = shard == null ? ShardInfo.NO_NODE : chooseReplica(shard, task.attemptCount());
+    if (!metadata.isAlive(nodeId)) {
+      retryLater(task);
+      return;
+    }
+    Endpoint replica = Endpoint.ofNode(nodeId);
+    long deadlineNanos = loop.getMonotonicNanos() + config.timeouts().requestTimeout().toNanos();
+    isLargeReadInFlight |= task.isLarge();
+    attempts.put(++lastReadId, new Attempt(task, replica, deadlineNanos));
+    int wordCount = selection.offsets().length + selection.filter().words().length;
+    batcher.addItem(
+        replica,
+        new ReadFrame.Read(lastReadId, task.source(), selection, task.isLarge()),
+        READ_OVERHEAD_BYTES + (long) wordCount * Long.BYTES);
+    frameTimer.request();
+  }
+
+  private static int chooseReplica(ShardInfo shard, int attemptCount) {
+    return attemptCount == 0 && shard.hasLeader()
+        ? shard.leaderId()
+        : shard.replicas().get(attemptCount % shard.replicas().size());
+  }
+
+  private void handleResult(ReadFrame.Result result) {
+    Attempt attempt = attempts.remove(result.readId());
+    if (attempt == null) {
+      return;
+    }
+    sendTimer.request();
+    Task task = attempt.task();
+    isLargeReadInFlight &= !task.isLarge();
+    MessagePage page = result.page();
+    if (result.hasLargeMessage()) {
+      waitingLarge.add(
+          new Task(
+              task.source(),
+              task.selection(),
+              task.isNeeded(),
+              task.callback(),
+              task.attemptCount(),
+              true));
+    } else if (page == null) {
+      retryLater(attempt.task());
+    } else if (attempt.task().isNeeded().getAsBoolean()) {
+      cache.putPage(attempt.task().source(), attempt.task().selection(), page);
+      attempt.task().callback().accept(page);
+    }
+  }
+
+  private void failAttempts(Predicate<Attempt> hasFailed) {
+    for (Iterator<Attempt> iterator = attempts.values().iterator(); iterator.hasNext(); ) {
+      Attempt attempt = iterator.next();
+      if (hasFailed.test(attempt)) {
+        iterator.remove();
+        isLargeReadInFlight &= !attempt.task().isLarge();
+        retryLater(attempt.task());
+      }
+    }
+  }
+
+  private void retryLater(Task task) {
+    retries.increment();
+    failed.add(
+        new Task(
+            task.source(),
+            task.selection(),
+            task.isNeeded(),
+            task.callback(),
+            task.attemptCount() + 1,
+            task.isLarge()));
+  }
+}

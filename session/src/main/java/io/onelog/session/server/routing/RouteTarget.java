@@ -1,0 +1,35 @@
+package io.onelog.session.server.routing;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.session.server.state.IndexEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A session shard that this node leads, as the {@link Router} sees it. */
+public interface RouteTarget {
+  /** Returns whether the shard can take references now. If not, it is routed to later. */
+  boolean isWritable();
+
+  /**
+   * Returns the next offset to route in each shard of the stream, or null if the shard does not
+   * read the stream. The router advances the elements.
+   */
+  long @Nullable [] getPositions(int streamId);
+
+  /** Returns whether a subscription is waiting for the positions of the stream to advance. */
+  boolean isWaitingForPositions(int streamId);
+
+  /**
+   * Routes {@code message}, which is at or after the position in {@code source}.
+   *
+   * @param matches the matching filters of the shard; valid only during the call
+   */
+  void routeMessage(ShardId source, SourceMessage message, List<IndexEntry> matches);
+
+  /** The answer to a poll of the stream has been routed. */
+  void onPositionsAdvanced(int streamId);
+
+  /** A stream was created or deleted. */
+  void onStreamsChanged();
+}

@@ -1,0 +1,215 @@
+package io.onelog.session.server.routing;
+
+import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.StartTime;
+import io.onelog.session.server.protocol.CommitOffsets;
+import io.onelog.session.server.protocol.Poll;
+import io.onelog.session.server.state.SubscriptionIndex;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import io.onelog.transport.PeerListener;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Routes the streams that have subscribers to the session shards that this node leads. */
+public final class Router {
+  private final Map<Integer, RouteTarget> targets = new TreeMap<>();
+  private final Map<Integer, StreamPoller> pollers = new TreeMap<>();
+  private final AnnouncedOffsets announcedOffsets;
+  private final ReadIntents readIntents;
+  private final StreamInterests interests;
+  private final StreamPoller.Context context;
+  private final Duration maxClockSkew;
+
+  /** The image that {@link #interests} reflects, which other listeners may see replaced first. */
+  private ClusterMetadata metadata = ClusterMetadata.EMPTY;
+
+  /** Creates the router and registers it with {@code messenger} and {@code metadataView}. */
+  public Router(
+      Environment environment,
+      SessionConfig config,
+      Messenger messenger,
+      MetadataView metadataView,
+      SubscriptionIndex index,
+      Duration maxClockSkew) {
+    this.maxClockSkew = maxClockSkew;
+    EventLoop loop = environment.loop();
+    interests = new StreamInterests(loop, index, config.routing().keyBucketCount());
+    announcedOffsets = new AnnouncedOffsets(loop, config.timeouts().heartbeatInterval());
+    readIntents = new ReadIntents(loop, messenger, metadataView);
+    context =
+        new StreamPoller.Context(
+            loop,
+            config.timeouts(),
+            messenger,
+            interests,
+            targets,
+            announcedOffsets,
+            environment.metrics(),
+            new MessagePageRouter(loop.getWorkBudget(), index, targets));
+    messenger.register(CommitOffsets.class, announcedOffsets::recordOffsets);
+    messenger.register(Poll.Reply.class, this::handleReply);
+    messenger.addListener(
+        new PeerListener() {
+          @Override
+          public void onDisconnected(Endpoint peer) {
+            announcedOffsets.onDisconnected(peer);
+            pollers.values().forEach(poller -> poller.onDisconnected(peer));
+          }
+        });
+    metadataView.addListener(this::updateMetadata);
+    updateMetadata(metadataView.getMetadata());
+  }
+
+  public StreamInterests getInterests() {
+    return interests;
+  }
+
+  /** Starts routing to session shard {@code shardIndex}. */
+  public void addTarget(int shardIndex, RouteTarget target) {
+    targets.put(shardIndex, target);
+    restartPolls(target);
+  }
+
+  /** Stops routing to session shard {@code shardIndex}. */
+  public void removeTarget(int shardIndex) {
+    targets.remove(shardIndex);
+    readIntents.cancelIntents(shardIndex);
+  }
+
+  /**
+   * Runs {@code callback} once a majority of voters knows that session shard {@code shardIndex} may
+   * read the stream, or the target is removed. The shard must keep the stream pinned meanwhile.
+   */
+  public void registerReadIntent(int shardIndex, int streamId, Runnable callback) {
+    readIntents.registerIntent(shardIndex, streamId, callback);
+  }
+
+  /** Polls again from the positions of {@code target}, which may be behind the current polls. */
+  public void restartPolls(RouteTarget target) {
+    for (StreamInterest interest : interests.getInterests()) {
+      if (target.getPositions(interest.getStreamId()) != null) {
+        restartPolls(interest.getStreamId());
+      }
+    }
+  }
+
+  /** Replaces the polls of one known stream, because a target's positions or needs changed. */
+  public void restartPolls(int streamId) {
+    getPoller(streamId).restartPolls();
+  }
+
+  /**
+   * Gives {@code callback} an offset for each shard of a known stream that is above every record
+   * acknowledged before this call. Every poll routed from then on has the key filter of this moment
+   * or a later one. Requests of one batch get the same array, which they must not modify.
+   *
+   * <p>The offset of an {@link #isUnavailable unavailable} shard may be lower, or {@link
+   * Poll#NO_OFFSET}.
+   */
+  public void requestBarrier(int streamId, Consumer<long[]> callback) {
+    getPoller(streamId).requestBarrier(callback);
+  }
+
+  /**
+   * Returns the shards of a stream in which {@code filter} may match a retained message that
+   * routing has passed. The filter must have been reserved since before the stream's latest
+   * barrier.
+   */
+  public List<ShardId> listRetainedSources(StreamInterest interest, String filter) {
+    StreamPoller poller = getPoller(interest.getStreamId());
+    return interest
+        .streamKeyShards(filter)
+        .filter(poller::mayHaveRetained)
+        .mapToObj(index -> new ShardId(interest.getStreamId(), index))
+        .toList();
+  }
+
+  /**
+   * Returns the time at which a subscription that is logged now starts in a known {@code source}.
+   */
+  public StartTime getStartTime(ShardId source) {
+    return announcedOffsets.getStartTime(
+        source, Objects.requireNonNull(metadata.getShard(source)), maxClockSkew);
+  }
+
+  /** Returns whether {@code source} has failed to answer a barrier, and has answered none since. */
+  public boolean isUnavailable(ShardId source) {
+    StreamPoller poller = pollers.get(source.streamId());
+    return poller != null && poller.isUnavailable(source.index());
+  }
+
+  /**
+   * Returns whether {@code source} is unavailable, and no reachable replica has a record at {@code
+   * offset}.
+   */
+  public boolean isUnreadable(ShardId source, long offset) {
+    return isUnavailable(source)
+        && offset >= getPoller(source.streamId()).findReadableOffset(source);
+  }
+
+  /**
+   * Takes the last positions of a target in a stream, so that no later subscription precedes them.
+   */
+  public void recordCommitOffsets(int streamId, long[] offsets) {
+    StreamInfo stream = metadata.getStream(streamId);
+    for (int index = 0; stream != null && index < offsets.length; index++) {
+      announcedOffsets.recordPosition(
+          new ShardId(streamId, index),
+          new CommitOffsets.Position(stream.shards().get(index).leaderEpoch(), offsets[index]));
+    }
+  }
+
+  /** Repeats the polls that have timed out, and the read intents. */
+  public void onTick() {
+    readIntents.onTick();
+    pollers.values().forEach(StreamPoller::onTick);
+  }
+
+  private StreamPoller getPoller(int streamId) {
+    return pollers.computeIfAbsent(
+        streamId, id -> new StreamPoller(context, Objects.requireNonNull(metadata.getStream(id))));
+  }
+
+  private void handleReply(Endpoint sender, Poll.Reply reply) {
+    StreamPoller poller = pollers.get(reply.streamId());
+    if (poller != null) {
+      poller.handleReply(sender, reply);
+    }
+  }
+
+  private void updateMetadata(ClusterMetadata updated) {
+    if (updated.listChangedStreamIds(metadata).stream().anyMatch(updated::isStreamDeleted)) {
+      announcedOffsets.removeDeletedStreams(updated);
+    }
+    metadata = updated;
+    boolean streamsChanged = interests.updateStreams(updated);
+    List<StreamPoller> closed = new ArrayList<>();
+    for (int streamId : List.copyOf(pollers.keySet())) {
+      StreamInfo stream = updated.getStream(streamId);
+      if (stream == null) {
+        closed.add(pollers.remove(streamId));
+      } else {
+        getPoller(streamId).updateLeaders(stream);
+      }
+    }
+    closed.forEach(StreamPoller::close);
+    if (streamsChanged) {
+      for (RouteTarget target : targets.values()) {
+        target.onStreamsChanged();
+        restartPolls(target);
+      }
+    }
+  }
+}

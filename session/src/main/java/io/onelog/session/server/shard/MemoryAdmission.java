@@ -1,0 +1,189 @@
+package io.onelog.session.server.shard;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.capacity.StateBudget;
+import io.onelog.session.ConnectOptions;
+import io.onelog.session.SharedFilter;
+import io.onelog.session.server.routing.CursorReserve;
+import io.onelog.session.server.state.FilterQueues;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionShardState;
+import io.onelog.session.server.state.StateSize;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a session shard has the memory for a request. The thresholds are percentages of
+ * the budget, and rise with a request's importance, so that a flood of new client ids leaves room
+ * for the devices that already have a session.
+ */
+public final class MemoryAdmission {
+  private static final int NEW_SESSION_PERCENT = 90;
+
+  /** For sessions that end with their connection, and for credentials. */
+  private static final int PREFERRED_PERCENT = 95;
+
+  private static final int EXISTING_SESSION_PERCENT = 100;
+
+  /** For growth without which an existing session could not continue. */
+  private static final int ESSENTIAL_PERCENT = 115;
+
+  /** For the cursors of filters with several subscribers, whose records can wait in a queue. */
+  private static final int BROADCAST_CURSOR_PERCENT = 110;
+
+  /**
+   * Routing never waits for memory, so the worst-case cursors of all distinct filters must fit into
+   * this percentage, which is in addition to the others.
+   */
+  private static final int CURSOR_RESERVE_PERCENT = 55;
+
+  /** The part of the reserve that is open to sessions with many subscriptions. */
+  private static final int LOW_PRIORITY_CURSOR_RESERVE_PERCENT = 45;
+
+  /** The allowance of {@link RangeAdmission}, which is in addition to the others. */
+  private static final int RANGE_ALLOWANCE_PERCENT = 1;
+
+  private static final int MAX_ESSENTIAL_WILL_BYTES = 1024;
+  private static final int MIN_LIMITED_CURSOR_BYTES = 32 << 10;
+  private static final int MAX_ORDINARY_SUBSCRIPTIONS = 4;
+
+  /** A session with fewer subscriptions may always repeat one that scans a single shard. */
+  private static final int MAX_UNCHECKED_SUBSCRIPTIONS = 64;
+
+  private final SessionShardState state;
+  private final StateBudget.Account account;
+  private final SessionShardContext context;
+  private final RangeAdmission ranges;
+
+  MemoryAdmission(
+      SessionShardContext context, SessionShardState state, StateBudget.Account account) {
+    this.context = context;
+    this.state = state;
+    this.account = account;
+    ranges = new RangeAdmission(state);
+  }
+
+  /** An {@code existing} session is admitted unless its will has grown. */
+  public boolean admitConnect(ConnectOptions options, @Nullable Session existing) {
+    int willBytes = StateSize.estimateWillBytes(options.will());
+    if (existing == null) {
+      return admitGrowth(
+          StateSize.estimateSessionBytes(options.clientId()) + willBytes,
+          options.expirySeconds() == 0 ? PREFERRED_PERCENT : NEW_SESSION_PERCENT);
+    }
+    return admitGrowth(
+        willBytes - existing.getWillReserveBytes(),
+        willBytes <= MAX_ESSENTIAL_WILL_BYTES ? ESSENTIAL_PERCENT : NEW_SESSION_PERCENT);
+  }
+
+  /**
+   * Returns the growth of {@code session} by a subscription with {@code scanCount} retained scans.
+   * A new one also adds a cursor in each of {@code queuedSourceCount} shards.
+   */
+  public static long estimateSubscribeBytes(
+      Session session, String filter, boolean isNew, int scanCount, long queuedSourceCount) {
+    long scanBytes = (long) scanCount * (StateSize.CURSOR_BYTES + StateSize.CURSOR_ITEM_BYTES);
+    if (!isNew) {
+      return scanCount <= 1 && session.getSubscriptions().size() < MAX_UNCHECKED_SUBSCRIPTIONS
+          ? 0
+          : scanBytes;
+    }
+    return StateSize.estimateSubscriptionBytes(filter)
+        + scanBytes
+        + queuedSourceCount * (StateSize.CURSOR_BYTES + StateSize.CURSOR_ITEM_BYTES)
+        + (long) session.getBacklog().size() * StateSize.CURSOR_ITEM_BYTES;
+  }
+
+  /** {@code subscriptionCount} is that of the session after the growth. */
+  public boolean admitSubscriptions(long growthBytes, int subscriptionCount) {
+    return admitGrowth(
+        growthBytes,
+        subscriptionCount <= MAX_ORDINARY_SUBSCRIPTIONS
+            ? EXISTING_SESSION_PERCENT
+            : NEW_SESSION_PERCENT);
+  }
+
+  /** Decides on the retained scans of a subscription that the session already has. */
+  public boolean admitRepeatedSubscription(long growthBytes) {
+    return admitGrowth(growthBytes, ESSENTIAL_PERCENT);
+  }
+
+  boolean admitUsedShard(Session session, ShardId shard) {
+    return session.getUsedShardCount() == 0
+        || session.getUsedShards().contains(shard)
+        || admitGrowth(StateSize.USED_SHARD_BYTES, ESSENTIAL_PERCENT);
+  }
+
+  /** Decides on the first credential of a client id. */
+  public boolean admitCredential(boolean isRevocation) {
+    return admitGrowth(1, isRevocation ? ESSENTIAL_PERCENT : PREFERRED_PERCENT);
+  }
+
+  /**
+   * Returns the growth of the shard's cursor reserve by a new subscription to {@code filter}. The
+   * reserve of a shared subscription belongs to its group's shard, which this one approximates.
+   */
+  public long estimateCursorReserveBytes(String filter) {
+    String topicFilter =
+        SharedFilter.isShared(filter) ? SharedFilter.getTopicFilter(filter) : filter;
+    return context.subscriptionIndex().hasFilter(state.getShardIndex(), topicFilter)
+        ? 0
+        : CursorReserve.estimateBytes(topicFilter, context.router().getInterests().getInterests());
+  }
+
+  /** {@code subscriptionCount} is that of the session after the growth. */
+  public boolean admitCursorReserve(long growthBytes, int subscriptionCount) {
+    int percent =
+        subscriptionCount <= MAX_ORDINARY_SUBSCRIPTIONS
+            ? CURSOR_RESERVE_PERCENT
+            : LOW_PRIORITY_CURSOR_RESERVE_PERCENT;
+    if (context.subscriptionIndex().getCursorReserveBytes(state.getShardIndex()) + growthBytes
+        > account.getEqualPartBytes() * percent / 100) {
+      account.countRefusal();
+      return false;
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether the subscribers of a common filter may each get their own cursors, which the
+   * reserve does not cover. Stored state that exceeds the budget without its cursors is still
+   * served.
+   */
+  public boolean hasRoomForBroadcastCursors() {
+    long maxCursorBytes = (long) state.getBacklogCursorCount() * StateSize.CURSOR_BYTES;
+    return maxCursorBytes <= state.getSizeBytes() / 3
+        || maxCursorBytes <= Math.max(MIN_LIMITED_CURSOR_BYTES, account.getEqualPartBytes() / 2)
+        || account.hasRoom(1, BROADCAST_CURSOR_PERCENT);
+  }
+
+  /** Decides on the cursors that {@code session} adds by taking its queued records. */
+  public boolean admitQueuedRanges(Session session) {
+    return hasRoomForBroadcastCursors()
+        || !FilterQueues.needsNewCursor(session)
+        || ranges.admitSession(
+            session,
+            Math.max(
+                MIN_LIMITED_CURSOR_BYTES,
+                account.getEqualPartBytes() * RANGE_ALLOWANCE_PERCENT / 100),
+            context.loop().getMonotonicNanos());
+  }
+
+  /** Frees the allowance of the sessions that have read their ranges. */
+  public void releaseReadRanges() {
+    ranges.removeFinishedSessions();
+  }
+
+  /** Returns whether a client may connect, and so add a will, while its earlier ones are due. */
+  public boolean hasRoomForDueWills() {
+    return account.hasRoom(1, EXISTING_SESSION_PERCENT);
+  }
+
+  private boolean admitGrowth(long growthBytes, int percent) {
+    account.setUsedBytes(state.getSizeBytes());
+    if (growthBytes > 0 && !account.hasRoom(growthBytes, percent)) {
+      account.countRefusal();
+      return false;
+    }
+    return true;
+  }
+}

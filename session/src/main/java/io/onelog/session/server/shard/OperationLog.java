@@ -1,0 +1,145 @@
+package io.onelog.session.server.shard;
+
+import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.WireReader;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.core.loop.WorkBudget;
+import io.onelog.replication.Replica;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
+import io.onelog.storage.Entry;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * The leader's way to change the state: each operation is applied at once and buffered for the log.
+ * An entry holds no records, and its state part is:
+ *
+ * <pre>
+ * int8       version, 2
+ * Operation  in RecordCodec encoding, repeated to the end
+ * </pre>
+ */
+public final class OperationLog {
+  private static final byte VERSION = 2;
+  private static final int TARGET_ENTRY_BYTES = 256 << 10;
+  private static final RecordCodec<SessionOperation> CODEC = RecordCodec.of(SessionOperation.class);
+
+  private record Waiter(long index, Runnable action) {}
+
+  private final Replica replica;
+  private final SessionShardState state;
+  private final WireWriter buffer = new WireWriter();
+  private final ByteBuffer noRecords = ByteBuffer.allocate(0);
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private final WorkBudget workBudget;
+  private final BudgetedJob waiterJob;
+  private boolean closed;
+
+  OperationLog(EventLoop loop, Replica replica, SessionShardState state) {
+    workBudget = loop.getWorkBudget();
+    waiterJob = new BudgetedJob(loop, this::runNextWaiter);
+    this.replica = replica;
+    this.state = state;
+  }
+
+  /** Applies the operations of {@code entry}, as a follower or in recovery. */
+  static void applyEntry(Entry entry, SessionShardState state) {
+    WireReader reader = new WireReader(entry.sliceState());
+    int version = reader.readByte();
+    if (version != VERSION) {
+      throw new IllegalStateException(
+          "unsupported session entry version=" + version + " at index=" + entry.getIndex());
+    }
+    while (reader.hasRemaining()) {
+      state.apply(CODEC.read(reader));
+    }
+  }
+
+  /**
+   * Applies and buffers {@code operation}. It causes no write by itself: it reaches the log with
+   * the next operation that something waits for, or at the next tick.
+   */
+  public void appendOperation(SessionOperation operation) {
+    bufferOperation(operation);
+    flushIfLarge();
+  }
+
+  /** Appends {@code operations} to one entry, so that a failover keeps all of them or none. */
+  public void appendOperations(List<SessionOperation> operations) {
+    operations.forEach(this::bufferOperation);
+    flushIfLarge();
+  }
+
+  private void bufferOperation(SessionOperation operation) {
+    state.apply(operation);
+    if (buffer.getSize() == 0) {
+      buffer.writeByte(VERSION);
+    }
+    CODEC.write(buffer, operation);
+    workBudget.charge(1);
+  }
+
+  private void flushIfLarge() {
+    if (buffer.getSize() >= TARGET_ENTRY_BYTES) {
+      flush();
+    }
+  }
+
+  /**
+   * Runs {@code action} once every operation so far is committed, which may be during this call.
+   * Actions run in order, and never after the loss of leadership.
+   */
+  public void runAfterCommit(Runnable action) {
+    requestFlush();
+    long index = replica.getLastIndex() + (buffer.getSize() > 0 ? 1 : 0);
+    boolean isCommitted = index <= replica.getCommitIndex();
+    if (waiters.isEmpty() && isCommitted && !closed && !workBudget.isExhausted()) {
+      action.run();
+      return;
+    }
+    waiters.add(new Waiter(index, action));
+    if (isCommitted) {
+      waiterJob.scheduleSteps();
+    }
+  }
+
+  /** Has the next group commit write the buffered operations, if there are any. */
+  void requestFlush() {
+    if (buffer.getSize() > 0) {
+      replica.requestFlush();
+    }
+  }
+
+  void flush() {
+    if (buffer.getSize() > 0) {
+      replica.append(buffer.getView(), noRecords, 0, Entry.NO_TIMESTAMP);
+      buffer.clear();
+    }
+  }
+
+  void runCommittedWaiters() {
+    waiterJob.runSteps();
+  }
+
+  /** Returns whether the leadership has ended. */
+  public boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private boolean runNextWaiter() {
+    if (closed || waiters.isEmpty() || waiters.element().index() > replica.getCommitIndex()) {
+      return false;
+    }
+    waiters.remove().action().run();
+    return true;
+  }
+}

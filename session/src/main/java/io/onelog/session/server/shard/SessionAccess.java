@@ -1,0 +1,88 @@
+package io.onelog.session.server.shard;
+
+import io.onelog.security.Authorizer;
+import io.onelog.security.Permissions;
+import io.onelog.security.Principal;
+import io.onelog.session.CloseReason;
+import io.onelog.session.ConnectOptions;
+import io.onelog.session.server.state.Credential;
+import io.onelog.session.server.state.Session;
+import io.onelog.stream.record.Slice;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides who may own a session, and what a session may receive and publish as its will. The
+ * decisions follow the current rules and change no state, so a subscription that a rule no longer
+ * covers works again when the rule returns.
+ */
+public final class SessionAccess {
+  private final Authorizer authorizer;
+
+  /** Creates the checks of one node. */
+  public SessionAccess(Authorizer authorizer) {
+    this.authorizer = authorizer;
+  }
+
+  /**
+   * Returns why a connect with {@code options} is refused, or null. The password comes first, so a
+   * client without it learns nothing about the client id.
+   */
+  public @Nullable CloseReason checkConnect(
+      ConnectOptions options, Credential credential, @Nullable Session session) {
+    Principal principal = options.login().principal();
+    byte[] passwordDigest = options.login().passwordDigest();
+    if (passwordDigest != null && !credential.matchesPassword(passwordDigest)) {
+      return CloseReason.BAD_PASSWORD;
+    }
+    if (credential.isRevoked()) {
+      return CloseReason.REVOKED;
+    }
+    if (principal instanceof Principal.AuthenticatedUser) {
+      if (credential.hasPassword()) {
+        return CloseReason.FOREIGN_CLIENT_ID;
+      }
+      // This node's metadata is older or newer than the gateway's. A retry finds them equal.
+      if (authorizer.getPermissions(principal).isRevoked()) {
+        return CloseReason.SERVER_BUSY;
+      }
+    }
+    return session == null || canTakeOver(principal, session.getPrincipal())
+        ? null
+        : CloseReason.FOREIGN_CLIENT_ID;
+  }
+
+  public boolean canSubscribe(Session session, String filter) {
+    return session.isAnonymous() || getPermissions(session).canSubscribe(filter);
+  }
+
+  public boolean canReceive(Session session, int streamId, String topic) {
+    return session.isAnonymous()
+        || getPermissions(session)
+            .canReceive(streamId, new Slice().wrap(topic.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  public boolean canPublish(Session session, String topic) {
+    return session.isAnonymous() || getPermissions(session).canPublish(topic);
+  }
+
+  /** Returns whether the session's user was deleted, or has had its password changed. */
+  public boolean hasStaleLogin(Session session) {
+    return getPermissions(session).isRevoked();
+  }
+
+  /** Not kept per session: two small objects for each of millions cost more than creating them. */
+  private Permissions getPermissions(Session session) {
+    return authorizer.getPermissions(session.getPrincipal(), session.getClientId());
+  }
+
+  /**
+   * A session from before authentication was switched on goes to whoever may use its client id. A
+   * listener without authentication is trusted with everything.
+   */
+  private static boolean canTakeOver(Principal principal, Principal owner) {
+    return principal instanceof Principal.Anonymous
+        || owner instanceof Principal.Anonymous
+        || (principal.getClass().equals(owner.getClass()) && principal.name().equals(owner.name()));
+  }
+}

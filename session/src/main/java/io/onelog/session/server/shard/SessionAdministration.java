@@ -1,0 +1,111 @@
+package io.onelog.session.server.shard;
+
+import io.onelog.replication.Replica;
+import io.onelog.session.CloseReason;
+import io.onelog.session.server.shard.connection.Attachment;
+import io.onelog.session.server.shard.connection.AttachmentTable;
+import io.onelog.session.server.shard.connection.ConnectHandler;
+import io.onelog.session.server.shard.connection.SessionLifecycle;
+import io.onelog.session.server.state.Credential;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionDescription;
+import io.onelog.session.server.state.SessionShardState;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator can ask of the leader of a session shard. */
+public final class SessionAdministration {
+  /** What to do with a session, besides describing it. */
+  public enum Action {
+    DESCRIBE,
+    /** Ends the connection as a network failure would, so the will applies. */
+    DISCONNECT,
+    /** Also discards the session with its subscriptions and undelivered messages. */
+    DELETE
+  }
+
+  /** What the shard stores about a client id's credential. */
+  public enum CredentialState {
+    NONE,
+    PASSWORD,
+    REVOKED
+  }
+
+  /** A client id's state before an action; {@code session} is null if it had none. */
+  public record Report(@Nullable SessionDescription session, CredentialState credential) {}
+
+  private final Replica replica;
+  private final SessionShardState state;
+  private final OperationLog log;
+  private final AttachmentTable attachments;
+  private final SessionLifecycle lifecycle;
+  private final ConnectHandler connects;
+
+  SessionAdministration(
+      Replica replica,
+      SessionShardState state,
+      OperationLog log,
+      AttachmentTable attachments,
+      SessionLifecycle lifecycle,
+      ConnectHandler connects) {
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.attachments = attachments;
+    this.lifecycle = lifecycle;
+    this.connects = connects;
+  }
+
+  /**
+   * Applies {@code action} to the session of {@code clientId}. At most one callback runs; neither
+   * does if leadership ends first, and the outcome is then unknown.
+   *
+   * @param onRefused runs if nothing was done, because the shard may have a newer leader or cannot
+   *     commit
+   */
+  public void applyAction(
+      String clientId, Action action, Consumer<Report> onCommitted, Runnable onRefused) {
+    replica.confirmLeadership(
+        isConfirmed -> {
+          if (!isConfirmed || (action != Action.DESCRIBE && !replica.isAvailableForRemovals())) {
+            onRefused.run();
+            return;
+          }
+          Session session = state.findSession(clientId);
+          SessionDescription description =
+              session == null || session.isShareGroup() ? null : applyToSession(session, action);
+          Report report = new Report(description, getCredentialState(clientId));
+          log.runAfterCommit(() -> onCommitted.accept(report));
+        });
+  }
+
+  private CredentialState getCredentialState(String clientId) {
+    Credential credential = state.getCredentials().getCredential(clientId);
+    if (credential.isRevoked()) {
+      return CredentialState.REVOKED;
+    }
+    return credential.hasPassword() ? CredentialState.PASSWORD : CredentialState.NONE;
+  }
+
+  private SessionDescription applyToSession(Session session, Action action) {
+    Attachment attachment = attachments.findActiveAttachment(session);
+    SessionDescription description =
+        attachment == null
+            ? SessionDescription.describeSession(session, null, 0)
+            : SessionDescription.describeSession(
+                session, attachment.channel.getGateway(), attachment.sendSequence);
+    if (action != Action.DESCRIBE && session.isConnected()) {
+      // CONNACK has no reason code for an administrative action.
+      boolean isEstablished = attachment != null && attachment.established;
+      connects.endConnection(
+          session,
+          isEstablished ? CloseReason.ADMINISTRATIVE_ACTION : CloseReason.SERVER_BUSY,
+          true);
+    }
+    if (action == Action.DELETE) {
+      // A clean start that no connection follows.
+      lifecycle.prepareResume(session, true);
+    }
+    return description;
+  }
+}

@@ -1,0 +1,158 @@
+package io.onelog.session.server.shard;
+
+import io.onelog.core.codec.WireWriter;
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.metadata.capacity.StateBudget;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ShardStateMachine;
+import io.onelog.replication.SlicedTask;
+import io.onelog.session.server.protocol.UnreadOffsetsQuery;
+import io.onelog.session.server.shard.delivery.InboxPolicy;
+import io.onelog.session.server.shard.retention.HoldReporter;
+import io.onelog.session.server.state.SessionShardSnapshot;
+import io.onelog.session.server.state.SessionShardState;
+import io.onelog.storage.Entry;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of one replica of a session shard. Everything that only a leader has lives in a
+ * {@link ShardLeader}, which is discarded as a whole when leadership ends.
+ */
+public final class SessionShard implements ShardStateMachine {
+  private static final int SNAPSHOT_BYTES_PER_SESSION = 100;
+
+  private final SessionShardContext context;
+  private final Replica replica;
+  private final int shardIndex;
+  private final Map<Integer, ShardLeader> leaders;
+  private final StateBudget.Account sessionAccount;
+  private final StateBudget.Account inboxAccount;
+  private SessionShardState state;
+  private @Nullable ShardLeader leader;
+
+  /** Creates an empty shard, which lists itself in {@code leaders} while it leads. */
+  public SessionShard(
+      SessionShardContext context, Replica replica, Map<Integer, ShardLeader> leaders) {
+    this.context = context;
+    this.replica = replica;
+    this.shardIndex = replica.getShardId().index();
+    this.leaders = leaders;
+    sessionAccount = context.sessionBudget().openAccount(replica.getShardId());
+    inboxAccount = context.inboxBudget().openAccount(replica.getShardId());
+    state = new SessionShardState(shardIndex, context.subscriptionIndex());
+  }
+
+  /** Returns null unless this replica leads. */
+  public @Nullable SessionAdministration getAdministration() {
+    return leader == null ? null : leader.getAdministration();
+  }
+
+  /** Answers {@code query} from this replica's state, which may be older than its leader's. */
+  public void reportUnconfirmedOffsets(
+      UnreadOffsetsQuery query, Consumer<UnreadOffsetsQuery.Reply> replySender) {
+    if (replica.canServeReads() && replica.isStateCurrent()) {
+      new HoldReporter(context, state, _ -> false, _ -> {}).reportHolds(query, replySender);
+    }
+  }
+
+  @Override
+  public void apply(Entry entry) {
+    OperationLog.applyEntry(entry, state);
+    updateAccounts();
+  }
+
+  @Override
+  public byte[] takeSnapshot() {
+    WireWriter output = new WireWriter();
+    beginSnapshot(output).runSlice(Integer.MAX_VALUE);
+    return output.toByteArray();
+  }
+
+  @Override
+  public SlicedTask beginSnapshot(WireWriter output) {
+    return SessionShardSnapshot.beginEncoding(state, output);
+  }
+
+  @Override
+  public void restoreSnapshot(byte @Nullable [] snapshot) {
+    beginRestore(snapshot).runSlice(Integer.MAX_VALUE);
+  }
+
+  @Override
+  public SlicedTask beginRestore(byte @Nullable [] snapshot) {
+    state.close();
+    state = new SessionShardState(shardIndex, context.subscriptionIndex());
+    SlicedTask restore =
+        snapshot == null ? SlicedTask.COMPLETE : SessionShardSnapshot.beginRestore(snapshot, state);
+    return sliceBytes -> {
+      boolean isComplete =
+          context
+                  .subscriptionIndex()
+                  .removeClosedSessions(
+                      shardIndex, Math.ceilDiv(sliceBytes, SNAPSHOT_BYTES_PER_SESSION))
+              && restore.runSlice(sliceBytes);
+      updateAccounts();
+      return isComplete;
+    };
+  }
+
+  @Override
+  public void flush() {
+    if (leader != null) {
+      leader.flush();
+      updateAccounts();
+    }
+  }
+
+  @Override
+  public void onLeadershipAcquired() {
+    MemoryAdmission memory = new MemoryAdmission(context, state, sessionAccount);
+    leader =
+        new ShardLeader(
+            context, replica, state, memory, new InboxPolicy(context, state, inboxAccount, memory));
+    leaders.put(shardIndex, leader);
+    leader.start();
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    if (leader != null) {
+      leaders.remove(shardIndex);
+      leader.close();
+      leader = null;
+    }
+  }
+
+  @Override
+  public void onCommit(long commitIndex) {
+    if (leader != null) {
+      leader.onCommit();
+    }
+  }
+
+  @Override
+  public void onWritable() {
+    if (leader != null) {
+      leader.onWritable();
+    }
+  }
+
+  @Override
+  public void close() {
+    state.close();
+    new BudgetedJob(
+            context.loop(), () -> !context.subscriptionIndex().removeClosedSessions(shardIndex, 1))
+        .runSteps();
+    sessionAccount.close();
+    inboxAccount.close();
+  }
+
+  private void updateAccounts() {
+    sessionAccount.setUsedBytes(state.getSizeBytes());
+    inboxAccount.setUsedBytes(
+        (state.getReferenceCount() + state.getQueues().getRecordCount())
+            * InboxPolicy.REFERENCE_BYTES);
+  }
+}

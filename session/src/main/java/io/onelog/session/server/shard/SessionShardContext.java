@@ -1,0 +1,38 @@
+package io.onelog.session.server.shard;
+
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.capacity.StateBudget;
+import io.onelog.session.SessionConfig;
+import io.onelog.session.server.routing.LogReader;
+import io.onelog.session.server.routing.Router;
+import io.onelog.session.server.shard.connection.EventSender;
+import io.onelog.session.server.shard.delivery.DeliveryWindow;
+import io.onelog.session.server.shard.delivery.MessageCache;
+import io.onelog.session.server.shard.sharing.ShareTransport;
+import io.onelog.session.server.state.SubscriptionIndex;
+import io.onelog.stream.client.FenceClient;
+
+/** What all session shards of a node share. */
+public record SessionShardContext(
+    EventLoop loop,
+    SessionConfig config,
+    SessionMetrics metrics,
+    SessionAccess access,
+    SubscriptionIndex subscriptionIndex,
+    Router router,
+    LogReader logReader,
+    EventSender eventSender,
+    ShareTransport shareTransport,
+    FenceClientFactory fenceClients,
+    MessageCache.Capacity cacheCapacity,
+    DeliveryWindow deliveryWindow,
+    StateBudget sessionBudget,
+    StateBudget inboxBudget) {
+
+  /** Creates the {@link FenceClient} of one leader epoch of one session shard. */
+  @FunctionalInterface
+  public interface FenceClientFactory {
+    /** Returns a client that has sent nothing yet. */
+    FenceClient createFenceClient(int sessionShardIndex, int leaderEpoch);
+  }
+}

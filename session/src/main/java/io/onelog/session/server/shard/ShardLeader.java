@@ -1,0 +1,386 @@
+package io.onelog.session.server.shard;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.replication.Replica;
+import io.onelog.session.CloseReason;
+import io.onelog.session.CredentialChange;
+import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.CredentialRequest;
+import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.session.protocol.SessionRequest;
+import io.onelog.session.server.protocol.UnreadOffsetsQuery;
+import io.onelog.session.server.shard.connection.Attachment;
+import io.onelog.session.server.shard.connection.AttachmentTable;
+import io.onelog.session.server.shard.connection.ClientTaskQueue;
+import io.onelog.session.server.shard.connection.ConnectHandler;
+import io.onelog.session.server.shard.connection.CredentialHandler;
+import io.onelog.session.server.shard.connection.DeferredRequests;
+import io.onelog.session.server.shard.connection.GatewayChannel;
+import io.onelog.session.server.shard.connection.OwnershipConfirmer;
+import io.onelog.session.server.shard.connection.PublishDrains;
+import io.onelog.session.server.shard.connection.SessionLifecycle;
+import io.onelog.session.server.shard.connection.UsedShardManager;
+import io.onelog.session.server.shard.connection.WillPublisher;
+import io.onelog.session.server.shard.delivery.DeliveryGuard;
+import io.onelog.session.server.shard.delivery.Dispatcher;
+import io.onelog.session.server.shard.delivery.InboxPolicy;
+import io.onelog.session.server.shard.delivery.InboxRouter;
+import io.onelog.session.server.shard.delivery.MessageCache;
+import io.onelog.session.server.shard.delivery.StreamCursors;
+import io.onelog.session.server.shard.delivery.SubscribeHandler;
+import io.onelog.session.server.shard.retention.ExpirySweeper;
+import io.onelog.session.server.shard.retention.HoldReporter;
+import io.onelog.session.server.shard.sharing.ShareGroups;
+import io.onelog.session.server.shard.sharing.ShareMembers;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionShardState;
+import io.onelog.stream.client.FenceClient;
+import io.onelog.transport.Endpoint;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** One term of leadership of a session shard: its channels, and the parts that serve them. */
+public final class ShardLeader {
+  private final SessionShardContext context;
+  private final Replica replica;
+  private final SessionShardState state;
+  private final int leaderEpoch;
+  private final OperationLog log;
+  private final MessageCache cache;
+  private final MemoryAdmission memory;
+  private final StreamCursors cursors;
+  private final Dispatcher dispatcher;
+  private final InboxRouter inboxRouter;
+  private final WillPublisher wills;
+  private final UsedShardManager usedShards;
+  private final SessionLifecycle lifecycle;
+  private final ConnectHandler connects;
+  private final OwnershipConfirmer ownership;
+  private final SubscribeHandler subscribes;
+  private final CredentialHandler credentials;
+  private final ShareMembers members;
+  private final ShareGroups groups;
+  private final SessionAdministration administration;
+  private final ExpirySweeper sweeper;
+  private final HoldReporter holds;
+  private final BudgetedJob deferredRequestJob;
+  private final BudgetedJob lifecycleJob;
+  private final Map<Endpoint, GatewayChannel> channels = new TreeMap<>();
+  private boolean closed;
+
+  ShardLeader(
+      SessionShardContext context,
+      Replica replica,
+      SessionShardState state,
+      MemoryAdmission memory,
+      InboxPolicy policy) {
+    this.memory = memory;
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    leaderEpoch = replica.getLeaderEpoch();
+    log = new OperationLog(context.loop(), replica, state);
+    cache = new MessageCache(context.cacheCapacity());
+    AttachmentTable attachments = new AttachmentTable(cache);
+    cursors = new StreamCursors(context, state, log);
+
+    dispatcher =
+        new Dispatcher(
+            context,
+            replica,
+            log,
+            cache,
+            cursors,
+            policy,
+            this::reportToGroups,
+            new DeliveryGuard(context, state, this::evictConnection));
+    members =
+        new ShareMembers(
+            context, state, log, attachments, policy, dispatcher::dispatchAfterCommit, leaderEpoch);
+    groups = new ShareGroups(context, replica, state, log, cursors, policy);
+    inboxRouter =
+        new InboxRouter(
+            context, replica, state, log, cursors, policy, memory, attachments, dispatcher, groups);
+    FenceClient fences =
+        context.fenceClients().createFenceClient(state.getShardIndex(), leaderEpoch);
+    usedShards = new UsedShardManager(state, log, fences);
+    ClientTaskQueue clientTasks = new ClientTaskQueue();
+    ownership = new OwnershipConfirmer(state, log);
+    wills = new WillPublisher(context, state, log, fences, usedShards, clientTasks);
+    lifecycle = new SessionLifecycle(context, state, log, attachments, wills, usedShards, members);
+    connects =
+        new ConnectHandler(
+            context,
+            replica,
+            state,
+            memory,
+            log,
+            attachments,
+            lifecycle,
+            clientTasks,
+            dispatcher,
+            members);
+    credentials = new CredentialHandler(context, state, memory, log, lifecycle, connects);
+    administration =
+        new SessionAdministration(replica, state, log, attachments, lifecycle, connects);
+    subscribes = new SubscribeHandler(context, state, memory, log, cursors, dispatcher, members);
+    sweeper = new ExpirySweeper(context, replica, state, log, cursors);
+    holds = new HoldReporter(context, state, cursors::isPinned, sweeper::startSweeps);
+    deferredRequestJob = new BudgetedJob(context.loop(), this::handleDeferredRequests);
+    lifecycleJob =
+        new BudgetedJob(
+            context.loop(), () -> !closed && replica.isWritable() && lifecycle.checkNextSession());
+  }
+
+  /** Returns the number of sessions in the shard, connected or not. */
+  public int getSessionCount() {
+    return state.getSessions().size();
+  }
+
+  /** Returns the number of devices in the shard that have a password or are revoked. */
+  public int getCredentialCount() {
+    return state.getCredentials().getSize();
+  }
+
+  /** Answers {@code request}, or ignores it if it is for another leader or cannot be written. */
+  public void changeCredentials(
+      CredentialRequest request, Consumer<CredentialRequest.Reply> replySender) {
+    boolean isRemoval =
+        request.changes().stream()
+            .noneMatch(change -> change.kind() == CredentialChange.Kind.SET_PASSWORD);
+    if (request.leaderEpoch() == leaderEpoch
+        && (replica.isWritable() || (isRemoval && replica.isAvailableForRemovals()))) {
+      credentials.handleRequest(request, replySender);
+    }
+  }
+
+  /** Returns the number of references in the shard's inboxes. */
+  public long getReferenceCount() {
+    return state.getReferenceCount();
+  }
+
+  /** Processes the next requests of a channel, or resets it if they are not the next. */
+  public void handleBatch(Endpoint gateway, long gatewayId, GatewayFrame.RequestBatch batch) {
+    if (batch.sequence() == 0 && batch.leaderEpoch() == leaderEpoch) {
+      closeChannel(gateway);
+      int windowBytes = context.config().limits().channelWindowBytes();
+      channels.put(
+          gateway,
+          new GatewayChannel(
+              gateway,
+              gatewayId,
+              batch,
+              windowBytes,
+              context.eventSender(),
+              context.deliveryWindow(),
+              state));
+    }
+    GatewayChannel channel = channels.get(gateway);
+    if (channel == null || channel.getChannelId() != batch.channelId()) {
+      context.eventSender().sendReset(gateway, batch.shardIndex(), batch.channelId());
+    } else if (channel.acceptBatch(batch)) {
+      channel.getClock().recordSample(batch.sentAtNanos(), context.loop().getMonotonicNanos());
+      batch.requests().forEach(request -> admitRequest(channel, request));
+      dispatcher.resumeChannel(channel);
+    } else {
+      closeChannel(gateway);
+    }
+  }
+
+  /** Closes the channel to {@code gateway}, and stops waiting for its pending publishes. */
+  public void onGatewayDisconnected(Endpoint gateway) {
+    GatewayChannel channel = channels.get(gateway);
+    if (channel != null) {
+      closeChannel(gateway);
+      connects.completeDrains(channel);
+    }
+  }
+
+  /** Closes the channel to {@code gateway}, if any, and starts its connections' grace period. */
+  private void closeChannel(Endpoint gateway) {
+    GatewayChannel channel = channels.remove(gateway);
+    if (channel != null) {
+      channel.close();
+      channel.getAttachments().forEach(cache::removeMessages);
+      lifecycle.startGracePeriod(channel);
+    }
+  }
+
+  /** Answers {@code query}, unless leadership cannot be confirmed or the log cannot commit. */
+  public void reportUnreadOffsets(
+      UnreadOffsetsQuery query, Consumer<UnreadOffsetsQuery.Reply> replySender) {
+    replica.confirmLeadership(
+        confirmed -> {
+          if (confirmed && !closed) {
+            cursors.checkpointAllStreams();
+            holds.reportHolds(query, reply -> log.runAfterCommit(() -> replySender.accept(reply)));
+          }
+        });
+  }
+
+  /** Runs the timers. Silence is counted in ticks, so that a pause of this node closes nothing. */
+  public void onTick() {
+    SessionConfig.Timeouts timeouts = context.config().timeouts();
+    long maxSilentTicks = timeouts.requestTimeout().toNanos() / timeouts.tickInterval().toNanos();
+    long overdueTicks =
+        timeouts
+            .heartbeatInterval()
+            .plus(PublishDrains.SILENCE_TIMEOUT)
+            .dividedBy(timeouts.tickInterval());
+    for (Endpoint gateway : List.copyOf(channels.keySet())) {
+      GatewayChannel channel = channels.get(gateway);
+      if (channel == null) {
+        continue;
+      }
+      int silentTicks = channel.countSilentTick();
+      if (silentTicks > maxSilentTicks) {
+        closeChannel(gateway);
+      } else if (silentTicks > overdueTicks) {
+        channel.markUnresponsive();
+      }
+    }
+    if (replica.isWritable()) {
+      lifecycle.onTick();
+      lifecycleJob.runSteps();
+      cursors.onTick();
+      dispatcher.resumeRefills();
+      members.onTick();
+      groups.onTick();
+    }
+    ownership.answerRequests(replica.isWritable());
+    log.requestFlush();
+  }
+
+  SessionAdministration getAdministration() {
+    return administration;
+  }
+
+  public ShareMembers getShareMembers() {
+    return members;
+  }
+
+  public ShareGroups getShareGroups() {
+    return groups;
+  }
+
+  void start() {
+    cursors.reconcileStreams();
+    context.router().addTarget(state.getShardIndex(), inboxRouter);
+    wills.publishDueWills();
+    usedShards.closeEndedSessions();
+  }
+
+  void flush() {
+    log.flush();
+  }
+
+  void onCommit() {
+    log.runCommittedWaiters();
+  }
+
+  void onWritable() {
+    context.router().restartPolls(inboxRouter);
+    channels.values().forEach(dispatcher::resumeChannel);
+    deferredRequestJob.runSteps();
+  }
+
+  void close() {
+    closed = true;
+    log.close();
+    sweeper.close();
+    channels.values().forEach(GatewayChannel::close);
+    context.router().removeTarget(state.getShardIndex());
+    cache.close();
+    members.close();
+    groups.close();
+    cursors.close();
+    connects.close();
+    wills.close();
+    usedShards.close();
+  }
+
+  /** Handles one request of each channel, and returns false if it can handle none. */
+  private boolean handleDeferredRequests() {
+    boolean handled = false;
+    for (GatewayChannel channel : channels.values()) {
+      DeferredRequests deferred = channel.getDeferredRequests();
+      if (!closed && !deferred.isEmpty() && replica.isWritable()) {
+        handleRequest(channel, deferred.removeOldestRequest());
+        handled = true;
+      }
+    }
+    return handled;
+  }
+
+  private void evictConnection(Session session) {
+    connects.endConnection(session, CloseReason.ACCESS_CHANGED, true);
+  }
+
+  private void reportToGroups(Session session) {
+    members.requestReports(session);
+  }
+
+  private void admitRequest(GatewayChannel channel, SessionRequest request) {
+    DeferredRequests deferred = channel.getDeferredRequests();
+    if (DeferredRequests.isDeferrable(request) && (!deferred.isEmpty() || !replica.isWritable())) {
+      // A conflict is reported at once, while the gateway may still raise the epoch limit.
+      if (!(request instanceof SessionRequest.Connect connect
+          && connects.reportConflict(channel, connect))) {
+        deferred.addRequest(request);
+      }
+      return;
+    }
+    if (request instanceof SessionRequest.Disconnect) {
+      deferred.removeRequest(request.connectionId());
+    }
+    handleRequest(channel, request);
+  }
+
+  private void handleRequest(GatewayChannel channel, SessionRequest request) {
+    switch (request) {
+      case SessionRequest.Connect connect -> connects.handleConnect(channel, connect);
+      case SessionRequest.AnnounceConnect announcement ->
+          lifecycle.getConnectOrder().handleAnnouncement(channel, announcement);
+      case SessionRequest.Attach attach -> connects.handleAttach(channel, attach);
+      case SessionRequest.Disconnect disconnect -> connects.handleDisconnect(channel, disconnect);
+      case SessionRequest.Drain drain -> connects.handleDrain(channel, drain);
+      case SessionRequest.ConfirmOwnership _ -> ownership.addRequest(channel);
+      case SessionRequest.Release release -> connects.handleRelease(channel, release);
+      default -> {
+        // Without an attachment the connection has lost its session, and is about to be told.
+        Attachment attachment = channel.findAttachment(request.connectionId());
+        if (attachment != null) {
+          handleSessionRequest(attachment, request);
+        }
+      }
+    }
+  }
+
+  private void handleSessionRequest(Attachment attachment, SessionRequest request) {
+    switch (request) {
+      case SessionRequest.Complete complete ->
+          dispatcher.handleComplete(attachment, complete.sequence());
+      case SessionRequest.MarkReceived received ->
+          dispatcher.handleReceived(attachment, received.sequence());
+      case SessionRequest.SetWritable change ->
+          dispatcher.setWritable(attachment, change.writable());
+      case SessionRequest.Subscribe subscribe -> subscribes.handleSubscribe(attachment, subscribe);
+      case SessionRequest.Unsubscribe unsubscribe ->
+          subscribes.handleUnsubscribe(attachment, unsubscribe.filters());
+      case SessionRequest.AwaitPredecessors _ -> connects.resumeAfterPredecessors(attachment);
+      case SessionRequest.UseShard use -> handleUseShard(attachment, use.shard());
+      default -> throw new IllegalArgumentException("request=" + request + " needs no attachment");
+    }
+  }
+
+  private void handleUseShard(Attachment attachment, ShardId shard) {
+    if (memory.admitUsedShard(attachment.session, shard)) {
+      usedShards.handleUseShard(attachment, shard);
+    } else {
+      connects.endConnection(attachment.session, CloseReason.MEMORY_LIMIT, true);
+    }
+  }
+}

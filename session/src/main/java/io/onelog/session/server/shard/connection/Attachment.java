@@ -1,0 +1,63 @@
+package io.onelog.session.server.shard.connection;
+
+import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.session.server.shard.delivery.InboxOwner;
+import io.onelog.session.server.shard.delivery.MessageCache;
+import io.onelog.session.server.state.Session;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the leader knows, in memory only, about a session's connection on one channel. After a
+ * failover it is rebuilt from the gateway's replay.
+ */
+public final class Attachment extends InboxOwner {
+  public final GatewayChannel channel;
+  public final long connectionId;
+  public final int receiveMaximum;
+
+  /** Inbox entries below this sequence have been sent on this connection, or skipped. */
+  public long sendSequence;
+
+  /** Inbox entries below this sequence are committed, so their packet ids are final. */
+  public long committedSequence;
+
+  /** The end of the inbox after the session last took records from the queues of its filters. */
+  public long dequeuedSequence;
+
+  /** The QoS 1 and 2 entries below {@link #sendSequence} that are not complete. */
+  public int inFlightCount;
+
+  /** Whether the gateway considers the connection established. Nothing is delivered before. */
+  public boolean established;
+
+  public boolean writable = true;
+  public boolean readingPayloads;
+
+  boolean ended;
+
+  /** Whether the gateway has closed the connection in order to stop, and the grace period runs. */
+  boolean released;
+
+  /** Messages for unsent entries, by sequence. Owned by {@link MessageCache}; null if empty. */
+  public @Nullable Long2ObjectHashMap<SourceMessage> messages;
+
+  Attachment(Session session, GatewayChannel channel, long connectionId, int receiveMaximum) {
+    super(session);
+    this.channel = channel;
+    this.connectionId = connectionId;
+    this.receiveMaximum = receiveMaximum;
+    sendSequence = session.getInbox().getHeadSequence();
+  }
+
+  /** Returns whether the connection still owns the session, and its channel is open. */
+  @Override
+  public boolean isActive() {
+    return !ended && !released && channel.isOpen();
+  }
+
+  /** Returns whether the connection would take a QoS 1 or 2 message now. */
+  public boolean canSend() {
+    return writable && inFlightCount < receiveMaximum && channel.hasWindow();
+  }
+}

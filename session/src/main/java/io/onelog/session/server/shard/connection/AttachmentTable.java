@@ -1,0 +1,55 @@
+package io.onelog.session.server.shard.connection;
+
+import io.onelog.session.server.shard.delivery.MessageCache;
+import io.onelog.session.server.state.Session;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest attachment of each connected session. It stays here after its channel closes, since it
+ * still bounds what the connection was sent.
+ */
+public final class AttachmentTable {
+  private final Long2ObjectHashMap<Attachment> attachments = new Long2ObjectHashMap<>();
+  private final MessageCache cache;
+
+  public AttachmentTable(MessageCache cache) {
+    this.cache = cache;
+  }
+
+  @Nullable Attachment findAttachment(Session session) {
+    return attachments.get(session.getSessionId());
+  }
+
+  public @Nullable Attachment findActiveAttachment(Session session) {
+    Attachment attachment = findAttachment(session);
+    return attachment != null && attachment.isActive() ? attachment : null;
+  }
+
+  /** Attaches {@code session} to {@code channel}, in place of any earlier attachment. */
+  Attachment attachSession(
+      Session session, GatewayChannel channel, long connectionId, int receiveMaximum) {
+    detachSession(session);
+    Attachment attachment = new Attachment(session, channel, connectionId, receiveMaximum);
+    attachments.put(session.getSessionId(), attachment);
+    channel.addAttachment(attachment);
+    return attachment;
+  }
+
+  /** Stops deliveries to {@code attachment}, which stays here as that of a closed channel does. */
+  void releaseAttachment(Attachment attachment) {
+    attachment.released = true;
+    cache.removeMessages(attachment);
+  }
+
+  /** Ends and returns the attachment of {@code session}, if it has one. */
+  @Nullable Attachment detachSession(Session session) {
+    Attachment attachment = attachments.remove(session.getSessionId());
+    if (attachment != null) {
+      attachment.ended = true;
+      attachment.channel.removeAttachment(attachment);
+      cache.removeMessages(attachment);
+    }
+    return attachment;
+  }
+}

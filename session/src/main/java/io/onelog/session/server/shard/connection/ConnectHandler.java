@@ -1,0 +1,361 @@
+package io.onelog.session.server.shard.connection;
+
+import io.onelog.core.loop.Cancellable;
+import io.onelog.replication.Replica;
+import io.onelog.session.CloseReason;
+import io.onelog.session.ConnectOptions;
+import io.onelog.session.SessionHandle;
+import io.onelog.session.SessionInfo;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.protocol.SessionRequest;
+import io.onelog.session.server.shard.MemoryAdmission;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionMetrics;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.shard.delivery.Dispatcher;
+import io.onelog.session.server.shard.sharing.ShareMembers;
+import io.onelog.session.server.state.Credential;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which connection owns each session. */
+public final class ConnectHandler {
+  /** How long CONNACK waits for the due wills of its client id. */
+  private static final Duration WILL_TIMEOUT = Duration.ofMillis(300);
+
+  /** Bounds the due wills of a reconnect loop. Each connection adds a wait and a will. */
+  private static final int MAX_TASKS_AT_CONNACK = 16;
+
+  /** Bounds the due wills of a client that reconnects without waiting for CONNACK. */
+  private static final int MAX_TASKS_AT_CONNECT = 64;
+
+  /** The same bound while memory is exhausted: one connection's drain or wait, and its will. */
+  private static final int MAX_TASKS_WITHOUT_MEMORY = 2;
+
+  private final SessionShardContext context;
+  private final Replica replica;
+  private final SessionShardState state;
+  private final MemoryAdmission memory;
+  private final OperationLog log;
+  private final AttachmentTable attachments;
+  private final SessionLifecycle lifecycle;
+  private final ClientTaskQueue tasks;
+  private final PublishDrains drains;
+
+  private final Dispatcher dispatcher;
+  private final ShareMembers members;
+
+  public ConnectHandler(
+      SessionShardContext context,
+      Replica replica,
+      SessionShardState state,
+      MemoryAdmission memory,
+      OperationLog log,
+      AttachmentTable attachments,
+      SessionLifecycle lifecycle,
+      ClientTaskQueue tasks,
+      Dispatcher dispatcher,
+      ShareMembers members) {
+    this.members = members;
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    this.memory = memory;
+    this.log = log;
+    this.attachments = attachments;
+    this.lifecycle = lifecycle;
+    this.tasks = tasks;
+    this.drains = new PublishDrains(context.loop(), tasks);
+
+    this.dispatcher = dispatcher;
+  }
+
+  public void handleConnect(GatewayChannel channel, SessionRequest.Connect request) {
+    ConnectOptions options = request.options();
+    long connectionId = request.connectionId();
+
+    Session session = state.findSession(options.clientId());
+    if (session == null || !session.isOwnedBy(channel.getGatewayId(), connectionId)) {
+      Credential credential = state.getCredentials().getCredential(options.clientId());
+      CloseReason refusal = context.access().checkConnect(options, credential, session);
+      if (refusal == null && !memory.admitConnect(options, session)) {
+        refusal = CloseReason.MEMORY_LIMIT;
+      }
+      if (refusal == null && options.will() != null && hasTooManyDueWills(options.clientId())) {
+        refusal = CloseReason.SERVER_BUSY;
+      }
+      if (refusal != null) {
+        refuseConnect(channel, connectionId, refusal);
+        return;
+      }
+      if (reportConflict(channel, request)) {
+        return;
+      }
+      lifecycle.getConnectOrder().removeRequest(channel, connectionId, options.clientId());
+      Session resumed = session == null ? null : takeOver(session, options.cleanStart());
+      session = connectSession(resumed, channel, request);
+    }
+    Attachment attachment =
+        attachments.attachSession(session, channel, connectionId, options.receiveMaximum());
+    dispatcher.dispatchAfterCommit(attachment);
+    answerConnect(attachment);
+  }
+
+  /**
+   * Answers {@code request} and returns true if a connection of its client id conflicts with it.
+   */
+  public boolean reportConflict(GatewayChannel channel, SessionRequest.Connect request) {
+    return lifecycle.getConnectOrder().reportConflict(channel, request, attachments);
+  }
+
+  public void handleDrain(GatewayChannel channel, SessionRequest.Drain request) {
+    long connectionId = request.connectionId();
+    if (request.isComplete()) {
+      drains.completeDrain(channel, connectionId);
+      return;
+    }
+    Session session = state.findSession(request.clientId());
+    if (session != null && session.isOwnedBy(channel.getGatewayId(), connectionId)) {
+      drains.startDrain(channel, connectionId, request.clientId());
+    }
+    drains.restartTimeout(channel, connectionId);
+  }
+
+  public void completeDrains(GatewayChannel channel) {
+    drains.completeDrains(channel);
+  }
+
+  /** Lets the connection publish once its predecessors' publishes and wills are committed. */
+  public void resumeAfterPredecessors(Attachment attachment) {
+    tasks.runAfterTasks(attachment.session.getClientId(), () -> resumeAfterCommit(attachment));
+  }
+
+  public void close() {
+    drains.close();
+  }
+
+  public void handleAttach(GatewayChannel channel, SessionRequest.Attach request) {
+    Session session = state.findSession(request.clientId());
+    if (session == null || !session.isOwnedBy(channel.getGatewayId(), request.connectionId())) {
+      sendClosed(channel, request.connectionId(), explainLoss(request.clientId(), session));
+      return;
+    }
+    if (request.nextSequence() > session.getInbox().getEndSequence()) {
+      // An accepted loss has removed entries that the connection was sent.
+      context.metrics().rolledBackConnections.increment();
+      lifecycle.disconnectSession(session, true, session.getExpirySeconds());
+      sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
+      return;
+    }
+    Attachment attachment =
+        attachments.attachSession(
+            session, channel, request.connectionId(), request.receiveMaximum());
+    attachment.established = true;
+    dispatcher.restorePosition(attachment, request.nextSequence(), request.inFlightSequences());
+    members.requestReports(session);
+  }
+
+  public void handleDisconnect(GatewayChannel channel, SessionRequest.Disconnect request) {
+    Session session = state.findSession(request.clientId());
+    if (session != null && session.isOwnedBy(channel.getGatewayId(), request.connectionId())) {
+      long expirySeconds =
+          request.expirySeconds() == SessionHandle.KEEP_EXPIRY
+              ? session.getExpirySeconds()
+              : limitExpiry(request.expirySeconds());
+      lifecycle.disconnectSession(session, request.publishWill(), expirySeconds);
+    } else {
+      lifecycle
+          .getConnectOrder()
+          .removeRequest(channel, request.connectionId(), request.clientId());
+    }
+    sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
+  }
+
+  /**
+   * Ends the connection of the connected {@code session}. A gateway out of contact learns later.
+   */
+  public void endConnection(Session session, CloseReason reason, boolean keepWill) {
+    Attachment attachment = attachments.findActiveAttachment(session);
+    lifecycle.disconnectSession(session, keepWill, session.getExpirySeconds());
+    if (attachment != null) {
+      sendClosed(attachment.channel, attachment.connectionId, reason);
+    }
+  }
+
+  /**
+   * Writes nothing. A device may take a refusal as final, so a deposed leader, which may not know
+   * of a new password, asks for a retry instead.
+   */
+  private void refuseConnect(GatewayChannel channel, long connectionId, CloseReason reason) {
+    replica.confirmLeadership(
+        confirmed -> {
+          if (channel.isOpen()) {
+            sendClosed(channel, connectionId, confirmed ? reason : CloseReason.SERVER_BUSY);
+          }
+        });
+  }
+
+  private boolean hasTooManyDueWills(String clientId) {
+    return tasks.getTaskCount(clientId)
+        > (memory.hasRoomForDueWills() ? MAX_TASKS_AT_CONNECT : MAX_TASKS_WITHOUT_MEMORY);
+  }
+
+  private CloseReason explainLoss(String clientId, @Nullable Session session) {
+    if (session != null && session.isConnected()) {
+      return CloseReason.TAKEN_OVER;
+    }
+    return state.getCredentials().getCredential(clientId).isRevoked()
+        ? CloseReason.REVOKED
+        : CloseReason.CONNECTION_LOST;
+  }
+
+  /**
+   * A connection without an attachment has lost its session, or is in an inherited grace period.
+   */
+  public void handleRelease(GatewayChannel channel, SessionRequest.Release request) {
+    Attachment attachment = channel.findAttachment(request.connectionId());
+    if (attachment != null && !attachment.released) {
+      attachments.releaseAttachment(attachment);
+      lifecycle.startGracePeriod(attachment);
+    }
+    sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
+  }
+
+  /** Frees {@code session} for a new connection, and returns it unless that ended it. */
+  private @Nullable Session takeOver(Session session, boolean cleanStart) {
+    if (session.isConnected()) {
+      // A device that returns within the grace period of its lost gateway was never offline.
+      Attachment previous = attachments.findActiveAttachment(session);
+      if (previous != null && previous.channel.isResponsive()) {
+        drains.startDrain(previous.channel, previous.connectionId, session.getClientId());
+      }
+      lifecycle.disconnectSession(session, previous != null, session.getExpirySeconds());
+      if (previous != null) {
+        context.metrics().takeovers.increment();
+        sendClosed(previous.channel, previous.connectionId, CloseReason.TAKEN_OVER);
+        log.runAfterCommit(() -> drains.restartTimeout(previous.channel, previous.connectionId));
+      }
+    }
+    return lifecycle.prepareResume(session, cleanStart) ? session : null;
+  }
+
+  private Session connectSession(
+      @Nullable Session resumed, GatewayChannel channel, SessionRequest.Connect request) {
+    ConnectOptions options = request.options();
+    long epoch = state.getNextConnectionEpoch();
+    long sessionId = resumed == null ? epoch : resumed.getSessionId();
+    log.appendOperation(
+        new SessionOperation.Connect(
+            options.clientId(),
+            sessionId,
+            epoch,
+            channel.getGatewayId(),
+            request.connectionId(),
+            context.loop().getClock().getTimeMillis(),
+            limitExpiry(options.expirySeconds()),
+            options.will(),
+            options.login().principal()));
+
+    SessionMetrics metrics = context.metrics();
+    (resumed == null ? metrics.createdSessions : metrics.resumedSessions).increment();
+    return Objects.requireNonNull(state.findSession(sessionId));
+  }
+
+  /**
+   * CONNACK waits for due wills, unless they wait for another gateway or exceed {@link
+   * #WILL_TIMEOUT}. Then only publishes wait.
+   */
+  private void answerConnect(Attachment attachment) {
+    Session session = attachment.session;
+    String clientId = session.getClientId();
+    SessionInfo info =
+        new SessionInfo(
+            session.getSessionId() != session.getConnectionEpoch(),
+            session.getSessionId(),
+            session.getConnectionEpoch(),
+            session.getExpirySeconds(),
+            session.getOpenShards());
+    if (drains.hasDrain(clientId)) {
+      sendConnectedAfterCommit(attachment, info, true);
+      resumeAfterPredecessors(attachment);
+    } else if (tasks.getTaskCount(clientId) == 0) {
+      sendConnectedAfterCommit(attachment, info, false);
+    } else {
+      new WillWait(attachment, info).start();
+    }
+  }
+
+  /** A connection that waits for the due wills of its client id. */
+  private final class WillWait {
+    private final Attachment attachment;
+    private final SessionInfo info;
+    private boolean isAnswered;
+
+    WillWait(Attachment attachment, SessionInfo info) {
+      this.attachment = attachment;
+      this.info = info;
+    }
+
+    void start() {
+      Cancellable timeout = context.loop().schedule(WILL_TIMEOUT, this::onTimeout);
+      tasks.runAfterTasks(
+          attachment.session.getClientId(),
+          () -> {
+            timeout.cancel();
+            if (isAnswered) {
+              resumeAfterCommit(attachment);
+            } else {
+              sendConnectedAfterCommit(attachment, info, false);
+            }
+          });
+    }
+
+    private void onTimeout() {
+      if (attachment.isActive()
+          && tasks.getTaskCount(attachment.session.getClientId()) <= MAX_TASKS_AT_CONNACK) {
+        isAnswered = true;
+        sendConnectedAfterCommit(attachment, info, true);
+      }
+    }
+  }
+
+  private void resumeAfterCommit(Attachment attachment) {
+    SessionEvent resume = new SessionEvent.ResumePublishes(attachment.connectionId);
+    log.runAfterCommit(() -> attachment.channel.sendEvent(resume));
+  }
+
+  private void sendConnectedAfterCommit(
+      Attachment attachment, SessionInfo info, boolean arePublishesHeld) {
+    SessionEvent.Connected connected =
+        new SessionEvent.Connected(
+            attachment.connectionId,
+            info,
+            attachment.session.hasNoLocalSubscription(),
+            arePublishesHeld);
+    log.runAfterCommit(() -> sendConnected(attachment, connected));
+  }
+
+  private void sendConnected(Attachment attachment, SessionEvent.Connected connected) {
+    // A connection that is already displaced may have publishes that wait for its CONNACK.
+    if (attachment.isActive() || drains.hasDrain(attachment.channel, attachment.connectionId)) {
+      attachment.channel.sendEvent(connected);
+    }
+    if (attachment.isActive()) {
+      attachment.established = true;
+      dispatcher.dispatchInbox(attachment);
+      members.requestReports(attachment.session);
+    }
+  }
+
+  private void sendClosed(GatewayChannel channel, long connectionId, CloseReason reason) {
+    log.runAfterCommit(() -> channel.sendEvent(new SessionEvent.Closed(connectionId, reason)));
+  }
+
+  private long limitExpiry(long expirySeconds) {
+    return Math.min(expirySeconds, context.config().timeouts().maxSessionExpiry().toSeconds());
+  }
+}

@@ -1,0 +1,251 @@
+package io.onelog.session.server.shard.connection;
+
+import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.session.protocol.MessageSizes;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.protocol.SessionFrameBatcher;
+import io.onelog.session.protocol.ShardFrame;
+import io.onelog.session.server.shard.delivery.DeliveryWindow;
+import io.onelog.session.server.state.SessionShardState;
+import io.onelog.transport.Endpoint;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's end of the channel to one gateway. See {@link GatewayFrame}. */
+public final class GatewayChannel {
+  private final Endpoint gateway;
+  private final long gatewayId;
+  private final int shardIndex;
+  private final long channelId;
+  private final int windowBytes;
+  private final EventSender sender;
+  private final DeliveryWindow nodeWindow;
+  private final SessionShardState state;
+  private final Long2ObjectHashMap<Attachment> attachmentsByConnectionId =
+      new Long2ObjectHashMap<>();
+  private final SequencedSet<Attachment> waitingForWindow = new LinkedHashSet<>();
+  private final SequencedSet<Attachment> queueReaders = new LinkedHashSet<>();
+  private final DeferredRequests deferredRequests = new DeferredRequests();
+  private final GatewayClock clock = new GatewayClock();
+
+  private long nextReceiveSequence;
+  private long nextSendSequence;
+  private long sentBytes;
+  private long receivedBytes;
+  private long bytesInNodeWindow;
+  private int silentTickCount;
+  private boolean isResponsive = true;
+  private boolean closed;
+
+  /** Null while no batch is due. */
+  private @Nullable List<SessionEvent> events;
+
+  private long eventBytes;
+
+  public GatewayChannel(
+      Endpoint gateway,
+      long gatewayId,
+      GatewayFrame.RequestBatch first,
+      int windowBytes,
+      EventSender sender,
+      DeliveryWindow nodeWindow,
+      SessionShardState state) {
+    this.gateway = gateway;
+    this.gatewayId = gatewayId;
+    this.shardIndex = first.shardIndex();
+    this.channelId = first.channelId();
+    this.windowBytes = windowBytes;
+    this.sender = sender;
+    this.nodeWindow = nodeWindow;
+    this.state = state;
+    sender.onChannelOpened(gateway);
+  }
+
+  public Endpoint getGateway() {
+    return gateway;
+  }
+
+  long getGatewayId() {
+    return gatewayId;
+  }
+
+  public long getChannelId() {
+    return channelId;
+  }
+
+  public DeferredRequests getDeferredRequests() {
+    return deferredRequests;
+  }
+
+  public GatewayClock getClock() {
+    return clock;
+  }
+
+  boolean isOpen() {
+    return !closed;
+  }
+
+  /** Takes the header of {@code batch}, and returns false if it is out of sequence. */
+  public boolean acceptBatch(GatewayFrame.RequestBatch batch) {
+    if (batch.sequence() != nextReceiveSequence++) {
+      return false;
+    }
+    silentTickCount = 0;
+    isResponsive = true;
+    receivedBytes = batch.receivedBytes();
+    updateNodeWindow();
+    if (batch.heartbeat()) {
+      startBatch();
+    }
+    return true;
+  }
+
+  /** Counts a tick, and returns how many have passed since the last batch. */
+  public int countSilentTick() {
+    return ++silentTickCount;
+  }
+
+  /** Records that a drain report or a heartbeat is overdue, until the next batch. */
+  public void markUnresponsive() {
+    isResponsive = false;
+  }
+
+  boolean isResponsive() {
+    return isResponsive;
+  }
+
+  /** Ends the channel and tells the gateway. Its attachments become inactive. */
+  public void close() {
+    closed = true;
+    updateNodeWindow();
+    events = null;
+    waitingForWindow.clear();
+    queueReaders.clear();
+    sender.sendReset(gateway, shardIndex, channelId);
+  }
+
+  public @Nullable Attachment findAttachment(long connectionId) {
+    return attachmentsByConnectionId.get(connectionId);
+  }
+
+  public Collection<Attachment> getAttachments() {
+    return attachmentsByConnectionId.values();
+  }
+
+  void addAttachment(Attachment attachment) {
+    attachmentsByConnectionId.put(attachment.connectionId, attachment);
+  }
+
+  void removeAttachment(Attachment attachment) {
+    attachmentsByConnectionId.remove(attachment.connectionId);
+    waitingForWindow.remove(attachment);
+    queueReaders.remove(attachment);
+  }
+
+  /** Returns whether another delivery, of any size, may be sent. */
+  public boolean hasWindow() {
+    // A small message then waits for this gateway, and not behind the large ones of all gateways.
+    return nodeWindow.isCongested()
+        ? hasWindowForQueuedRecords()
+        : sentBytes - receivedBytes < windowBytes;
+  }
+
+  /** Returns whether so little is unconfirmed that a command would not wait behind a broadcast. */
+  public boolean hasWindowForQueuedRecords() {
+    return sentBytes - receivedBytes < 2 * ShardFrame.computeWindowStep(windowBytes);
+  }
+
+  /**
+   * Returns the connections that wait for a turn of the {@code QueueReader}, which changes the set.
+   */
+  public SequencedSet<Attachment> getQueueReaders() {
+    return queueReaders;
+  }
+
+  /**
+   * Returns whether a delivery of {@code sizeBytes} needs no room in the {@link DeliveryWindow}.
+   */
+  public boolean fitsInReserve(long sizeBytes) {
+    return sentBytes - receivedBytes + sizeBytes <= getReserveBytes();
+  }
+
+  /** It exceeds what a gateway may leave unconfirmed, and what a broadcast may have in flight. */
+  private long getReserveBytes() {
+    return 3 * ShardFrame.computeWindowStep(windowBytes);
+  }
+
+  private void updateNodeWindow() {
+    long excessBytes = closed ? 0 : Math.max(0, sentBytes - receivedBytes - getReserveBytes());
+    nodeWindow.addInFlightBytes(excessBytes - bytesInNodeWindow);
+    bytesInNodeWindow = excessBytes;
+  }
+
+  public void awaitWindow(Attachment attachment) {
+    waitingForWindow.add(attachment);
+  }
+
+  /** Returns the attachment that has waited longest, if there is one and the window has room. */
+  public @Nullable Attachment pollWaitingAttachment() {
+    return waitingForWindow.isEmpty() || !hasWindow() ? null : waitingForWindow.removeFirst();
+  }
+
+  public void sendDelivery(SessionEvent.Deliver deliver) {
+    byte[] payload = deliver.delivery().message().payload();
+    boolean isLarge = payload.length >= windowBytes;
+    if (isLarge) {
+      flushBatch();
+    }
+    int sizeBytes = MessageSizes.estimateBytes(deliver.delivery().message());
+    sentBytes += sizeBytes;
+    updateNodeWindow();
+    if (!isLarge) {
+      eventBytes += sizeBytes;
+      sendEvent(deliver);
+    } else if (!closed) {
+      sender.sendLargeBatch(gateway, createBatch(List.of(deliver)), payload);
+    }
+  }
+
+  /** Queues {@code event}, unless the channel is closed. */
+  public void sendEvent(SessionEvent event) {
+    if (closed) {
+      return;
+    }
+    startBatch().add(event);
+    eventBytes += MessageSizes.OVERHEAD_BYTES;
+    if (eventBytes >= SessionFrameBatcher.TARGET_FRAME_BYTES) {
+      flushBatch();
+    }
+  }
+
+  void flushBatch() {
+    if (events != null) {
+      sender.sendBatch(gateway, createBatch(events), eventBytes);
+      events = null;
+      eventBytes = 0;
+    }
+  }
+
+  private ShardFrame.EventBatch createBatch(List<SessionEvent> batchEvents) {
+    return new ShardFrame.EventBatch(
+        shardIndex,
+        channelId,
+        nextSendSequence++,
+        sentBytes,
+        state.getNextConnectionEpoch(),
+        batchEvents);
+  }
+
+  private List<SessionEvent> startBatch() {
+    if (events == null) {
+      events = new ArrayList<>();
+      sender.scheduleFlush(this);
+    }
+    return events;
+  }
+}

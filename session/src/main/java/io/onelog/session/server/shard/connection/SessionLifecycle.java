@@ -1,0 +1,291 @@
+package io.onelog.session.server.shard.connection;
+
+import io.onelog.session.Will;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.shard.retention.HoldScan;
+import io.onelog.session.server.shard.sharing.ShareMembers;
+import io.onelog.session.server.state.Inbox;
+import io.onelog.session.server.state.InboxEntry;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What happens to a session without a connection: the grace period of a lost gateway, the will
+ * delay, and expiry. A new leader treats every gateway as lost, so all of this waits for one grace
+ * period after a failover, and taking over costs no scan.
+ */
+public final class SessionLifecycle {
+  /** Spreads the work that follows the loss of many connections over several ticks. */
+  private static final int MAX_SESSIONS_PER_TICK = 1024;
+
+  /** Checks that are listed and run from {@code endTick} on. */
+  private record GracePeriod(long endTick, Supplier<Iterator<Runnable>> checks) {}
+
+  private final SessionShardContext context;
+  private final SessionShardState state;
+  private final OperationLog log;
+  private final AttachmentTable attachments;
+  private final WillPublisher wills;
+  private final UsedShardManager usedShards;
+  private final ShareMembers members;
+  private final ConnectOrder connectOrder;
+  private final long graceTickCount;
+  private final SessionDeadlines deadlines;
+  private final DisconnectTimes disconnectTimes;
+  private final Queue<GracePeriod> gracePeriods = new ArrayDeque<>();
+  private Iterator<Runnable> dueChecks = List.<Runnable>of().iterator();
+
+  /** Counts the ticks at which the shard was writable: only then can a device come back. */
+  private long tickCount;
+
+  // What is left of the current tick's limits.
+  private int remainingCheckCount;
+  private int remainingDeadlineCount;
+
+  public SessionLifecycle(
+      SessionShardContext context,
+      SessionShardState state,
+      OperationLog log,
+      AttachmentTable attachments,
+      WillPublisher wills,
+      UsedShardManager usedShards,
+      ShareMembers members) {
+    this.members = members;
+    this.connectOrder = new ConnectOrder(state, context.loop());
+    this.context = context;
+    this.state = state;
+    this.log = log;
+    this.attachments = attachments;
+    this.wills = wills;
+    this.usedShards = usedShards;
+    deadlines = new SessionDeadlines(context.loop().getClock());
+    disconnectTimes = new DisconnectTimes(context.loop().getClock());
+    graceTickCount =
+        context
+            .config()
+            .timeouts()
+            .gatewayGracePeriod()
+            .dividedBy(context.config().timeouts().tickInterval());
+    gracePeriods.add(
+        new GracePeriod(
+            graceTickCount,
+            () ->
+                List.copyOf(state.getSessions()).stream()
+                    .<Runnable>map(session -> () -> checkInheritedSession(session))
+                    .iterator()));
+  }
+
+  public ConnectOrder getConnectOrder() {
+    return connectOrder;
+  }
+
+  /** Ends the connections of the closed {@code channel} that do not attach again in time. */
+  public void startGracePeriod(GatewayChannel channel) {
+    if (!channel.getAttachments().isEmpty()) {
+      gracePeriods.add(
+          new GracePeriod(
+              tickCount + graceTickCount,
+              () ->
+                  List.copyOf(channel.getAttachments()).stream()
+                      .<Runnable>map(attachment -> () -> checkLostAttachment(attachment))
+                      .iterator()));
+    }
+  }
+
+  /** Ends the connection of {@code attachment} unless its device connects again in time. */
+  void startGracePeriod(Attachment attachment) {
+    gracePeriods.add(
+        new GracePeriod(
+            tickCount + graceTickCount,
+            () -> List.<Runnable>of(() -> checkLostAttachment(attachment)).iterator()));
+  }
+
+  /** Ends the connection of {@code session}, and its will and the session itself if due at once. */
+  void disconnectSession(Session session, boolean keepWill, long expirySeconds) {
+    Attachment attachment = attachments.detachSession(session);
+    long startedSequence =
+        attachment == null ? session.getInbox().getEndSequence() : attachment.sendSequence;
+    long nowMs = disconnectTimes.recordDisconnect(session, keepWill);
+    countUnsentQos0Entries(session, attachment);
+    context
+        .loop()
+        .getWorkBudget()
+        .charge(
+            (long) session.getSubscriptions().size()
+                + session.getInbox().getSpan() / HoldScan.ENTRIES_PER_WORK_UNIT);
+    log.appendOperation(
+        new SessionOperation.Disconnect(
+            session.getSessionId(), nowMs, expirySeconds, keepWill, startedSequence));
+    members.requestReports(session);
+    checkDeadline(session);
+  }
+
+  /**
+   * Stops the timers of a disconnected {@code session} for a new connection, and returns whether
+   * the session still exists. The connection's own will replaces one that is still delayed.
+   */
+  public boolean prepareResume(Session session, boolean cleanStart) {
+    if (hasEnded(session)) {
+      return false;
+    }
+    deadlines.removeSession(session);
+    disconnectTimes.removeSession(session);
+    Will will = session.getWill();
+    // After a failover, a will or an expiry that was due at once may not have been logged.
+    boolean ends = cleanStart || session.getExpirySeconds() == 0;
+    if (will != null && (ends || will.delaySeconds() == 0)) {
+      wills.triggerWill(session);
+    }
+    if (ends) {
+      endSession(session);
+    }
+    return !ends;
+  }
+
+  /**
+   * Discards the will of a disconnected {@code session}, and the session if {@code endsSession}.
+   */
+  void cancelWill(Session session, boolean endsSession) {
+    if (hasEnded(session)) {
+      return;
+    }
+    deadlines.removeSession(session);
+    if (session.getWill() != null) {
+      log.appendOperation(new SessionOperation.DiscardWill(session.getSessionId()));
+    }
+    if (endsSession) {
+      endSession(session);
+    } else {
+      deadlines.addSession(session);
+    }
+  }
+
+  /** Must be called only while the shard is writable. */
+  public void onTick() {
+    tickCount++;
+    remainingCheckCount = MAX_SESSIONS_PER_TICK;
+    remainingDeadlineCount = MAX_SESSIONS_PER_TICK;
+  }
+
+  /** Handles one session that is due in this tick, and returns false if there is none. */
+  public boolean checkNextSession() {
+    // No deadline is checked while any may rest on a wrong time.
+    if (disconnectTimes.hasCorrection()) {
+      if (remainingCheckCount == 0) {
+        return false;
+      }
+      remainingCheckCount--;
+      correctDisconnectTime(disconnectTimes.takeCorrection());
+      return true;
+    }
+    if (remainingCheckCount > 0 && hasDueCheck()) {
+      remainingCheckCount--;
+      dueChecks.next().run();
+      return true;
+    }
+    Session session = remainingDeadlineCount > 0 ? deadlines.findDueSession() : null;
+    if (session != null) {
+      remainingDeadlineCount--;
+      checkDeadline(session);
+    }
+    return session != null;
+  }
+
+  private void correctDisconnectTime(DisconnectTimes.Correction correction) {
+    Session session = correction.session();
+    deadlines.removeSession(session);
+    log.appendOperation(
+        new SessionOperation.Disconnect(
+            session.getSessionId(),
+            correction.atMs(),
+            session.getExpirySeconds(),
+            true,
+            session.getStartedSequence()));
+    deadlines.addSession(session);
+  }
+
+  /** Without an {@code attachment}, it is unknown what was sent, and every QoS 0 entry counts. */
+  private void countUnsentQos0Entries(Session session, @Nullable Attachment attachment) {
+    Inbox inbox = session.getInbox();
+    long firstSequence = attachment == null ? inbox.getHeadSequence() : attachment.sendSequence;
+    for (long sequence = firstSequence; sequence < inbox.getEndSequence(); sequence++) {
+      InboxEntry entry = inbox.getEntry(sequence);
+      // A shared subscription's entry goes to another member.
+      if (entry != null
+          && entry.options().qos() == 0
+          && (attachment == null || !state.getShares().isLeased(session, sequence))) {
+        context.metrics().offlineQos0Messages.increment();
+      }
+    }
+  }
+
+  private boolean hasDueCheck() {
+    while (!dueChecks.hasNext()
+        && !gracePeriods.isEmpty()
+        && gracePeriods.element().endTick() <= tickCount) {
+      dueChecks = gracePeriods.remove().checks().get();
+    }
+    return dueChecks.hasNext();
+  }
+
+  private void checkInheritedSession(Session session) {
+    if (hasEnded(session) || session.isShareGroup()) {
+      return;
+    }
+    if (!session.isConnected()) {
+      checkDeadline(session);
+    } else if (attachments.findAttachment(session) == null) {
+      disconnectLostSession(session);
+    }
+  }
+
+  private void checkLostAttachment(Attachment attachment) {
+    if (!attachment.ended) {
+      disconnectLostSession(attachment.session);
+    }
+  }
+
+  private void disconnectLostSession(Session session) {
+    context.metrics().lostConnections.increment();
+    disconnectSession(session, true, session.getExpirySeconds());
+  }
+
+  /** Does what is due for a disconnected {@code session}, and schedules what is not. */
+  private void checkDeadline(Session session) {
+    if (!deadlines.isDue(session)) {
+      deadlines.addSession(session);
+      return;
+    }
+    deadlines.removeSession(session);
+    if (session.getWill() != null) {
+      wills.triggerWill(session);
+      checkDeadline(session);
+    } else {
+      if (session.getExpirySeconds() > 0) {
+        context.metrics().expiredSessions.increment();
+      }
+      endSession(session);
+    }
+  }
+
+  private void endSession(Session session) {
+    disconnectTimes.removeSession(session);
+    connectOrder.recordEndedSession(session);
+    context.metrics().endedSessionMessages.increment(session.getInbox().getSpan());
+    log.appendOperation(new SessionOperation.EndSession(session.getSessionId()));
+    usedShards.closeEndedSession(session.getSessionId());
+    members.requestReports(session);
+  }
+
+  private boolean hasEnded(Session session) {
+    return state.findSession(session.getSessionId()) == null;
+  }
+}

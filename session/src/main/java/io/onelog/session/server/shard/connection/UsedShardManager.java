@@ -1,0 +1,83 @@
+package io.onelog.session.server.shard.connection;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.state.EndedSession;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
+import io.onelog.stream.client.FenceClient;
+import java.util.List;
+
+/**
+ * Opens and closes sessions' QoS 2 state in stream shards. A shard is committed as used before it
+ * is opened, so that it is always closed in the end, and as open before a gateway learns of it, so
+ * that every later connection releases packet ids there.
+ */
+public final class UsedShardManager {
+  private final SessionShardState state;
+  private final OperationLog log;
+  private final FenceClient fences;
+
+  public UsedShardManager(SessionShardState state, OperationLog log, FenceClient fences) {
+    this.state = state;
+    this.log = log;
+    this.fences = fences;
+  }
+
+  public void handleUseShard(Attachment attachment, ShardId shard) {
+    Session session = attachment.session;
+    if (session.getOpenShards().contains(shard)) {
+      replyAfterCommit(attachment);
+      return;
+    }
+    long epoch = session.getConnectionEpoch();
+    log.appendOperation(new SessionOperation.UseShard(session.getSessionId(), shard, false));
+    log.runAfterCommit(
+        () ->
+            fences.openSession(
+                shard, session.getSessionId(), epoch, () -> markShardOpen(attachment, shard)));
+  }
+
+  /** Finishes the work that an earlier leader left. */
+  public void closeEndedSessions() {
+    List.copyOf(state.getEndedSessions().keySet()).forEach(this::closeEndedSession);
+  }
+
+  /** Closes the used shards, if any, of a session whose end has just been logged. */
+  void closeEndedSession(long sessionId) {
+    EndedSession ended = state.getEndedSessions().get(sessionId);
+    if (ended != null) {
+      log.runAfterCommit(() -> closeShards(ended, 0));
+    }
+  }
+
+  public void close() {
+    fences.cancel();
+  }
+
+  private void markShardOpen(Attachment attachment, ShardId shard) {
+    if (attachment.isActive()) {
+      log.appendOperation(
+          new SessionOperation.UseShard(attachment.session.getSessionId(), shard, true));
+      replyAfterCommit(attachment);
+    }
+  }
+
+  private void replyAfterCommit(Attachment attachment) {
+    log.runAfterCommit(
+        () -> attachment.channel.sendEvent(new SessionEvent.ShardOpened(attachment.connectionId)));
+  }
+
+  private void closeShards(EndedSession ended, int shardIndex) {
+    if (shardIndex == ended.usedShards().size()) {
+      log.appendOperation(new SessionOperation.CompleteClose(ended.sessionId()));
+    } else {
+      fences.closeSession(
+          ended.usedShards().get(shardIndex),
+          ended.sessionId(),
+          () -> closeShards(ended, shardIndex + 1));
+    }
+  }
+}

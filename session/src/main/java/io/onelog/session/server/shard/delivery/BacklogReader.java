@@ -1,0 +1,372 @@
+package io.onelog.session.server.shard.delivery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.replication.Replica;
+import io.onelog.session.server.protocol.KeyFilter;
+import io.onelog.session.server.protocol.MessagePage;
+import io.onelog.session.server.protocol.Selection;
+import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.session.server.routing.StreamInterest;
+import io.onelog.session.server.routing.SupersededMessageFilter.Scan;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.state.ActiveSubscription;
+import io.onelog.session.server.state.BacklogCursor;
+import io.onelog.session.server.state.DeliveryOptions;
+import io.onelog.session.server.state.FilterQueues;
+import io.onelog.session.server.state.InboxEntry;
+import io.onelog.session.server.state.PublishOptions;
+import io.onelog.session.server.state.RetainedScan;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.stream.mapping.TopicFilter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refills the inboxes of connected sessions from their own cursors, a few sources at a time in
+ * rotation, until each cursor reaches the position of the shard and live routing takes over.
+ */
+public final class BacklogReader<T extends InboxOwner> {
+  /** Takes the message of an entry that is about to be added, so that it need not be read again. */
+  public interface MessageSink<T> {
+    void offerMessage(T owner, long sequence, SourceMessage message);
+  }
+
+  /** Reads per inbox. With one, a wide subscription gets a single reply per round trip. */
+  private static final int MAX_CONCURRENT_READS = 4;
+
+  private final SessionShardContext context;
+  private final Replica replica;
+  private final OperationLog log;
+  private final MessageSink<T> cache;
+  private final StreamCursors cursors;
+  private final InboxPolicy policy;
+  private final Consumer<T> onRefilled;
+  private final BudgetedJob refillJob;
+  private Set<T> scheduled = new LinkedHashSet<>();
+  private Iterator<T> dueOwners = Collections.emptyIterator();
+
+  /**
+   * By session id, the owners whose retained scan waits for an unavailable source, without taking
+   * up a read.
+   */
+  private final Map<ShardId, Long2ObjectHashMap<T>> waitingBySource = new TreeMap<>();
+
+  /** The sources in which, during this tick, a start offset was ahead of routing. */
+  private final Set<ShardId> laggingSources = new HashSet<>();
+
+  /** By stream id, whether the barrier that finds its unavailable shards has yet to complete. */
+  private final Map<Integer, Boolean> isProbePending = new HashMap<>();
+
+  public BacklogReader(
+      SessionShardContext context,
+      Replica replica,
+      OperationLog log,
+      MessageSink<T> cache,
+      StreamCursors cursors,
+      InboxPolicy policy,
+      Consumer<T> onRefilled) {
+    this.context = context;
+    this.replica = replica;
+    this.log = log;
+    this.cache = cache;
+    this.cursors = cursors;
+    this.policy = policy;
+    this.onRefilled = onRefilled;
+    refillJob = new BudgetedJob(context.loop(), this::refillNextInbox);
+  }
+
+  void scheduleRefill(T owner) {
+    scheduled.add(owner);
+  }
+
+  public void resumeRefills() {
+    laggingSources.clear();
+    if (dueOwners.hasNext()) {
+      return;
+    }
+    for (ShardId source : List.copyOf(waitingBySource.keySet())) {
+      if (!isScanBlocked(source)) {
+        scheduled.addAll(requireNonNull(waitingBySource.remove(source)).values());
+      }
+    }
+    if (!scheduled.isEmpty()) {
+      dueOwners = scheduled.iterator();
+      scheduled = new LinkedHashSet<>();
+      refillJob.runSteps();
+    }
+  }
+
+  private boolean refillNextInbox() {
+    if (!dueOwners.hasNext()) {
+      return false;
+    }
+    T owner = dueOwners.next();
+    if (owner.isActive()) {
+      refillInbox(owner);
+    }
+    return true;
+  }
+
+  /**
+   * Has {@code owner} wait if the next read of {@code cursor} needs a leader that is unavailable.
+   */
+  private boolean deferUnavailableScan(T owner, BacklogCursor cursor) {
+    if (cursor.offset() < cursor.getNextScanOffset() || !isScanBlocked(cursor.source())) {
+      return false;
+    }
+    waitingBySource
+        .computeIfAbsent(cursor.source(), _ -> new Long2ObjectHashMap<>())
+        .put(owner.session.getSessionId(), owner);
+    return true;
+  }
+
+  /**
+   * Starts reads, which share the free space, if the session has a backlog and its inbox has room.
+   */
+  public void refillInbox(T owner) {
+    Session session = owner.session;
+    if (!policy.needsRefill(session)) {
+      return;
+    }
+    int freeCount = policy.getFreeCount(session);
+    int maxReadCount =
+        Math.min(MAX_CONCURRENT_READS, Math.min(freeCount, session.getBacklog().size()));
+    BacklogCursor cursor =
+        owner.getReadCount() < maxReadCount
+            ? owner.findIdleCursor(idle -> !deferUnavailableScan(owner, idle))
+            : null;
+    if (cursor == null) {
+      return;
+    }
+    ShardId source = cursor.source();
+    StreamInterest interest = context.router().getInterests().findInterest(source.streamId());
+    if (interest == null || !replica.isWritable()) {
+      scheduleRefill(owner);
+      return;
+    }
+    if (cursor.offset() >= cursor.getNextScanOffset()) {
+      RetainedScan scan = cursor.retainedScans().getFirst();
+      if (scan.deferredStart() == null) {
+        readRetained(owner, source, scan, freeCount / maxReadCount);
+      } else {
+        resolveStart(owner, source, scan);
+      }
+    } else if (cursor.offset() >= cursors.getPosition(source)) {
+      appendRefill(session, source, List.of(), cursor.offset());
+    } else {
+      readLog(owner, cursor, interest, freeCount / maxReadCount);
+    }
+    refillInbox(owner);
+  }
+
+  private boolean isScanBlocked(ShardId source) {
+    return context.router().isUnavailable(source)
+        || isProbePending.getOrDefault(source.streamId(), false)
+        || laggingSources.contains(source);
+  }
+
+  /** A new leader first finds the unavailable shards, whose searches would occupy every read. */
+  private void resolveStart(T owner, ShardId source, RetainedScan scan) {
+    int streamId = source.streamId();
+    if (isProbePending.putIfAbsent(streamId, true) == null) {
+      context.router().requestBarrier(streamId, _ -> isProbePending.put(streamId, false));
+    } else {
+      searchStart(owner, source, scan, scan.endOffset());
+    }
+  }
+
+  /** Logs the start offset of the deferred {@code scan}, which is at least {@code fromOffset}. */
+  private void searchStart(T owner, ShardId source, RetainedScan scan, long fromOffset) {
+    startRead(
+        owner,
+        source,
+        Selection.ofRecordsBefore(fromOffset, requireNonNull(scan.deferredStart()).time()),
+        page -> {
+          BacklogCursor current = owner.session.findBacklogCursor(source);
+          if (current == null || current.retainedScans().indexOf(scan) != 0) {
+            return;
+          }
+          if (page.nextOffset() > getPositionOrZero(source)) {
+            laggingSources.add(source);
+          } else if (page.nextOffset() > fromOffset) {
+            searchStart(owner, source, scan, page.nextOffset());
+          } else {
+            cursors.checkpointStream(source.streamId());
+            log.appendOperation(
+                new SessionOperation.ResolveStart(
+                    owner.session.getSessionId(), source, fromOffset));
+          }
+        });
+  }
+
+  private void readLog(T owner, BacklogCursor cursor, StreamInterest interest, int maxMessages) {
+    Session session = owner.session;
+    ShardId source = cursor.source();
+    List<ActiveSubscription> subscriptions = session.getSubscriptions();
+    KeyFilter filter = interest.createKeyFilter(subscriptions);
+    // The read has no end offset, because the position moves on while it runs.
+    Selection selection = Selection.ofRange(cursor.offset(), Long.MAX_VALUE, filter, maxMessages);
+    startRead(
+        owner,
+        source,
+        selection,
+        page -> {
+          BacklogCursor current = session.findBacklogCursor(source);
+          // A subscription added meanwhile may name keys that the read did not ask for.
+          if (current != null
+              && current.offset() == page.fromOffset()
+              && subscriptions.equals(session.getSubscriptions())) {
+            appendPage(owner, current, page);
+          }
+        });
+  }
+
+  private void readRetained(T owner, ShardId source, RetainedScan scan, int maxMessages) {
+    Selection selection =
+        Selection.ofRetained(
+            new Selection.Retained(scan.filter(), scan.afterTopic(), List.of()),
+            scan.endOffset(),
+            maxMessages);
+    startRead(
+        owner,
+        source,
+        selection,
+        page -> {
+          BacklogCursor current = owner.session.findBacklogCursor(source);
+          if (current != null && current.retainedScans().indexOf(scan) == 0) {
+            appendRetained(owner, current, page);
+          }
+        });
+  }
+
+  private void startRead(
+      T owner, ShardId source, Selection selection, Consumer<MessagePage> onPage) {
+    owner.beginRead(source);
+    Consumer<MessagePage> finishRead =
+        page -> {
+          owner.endRead(source);
+          onPage.accept(page);
+          onRefilled.accept(owner);
+        };
+    context
+        .logReader()
+        .readRecords(
+            source,
+            selection,
+            owner::isActive,
+            page -> {
+              if (selection.retained() == null) {
+                finishRead.accept(page);
+              } else {
+                Scan scan = new Scan(source, this::getPositionOrZero, owner::isActive, finishRead);
+                context.logReader().getSupersededFilter().filterPage(scan, page);
+              }
+            });
+  }
+
+  private long getPositionOrZero(ShardId source) {
+    long[] positions = cursors.getPositions(source.streamId());
+    return positions == null ? 0 : Math.max(0, positions[source.index()]);
+  }
+
+  private void appendRetained(T owner, BacklogCursor cursor, MessagePage page) {
+    Session session = owner.session;
+    ShardId source = cursor.source();
+    int count = Math.min(page.messages().size(), policy.getFreeCount(session));
+    if (count <= 0 && !page.messages().isEmpty()) {
+      return;
+    }
+    List<SourceMessage> messages = new ArrayList<>(page.messages().subList(0, Math.max(0, count)));
+    String afterTopic =
+        messages.size() < page.messages().size()
+            ? messages.getLast().message().topic()
+            : page.afterTopic();
+    // Payloads that the cache does not keep are read again in runs of ascending offsets.
+    messages.sort(Comparator.comparingLong(SourceMessage::offset));
+    List<ActiveSubscription> subscription =
+        List.of(
+            requireNonNull(session.findSubscription(cursor.retainedScans().getFirst().filter())));
+    List<InboxEntry> entries = new ArrayList<>();
+    for (SourceMessage message : messages) {
+      DeliveryOptions options =
+          PublishOptions.of(message.message()).mergeSubscriptions(subscription);
+      if (options != null) {
+        cache.offerMessage(owner, session.getInbox().getEndSequence() + entries.size(), message);
+        entries.add(
+            new InboxEntry(
+                source,
+                message.offset(),
+                new DeliveryOptions(options.qos(), true, options.subscriptionIds()),
+                false));
+      }
+    }
+    log.appendOperation(
+        new SessionOperation.RefillRetained(session.getSessionId(), source, entries, afterTopic));
+    if (cursor.offset() >= cursors.getPosition(source)) {
+      appendRefill(session, source, List.of(), cursor.offset());
+    }
+  }
+
+  private void appendPage(T owner, BacklogCursor cursor, MessagePage page) {
+    Session session = owner.session;
+    ShardId source = cursor.source();
+    long nextOffset =
+        Math.min(
+            Math.min(page.nextOffset(), cursors.getPosition(source)), cursor.getNextScanOffset());
+    // A queued record that the cursor had passed would be delivered twice.
+    nextOffset = Math.min(nextOffset, FilterQueues.findFirstQueuedOffset(session, source));
+    long firstSequence = session.getInbox().getEndSequence();
+    int freeCount = policy.getFreeCount(session);
+    List<InboxEntry> entries = new ArrayList<>();
+    for (SourceMessage message : page.messages()) {
+      if (message.offset() >= nextOffset || entries.size() >= freeCount) {
+        nextOffset = Math.min(nextOffset, message.offset());
+        break;
+      }
+      DeliveryOptions options = matchSubscriptions(session, cursor, message);
+      if (options != null) {
+        cache.offerMessage(owner, firstSequence + entries.size(), message);
+        entries.add(new InboxEntry(source, message.offset(), options, false));
+      }
+    }
+    appendRefill(session, source, entries, nextOffset);
+  }
+
+  private void appendRefill(
+      Session session, ShardId source, List<InboxEntry> entries, long nextOffset) {
+    // Whether the session has caught up is decided against the logged cursor.
+    cursors.checkpointStream(source.streamId());
+    log.appendOperation(
+        new SessionOperation.Refill(session.getSessionId(), source, entries, nextOffset));
+  }
+
+  /** Returns how a {@code message} behind {@code cursor} is delivered, or null if it is not. */
+  public static @Nullable DeliveryOptions matchSubscriptions(
+      Session session, BacklogCursor cursor, SourceMessage message) {
+    List<ActiveSubscription> matches = new ArrayList<>(1);
+    for (ActiveSubscription subscription : session.getSubscriptions()) {
+      if (TopicFilter.matches(subscription.getFilter(), message.message().topic())
+          && cursor.hasStarted(subscription.getFilter(), message.offset())) {
+        matches.add(subscription);
+      }
+    }
+    return PublishOptions.of(message.message()).mergeSubscriptions(matches);
+  }
+}

@@ -1,0 +1,281 @@
+package io.onelog.session.server.shard.delivery;
+
+import io.onelog.core.LatencySampler;
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.replication.Replica;
+import io.onelog.session.Delivery;
+import io.onelog.session.protocol.MessageSizes;
+import io.onelog.session.protocol.PacketIds;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.shard.connection.Attachment;
+import io.onelog.session.server.shard.connection.GatewayChannel;
+import io.onelog.session.server.state.DeliveryOptions;
+import io.onelog.session.server.state.Inbox;
+import io.onelog.session.server.state.InboxEntry;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Sends committed inbox entries to their connections in order, and records acknowledgments. */
+public final class Dispatcher {
+  private final SessionShardContext context;
+  private final OperationLog log;
+  private final MessageCache cache;
+  private final Consumer<Session> onEntryCompleted;
+  private final DeliveryGuard guard;
+  private final PayloadReader payloads;
+  private final QueueReader queues;
+  private final BudgetedJob resumeJob;
+  private final SequencedSet<GatewayChannel> resumedChannels = new LinkedHashSet<>();
+  private final BacklogReader<Attachment> backlogs;
+
+  public Dispatcher(
+      SessionShardContext context,
+      Replica replica,
+      OperationLog log,
+      MessageCache cache,
+      StreamCursors cursors,
+      InboxPolicy policy,
+      Consumer<Session> onEntryCompleted,
+      DeliveryGuard guard) {
+    this.guard = guard;
+    this.onEntryCompleted = onEntryCompleted;
+    this.context = context;
+    this.log = log;
+    this.cache = cache;
+    payloads = new PayloadReader(context, log, cache, this::dispatchInbox);
+    resumeJob = new BudgetedJob(context.loop(), this::resumeNextConnection);
+    queues = new QueueReader(context, replica, log, policy, cache, this::dispatchAfterCommit);
+    backlogs =
+        new BacklogReader<>(
+            context, replica, log, cache::offerMessage, cursors, policy, this::dispatchAfterCommit);
+  }
+
+  /** Takes the {@code message} of the entry that was just added to the inbox. */
+  void addRoutedMessage(Attachment attachment, SourceMessage message) {
+    long sequence = attachment.session.getInbox().getEndSequence() - 1;
+    cache.offerMessage(attachment, sequence, message);
+    context.metrics().commitStage.startStage(attachment, sequence);
+    dispatchAfterCommit(attachment);
+    LatencySampler latency = context.metrics().deliveryLatency;
+    if (latency.selectEvent()) {
+      long timestampMs = message.timestampMs();
+      log.runAfterCommit(
+          () ->
+              latency.recordLatency(
+                  context.loop().getClock().getTimeMillis() - timestampMs, TimeUnit.MILLISECONDS));
+    }
+  }
+
+  /** Sends the entries that the inbox holds now, once they are committed. */
+  public void dispatchAfterCommit(Attachment attachment) {
+    long endSequence = attachment.session.getInbox().getEndSequence();
+    log.runAfterCommit(
+        () -> {
+          attachment.committedSequence = endSequence;
+          context.metrics().commitStage.finishStage(attachment, endSequence - 1);
+          dispatchInbox(attachment);
+        });
+  }
+
+  /** Has the next tick look at the backlog, in case no acknowledgment does so first. */
+  void scheduleRefill(Attachment attachment) {
+    backlogs.scheduleRefill(attachment);
+  }
+
+  /** A record was added to the queue of one of the session's filters. */
+  void requestQueuedRecords(Attachment attachment) {
+    queues.requestTurn(attachment);
+  }
+
+  /** Starts the refills that were scheduled. The shard must be writable. */
+  public void resumeRefills() {
+    backlogs.resumeRefills();
+    queues.retryWaitingConnections();
+  }
+
+  /** Continues from the position that the gateway replayed, and logs what it has completed. */
+  public void restorePosition(Attachment attachment, long nextSequence, long[] inFlightSequences) {
+    Inbox inbox = attachment.session.getInbox();
+    for (long sequence = inbox.getHeadSequence(); sequence < nextSequence; sequence++) {
+      if (inbox.getEntry(sequence) == null) {
+        continue;
+      }
+      if (Arrays.binarySearch(inFlightSequences, sequence) >= 0) {
+        attachment.inFlightCount++;
+      } else {
+        completeEntry(attachment, sequence);
+      }
+    }
+    attachment.sendSequence = Math.max(nextSequence, inbox.getHeadSequence());
+    if (inbox.getSpan() > 0 || !attachment.session.getBacklog().isEmpty()) {
+      dispatchAfterCommit(attachment);
+    }
+    queues.requestTurn(attachment);
+  }
+
+  public void handleComplete(Attachment attachment, long sequence) {
+    InboxEntry entry = attachment.session.getInbox().getEntry(sequence);
+    if (entry != null) {
+      attachment.inFlightCount -= entry.options().qos() > 0 ? 1 : 0;
+      completeEntry(attachment, sequence);
+      dispatchInbox(attachment);
+    }
+  }
+
+  /** Commits the PUBREC before the PUBREL goes out, so that no leader sends the PUBLISH again. */
+  public void handleReceived(Attachment attachment, long sequence) {
+    InboxEntry entry = attachment.session.getInbox().getEntry(sequence);
+    if (entry != null && !entry.received()) {
+      log.appendOperation(
+          new SessionOperation.MarkReceived(attachment.session.getSessionId(), sequence));
+    }
+    log.runAfterCommit(
+        () ->
+            attachment.channel.sendEvent(
+                new SessionEvent.Release(attachment.connectionId, sequence)));
+  }
+
+  public void setWritable(Attachment attachment, boolean writable) {
+    attachment.writable = writable;
+    dispatchInbox(attachment);
+  }
+
+  /** Continues the connections that wait for room in the window of {@code channel}. */
+  public void resumeChannel(GatewayChannel channel) {
+    queues.resumeChannel(channel);
+    resumedChannels.add(channel);
+    resumeJob.runSteps();
+    context.deliveryWindow().resumeWaiters();
+  }
+
+  private boolean resumeNextConnection() {
+    if (resumedChannels.isEmpty()) {
+      return false;
+    }
+    Attachment waiting = resumedChannels.getFirst().pollWaitingAttachment();
+    if (waiting == null) {
+      resumedChannels.removeFirst();
+    } else {
+      dispatchInbox(waiting);
+    }
+    return true;
+  }
+
+  /** Sends as many entries as the connection takes, and refills the inbox if it has room. */
+  public void dispatchInbox(Attachment attachment) {
+    if (!attachment.isActive() || !attachment.established) {
+      return;
+    }
+    while (attachment.writable
+        && attachment.sendSequence < attachment.committedSequence
+        && dispatchEntry(attachment, attachment.sendSequence)) {
+      attachment.sendSequence++;
+      context.loop().getWorkBudget().charge(1);
+    }
+    queues.requestTurn(attachment);
+    backlogs.refillInbox(attachment);
+  }
+
+  /** Sends or skips one entry, and returns false if it has to wait. */
+  private boolean dispatchEntry(Attachment attachment, long sequence) {
+    InboxEntry entry = attachment.session.getInbox().getEntry(sequence);
+    if (entry == null) {
+      return true;
+    }
+    if (entry.received()) {
+      attachment.inFlightCount++;
+      attachment.channel.sendEvent(new SessionEvent.Release(attachment.connectionId, sequence));
+      return true;
+    }
+    if (entry.options().qos() > 0 && attachment.inFlightCount >= attachment.receiveMaximum) {
+      return false;
+    }
+    if (context.deliveryWindow().isWaiting(attachment)) {
+      return false;
+    }
+    if (!attachment.channel.hasWindow()) {
+      attachment.channel.awaitWindow(attachment);
+      return false;
+    }
+    SourceMessage message = cache.takeMessage(attachment, sequence);
+    if (message == null) {
+      payloads.readPayloads(attachment, entry.source());
+      return false;
+    }
+    int sizeBytes = MessageSizes.estimateBytes(message.message());
+    if (!context.deliveryWindow().checkOrAwaitRoom(attachment, sizeBytes, this::dispatchInbox)) {
+      cache.offerMessage(attachment, sequence, message);
+      return false;
+    }
+    return switch (guard.checkDelivery(attachment, sequence, entry, message.message().topic())) {
+      case SEND -> {
+        sendMessage(attachment, sequence, entry.options(), message);
+        yield true;
+      }
+      case DROP -> dropUnauthorizedEntry(attachment, sequence);
+      case KEEP -> false;
+    };
+  }
+
+  /** A started QoS 2 exchange continues with PUBREL, after a commit; the result is then false. */
+  private boolean dropUnauthorizedEntry(Attachment attachment, long sequence) {
+    context.metrics().unauthorizedMessages.increment();
+    if (!attachment.session.isStartedExchange(sequence)) {
+      completeEntry(attachment, sequence);
+      return true;
+    }
+    log.appendOperation(
+        new SessionOperation.MarkReceived(attachment.session.getSessionId(), sequence));
+    attachment.committedSequence = sequence;
+    dispatchAfterCommit(attachment);
+    return false;
+  }
+
+  private void sendMessage(
+      Attachment attachment, long sequence, DeliveryOptions options, SourceMessage source) {
+    boolean started = sequence < attachment.session.getStartedSequence();
+    MqttMessage message = source.message();
+    long expirySeconds = message.properties().expirySeconds();
+    if (expirySeconds != MessageProperties.NO_EXPIRY) {
+      long nowMs = context.loop().getClock().getEarliestMillis();
+      long ageMs = Math.max(0, nowMs - source.timestampMs());
+      // The device may hold the packet id of a started QoS 2 exchange, so that one is finished.
+      if (source.hasExpired(nowMs) && !(started && options.qos() == 2)) {
+        context.metrics().expiredMessages.increment();
+        completeEntry(attachment, sequence);
+        return;
+      }
+      long remainingSeconds = Math.max(0, expirySeconds - ageMs / 1000);
+      message = message.withProperties(message.properties().withExpirySeconds(remainingSeconds));
+    }
+    boolean acknowledged = options.qos() > 0;
+    attachment.inFlightCount += acknowledged ? 1 : 0;
+    context.metrics().deliveries.increment();
+    Delivery delivery =
+        new Delivery(
+            acknowledged ? PacketIds.toPacketId(sequence) : 0,
+            options.qos(),
+            started && acknowledged,
+            options.retain(),
+            options.subscriptionIds(),
+            message);
+    attachment.channel.sendDelivery(
+        new SessionEvent.Deliver(attachment.connectionId, sequence, delivery));
+  }
+
+  private void completeEntry(Attachment attachment, long sequence) {
+    log.appendOperation(
+        new SessionOperation.CompleteDelivery(attachment.session.getSessionId(), sequence));
+    onEntryCompleted.accept(attachment.session);
+  }
+}

@@ -1,0 +1,219 @@
+package io.onelog.session.server.shard.delivery;
+
+import io.onelog.core.ShardId;
+import io.onelog.replication.Replica;
+import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.session.server.routing.RouteTarget;
+import io.onelog.session.server.shard.MemoryAdmission;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionMetrics;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.shard.connection.Attachment;
+import io.onelog.session.server.shard.connection.AttachmentTable;
+import io.onelog.session.server.shard.sharing.ShareGroups;
+import io.onelog.session.server.state.ActiveSubscription;
+import io.onelog.session.server.state.DeliveryOptions;
+import io.onelog.session.server.state.FilterQueues;
+import io.onelog.session.server.state.IndexEntry;
+import io.onelog.session.server.state.PublishOptions;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
+import io.onelog.session.server.state.SubscriberSet;
+import io.onelog.session.server.state.SubscriptionRing;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the live records that match a shard's subscriptions into references: in the inboxes of a
+ * few sessions, or else in the queues of the matching filters.
+ */
+public final class InboxRouter implements RouteTarget {
+  private static final Comparator<ActiveSubscription> BY_SESSION =
+      Comparator.comparingLong(subscription -> subscription.getSession().getSessionId());
+
+  private final int maxDirectSubscriptions;
+  private final QueueWriter queues;
+  private final SessionMetrics metrics;
+  private final Replica replica;
+  private final OperationLog log;
+  private final StreamCursors cursors;
+  private final InboxPolicy policy;
+  private final MemoryAdmission memory;
+  private final AttachmentTable attachments;
+  private final Dispatcher dispatcher;
+  private final ShareGroups groups;
+
+  // The outcome of the record being routed.
+  private final List<ActiveSubscription> matches = new ArrayList<>();
+  private final List<SessionOperation.Recipient> recipients = new ArrayList<>();
+  private final List<Long> overflowedSessionIds = new ArrayList<>();
+  private final List<Session> routedGroups = new ArrayList<>();
+  private final List<Attachment> recipientAttachments = new ArrayList<>();
+  private final List<Attachment> overflowedAttachments = new ArrayList<>();
+
+  public InboxRouter(
+      SessionShardContext context,
+      Replica replica,
+      SessionShardState state,
+      OperationLog log,
+      StreamCursors cursors,
+      InboxPolicy policy,
+      MemoryAdmission memory,
+      AttachmentTable attachments,
+      Dispatcher dispatcher,
+      ShareGroups groups) {
+    this.groups = groups;
+    this.metrics = context.metrics();
+    this.replica = replica;
+    this.log = log;
+    this.cursors = cursors;
+    this.policy = policy;
+    this.memory = memory;
+    this.attachments = attachments;
+    this.dispatcher = dispatcher;
+    maxDirectSubscriptions = context.config().routing().maxDirectSubscriptions();
+    queues = new QueueWriter(context, state, log, policy, this::onRecordQueued);
+  }
+
+  @Override
+  public boolean isWritable() {
+    return replica.isWritable();
+  }
+
+  @Override
+  public long @Nullable [] getPositions(int streamId) {
+    return cursors.getPositions(streamId);
+  }
+
+  @Override
+  public boolean isWaitingForPositions(int streamId) {
+    return cursors.isPinned(streamId);
+  }
+
+  @Override
+  public void onPositionsAdvanced(int streamId) {
+    cursors.completeBarriers();
+  }
+
+  @Override
+  public void onStreamsChanged() {
+    cursors.reconcileStreams();
+  }
+
+  @Override
+  public void routeMessage(ShardId source, SourceMessage message, List<IndexEntry> entries) {
+    if (collectDirectMatches(source, entries)) {
+      routeToInboxes(source, message);
+    } else {
+      queues.enqueueMessage(source, message, entries);
+    }
+    matches.clear();
+  }
+
+  /**
+   * Fills {@link #matches} from {@code entries}, and returns false if the record must be queued.
+   */
+  private boolean collectDirectMatches(ShardId source, List<IndexEntry> entries) {
+    for (IndexEntry entry : entries) {
+      if (entry instanceof SubscriberSet set) {
+        if (set.getOffline().getSize() > 1
+            || matches.size() + set.getSize() > maxDirectSubscriptions
+            || (set.getSize() > 1 && !memory.hasRoomForBroadcastCursors())) {
+          return false;
+        }
+        addMatches(set.getConnected());
+        addMatches(set.getOffline());
+      } else {
+        matches.add((ActiveSubscription) entry);
+      }
+    }
+    if (matches.size() > maxDirectSubscriptions) {
+      return false;
+    }
+    matches.sort(BY_SESSION);
+    Session previous = null;
+    for (ActiveSubscription match : matches) {
+      Session session = match.getSession();
+      if (!session.equals(previous)
+          && session.findBacklogCursor(source) == null
+          && FilterQueues.findFirstQueuedOffset(session, source) != Long.MAX_VALUE) {
+        return false;
+      }
+      previous = session;
+    }
+    return true;
+  }
+
+  private void addMatches(SubscriptionRing ring) {
+    for (int count = ring.getSize(); count > 0; count--) {
+      matches.add(ring.rotateFirst());
+    }
+  }
+
+  private void onRecordQueued(Session session) {
+    Attachment attachment = attachments.findActiveAttachment(session);
+    if (attachment != null) {
+      dispatcher.requestQueuedRecords(attachment);
+    } else if (session.isShareGroup()) {
+      groups.onRouted(session);
+    }
+  }
+
+  private void routeToInboxes(ShardId source, SourceMessage message) {
+    int start = 0;
+    for (int end = 1; end <= matches.size(); end++) {
+      Session session = matches.get(start).getSession();
+      if (end == matches.size() || !matches.get(end).getSession().equals(session)) {
+        addSession(session, source, message, matches.subList(start, end));
+        start = end;
+      }
+    }
+    if (recipients.isEmpty() && overflowedSessionIds.isEmpty()) {
+      return;
+    }
+    log.appendOperation(
+        new SessionOperation.Route(source, message.offset(), recipients, overflowedSessionIds));
+    for (Attachment attachment : recipientAttachments) {
+      dispatcher.addRoutedMessage(attachment, message);
+    }
+    overflowedAttachments.forEach(dispatcher::scheduleRefill);
+    routedGroups.forEach(groups::onRouted);
+    routedGroups.clear();
+    recipients.clear();
+    overflowedSessionIds.clear();
+    recipientAttachments.clear();
+    overflowedAttachments.clear();
+  }
+
+  private void addSession(
+      Session session,
+      ShardId source,
+      SourceMessage message,
+      List<ActiveSubscription> subscriptions) {
+    DeliveryOptions options =
+        PublishOptions.of(message.message()).mergeSubscriptions(subscriptions);
+    if (options == null || session.findBacklogCursor(source) != null) {
+      return;
+    }
+    if (options.qos() == 0 && !session.isConnected()) {
+      metrics.offlineQos0Messages.increment();
+      return;
+    }
+    boolean hasRoom = policy.hasRoomForLiveRecord(session);
+    if (hasRoom) {
+      recipients.add(new SessionOperation.Recipient(session.getSessionId(), options));
+    } else {
+      metrics.inboxOverflows.increment();
+      overflowedSessionIds.add(session.getSessionId());
+    }
+    Attachment attachment = attachments.findActiveAttachment(session);
+    if (attachment != null) {
+      (hasRoom ? recipientAttachments : overflowedAttachments).add(attachment);
+    } else if (session.isShareGroup()) {
+      routedGroups.add(session);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.onelog.session.server.shard.delivery;
+
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.replication.Replica;
+import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.shard.connection.Attachment;
+import io.onelog.session.server.shard.connection.GatewayChannel;
+import io.onelog.session.server.state.FilterQueues;
+import io.onelog.session.server.state.Inbox;
+import io.onelog.session.server.state.InboxEntry;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionOperation;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+
+/**
+ * Moves records from filter queues into the inboxes of connections, which take turns. A slice
+ * starts when the previous one is committed, and skips the gateways that have yet to confirm
+ * earlier deliveries. So a broadcast waits in its queue, and not in front of other devices'
+ * commands.
+ */
+final class QueueReader {
+  /** The records that one session shard takes per commit. */
+  private static final int SLICE_RECORDS = 128;
+
+  /** The records that a connection takes in one turn while others wait. */
+  private static final int TURN_RECORDS = 32;
+
+  private final SessionShardContext context;
+  private final Replica replica;
+  private final OperationLog log;
+  private final InboxPolicy policy;
+  private final MessageCache cache;
+  private final Consumer<Attachment> onTaken;
+  private final BudgetedJob job;
+
+  /** The channels that may have a waiting connection and room for its records. */
+  private final SequencedSet<GatewayChannel> readyChannels = new LinkedHashSet<>();
+
+  private final SequencedSet<Attachment> waitingForMemory = new LinkedHashSet<>();
+
+  private int uncommittedCount;
+
+  QueueReader(
+      SessionShardContext context,
+      Replica replica,
+      OperationLog log,
+      InboxPolicy policy,
+      MessageCache cache,
+      Consumer<Attachment> onTaken) {
+    this.context = context;
+    this.replica = replica;
+    this.log = log;
+    this.policy = policy;
+    this.cache = cache;
+    this.onTaken = onTaken;
+    job = new BudgetedJob(context.loop(), this::serveNextConnection);
+  }
+
+  /**
+   * Gives {@code attachment} a turn, if it has queued records and has sent those of its last turn.
+   */
+  void requestTurn(Attachment attachment) {
+    if (canTakeRecords(attachment)) {
+      attachment.channel.getQueueReaders().add(attachment);
+      resumeChannel(attachment.channel);
+    }
+  }
+
+  /** Must be called when the gateway has confirmed deliveries, or the shard has become writable. */
+  void resumeChannel(GatewayChannel channel) {
+    if (!channel.getQueueReaders().isEmpty()) {
+      readyChannels.add(channel);
+      job.scheduleSteps();
+    }
+  }
+
+  /** Gives some of the connections that lacked memory for their cursors another turn. */
+  void retryWaitingConnections() {
+    policy.getMemoryAdmission().releaseReadRanges();
+    for (int count = 0; count < SLICE_RECORDS && !waitingForMemory.isEmpty(); count++) {
+      requestTurn(waitingForMemory.removeFirst());
+    }
+  }
+
+  private boolean canTakeRecords(Attachment attachment) {
+    return FilterQueues.hasQueuedRecords(attachment.session)
+        && attachment.isActive()
+        && attachment.established
+        && attachment.sendSequence >= attachment.dequeuedSequence
+        && policy.getFreeCount(attachment.session) > 0;
+  }
+
+  private boolean serveNextConnection() {
+    if (readyChannels.isEmpty() || uncommittedCount >= SLICE_RECORDS || !replica.isWritable()) {
+      return false;
+    }
+    GatewayChannel channel = readyChannels.removeFirst();
+    if (channel.hasWindowForQueuedRecords() && !channel.getQueueReaders().isEmpty()) {
+      Attachment attachment = channel.getQueueReaders().removeFirst();
+      if (!channel.getQueueReaders().isEmpty()) {
+        readyChannels.add(channel);
+      }
+      if (canTakeRecords(attachment)) {
+        takeRecords(attachment, readyChannels.isEmpty() ? SLICE_RECORDS : TURN_RECORDS);
+      }
+    }
+    return true;
+  }
+
+  private void takeRecords(Attachment attachment, int maxCount) {
+    Session session = attachment.session;
+    if (!policy.getMemoryAdmission().admitQueuedRanges(session)) {
+      context.loop().getWorkBudget().charge(TURN_RECORDS);
+      waitingForMemory.add(attachment);
+      return;
+    }
+    Inbox inbox = session.getInbox();
+    long firstSequence = inbox.getEndSequence();
+    log.appendOperation(
+        new SessionOperation.Dequeue(
+            session.getSessionId(), Math.min(maxCount, policy.getFreeCount(session))));
+    attachment.dequeuedSequence = inbox.getEndSequence();
+    for (long sequence = firstSequence; sequence < inbox.getEndSequence(); sequence++) {
+      InboxEntry entry = Objects.requireNonNull(inbox.getEntry(sequence));
+      SourceMessage message =
+          context.logReader().getCache().findMessage(entry.source(), entry.offset());
+      if (message != null) {
+        cache.offerMessage(attachment, sequence, message);
+      }
+    }
+    int count = Math.max(1, (int) (inbox.getEndSequence() - firstSequence));
+    context.loop().getWorkBudget().charge((long) count + session.getSubscriptions().size());
+    uncommittedCount += count;
+    onTaken.accept(attachment);
+    log.runAfterCommit(
+        () -> {
+          uncommittedCount -= count;
+          job.scheduleSteps();
+        });
+  }
+}

@@ -1,0 +1,266 @@
+package io.onelog.session.server.shard.delivery;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.session.server.protocol.Poll;
+import io.onelog.session.server.routing.StreamInterest;
+import io.onelog.session.server.routing.StreamInterests;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a session shard has read each stream. A <em>position</em> is in memory and moves with
+ * every poll. The <em>cursor</em> in the log follows it with each routed record and at checkpoints;
+ * no record between the two produced a reference.
+ */
+public final class StreamCursors {
+  private record Barrier(
+      long[] offsets, Set<ShardId> unconfirmedSources, Consumer<List<ShardId>> callback) {}
+
+  private final SessionShardContext context;
+  private final StreamInterests interests;
+  private final SessionShardState state;
+  private final OperationLog log;
+  private final Map<Integer, long[]> positionsByStreamId = new TreeMap<>();
+
+  /** The barriers whose offsets are known, in order of request. */
+  private final Map<Integer, Queue<Barrier>> barriersByStreamId = new TreeMap<>();
+
+  private final Int2IntCounterMap pinCountsByStreamId = new Int2IntCounterMap(0);
+  private final BudgetedJob barrierJob;
+  private final BacklogRemover backlogRemover;
+
+  /** Repeats the barriers that found no offset at which to start reading some shard. */
+  private List<Runnable> barrierRetries = new ArrayList<>();
+
+  private long nextCheckpointNanos;
+  private boolean closed;
+
+  public StreamCursors(SessionShardContext context, SessionShardState state, OperationLog log) {
+    this.context = context;
+    this.interests = context.router().getInterests();
+    this.state = state;
+    this.log = log;
+    barrierJob = new BudgetedJob(context.loop(), this::completeNextBarrier);
+    backlogRemover = new BacklogRemover(context.loop(), state, log, this::isUnused);
+    state.getCursors().forEach((id, offsets) -> positionsByStreamId.put(id, offsets.clone()));
+  }
+
+  long @Nullable [] getPositions(int streamId) {
+    return positionsByStreamId.get(streamId);
+  }
+
+  /** Returns the position in {@code source}, whose stream must be read by this shard. */
+  public long getPosition(ShardId source) {
+    return Objects.requireNonNull(getPositions(source.streamId()))[source.index()];
+  }
+
+  /** Adds {@code delta} to the number of pending subscriptions that need the stream to be read. */
+  void pinStream(int streamId, int delta) {
+    pinCountsByStreamId.addAndGet(streamId, delta);
+  }
+
+  public boolean isPinned(int streamId) {
+    return pinCountsByStreamId.get(streamId) > 0;
+  }
+
+  /**
+   * Runs {@code callback} once the positions in the pinned stream are past every record that was
+   * acknowledged before this call, or the stream is deleted, or leadership has ended. In an
+   * unavailable shard it waits only for the records that a reachable replica has, and {@code
+   * callback} gets those shards.
+   */
+  void awaitBarrier(int streamId, Consumer<List<ShardId>> callback) {
+    if (getPositions(streamId) != null) {
+      requestBarrier(streamId, callback);
+    } else {
+      context
+          .router()
+          .registerReadIntent(
+              state.getShardIndex(), streamId, () -> requestBarrier(streamId, callback));
+    }
+  }
+
+  /** Runs the callbacks of the barriers that the positions have passed. */
+  void completeBarriers() {
+    if (!barriersByStreamId.isEmpty()) {
+      barrierJob.runSteps();
+    }
+  }
+
+  /** Logs the positions in {@code streamId}, if they differ from the cursors. */
+  public void checkpointStream(int streamId) {
+    long[] positions = getPositions(streamId);
+    if (positions != null && !Arrays.equals(positions, state.getCursors().get(streamId))) {
+      log.appendOperation(new SessionOperation.SetCursors(streamId, positions));
+    }
+  }
+
+  public void checkpointAllStreams() {
+    positionsByStreamId.keySet().forEach(this::checkpointStream);
+  }
+
+  /** Starts reading the streams that have subscribers, and stops reading the others. */
+  public void reconcileStreams() {
+    for (StreamInterest interest : interests.getInterests()) {
+      int streamId = interest.getStreamId();
+      if (getPositions(streamId) != null || !interest.hasSubscribers(state.getShardIndex())) {
+        continue;
+      }
+      if (!interest.isCatchAll()) {
+        // The stream is younger than the subscriptions, so all of it is theirs.
+        startStream(streamId, new long[interest.getShardCount()]);
+      } else if (!isPinned(streamId)) {
+        // The stream that took the subscriptions' topics was deleted.
+        pinStream(streamId, 1);
+        awaitBarrier(streamId, _ -> pinStream(streamId, -1));
+      }
+    }
+    for (int streamId : List.copyOf(positionsByStreamId.keySet())) {
+      if (isUnused(streamId) && state.hasBacklogCursors(streamId)) {
+        backlogRemover.startPass();
+      } else if (isUnused(streamId)) {
+        context
+            .router()
+            .recordCommitOffsets(
+                streamId, Objects.requireNonNull(positionsByStreamId.remove(streamId)));
+        log.appendOperation(new SessionOperation.DropCursors(streamId));
+        completeBarriers();
+      }
+    }
+  }
+
+  public void onTick() {
+    long nowNanos = context.loop().getMonotonicNanos();
+    if (nowNanos >= nextCheckpointNanos) {
+      nextCheckpointNanos =
+          nowNanos + context.config().routing().cursorCheckpointInterval().toNanos();
+      reconcileStreams();
+      checkpointAllStreams();
+      retryBarriers();
+      // A shard may have become unavailable after it confirmed its offset. A barrier finds that
+      // out.
+      barriersByStreamId.keySet().stream()
+          .filter(streamId -> interests.findInterest(streamId) != null)
+          .forEach(streamId -> context.router().requestBarrier(streamId, _ -> {}));
+    }
+  }
+
+  public void close() {
+    closed = true;
+    backlogRemover.close();
+    retryBarriers();
+    completeBarriers();
+  }
+
+  private void requestBarrier(int streamId, Consumer<List<ShardId>> callback) {
+    if (closed || interests.findInterest(streamId) == null) {
+      callback.accept(List.of());
+    } else {
+      context.router().requestBarrier(streamId, offsets -> addBarrier(streamId, offsets, callback));
+    }
+  }
+
+  private void retryBarriers() {
+    List<Runnable> due = barrierRetries;
+    barrierRetries = new ArrayList<>();
+    due.forEach(Runnable::run);
+  }
+
+  private boolean completeNextBarrier() {
+    for (var entries = barriersByStreamId.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<Integer, Queue<Barrier>> entry = entries.next();
+      Queue<Barrier> barriers = entry.getValue();
+      int streamId = entry.getKey();
+      if (hasPassed(streamId, barriers.element())) {
+        if (barriers.size() == 1) {
+          entries.remove();
+        }
+        Barrier barrier = barriers.remove();
+        barrier.callback().accept(listSkippedSources(streamId, barrier));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void addBarrier(int streamId, long[] offsets, Consumer<List<ShardId>> callback) {
+    if (closed || interests.findInterest(streamId) == null) {
+      callback.accept(List.of());
+      return;
+    }
+    if (getPositions(streamId) == null) {
+      if (Arrays.stream(offsets).anyMatch(offset -> offset == Poll.NO_OFFSET)) {
+        barrierRetries.add(() -> requestBarrier(streamId, callback));
+        return;
+      }
+      startStream(streamId, offsets.clone());
+    }
+    barriersByStreamId
+        .computeIfAbsent(streamId, _ -> new ArrayDeque<>())
+        .add(
+            new Barrier(
+                offsets,
+                Set.copyOf(listSources(streamId, context.router()::isUnavailable)),
+                callback));
+  }
+
+  /** Returns the shards whose position may precede a record acknowledged before {@code barrier}. */
+  private List<ShardId> listSkippedSources(int streamId, Barrier barrier) {
+    return listSources(
+        streamId,
+        source ->
+            getPosition(source) < barrier.offsets()[source.index()]
+                || barrier.unconfirmedSources().contains(source));
+  }
+
+  private List<ShardId> listSources(int streamId, Predicate<ShardId> isIncluded) {
+    long[] positions = getPositions(streamId);
+    return IntStream.range(0, positions == null ? 0 : positions.length)
+        .mapToObj(index -> new ShardId(streamId, index))
+        .filter(isIncluded)
+        .toList();
+  }
+
+  private void startStream(int streamId, long[] offsets) {
+    positionsByStreamId.put(streamId, offsets);
+    checkpointStream(streamId);
+    context.router().restartPolls(streamId);
+  }
+
+  private boolean hasPassed(int streamId, Barrier barrier) {
+    long[] positions = getPositions(streamId);
+    return closed
+        || positions == null
+        || IntStream.range(0, positions.length)
+            .allMatch(
+                index ->
+                    positions[index] >= barrier.offsets()[index]
+                        || context
+                            .router()
+                            .isUnreadable(new ShardId(streamId, index), positions[index]));
+  }
+
+  private boolean isUnused(int streamId) {
+    StreamInterest interest = interests.findInterest(streamId);
+    return interest == null
+        ? streamId < interests.getNextStreamId()
+        : !interest.hasSubscribers(state.getShardIndex()) && !isPinned(streamId);
+  }
+}

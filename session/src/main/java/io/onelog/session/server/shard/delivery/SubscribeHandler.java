@@ -1,0 +1,249 @@
+package io.onelog.session.server.shard.delivery;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.SharedFilter;
+import io.onelog.session.SubscribeResult;
+import io.onelog.session.Subscription;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.protocol.SessionRequest;
+import io.onelog.session.server.routing.StreamInterest;
+import io.onelog.session.server.shard.MemoryAdmission;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.shard.connection.Attachment;
+import io.onelog.session.server.shard.sharing.ShareMembers;
+import io.onelog.session.server.state.ActiveSubscription;
+import io.onelog.session.server.state.FilterQueues;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
+import io.onelog.session.server.state.StateSize;
+import io.onelog.session.server.state.SubscriptionQuota;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Adds and removes subscriptions, and queues the retained messages that they ask for. */
+public final class SubscribeHandler {
+  private static final int SEND_RETAINED_ALWAYS = 0;
+  private static final int SEND_RETAINED_IF_NEW = 1;
+
+  private final SessionShardContext context;
+  private final SessionShardState state;
+  private final MemoryAdmission memory;
+  private final OperationLog log;
+  private final StreamCursors cursors;
+  private final Dispatcher dispatcher;
+  private final ShareMembers members;
+
+  public SubscribeHandler(
+      SessionShardContext context,
+      SessionShardState state,
+      MemoryAdmission memory,
+      OperationLog log,
+      StreamCursors cursors,
+      Dispatcher dispatcher,
+      ShareMembers members) {
+    this.context = context;
+    this.state = state;
+    this.memory = memory;
+    this.log = log;
+    this.cursors = cursors;
+    this.dispatcher = dispatcher;
+    this.members = members;
+  }
+
+  public void handleSubscribe(Attachment attachment, SessionRequest.Subscribe request) {
+    Session session = attachment.session;
+    Set<String> newFilters = new HashSet<>();
+    SubscriptionQuota quota =
+        new SubscriptionQuota(
+            session, state.getShares(), context.config().limits().maxSubscriptions());
+    Predicate<String> admitsShape =
+        context.router().getInterests().getShapeLimit().createAdmission(session);
+    List<SubscribeResult> results = new ArrayList<>();
+    Map<String, Subscription> granted = new LinkedHashMap<>();
+    for (Subscription subscription : request.subscriptions()) {
+      String filter = subscription.filter();
+      if (!context.access().canSubscribe(session, filter)) {
+        results.add(SubscribeResult.NOT_AUTHORIZED);
+        continue;
+      }
+      if (!hasSubscription(session, filter)
+          && !newFilters.contains(filter)
+          && quota.tryAddFilter(filter)
+          && admitsShape.test(
+              SharedFilter.isShared(filter) ? SharedFilter.getTopicFilter(filter) : filter)) {
+        newFilters.add(filter);
+      }
+      if (newFilters.contains(filter) || hasSubscription(session, filter)) {
+        granted.put(filter, subscription);
+        results.add(SubscribeResult.GRANTED);
+      } else {
+        context.metrics().refusedSubscriptions.increment();
+        results.add(SubscribeResult.QUOTA_EXCEEDED);
+      }
+    }
+    // The barrier also tells which stream shards have retained messages.
+    List<String> barrierFilters =
+        granted.values().stream()
+            .filter(subscription -> !SharedFilter.isShared(subscription.filter()))
+            .filter(
+                subscription ->
+                    newFilters.contains(subscription.filter())
+                        || subscription.retainHandling() == SEND_RETAINED_ALWAYS)
+            .map(Subscription::filter)
+            .toList();
+    new SubscribeBarrier(
+            context.router().getInterests(),
+            cursors,
+            barrierFilters,
+            attachment::isActive,
+            barrier -> {
+              Set<String> refusedFilters =
+                  findFiltersWithoutMemory(session, granted.keySet(), barrier);
+              granted.keySet().removeAll(refusedFilters);
+              for (int index = 0; index < results.size(); index++) {
+                if (refusedFilters.contains(request.subscriptions().get(index).filter())) {
+                  results.set(index, SubscribeResult.QUOTA_EXCEEDED);
+                }
+              }
+              addSubscriptions(session, request.callNumber(), granted.values(), barrier);
+              members.joinGroups(
+                  session,
+                  granted.values(),
+                  () -> {
+                    replyAfterCommit(
+                        attachment,
+                        new SessionEvent.Subscribed(
+                            attachment.connectionId, results, session.hasNoLocalSubscription()));
+                    if (!session.getBacklog().isEmpty()) {
+                      dispatcher.dispatchAfterCommit(attachment);
+                    }
+                  });
+            })
+        .start();
+  }
+
+  public void handleUnsubscribe(Attachment attachment, List<String> filters) {
+    Session session = attachment.session;
+    List<Boolean> existed = new ArrayList<>();
+    for (String filter : filters) {
+      existed.add(hasSubscription(session, filter));
+      if (existed.getLast() && SharedFilter.isShared(filter)) {
+        members.leaveGroup(session, filter);
+      } else if (existed.getLast()) {
+        log.appendOperation(new SessionOperation.Unsubscribe(session.getSessionId(), filter));
+      }
+    }
+    replyAfterCommit(
+        attachment,
+        new SessionEvent.Unsubscribed(
+            attachment.connectionId, existed, session.hasNoLocalSubscription()));
+  }
+
+  private boolean hasSubscription(Session session, String filter) {
+    return session.findSubscription(filter) != null
+        || state.getShares().findMembership(session, filter) != null;
+  }
+
+  /**
+   * Runs after the barrier, so that no other request takes the memory before this one is logged.
+   */
+  private Set<String> findFiltersWithoutMemory(
+      Session session, Set<String> filters, SubscribeBarrier.Result barrier) {
+    Set<String> refusedFilters = new HashSet<>();
+    int subscriptionCount =
+        session.getSubscriptions().size() + state.getShares().getMemberships(session).size();
+    long queuedSourceCount = FilterQueues.countQueuedSourcesWithoutCursor(session);
+    long admittedBytes = 0;
+    long admittedReserveBytes = 0;
+    for (String filter : filters) {
+      int scanCount = listRetainedSources(filter, barrier).size();
+      int deferredCount = barrier.listSkippedSources(filter).size();
+      boolean isNew = !hasSubscription(session, filter);
+      subscriptionCount += isNew ? 1 : 0;
+      long growthBytes =
+          MemoryAdmission.estimateSubscribeBytes(
+                  session, filter, isNew, Math.max(scanCount, deferredCount), queuedSourceCount)
+              + (isNew ? (long) deferredCount * StateSize.DEFERRED_START_BYTES : 0);
+      long reserveBytes = isNew ? memory.estimateCursorReserveBytes(filter) : 0;
+      boolean hasReserve =
+          reserveBytes == 0
+              || memory.admitCursorReserve(admittedReserveBytes + reserveBytes, subscriptionCount);
+      if (growthBytes == 0
+          || (isNew
+              ? hasReserve
+                  && memory.admitSubscriptions(admittedBytes + growthBytes, subscriptionCount)
+              : memory.admitRepeatedSubscription(admittedBytes + growthBytes))) {
+        admittedBytes += growthBytes;
+        admittedReserveBytes += reserveBytes;
+      } else {
+        context.metrics().refusedSubscriptions.increment();
+        refusedFilters.add(filter);
+      }
+    }
+    return refusedFilters;
+  }
+
+  private void addSubscriptions(
+      Session session,
+      long callNumber,
+      Collection<Subscription> subscriptions,
+      SubscribeBarrier.Result barrier) {
+    List<SessionOperation> operations = new ArrayList<>();
+    for (Subscription subscription : subscriptions) {
+      String filter = subscription.filter();
+      if (SharedFilter.isShared(filter)) {
+        continue;
+      }
+      ActiveSubscription existing = session.findSubscription(filter);
+      if (existing == null || !existing.getOptions().equals(subscription)) {
+        operations.add(new SessionOperation.Subscribe(session.getSessionId(), subscription));
+      }
+      if (existing == null) {
+        barrier
+            .createDeferStart(context, session.getSessionId(), filter)
+            .ifPresent(operations::add);
+      }
+      boolean getsRetained =
+          subscription.retainHandling() == SEND_RETAINED_ALWAYS
+              || (subscription.retainHandling() == SEND_RETAINED_IF_NEW && existing == null);
+      if (getsRetained && callNumber > session.getRetainedCallNumber()) {
+        List<ShardId> sources = listRetainedSources(filter, barrier);
+        // Unless its call number is logged, a replay would scan what has since arrived live.
+        if (!sources.isEmpty() || existing == null) {
+          operations.add(
+              new SessionOperation.StartRetainedScan(
+                  session.getSessionId(), callNumber, filter, sources));
+        }
+      }
+    }
+    if (!operations.isEmpty()) {
+      // After a failover, routing restarts at the cursors, which must not precede the subscription.
+      cursors.checkpointAllStreams();
+      log.appendOperations(operations);
+    }
+  }
+
+  private List<ShardId> listRetainedSources(String filter, SubscribeBarrier.Result barrier) {
+    Set<ShardId> sources = new LinkedHashSet<>(barrier.listSkippedKeySources(filter));
+    for (StreamInterest stream : barrier.getStreams(filter)) {
+      // The stream may have been deleted during the barrier.
+      if (context.router().getInterests().findInterest(stream.getStreamId()) != null) {
+        sources.addAll(context.router().listRetainedSources(stream, filter));
+      }
+    }
+    return List.copyOf(sources);
+  }
+
+  private void replyAfterCommit(Attachment attachment, SessionEvent reply) {
+    log.runAfterCommit(() -> attachment.channel.sendEvent(reply));
+  }
+}

@@ -1,0 +1,316 @@
+package io.onelog.session.server.shard.retention;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.replication.Replica;
+import io.onelog.session.server.protocol.KeyFilter;
+import io.onelog.session.server.protocol.MessagePage;
+import io.onelog.session.server.protocol.Selection;
+import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.session.server.routing.StreamInterest;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.shard.delivery.BacklogReader;
+import io.onelog.session.server.shard.delivery.PayloadReader;
+import io.onelog.session.server.shard.delivery.StreamCursors;
+import io.onelog.session.server.state.ActiveSubscription;
+import io.onelog.session.server.state.BacklogCursor;
+import io.onelog.session.server.state.FilterQueue;
+import io.onelog.session.server.state.FilterQueues;
+import io.onelog.session.server.state.Inbox;
+import io.onelog.session.server.state.InboxEntry;
+import io.onelog.session.server.state.QueuedRecord;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
+import io.onelog.stream.mapping.TopicFilter;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Drops the expired messages with which offline sessions, share groups and filter queues hold back
+ * retention. A reference does not store its expiry, which a stream's default may change at any
+ * time, so the sweeper reads the records. It has one read in flight, and ends in each stream shard
+ * at the first message that is still needed.
+ */
+public final class ExpirySweeper {
+  private static final int MAX_MESSAGES_PER_READ = 1024;
+
+  /** The remaining {@code holds} of one stream shard, the lowest first. */
+  private static final class Sweep {
+    final ShardId source;
+    final Queue<Hold> holds;
+
+    /** Nothing is gained from this offset on. */
+    long endOffset;
+
+    Sweep(ShardId source, List<Hold> holds, long endOffset) {
+      this.source = source;
+      this.holds = new ArrayDeque<>(holds);
+      this.endOffset = endOffset;
+    }
+  }
+
+  private final SessionShardContext context;
+  private final Replica replica;
+  private final SessionShardState state;
+  private final OperationLog log;
+  private final StreamCursors cursors;
+  private final BudgetedJob job;
+
+  /** They take turns, one read each. */
+  private final SequencedMap<ShardId, Sweep> sweeps = new LinkedHashMap<>();
+
+  private boolean reading;
+  private long readDeadlineNanos;
+  private boolean closed;
+
+  public ExpirySweeper(
+      SessionShardContext context,
+      Replica replica,
+      SessionShardState state,
+      OperationLog log,
+      StreamCursors cursors) {
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.cursors = cursors;
+    job = new BudgetedJob(context.loop(), this::examineNextHold);
+  }
+
+  /** Examines the holds that the finished {@code scan} has found. */
+  public void startSweeps(HoldScan scan) {
+    scan.getCandidateOffsets()
+        .forEach(
+            (source, offset) ->
+                sweeps.put(source, new Sweep(source, scan.listHolds(source), offset)));
+    if (context.loop().getMonotonicNanos() >= readDeadlineNanos) {
+      reading = false;
+    }
+    job.scheduleSteps();
+  }
+
+  public void close() {
+    closed = true;
+    reading = false;
+  }
+
+  private boolean examineNextHold() {
+    // Releasing holds is the remedy for full disks.
+    if (closed || reading || sweeps.isEmpty() || !replica.isAvailableForRemovals()) {
+      return false;
+    }
+    Sweep sweep = Objects.requireNonNull(sweeps.pollFirstEntry()).getValue();
+    Hold hold = sweep.holds.peek();
+    if (hold != null && hold.offset() < sweep.endOffset) {
+      sweeps.put(sweep.source, sweep);
+      switch (hold) {
+        case Hold.OfSession held -> examineSession(sweep, held.session());
+        case Hold.OfQueue held -> examineQueue(sweep, held.filter());
+      }
+      if (!reading) {
+        sweep.holds.remove();
+      }
+    }
+    return true;
+  }
+
+  private void examineSession(Sweep sweep, Session session) {
+    if (!hasNoConnection(session)) {
+      return;
+    }
+    long[] offsets =
+        streamSequences(session, sweep.source)
+            .map(sequence -> getEntry(session, sequence).offset())
+            .filter(offset -> offset < sweep.endOffset)
+            .sorted()
+            .distinct()
+            .limit(MAX_MESSAGES_PER_READ)
+            .toArray();
+    BacklogCursor cursor = session.findBacklogCursor(sweep.source);
+    StreamInterest stream = context.router().getInterests().findInterest(sweep.source.streamId());
+    if (offsets.length > 0) {
+      startRead(
+          sweep, Selection.ofOffsets(offsets), page -> dropEntries(sweep, session, offsets, page));
+    } else if (cursor != null
+        && stream != null
+        && cursor.offset() < Math.min(sweep.endOffset, findCursorLimit(session, sweep.source))) {
+      List<ActiveSubscription> subscriptions = session.getSubscriptions();
+      startRead(
+          sweep,
+          Selection.ofRange(
+              cursor.offset(),
+              sweep.endOffset,
+              stream.createKeyFilter(subscriptions),
+              MAX_MESSAGES_PER_READ),
+          page -> {
+            if (hasNoConnection(session)
+                && cursor.equals(session.findBacklogCursor(sweep.source))
+                && subscriptions.equals(session.getSubscriptions())) {
+              advanceCursor(sweep, session, cursor, page);
+            }
+          });
+    }
+  }
+
+  private void examineQueue(Sweep sweep, String filter) {
+    List<QueuedRecord> records = getQueuedRecords(filter, sweep.source);
+    if (records.isEmpty() || records.getFirst().offset() >= sweep.endOffset) {
+      return;
+    }
+    QueuedRecord first = records.getFirst();
+    List<QueuedRecord> examined =
+        first.isRange()
+            ? List.of(first)
+            : records.stream()
+                .takeWhile(queued -> !queued.isRange())
+                .limit(MAX_MESSAGES_PER_READ)
+                .toList();
+    Selection selection =
+        first.isRange()
+            ? Selection.ofRange(
+                first.offset(), sweep.endOffset, KeyFilter.ALL_KEYS, MAX_MESSAGES_PER_READ)
+            : Selection.ofOffsets(examined.stream().mapToLong(QueuedRecord::offset).toArray());
+    startRead(
+        sweep,
+        selection,
+        page -> {
+          if (examined.equals(
+              getQueuedRecords(filter, sweep.source).stream().limit(examined.size()).toList())) {
+            long nextOffset =
+                skipExpiredMessages(
+                    sweep, page, message -> TopicFilter.matches(filter, message.message().topic()));
+            if (nextOffset > first.offset()) {
+              log.appendOperation(
+                  new SessionOperation.ReleaseQueued(filter, sweep.source, nextOffset));
+            }
+          }
+        });
+  }
+
+  private void startRead(Sweep sweep, Selection selection, Consumer<MessagePage> onPage) {
+    reading = true;
+    long deadlineNanos =
+        context.loop().getMonotonicNanos() + context.config().timeouts().requestTimeout().toNanos();
+    readDeadlineNanos = deadlineNanos;
+    context
+        .logReader()
+        .readRecords(
+            sweep.source,
+            selection,
+            () -> reading && readDeadlineNanos == deadlineNanos,
+            page -> {
+              reading = false;
+              if (context.router().getInterests().findInterest(sweep.source.streamId()) == null) {
+                sweeps.remove(sweep.source);
+              } else {
+                onPage.accept(page);
+              }
+              job.scheduleSteps();
+            });
+  }
+
+  private void dropEntries(Sweep sweep, Session session, long[] readOffsets, MessagePage page) {
+    if (!hasNoConnection(session)) {
+      return;
+    }
+    Long2ObjectHashMap<SourceMessage> messagesByOffset = new Long2ObjectHashMap<>();
+    page.messages().forEach(message -> messagesByOffset.put(message.offset(), message));
+    for (long sequence : streamSequences(session, sweep.source).toArray()) {
+      InboxEntry entry = getEntry(session, sequence);
+      if (entry.offset() >= page.nextOffset()
+          || Arrays.binarySearch(readOffsets, entry.offset()) < 0) {
+        continue;
+      }
+      SourceMessage message = messagesByOffset.get(entry.offset());
+      if (message == null) {
+        PayloadReader.dropDeletedEntry(context, log, session, sequence);
+      } else if (hasExpired(message) && !session.isStartedExchange(sequence)) {
+        context.metrics().expiredMessages.increment();
+        log.appendOperation(
+            new SessionOperation.CompleteDelivery(session.getSessionId(), sequence));
+      } else {
+        sweep.endOffset = Math.min(sweep.endOffset, entry.offset());
+      }
+    }
+  }
+
+  private void advanceCursor(Sweep sweep, Session session, BacklogCursor cursor, MessagePage page) {
+    long nextOffset =
+        Math.min(
+            findCursorLimit(session, sweep.source),
+            skipExpiredMessages(
+                sweep,
+                page,
+                message -> BacklogReader.matchSubscriptions(session, cursor, message) != null));
+    if (nextOffset > cursor.offset()) {
+      cursors.checkpointStream(sweep.source.streamId());
+      log.appendOperation(
+          new SessionOperation.Refill(session.getSessionId(), sweep.source, List.of(), nextOffset));
+    }
+  }
+
+  /**
+   * Returns the offset of the first message that {@code isSubscribed} and is still needed, or else
+   * the end of {@code page}. A QoS 0 message holds nothing.
+   */
+  private long skipExpiredMessages(
+      Sweep sweep, MessagePage page, Predicate<SourceMessage> isSubscribed) {
+    for (SourceMessage message : page.messages()) {
+      if (message.message().qos() > 0 && isSubscribed.test(message)) {
+        if (!hasExpired(message)) {
+          sweep.endOffset = Math.min(sweep.endOffset, message.offset());
+          return message.offset();
+        }
+        context.metrics().expiredMessages.increment();
+      }
+    }
+    return page.nextOffset();
+  }
+
+  private long findCursorLimit(Session session, ShardId source) {
+    return Math.min(
+        cursors.getPosition(source), FilterQueues.findFirstQueuedOffset(session, source));
+  }
+
+  private boolean hasExpired(SourceMessage message) {
+    return message.hasExpired(context.loop().getClock().getAgreedMillis());
+  }
+
+  /** A connection drops expired messages when their turn comes. */
+  private boolean hasNoConnection(Session session) {
+    return state.findSession(session.getSessionId()) != null
+        && (!session.isConnected() || session.isShareGroup());
+  }
+
+  private List<QueuedRecord> getQueuedRecords(String filter, ShardId source) {
+    FilterQueue queue = state.getQueues().getQueuesByFilter().get(filter);
+    return queue == null ? List.of() : queue.getRecords(source);
+  }
+
+  /** Returns the sequences of the inbox entries that need a record of {@code source}. */
+  private LongStream streamSequences(Session session, ShardId source) {
+    Inbox inbox = session.getInbox();
+    context.loop().getWorkBudget().charge(inbox.getSpan() / HoldScan.ENTRIES_PER_WORK_UNIT);
+    return LongStream.range(inbox.getHeadSequence(), inbox.getEndSequence())
+        .filter(
+            sequence -> {
+              InboxEntry entry = inbox.getEntry(sequence);
+              return entry != null && !entry.received() && entry.source().equals(source);
+            });
+  }
+
+  private static InboxEntry getEntry(Session session, long sequence) {
+    return Objects.requireNonNull(session.getInbox().getEntry(sequence));
+  }
+}

@@ -1,0 +1,135 @@
+package io.onelog.session.server.shard.retention;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.WorkBudget;
+import io.onelog.session.server.state.FilterQueue;
+import io.onelog.session.server.state.Inbox;
+import io.onelog.session.server.state.InboxEntry;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionShardState;
+import io.onelog.session.server.state.ShareGroupMember;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds what a session shard still needs of each stream shard, in steps between which the state may
+ * change. A reference moves only from the shard's cursors to a queue, and from either to a session.
+ * The scan visits them in that order, so it misses none.
+ */
+public final class HoldScan {
+  /** The lowest holds that are kept per stream shard. The next scan finds the others. */
+  private static final int MAX_HOLD_COUNT = 1024;
+
+  public static final int ENTRIES_PER_WORK_UNIT = 16;
+  private static final Comparator<Hold> BY_OFFSET = Comparator.comparingLong(Hold::offset);
+
+  private final SessionShardState state;
+  private final Map<ShardId, Long> candidateOffsets;
+  private final WorkBudget budget;
+  private final Map<ShardId, Long> unreadOffsets = new TreeMap<>();
+  private final Map<ShardId, Queue<Hold>> holdsBySource = new TreeMap<>();
+  private String lastFilter = "";
+  private @Nullable Iterator<Session> remainingSessions;
+
+  /** Starts a scan that also collects the holds below {@code candidateOffsets}. */
+  HoldScan(SessionShardState state, Map<ShardId, Long> candidateOffsets, WorkBudget budget) {
+    this.state = state;
+    this.candidateOffsets = candidateOffsets;
+    this.budget = budget;
+    state
+        .getCursors()
+        .forEach(
+            (streamId, offsets) -> {
+              for (int index = 0; index < offsets.length; index++) {
+                unreadOffsets.put(new ShardId(streamId, index), offsets[index]);
+              }
+            });
+  }
+
+  /** Visits one queue or session, and returns false if none remains. */
+  boolean visitNextHolder() {
+    if (remainingSessions == null) {
+      Map.Entry<String, FilterQueue> next =
+          state.getQueues().getQueuesByFilter().higherEntry(lastFilter);
+      if (next != null) {
+        visitQueue(next.getValue());
+        return true;
+      }
+      List<Session> sessions = new ArrayList<>(state.getSessionsWithUnreadMessages());
+      sessions.addAll(state.getShares().listGroups());
+      remainingSessions = sessions.iterator();
+    }
+    if (!remainingSessions.hasNext()) {
+      return false;
+    }
+    visitSession(remainingSessions.next());
+    return true;
+  }
+
+  Map<ShardId, Long> getUnreadOffsets() {
+    return unreadOffsets;
+  }
+
+  Map<ShardId, Long> getCandidateOffsets() {
+    return candidateOffsets;
+  }
+
+  /** Returns the holds below the candidate offset of {@code source}, the lowest first. */
+  List<Hold> listHolds(ShardId source) {
+    Queue<Hold> holds = holdsBySource.get(source);
+    return holds == null ? List.of() : holds.stream().sorted(BY_OFFSET).toList();
+  }
+
+  private void visitQueue(FilterQueue queue) {
+    lastFilter = queue.getFilter();
+    Session reader = queue.findSlowestReader();
+    for (ShardId source : queue.getSources()) {
+      addHold(
+          source,
+          new Hold.OfQueue(queue.getRecords(source).getFirst().offset(), lastFilter, reader));
+    }
+  }
+
+  private void visitSession(Session session) {
+    Map<ShardId, Long> offsets = new LinkedHashMap<>();
+    session.getBacklog().forEach(cursor -> offsets.put(cursor.source(), cursor.offset()));
+    Inbox inbox = session.getInbox();
+    long entryCount = inbox.getSpan();
+    for (long sequence = inbox.getHeadSequence(); sequence < inbox.getEndSequence(); sequence++) {
+      InboxEntry entry = inbox.getEntry(sequence);
+      if (entry != null && !entry.received()) {
+        offsets.merge(entry.source(), entry.offset(), Math::min);
+      }
+    }
+    for (ShareGroupMember member : state.getShares().getMembers(session).values()) {
+      member
+          .getLeases()
+          .values()
+          .forEach(lease -> offsets.merge(lease.source(), lease.offset(), Math::min));
+      entryCount += member.getLeases().size();
+    }
+    budget.charge(entryCount / ENTRIES_PER_WORK_UNIT);
+    offsets.forEach((source, offset) -> addHold(source, new Hold.OfSession(offset, session)));
+  }
+
+  private void addHold(ShardId source, Hold hold) {
+    budget.charge(1);
+    unreadOffsets.merge(source, hold.offset(), Math::min);
+    if (hold.offset() < candidateOffsets.getOrDefault(source, 0L)) {
+      Queue<Hold> holds =
+          holdsBySource.computeIfAbsent(source, _ -> new PriorityQueue<>(BY_OFFSET.reversed()));
+      holds.add(hold);
+      if (holds.size() > MAX_HOLD_COUNT) {
+        holds.remove();
+      }
+    }
+  }
+}

@@ -1,0 +1,317 @@
+package io.onelog.session.server.shard.sharing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.replication.Replica;
+import io.onelog.security.Principal;
+import io.onelog.session.SharedFilter;
+import io.onelog.session.Subscription;
+import io.onelog.session.server.protocol.ShareFrame;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.shard.delivery.BacklogReader;
+import io.onelog.session.server.shard.delivery.InboxOwner;
+import io.onelog.session.server.shard.delivery.InboxPolicy;
+import io.onelog.session.server.shard.delivery.StreamCursors;
+import io.onelog.session.server.shard.delivery.SubscribeBarrier;
+import io.onelog.session.server.state.FilterQueues;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionIds;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
+import io.onelog.session.server.state.ShareChange;
+import io.onelog.session.server.state.ShareGroupMember;
+import io.onelog.transport.Endpoint;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The groups' side of shared subscriptions: it leases each queue's entries to members in rotation.
+ */
+public final class ShareGroups {
+  /** The records that a group takes from the queue of its filter in one step. */
+  private static final int MAX_DEQUEUE_RECORDS = 128;
+
+  /** A member's latest report, and the node that sent it. */
+  private record Reporter(Endpoint peer, ShareFrame.Report report) {}
+
+  private final class Group extends InboxOwner {
+    final Map<Long, Reporter> reporters = new HashMap<>();
+
+    /** The members that have room, the one that has waited longest first. */
+    final SequencedSet<Long> readyMemberIds = new LinkedHashSet<>();
+
+    Group(Session session) {
+      super(session);
+    }
+
+    @Override
+    public boolean isActive() {
+      return !closed && groups.containsKey(session.getSessionId());
+    }
+  }
+
+  private final SessionShardContext context;
+  private final Replica replica;
+  private final SessionShardState state;
+  private final OperationLog log;
+  private final StreamCursors cursors;
+  private final BacklogReader<Group> backlogs;
+  private final InboxPolicy policy;
+  private final BudgetedJob leaseJob;
+  private final Map<Long, Group> groups = new HashMap<>();
+  private final SequencedSet<Group> dueGroups = new LinkedHashSet<>();
+
+  /** By group id, the latest report of each member that waits for the group's barrier. */
+  private final Map<String, Map<Long, Reporter>> pendingGroups = new HashMap<>();
+
+  private boolean closed;
+
+  public ShareGroups(
+      SessionShardContext context,
+      Replica replica,
+      SessionShardState state,
+      OperationLog log,
+      StreamCursors cursors,
+      InboxPolicy policy) {
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.cursors = cursors;
+    backlogs =
+        new BacklogReader<>(
+            context, replica, log, (_, _, _) -> {}, cursors, policy, this::scheduleLeases);
+    this.policy = policy;
+    leaseJob = new BudgetedJob(context.loop(), this::leaseNextGroup);
+  }
+
+  /** A report that cannot be handled now is ignored, since the member repeats it. */
+  void handleReport(Endpoint peer, ShareFrame.Report report) {
+    int memberShardIndex = SessionIds.getShardIndex(report.memberId());
+    int knownEpoch = state.getShares().getMemberShardEpoch(memberShardIndex);
+    if (!replica.isWritable() || report.leaderEpoch() < knownEpoch) {
+      return;
+    }
+    if (report.leaderEpoch() > knownEpoch) {
+      appendChange(new ShareChange.RaiseEpoch(memberShardIndex, report.leaderEpoch()));
+    }
+    String groupId = SharedFilter.getGroupId(report.sharedFilter());
+    Session session = state.findSession(groupId);
+    Reporter reporter = new Reporter(peer, report);
+    if (session != null) {
+      updateMember(
+          groups.computeIfAbsent(session.getSessionId(), _ -> new Group(session)), reporter);
+    } else if (report.leaving()) {
+      pendingGroups.getOrDefault(groupId, new HashMap<>()).remove(report.memberId());
+      sendGrant(reporter, List.of());
+    } else {
+      awaitGroup(groupId, reporter);
+    }
+  }
+
+  /** A record was routed to {@code session}, which is the queue of a group. */
+  public void onRouted(Session session) {
+    Group group = groups.get(session.getSessionId());
+    if (group != null) {
+      scheduleLeases(group);
+    }
+  }
+
+  /** Must be called only while the shard is writable. */
+  public void onTick() {
+    backlogs.resumeRefills();
+    leaseJob.runSteps();
+  }
+
+  public void close() {
+    closed = true;
+  }
+
+  private void awaitGroup(String groupId, Reporter reporter) {
+    boolean isFirst = !pendingGroups.containsKey(groupId);
+    pendingGroups
+        .computeIfAbsent(groupId, _ -> new TreeMap<>())
+        .put(reporter.report().memberId(), reporter);
+    if (isFirst) {
+      String filter = SharedFilter.getTopicFilter(reporter.report().sharedFilter());
+      new SubscribeBarrier(
+              context.router().getInterests(),
+              cursors,
+              List.of(filter),
+              () -> !closed,
+              barrier -> createGroup(groupId, filter, barrier))
+          .start();
+    }
+  }
+
+  private void createGroup(String groupId, String filter, SubscribeBarrier.Result barrier) {
+    Map<Long, Reporter> reporters = requireNonNull(pendingGroups.remove(groupId));
+    if (reporters.isEmpty()) {
+      return;
+    }
+    long sessionId = state.getNextConnectionEpoch();
+    List<SessionOperation> operations = new ArrayList<>();
+    operations.add(
+        new SessionOperation.Connect(
+            groupId, sessionId, sessionId, 0, 0, 0, 0, null, Principal.ANONYMOUS));
+    // These options leave each message's own QoS and RETAIN flag in its entry.
+    operations.add(
+        new SessionOperation.Subscribe(sessionId, new Subscription(filter, 2, false, true, 2, 0)));
+    barrier.createDeferStart(context, sessionId, filter).ifPresent(operations::add);
+    reporters
+        .keySet()
+        .forEach(
+            memberId ->
+                operations.add(
+                    new SessionOperation.Share(new ShareChange.AddMember(sessionId, memberId))));
+    cursors.checkpointAllStreams();
+    log.appendOperations(operations);
+    reporters.values().forEach(reporter -> handleReport(reporter.peer(), reporter.report()));
+  }
+
+  private void updateMember(Group group, Reporter reporter) {
+    ShareFrame.Report report = reporter.report();
+    long memberId = report.memberId();
+    boolean isMember = state.getShares().getMembers(group.session).containsKey(memberId);
+    if (!isMember && report.leaving()) {
+      sendGrant(reporter, List.of());
+      return;
+    }
+    if (!isMember) {
+      appendChange(new ShareChange.AddMember(group.session.getSessionId(), memberId));
+    }
+    endLeases(group, report);
+    if (report.leaving()) {
+      removeMember(group, memberId);
+      sendGrant(reporter, List.of());
+    } else {
+      group.reporters.put(memberId, reporter);
+      if (hasRoom(group, memberId)) {
+        group.readyMemberIds.add(memberId);
+      } else {
+        group.readyMemberIds.remove(memberId);
+      }
+      sendLeases(group, memberId);
+    }
+    scheduleLeases(group);
+  }
+
+  private void endLeases(Group group, ShareFrame.Report report) {
+    List<Long> finished = new ArrayList<>();
+    List<Long> returned = new ArrayList<>();
+    for (long number : getMember(group, report.memberId()).getLeases().keySet()) {
+      boolean isAccepted = number <= report.acceptedLease();
+      if (isAccepted ? report.returnedLeases().contains(number) : report.leaving()) {
+        returned.add(number);
+      } else if (isAccepted && Collections.binarySearch(report.heldLeases(), number) < 0) {
+        finished.add(number);
+      }
+    }
+    if (!finished.isEmpty() || !returned.isEmpty()) {
+      context.metrics().returnedLeases.increment(returned.size());
+      appendChange(
+          new ShareChange.EndLeases(
+              group.session.getSessionId(), report.memberId(), finished, returned));
+    }
+  }
+
+  /** The group ends with its last member, as a session does. */
+  private void removeMember(Group group, long memberId) {
+    long sessionId = group.session.getSessionId();
+    group.reporters.remove(memberId);
+    group.readyMemberIds.remove(memberId);
+    SessionOperation removal =
+        new SessionOperation.Share(new ShareChange.RemoveMember(sessionId, memberId));
+    if (state.getShares().getMembers(group.session).size() > 1) {
+      log.appendOperation(removal);
+      return;
+    }
+    context.metrics().endedSessionMessages.increment(group.session.getInbox().getSpan());
+    groups.remove(sessionId);
+    log.appendOperations(List.of(removal, new SessionOperation.EndSession(sessionId)));
+  }
+
+  private void scheduleLeases(Group group) {
+    dueGroups.add(group);
+    leaseJob.scheduleSteps();
+  }
+
+  private boolean leaseNextGroup() {
+    if (dueGroups.isEmpty() || !replica.isWritable()) {
+      return false;
+    }
+    Group group = dueGroups.removeFirst();
+    if (group.isActive()) {
+      leaseEntries(group);
+      takeQueuedRecords(group);
+      backlogs.refillInbox(group);
+    }
+    return true;
+  }
+
+  private void takeQueuedRecords(Group group) {
+    int count = Math.min(MAX_DEQUEUE_RECORDS, policy.getFreeCount(group.session));
+    if (count > 0
+        && !group.readyMemberIds.isEmpty()
+        && FilterQueues.hasQueuedRecords(group.session)) {
+      log.appendOperation(new SessionOperation.Dequeue(group.session.getSessionId(), count));
+      context.loop().getWorkBudget().charge(count);
+      dueGroups.add(group);
+    }
+  }
+
+  private void leaseEntries(Group group) {
+    SortedSet<Long> servedMemberIds = new TreeSet<>();
+    while (group.session.getInbox().getSpan() > 0 && !group.readyMemberIds.isEmpty()) {
+      long memberId = group.readyMemberIds.removeFirst();
+      appendChange(new ShareChange.GrantLease(group.session.getSessionId(), memberId));
+      servedMemberIds.add(memberId);
+      if (hasRoom(group, memberId)) {
+        group.readyMemberIds.add(memberId);
+      }
+    }
+    servedMemberIds.forEach(memberId -> sendLeases(group, memberId));
+  }
+
+  private boolean hasRoom(Group group, long memberId) {
+    return getMember(group, memberId).getLastLease()
+        < requireNonNull(group.reporters.get(memberId)).report().maxLease();
+  }
+
+  private void sendLeases(Group group, long memberId) {
+    Reporter reporter = requireNonNull(group.reporters.get(memberId));
+    sendGrant(
+        reporter,
+        List.copyOf(
+            getMember(group, memberId)
+                .getLeases()
+                .tailMap(reporter.report().acceptedLease(), false)
+                .values()));
+  }
+
+  private void sendGrant(Reporter reporter, List<ShareFrame.Lease> leases) {
+    ShareFrame.Report report = reporter.report();
+    ShareFrame.Grant grant =
+        new ShareFrame.Grant(
+            report.memberId(), report.number(), leases, report.returnedLeases(), report.leaving());
+    log.runAfterCommit(() -> context.shareTransport().sendGrant(reporter.peer(), grant));
+  }
+
+  private ShareGroupMember getMember(Group group, long memberId) {
+    return requireNonNull(state.getShares().getMembers(group.session).get(memberId));
+  }
+
+  private void appendChange(ShareChange change) {
+    log.appendOperation(new SessionOperation.Share(change));
+  }
+}

@@ -1,0 +1,279 @@
+package io.onelog.session.server.shard.sharing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.session.SharedFilter;
+import io.onelog.session.Subscription;
+import io.onelog.session.server.protocol.ShareFrame;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.shard.connection.Attachment;
+import io.onelog.session.server.shard.connection.AttachmentTable;
+import io.onelog.session.server.shard.delivery.InboxPolicy;
+import io.onelog.session.server.state.Membership;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
+import io.onelog.session.server.state.ShareChange;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members' side of shared subscriptions: it reports their state, and puts leases in their
+ * inboxes.
+ */
+public final class ShareMembers {
+  /** The most leases that one member holds, and so the most that a stalled member delays. */
+  private static final int MAX_HELD_LEASES = 256;
+
+  private static final int REPORT_COUNTER_BITS = 40;
+
+  private final SessionShardContext context;
+  private final SessionShardState state;
+  private final OperationLog log;
+  private final AttachmentTable attachments;
+  private final InboxPolicy policy;
+  private final Consumer<Attachment> onEntriesAdded;
+  private final int leaderEpoch;
+  private final CoalescingTimer reportTimer;
+  private final BudgetedJob reportJob;
+  private final SequencedSet<Long> dueMemberIds = new LinkedHashSet<>();
+
+  /**
+   * By member id, the number of the report that the group has yet to answer. The answer to an
+   * earlier report does not show that the group has stopped granting to a disconnected member.
+   */
+  private final Map<Long, Long> unansweredReportNumbers = new HashMap<>();
+
+  /** By member id, the SUBACK that waits until the group knows the member. */
+  private final Map<Long, Runnable> joinWaiters = new HashMap<>();
+
+  private long nextReportNumber;
+  private long nextHeartbeatNanos;
+  private Iterator<Membership> heartbeatMembers = Collections.emptyIterator();
+  private boolean closed;
+
+  public ShareMembers(
+      SessionShardContext context,
+      SessionShardState state,
+      OperationLog log,
+      AttachmentTable attachments,
+      InboxPolicy policy,
+      Consumer<Attachment> onEntriesAdded,
+      int leaderEpoch) {
+    this.context = context;
+    this.state = state;
+    this.log = log;
+    this.attachments = attachments;
+    this.policy = policy;
+    this.onEntriesAdded = onEntriesAdded;
+    this.leaderEpoch = leaderEpoch;
+    nextReportNumber = (long) leaderEpoch << REPORT_COUNTER_BITS;
+    reportJob = new BudgetedJob(context.loop(), this::sendNextReport);
+    reportTimer =
+        new CoalescingTimer(
+            context.loop(), context.config().timeouts().batchInterval(), reportJob::runSteps);
+    state
+        .getShares()
+        .getMemberships()
+        .forEach(
+            membership -> unansweredReportNumbers.put(membership.getMemberId(), nextReportNumber));
+  }
+
+  /**
+   * Adds the shared ones of {@code subscriptions}, and runs {@code onJoined} once their groups
+   * exist.
+   */
+  public void joinGroups(
+      Session session, Collection<Subscription> subscriptions, Runnable onJoined) {
+    Set<Long> waitingIds = new HashSet<>();
+    for (Subscription subscription : subscriptions) {
+      if (!SharedFilter.isShared(subscription.filter())) {
+        continue;
+      }
+      Membership existing = state.getShares().findMembership(session, subscription.filter());
+      long memberId = existing == null ? state.getNextConnectionEpoch() : existing.getMemberId();
+      if (existing == null || !existing.getSubscription().equals(subscription)) {
+        appendChange(new ShareChange.Join(memberId, session.getSessionId(), subscription));
+      }
+      waitingIds.add(memberId);
+      joinWaiters.put(
+          memberId,
+          () -> {
+            waitingIds.remove(memberId);
+            if (waitingIds.isEmpty()) {
+              onJoined.run();
+            }
+          });
+      requestReport(memberId);
+    }
+    if (waitingIds.isEmpty()) {
+      onJoined.run();
+    }
+  }
+
+  public void leaveGroup(Session session, String filter) {
+    long memberId = requireNonNull(state.getShares().findMembership(session, filter)).getMemberId();
+    appendChange(new ShareChange.Leave(memberId));
+    requestReport(memberId);
+  }
+
+  /** Tells the groups of {@code session} that its inbox or its connection has changed. */
+  public void requestReports(Session session) {
+    for (Membership membership : state.getShares().getMemberships(session)) {
+      requestReport(membership.getMemberId());
+    }
+  }
+
+  void handleGrant(ShareFrame.Grant grant) {
+    long memberId = grant.memberId();
+    Membership membership = state.getShares().findMembership(memberId);
+    if (membership == null) {
+      return;
+    }
+    Runnable joinWaiter = joinWaiters.remove(memberId);
+    if (grant.left()) {
+      unansweredReportNumbers.remove(memberId);
+      appendChange(new ShareChange.RemoveMembership(memberId));
+      return;
+    }
+    if (joinWaiter != null) {
+      joinWaiter.run();
+    }
+    if (!Collections.disjoint(membership.getReturnedLeases(), grant.returnedLeases())) {
+      appendChange(new ShareChange.ConfirmReturns(memberId, grant.returnedLeases()));
+    }
+    // Once a member may have reported that it leaves, the group takes its open leases back.
+    if (membership.isSubscribed() || !listHeldLeases(membership).isEmpty()) {
+      if (membership.getReturnedLeases().isEmpty()
+          && grant.reportNumber() >= unansweredReportNumbers.getOrDefault(memberId, 0L)) {
+        unansweredReportNumbers.remove(memberId);
+      }
+      acceptLeases(
+          membership,
+          grant.leases().stream()
+              .filter(lease -> lease.number() > membership.getAcceptedLease())
+              .toList());
+    }
+  }
+
+  /**
+   * Repeats unanswered reports. Connected members also report at intervals, since a group's new
+   * leader does not know how much room they have.
+   */
+  public void onTick() {
+    long nowNanos = context.loop().getMonotonicNanos();
+    if (nowNanos >= nextHeartbeatNanos && !heartbeatMembers.hasNext()) {
+      nextHeartbeatNanos = nowNanos + context.config().timeouts().heartbeatInterval().toNanos();
+      heartbeatMembers = List.copyOf(state.getShares().getMemberships()).iterator();
+      reportJob.runSteps();
+    }
+  }
+
+  public void close() {
+    closed = true;
+  }
+
+  private void acceptLeases(Membership membership, List<ShareFrame.Lease> leases) {
+    if (leases.isEmpty()) {
+      return;
+    }
+    Attachment attachment = findAttachment(membership);
+    int keptCount =
+        attachment == null
+            ? 0
+            : Math.clamp(policy.getFreeCount(attachment.session), 0, leases.size());
+    appendChange(new ShareChange.Accept(membership.getMemberId(), leases, keptCount));
+    if (attachment != null) {
+      onEntriesAdded.accept(attachment);
+    }
+    requestReport(membership.getMemberId());
+  }
+
+  private void requestReport(long memberId) {
+    dueMemberIds.add(memberId);
+    unansweredReportNumbers.put(memberId, nextReportNumber);
+    reportTimer.request();
+  }
+
+  private boolean sendNextReport() {
+    if (closed || (dueMemberIds.isEmpty() && !heartbeatMembers.hasNext())) {
+      return false;
+    }
+    if (heartbeatMembers.hasNext()) {
+      Membership next = heartbeatMembers.next();
+      if (unansweredReportNumbers.containsKey(next.getMemberId()) || findConnection(next) != null) {
+        requestReport(next.getMemberId());
+      }
+    }
+    Membership due =
+        dueMemberIds.isEmpty()
+            ? null
+            : state.getShares().findMembership(dueMemberIds.removeFirst());
+    if (due != null) {
+      ShareFrame.Report report = createReport(due);
+      nextReportNumber++;
+      log.runAfterCommit(() -> context.shareTransport().sendReport(report));
+    }
+    return true;
+  }
+
+  private ShareFrame.Report createReport(Membership membership) {
+    List<Long> held = listHeldLeases(membership);
+    Attachment attachment = findAttachment(membership);
+    int freeCount =
+        attachment == null
+            ? 0
+            : Math.min(
+                policy.getFreeCount(attachment.session),
+                Math.min(attachment.receiveMaximum, MAX_HELD_LEASES) - held.size());
+    return new ShareFrame.Report(
+        membership.getSubscription().filter(),
+        membership.getMemberId(),
+        leaderEpoch,
+        nextReportNumber,
+        membership.getAcceptedLease(),
+        held,
+        membership.getReturnedLeases(),
+        membership.getAcceptedLease() + Math.max(0, freeCount),
+        !membership.isSubscribed() && held.isEmpty());
+  }
+
+  private List<Long> listHeldLeases(Membership membership) {
+    Session session = state.findSession(membership.getSessionId());
+    return session == null ? List.of() : membership.listHeldLeases(session.getInbox());
+  }
+
+  /** Returns the connection that takes the member's new leases, if there is one. */
+  private @Nullable Attachment findAttachment(Membership membership) {
+    Attachment attachment = findConnection(membership);
+    String filter = membership.getSubscription().filter();
+    return attachment != null && context.access().canSubscribe(attachment.session, filter)
+        ? attachment
+        : null;
+  }
+
+  /** Returns the connection of a member that has not left, whatever the access rules say. */
+  private @Nullable Attachment findConnection(Membership membership) {
+    Session session = state.findSession(membership.getSessionId());
+    return session == null || !membership.isSubscribed()
+        ? null
+        : attachments.findActiveAttachment(session);
+  }
+
+  private void appendChange(ShareChange change) {
+    log.appendOperation(new SessionOperation.Share(change));
+  }
+}

@@ -1,0 +1,208 @@
+package io.onelog.session.server.source;
+
+import io.onelog.core.Environment;
+import io.onelog.core.Stage;
+import io.onelog.core.StageSampler;
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataView;
+import io.onelog.replication.Replica;
+import io.onelog.replication.ReplicaManager;
+import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.MessageSizes;
+import io.onelog.session.protocol.SessionFrameBatcher;
+import io.onelog.session.protocol.StartTime;
+import io.onelog.session.server.protocol.KeyFilter;
+import io.onelog.session.server.protocol.MessagePage;
+import io.onelog.session.server.protocol.Poll;
+import io.onelog.session.server.protocol.ReadFrame;
+import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.stream.record.Decompressor;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers polls and reads from this node's replicas of stream shards. A stream that nobody polls
+ * costs one hash lookup per commit.
+ */
+public final class SourceService {
+  /** A node's latest poll of one stream, and the filter that it used. */
+  private record Reader(long filterVersion, KeyFilter filter, PendingPoll poll) {}
+
+  private record QueuedRead(Endpoint peer, ReadFrame.Read read) {}
+
+  private final EventLoop loop;
+  private final SessionConfig.Routing config;
+  private final Messenger messenger;
+  private final ReplicaManager replicas;
+  private final LogScanner scanner;
+  private final PollWindow pollWindow;
+  private final RetainedReader retainedReader;
+  private final SessionFrameBatcher<ReadFrame.Result> results;
+  private final CoalescingTimer resultTimer;
+  private final StageSampler pollStage;
+
+  /** Each peer has at most {@code maxReadsInFlight} reads here, and those that have timed out. */
+  private final Queue<QueuedRead> queuedReads = new ArrayDeque<>();
+
+  private final Int2ObjectHashMap<Map<Endpoint, Reader>> readersByStreamId =
+      new Int2ObjectHashMap<>();
+
+  /** Creates the service and registers it with {@code messenger} and {@code replicas}. */
+  public SourceService(
+      Environment environment,
+      SessionConfig.Routing config,
+      Messenger messenger,
+      MetadataView metadataView,
+      ReplicaManager replicas,
+      Decompressor decompressor) {
+    this.loop = environment.loop();
+    this.config = config;
+    this.messenger = messenger;
+    this.replicas = replicas;
+    scanner = new LogScanner(environment.metrics(), config, metadataView, decompressor);
+    pollWindow = new PollWindow(config, environment.metrics());
+    pollStage = new StageSampler(environment, Stage.DELIVERY_POLL);
+    retainedReader = new RetainedReader(metadataView);
+    results = new SessionFrameBatcher<>(messenger, ReadFrame.Reply::new);
+    resultTimer = new CoalescingTimer(loop, Duration.ZERO, results::sendFrames);
+    messenger.register(Poll.class, this::handlePoll);
+    BudgetedJob readJob = new BudgetedJob(loop, this::handleNextRead);
+    messenger.register(
+        ReadFrame.class,
+        (peer, frame) -> {
+          frame.reads().forEach(read -> queuedReads.add(new QueuedRead(peer, read)));
+          readJob.runSteps();
+        });
+    replicas.addCommitListener(this::scanCommittedRecords);
+    metadataView.addListener(this::removeDeletedStreams);
+  }
+
+  /** Answers the polls that have waited for {@code maxPollWait}. */
+  public void onTick() {
+    long nowNanos = loop.getMonotonicNanos();
+    for (Map<Endpoint, Reader> readers : readersByStreamId.values()) {
+      readers.values().forEach(reader -> reader.poll().checkDeadline(nowNanos));
+    }
+  }
+
+  private void removeDeletedStreams(ClusterMetadata metadata) {
+    readersByStreamId.forEachInt(
+        (streamId, readers) -> {
+          if (metadata.isStreamDeleted(streamId)) {
+            readers.values().forEach(reader -> reader.poll().cancel());
+          }
+        });
+    readersByStreamId.keySet().removeIfInt(metadata::isStreamDeleted);
+  }
+
+  private void handlePoll(Endpoint peer, Poll poll) {
+    Map<Endpoint, Reader> readers =
+        readersByStreamId.computeIfAbsent(poll.streamId(), _ -> new TreeMap<>());
+    Reader previous = readers.remove(peer);
+    KeyFilter filter = poll.filter();
+    if (previous != null) {
+      previous.poll().cancel();
+      if (filter == null && previous.filterVersion() == poll.filterVersion()) {
+        filter = previous.filter();
+      }
+    }
+    if (filter == null) {
+      messenger.send(
+          peer,
+          new Poll.Reply(
+              poll.pollId(), poll.streamId(), false, new long[0], new int[0], List.of()));
+      return;
+    }
+    long deadlineNanos = loop.getMonotonicNanos() + config.maxPollWait().toNanos();
+    PendingPoll pending =
+        new PendingPoll(
+            poll,
+            filter,
+            replicas,
+            scanner,
+            pollWindow.openReservation(),
+            deadlineNanos,
+            reply -> {
+              pollStage.finishStage(peer, 0);
+              messenger.send(peer, reply);
+            });
+    readers.put(peer, new Reader(poll.filterVersion(), filter, pending));
+    pending.start();
+  }
+
+  private void scanCommittedRecords(List<Replica> committed) {
+    int previousStreamId = -1;
+    for (Replica replica : committed) {
+      int streamId = replica.getShardId().streamId();
+      Map<Endpoint, Reader> readers = readersByStreamId.get(streamId);
+      if (readers != null && streamId != previousStreamId && replica.isLeader()) {
+        previousStreamId = streamId;
+        readers.keySet().forEach(peer -> pollStage.startStage(peer, 0));
+        readers.values().forEach(reader -> reader.poll().scanShards());
+      }
+    }
+  }
+
+  private boolean handleNextRead() {
+    QueuedRead next = queuedReads.poll();
+    if (next != null) {
+      handleRead(next.peer(), next.read());
+    }
+    return next != null;
+  }
+
+  private void handleRead(Endpoint peer, ReadFrame.Read read) {
+    Replica replica = replicas.getReplica(read.source());
+    StartTime beforeTime = read.selection().beforeTime();
+    if (replica != null && beforeTime != null) {
+      new StartOffsetSearch(
+              replica,
+              read.selection().fromOffset(),
+              beforeTime,
+              page -> sendResult(peer, read, page))
+          .startSearch(config.maxReplyBytes());
+    } else if (replica != null && retainedReader.isResponsible(replica, read.selection())) {
+      sendResult(
+          peer,
+          read,
+          retainedReader.readMessages(replica, read.selection(), scanner.createBudget()));
+    } else if (replica == null
+        || !replica.canServeReads()
+        || replica.getCommitOffset() <= read.selection().fromOffset()) {
+      sendResult(peer, read, null);
+    } else {
+      scanner.scanLog(
+          replica, read.selection(), scanner.createBudget(), page -> sendResult(peer, read, page));
+    }
+  }
+
+  private void sendResult(Endpoint peer, ReadFrame.Read read, @Nullable MessagePage page) {
+    LongSummaryStatistics sizes =
+        (page == null ? List.<SourceMessage>of() : page.messages())
+            .stream()
+                .mapToLong(message -> MessageSizes.estimateBytes(message.message()))
+                .summaryStatistics();
+    boolean isLarge = sizes.getMax() > config.maxReplyBytes();
+    if (isLarge) {
+      loop.getWorkBudget().exhaust();
+    }
+    if (isLarge && !read.allowsLargeMessage()) {
+      results.addItem(peer, new ReadFrame.Result(read.readId(), null, true), 0);
+    } else {
+      results.addItem(peer, new ReadFrame.Result(read.readId(), page, false), sizes.getSum());
+    }
+    resultTimer.request();
+  }
+}

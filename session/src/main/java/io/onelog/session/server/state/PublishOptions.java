@@ -1,0 +1,39 @@
+package io.onelog.session.server.state;
+
+import io.onelog.session.Subscription;
+import io.onelog.stream.mapping.MqttMessage;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The properties of a message that, with a session's subscriptions, decide how it is delivered. */
+public record PublishOptions(int qos, boolean retain, long publisherId) {
+  /** Returns the options of {@code message}. */
+  public static PublishOptions of(MqttMessage message) {
+    return new PublishOptions(message.qos(), message.retain(), message.properties().publisherId());
+  }
+
+  /**
+   * Merges one session's {@code matches} into a single delivery, or returns null if none applies.
+   */
+  public @Nullable DeliveryOptions mergeSubscriptions(List<ActiveSubscription> matches) {
+    int deliveryQos = -1;
+    boolean keepsRetain = false;
+    List<Integer> identifiers = new ArrayList<>(0);
+    for (ActiveSubscription match : matches) {
+      Subscription options = match.getOptions();
+      if (options.noLocal() && publisherId == match.getSession().getSessionId()) {
+        continue;
+      }
+      deliveryQos = Math.max(deliveryQos, Math.min(options.qos(), qos));
+      keepsRetain |= options.retainAsPublished() && retain;
+      if (options.identifier() != 0) {
+        identifiers.add(options.identifier());
+      }
+    }
+    identifiers.sort(null);
+    return deliveryQos < 0
+        ? null
+        : new DeliveryOptions(deliveryQos, keepsRetain, List.copyOf(identifiers));
+  }
+}

@@ -1,0 +1,355 @@
+package io.onelog.session.server.state;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.AddedIn;
+import io.onelog.security.Principal;
+import io.onelog.session.SharedFilter;
+import io.onelog.session.Subscription;
+import io.onelog.session.Will;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of one MQTT session. Only {@link SessionShardState} changes it. A node holds
+ * millions, so every part that most sessions lack is null or a shared empty value.
+ */
+public final class Session {
+  private static final long CONNECTED = -1;
+
+  private final String clientId;
+  private final long sessionId;
+  private final Inbox inbox = new Inbox();
+
+  /** The shard's latest snapshot that has encoded this session or predates it. Not replicated. */
+  int snapshotNumber;
+
+  // The latest connection, which may have ended.
+  private long connectionEpoch;
+  private long gatewayId;
+  private long connectionId;
+  private long requestedAtMs;
+  private long disconnectedAtMs;
+
+  private long expirySeconds;
+  private long startedSequence;
+  private long retainedCallNumber;
+  private @Nullable Will will;
+
+  /** The size of the latest connection's will, which stays charged so that the next one fits. */
+  private int willReserveBytes;
+
+  /** The total of the shard, once the session belongs to one. */
+  @Nullable StateSize shardSize;
+
+  /** Null for the device that is named by the client id and has no further role. */
+  private @Nullable Principal principal;
+
+  private List<ActiveSubscription> subscriptions = List.of();
+  private long[] usedShards = UsedShards.NONE;
+
+  /** Null instead of empty. */
+  private @Nullable Backlog backlog;
+
+  Session(String clientId, long sessionId) {
+    this.clientId = clientId;
+    this.sessionId = sessionId;
+  }
+
+  public String getClientId() {
+    return clientId;
+  }
+
+  public long getSessionId() {
+    return sessionId;
+  }
+
+  public long getConnectionEpoch() {
+    return connectionEpoch;
+  }
+
+  public boolean isConnected() {
+    return disconnectedAtMs == CONNECTED;
+  }
+
+  /** Returns whether the session is connected through exactly this connection. */
+  public boolean isOwnedBy(long ownerGatewayId, long ownerConnectionId) {
+    return isConnected() && gatewayId == ownerGatewayId && connectionId == ownerConnectionId;
+  }
+
+  /** Returns when the latest CONNECT was accepted. It is only shown to operators. */
+  long getRequestedAtMs() {
+    return requestedAtMs;
+  }
+
+  /** Returns when the latest connection ended. The session must not be connected. */
+  public long getDisconnectedAtMs() {
+    return disconnectedAtMs;
+  }
+
+  public long getExpirySeconds() {
+    return expirySeconds;
+  }
+
+  /** Returns the inbox sequence below which an earlier connection may have been sent entries. */
+  public long getStartedSequence() {
+    return startedSequence;
+  }
+
+  /**
+   * Returns whether the entry at {@code sequence} is QoS 2 and an earlier connection may have been
+   * sent it.
+   */
+  public boolean isStartedExchange(long sequence) {
+    InboxEntry entry = inbox.getEntry(sequence);
+    return sequence < startedSequence && entry != null && entry.options().qos() == 2;
+  }
+
+  /**
+   * Returns the number of the connection's latest SUBSCRIBE that queued retained messages, or 0.
+   */
+  public long getRetainedCallNumber() {
+    return retainedCallNumber;
+  }
+
+  void setRetainedCallNumber(long callNumber) {
+    retainedCallNumber = callNumber;
+  }
+
+  /**
+   * Returns whether this is the queue of a shared subscription, and not the session of a client.
+   */
+  public boolean isShareGroup() {
+    return clientId.startsWith(SharedFilter.GROUP_ID_PREFIX);
+  }
+
+  /** Returns who made the latest connection. */
+  public Principal getPrincipal() {
+    return principal == null ? new Principal.Device(clientId) : principal;
+  }
+
+  /** Returns whether no access rule applies. */
+  public boolean isAnonymous() {
+    return principal instanceof Principal.Anonymous;
+  }
+
+  public @Nullable Will getWill() {
+    return will;
+  }
+
+  public Inbox getInbox() {
+    return inbox;
+  }
+
+  public List<ActiveSubscription> getSubscriptions() {
+    return subscriptions;
+  }
+
+  /** Returns the subscription to exactly {@code filter}, if there is one. */
+  public @Nullable ActiveSubscription findSubscription(String filter) {
+    for (ActiveSubscription subscription : subscriptions) {
+      if (subscription.getFilter().equals(filter)) {
+        return subscription;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether any subscription has the no-local option. */
+  public boolean hasNoLocalSubscription() {
+    return subscriptions.stream().anyMatch(subscription -> subscription.getOptions().noLocal());
+  }
+
+  /** Returns the stream shards in which the session's QoS 2 state is known to exist. */
+  public List<ShardId> getOpenShards() {
+    return UsedShards.listShards(usedShards, true);
+  }
+
+  /** Returns the session's own cursors, in source order. */
+  public Collection<BacklogCursor> getBacklog() {
+    return backlog == null ? List.of() : backlog;
+  }
+
+  /** Returns the cursor that follows {@code source}, or else the first. One must exist. */
+  public BacklogCursor getBacklogCursorAfter(ShardId source) {
+    return Objects.requireNonNull(backlog).getCursorAfter(source);
+  }
+
+  long getBacklogOverheadBytes() {
+    return backlog == null ? 0 : backlog.getOverheadBytes();
+  }
+
+  /** Returns the session's own cursor in {@code source}, if it is behind there. */
+  public @Nullable BacklogCursor findBacklogCursor(ShardId source) {
+    return backlog == null ? null : backlog.findCursor(source);
+  }
+
+  boolean hasUnreadMessages() {
+    return inbox.getSpan() > 0 || backlog != null;
+  }
+
+  void connect(SessionOperation.Connect connect) {
+    long previousBytes = StateSize.estimateConnectionBytes(this);
+    connectionEpoch = connect.connectionEpoch();
+    gatewayId = connect.gatewayId();
+    connectionId = connect.connectionId();
+    requestedAtMs = connect.requestedAtMs();
+    expirySeconds = connect.expirySeconds();
+    will = connect.will();
+    principal = compactPrincipal(connect.principal());
+    retainedCallNumber = 0;
+    disconnectedAtMs = CONNECTED;
+    willReserveBytes = StateSize.estimateWillBytes(will);
+    addBytes(StateSize.estimateConnectionBytes(this) - previousBytes);
+  }
+
+  /** Avoids an object per session for the two kinds of principal that millions of them have. */
+  private @Nullable Principal compactPrincipal(Principal connecting) {
+    if (connecting instanceof Principal.Anonymous) {
+      return Principal.ANONYMOUS;
+    }
+    return connecting.equals(new Principal.Device(clientId)) ? null : connecting;
+  }
+
+  void disconnect(SessionOperation.Disconnect disconnect) {
+    disconnectedAtMs = disconnect.atMs();
+    expirySeconds = disconnect.expirySeconds();
+    startedSequence = Math.max(startedSequence, disconnect.startedSequence());
+    if (!disconnect.keepWill()) {
+      will = null;
+    }
+    inbox.completeQos0Entries();
+  }
+
+  void clearWill() {
+    will = null;
+  }
+
+  ActiveSubscription addSubscription(Subscription options) {
+    ActiveSubscription added = new ActiveSubscription(this, options);
+    List<ActiveSubscription> updated = new ArrayList<>(subscriptions);
+    updated.add(added);
+    addBytes(StateSize.estimateSubscriptionBytes(added.getFilter()));
+    subscriptions = List.copyOf(updated);
+    return added;
+  }
+
+  void removeSubscription(ActiveSubscription removed) {
+    List<ActiveSubscription> updated = new ArrayList<>(subscriptions);
+    updated.remove(removed);
+    addBytes(-StateSize.estimateSubscriptionBytes(removed.getFilter()));
+    subscriptions = List.copyOf(updated);
+  }
+
+  void addUsedShard(ShardId shard, boolean open) {
+    long previousBytes = StateSize.estimateConnectionBytes(this);
+    usedShards = UsedShards.addShard(usedShards, shard, open);
+    addBytes(StateSize.estimateConnectionBytes(this) - previousBytes);
+  }
+
+  public int getWillReserveBytes() {
+    return willReserveBytes;
+  }
+
+  boolean hasPrincipalObject() {
+    return principal != null && !isAnonymous();
+  }
+
+  public int getUsedShardCount() {
+    return usedShards.length;
+  }
+
+  /** Returns the stream shards in which the session may have QoS 2 state. */
+  public List<ShardId> getUsedShards() {
+    return UsedShards.listShards(usedShards, false);
+  }
+
+  void putBacklogCursor(BacklogCursor cursor) {
+    if (backlog == null) {
+      backlog = new Backlog();
+    }
+    long previousBytes = backlog.getOverheadBytes();
+    chargeCursor(backlog.findCursor(cursor.source()), -1);
+    chargeCursor(cursor, 1);
+    backlog.putCursor(cursor);
+    addBytes(backlog.getOverheadBytes() - previousBytes);
+  }
+
+  void removeBacklogCursor(ShardId source) {
+    if (backlog != null) {
+      long previousBytes = backlog.getOverheadBytes();
+      chargeCursor(backlog.findCursor(source), -1);
+      backlog.removeCursor(source);
+      addBytes(backlog.getOverheadBytes() - previousBytes);
+      backlog = backlog.isEmpty() ? null : backlog;
+    }
+  }
+
+  private void chargeCursor(@Nullable BacklogCursor cursor, int sign) {
+    if (cursor != null && shardSize != null) {
+      shardSize.addBytes(sign * StateSize.estimateCursorBytes(cursor));
+      shardSize.addCursors(cursor.source().streamId(), sign);
+    }
+  }
+
+  private void addBytes(long deltaBytes) {
+    if (shardSize != null) {
+      shardSize.addBytes(deltaBytes);
+    }
+  }
+
+  Image takeImage() {
+    return new Image(
+        new SessionOperation.Connect(
+            clientId,
+            sessionId,
+            connectionEpoch,
+            gatewayId,
+            connectionId,
+            requestedAtMs,
+            expirySeconds,
+            will,
+            getPrincipal()),
+        disconnectedAtMs,
+        startedSequence,
+        retainedCallNumber,
+        subscriptions.stream().map(ActiveSubscription::getOptions).toList(),
+        usedShards,
+        inbox.takeImage(),
+        List.copyOf(getBacklog()),
+        subscriptions.stream().mapToLong(subscription -> subscription.queuePosition).toArray(),
+        willReserveBytes);
+  }
+
+  static Session restoreImage(Image image) {
+    Session session = new Session(image.connect().clientId(), image.connect().sessionId());
+    session.connect(image.connect());
+    session.willReserveBytes = Math.max(session.willReserveBytes, image.willReserveBytes());
+    session.disconnectedAtMs = image.disconnectedAtMs();
+    session.startedSequence = image.startedSequence();
+    session.retainedCallNumber = image.retainedCallNumber();
+    image.subscriptions().forEach(session::addSubscription);
+    for (int index = 0; index < image.queuePositions().length; index++) {
+      session.subscriptions.get(index).queuePosition = image.queuePositions()[index];
+    }
+    session.usedShards = image.usedShards().length == 0 ? UsedShards.NONE : image.usedShards();
+    session.inbox.restoreImage(image.inbox());
+    image.backlog().forEach(session::putBacklogCursor);
+    return session;
+  }
+
+  /** A session in a snapshot. */
+  public record Image(
+      SessionOperation.Connect connect,
+      long disconnectedAtMs,
+      long startedSequence,
+      long retainedCallNumber,
+      List<Subscription> subscriptions,
+      long[] usedShards,
+      Inbox.Image inbox,
+      List<BacklogCursor> backlog,
+      @AddedIn(formatVersion = 4) long[] queuePositions,
+      @AddedIn(formatVersion = 4) int willReserveBytes) {}
+}

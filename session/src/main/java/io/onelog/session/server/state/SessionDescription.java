@@ -1,0 +1,91 @@
+package io.onelog.session.server.state;
+
+import io.onelog.core.ShardId;
+import io.onelog.security.Principal;
+import io.onelog.session.Subscription;
+import io.onelog.session.Will;
+import io.onelog.transport.Endpoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy of one session for an operator. It holds no payload.
+ *
+ * @param gateway null if the session is disconnected, or its gateway has lost contact
+ * @param connectedAtMs when the latest connection began
+ * @param disconnectedAtMs when it ended; meaningless while {@code isConnected}
+ * @param pendingCount the unfinished inbox entries, of which {@code pending} lists the oldest
+ * @param backlog by stream shard, the first record that has yet to enter the inbox, from the log or
+ *     from the queue of a filter
+ */
+public record SessionDescription(
+    boolean isConnected,
+    Principal principal,
+    @Nullable Endpoint gateway,
+    long connectedAtMs,
+    long disconnectedAtMs,
+    long expirySeconds,
+    @Nullable String willTopic,
+    List<Subscription> subscriptions,
+    int pendingCount,
+    List<PendingDelivery> pending,
+    Map<ShardId, Long> backlog) {
+  private static final int MAX_LISTED_DELIVERIES = 20;
+
+  /** How far a delivery has come. */
+  public enum DeliveryState {
+    QUEUED,
+    /** It may have reached the device, which has not acknowledged it. */
+    SENT,
+    /** The device has sent PUBREC, but not PUBCOMP. */
+    RECEIVED
+  }
+
+  /** An unfinished inbox entry. */
+  public record PendingDelivery(ShardId source, long offset, int qos, DeliveryState state) {}
+
+  /**
+   * Describes {@code session}.
+   *
+   * @param sendSequence the inbox sequence below which its current connection was sent entries
+   */
+  public static SessionDescription describeSession(
+      Session session, @Nullable Endpoint gateway, long sendSequence) {
+    Inbox inbox = session.getInbox();
+    List<PendingDelivery> pending = new ArrayList<>();
+    int pendingCount = 0;
+    for (long sequence = inbox.getHeadSequence(); sequence < inbox.getEndSequence(); sequence++) {
+      InboxEntry entry = inbox.getEntry(sequence);
+      if (entry != null && pendingCount++ < MAX_LISTED_DELIVERIES) {
+        boolean isSent = sequence < Math.max(sendSequence, session.getStartedSequence());
+        DeliveryState unreceivedState = isSent ? DeliveryState.SENT : DeliveryState.QUEUED;
+        pending.add(
+            new PendingDelivery(
+                entry.source(),
+                entry.offset(),
+                entry.options().qos(),
+                entry.received() ? DeliveryState.RECEIVED : unreceivedState));
+      }
+    }
+    Map<ShardId, Long> backlog = new TreeMap<>();
+    session.getBacklog().forEach(cursor -> backlog.put(cursor.source(), cursor.offset()));
+    FilterQueues.forEachQueuedOffset(
+        session, (source, offset) -> backlog.merge(source, offset, Math::min));
+    Will will = session.getWill();
+    return new SessionDescription(
+        session.isConnected(),
+        session.getPrincipal(),
+        gateway,
+        session.getRequestedAtMs(),
+        session.getDisconnectedAtMs(),
+        session.getExpirySeconds(),
+        will == null ? null : will.message().topic(),
+        session.getSubscriptions().stream().map(ActiveSubscription::getOptions).toList(),
+        pendingCount,
+        pending,
+        backlog);
+  }
+}

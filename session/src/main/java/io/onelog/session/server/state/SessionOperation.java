@@ -1,0 +1,190 @@
+package io.onelog.session.server.state;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.TypeId;
+import io.onelog.security.Principal;
+import io.onelog.session.Subscription;
+import io.onelog.session.Will;
+import io.onelog.session.protocol.StartTime;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change to the state of a session shard, as stored in its log. An operation is atomic; a
+ * failover may keep any prefix of the uncommitted operations.
+ */
+public sealed interface SessionOperation {
+  /** Connects a session that is disconnected, or creates it if {@code sessionId} is new. */
+  @TypeId(1)
+  record Connect(
+      String clientId,
+      long sessionId,
+      long connectionEpoch,
+      long gatewayId,
+      long connectionId,
+      long requestedAtMs,
+      long expirySeconds,
+      @Nullable Will will,
+      Principal principal)
+      implements SessionOperation {}
+
+  /** Ends a connection that may have been sent the inbox entries below {@code startedSequence}. */
+  @TypeId(2)
+  record Disconnect(
+      long sessionId, long atMs, long expirySeconds, boolean keepWill, long startedSequence)
+      implements SessionOperation {}
+
+  /** Removes a session. Its used shards stay on record until {@link CompleteClose}. */
+  @TypeId(3)
+  record EndSession(long sessionId) implements SessionOperation {}
+
+  /** Makes a session's will due: from here on no reconnect cancels it. */
+  @TypeId(4)
+  record TriggerWill(long sessionId) implements SessionOperation {}
+
+  /**
+   * Records that the due will of connection {@code connectionEpoch} has been published. Its
+   * deduplication state in {@code openedShards} stays on record until {@link CompleteClose}.
+   */
+  @TypeId(5)
+  record CompleteWill(long connectionEpoch, List<ShardId> openedShards)
+      implements SessionOperation {}
+
+  /** Adds a subscription that starts at the shard's cursors, or replaces its options. */
+  @TypeId(6)
+  record Subscribe(long sessionId, Subscription subscription) implements SessionOperation {}
+
+  /** Removes a subscription. */
+  @TypeId(7)
+  record Unsubscribe(long sessionId, String filter) implements SessionOperation {}
+
+  /** Records that QoS 2 state may exist in {@code shard} or, if {@code open}, that it does. */
+  @TypeId(8)
+  record UseShard(long sessionId, ShardId shard, boolean open) implements SessionOperation {}
+
+  /** Records that the QoS 2 state of an ended session is gone from all of its used shards. */
+  @TypeId(9)
+  record CompleteClose(long sessionId) implements SessionOperation {}
+
+  /** Sets the next offset to route in each shard of a stream. */
+  @TypeId(10)
+  record SetCursors(int streamId, long[] offsets) implements SessionOperation {}
+
+  /** Stops routing a stream. */
+  @TypeId(11)
+  record DropCursors(int streamId) implements SessionOperation {}
+
+  /**
+   * Routes one record and moves the cursor of {@code source} past it.
+   *
+   * @param recipients the sessions whose inboxes take a reference
+   * @param overflowedSessionIds the sessions whose inboxes are full, which get a {@link
+   *     BacklogCursor} at this record
+   */
+  @TypeId(12)
+  record Route(
+      ShardId source, long offset, List<Recipient> recipients, List<Long> overflowedSessionIds)
+      implements SessionOperation {}
+
+  /** A session that a {@link Route} adds a reference to. */
+  record Recipient(long sessionId, DeliveryOptions options) {}
+
+  /**
+   * Adds {@code entries} from a session's backlog and moves its cursor to {@code nextOffset}. The
+   * cursor is removed when that is the cursor of the session shard.
+   */
+  @TypeId(13)
+  record Refill(long sessionId, ShardId source, List<InboxEntry> entries, long nextOffset)
+      implements SessionOperation {}
+
+  /** Records the PUBREC of a QoS 2 delivery. */
+  @TypeId(14)
+  record MarkReceived(long sessionId, long sequence) implements SessionOperation {}
+
+  /** Removes an inbox entry that was acknowledged or dropped. */
+  @TypeId(15)
+  record CompleteDelivery(long sessionId, long sequence) implements SessionOperation {}
+
+  /**
+   * Queues the retained messages of a subscription, as of the shard's cursors in {@code sources}.
+   *
+   * @param callNumber identifies the SUBSCRIBE within its connection, so that a replay queues
+   *     nothing
+   */
+  @TypeId(16)
+  record StartRetainedScan(long sessionId, long callNumber, String filter, List<ShardId> sources)
+      implements SessionOperation {}
+
+  /**
+   * Adds {@code entries} from the first retained scan in {@code source}. A null {@code afterTopic}
+   * ends it.
+   */
+  @TypeId(17)
+  record RefillRetained(
+      long sessionId, ShardId source, List<InboxEntry> entries, @Nullable String afterTopic)
+      implements SessionOperation {}
+
+  /** A change to a shared subscription, on the side of its group or of a member. */
+  @TypeId(18)
+  record Share(ShareChange change) implements SessionOperation {}
+
+  /** Stores or removes one {@link Credential}, whose bytes are {@code entry}. */
+  @TypeId(19)
+  record PutCredential(byte[] entry) implements SessionOperation {}
+
+  /** Discards the will of a session. */
+  @TypeId(20)
+  record DiscardWill(long sessionId) implements SessionOperation {}
+
+  /** Changes nothing. Its commit shows that its leader still led after the preceding reads. */
+  @TypeId(21)
+  record Barrier() implements SessionOperation {}
+
+  /**
+   * Routes one record to the queues of {@code filters}, and moves the cursor of {@code source} past
+   * it.
+   */
+  @TypeId(22)
+  record Enqueue(ShardId source, long offset, PublishOptions options, List<String> filters)
+      implements SessionOperation {}
+
+  /** Has a session take about {@code maxCount} records from the queues of its filters. */
+  @TypeId(23)
+  record Dequeue(long sessionId, int maxCount) implements SessionOperation {}
+
+  /** Replaces older records in the queue of {@code filter} with ranges of the log. */
+  @TypeId(24)
+  record CompactQueue(String filter) implements SessionOperation {}
+
+  /**
+   * Drops the records of {@code source} below {@code nextOffset} from the queue of {@code filter}.
+   */
+  @TypeId(25)
+  record ReleaseQueued(String filter, ShardId source, long nextOffset)
+      implements SessionOperation {}
+
+  /** Removes a session's own cursors in a stream, ahead of {@link DropCursors}. */
+  @TypeId(27)
+  record DropBacklog(long sessionId, int streamId) implements SessionOperation {}
+
+  /**
+   * Blocks the session in each source of {@code timesBySource}, where the new subscription to
+   * {@code filter} starts after the records appended before that time. It precedes {@link
+   * StartRetainedScan}.
+   */
+  @TypeId(28)
+  record DeferStart(long sessionId, String filter, Map<ShardId, StartTime> timesBySource)
+      implements SessionOperation {}
+
+  /**
+   * Sets the deferred start of the first scan in {@code source} to {@code offset}, which is at most
+   * the cursor of the session shard.
+   */
+  @TypeId(29)
+  record ResolveStart(long sessionId, ShardId source, long offset) implements SessionOperation {}
+
+  /** Consumes a connection epoch, which is later than every connection that has ended so far. */
+  @TypeId(40)
+  record SkipEpoch() implements SessionOperation {}
+}

@@ -1,0 +1,478 @@
+package io.onelog.session.server.state;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.replication.SlicedTask;
+import io.onelog.session.Subscription;
+import io.onelog.session.Will;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sessions of one session shard and its cursors in the streams that they subscribe to, as of
+ * the end of the log. The leader, followers and recovery all change it through {@link #apply}.
+ */
+public final class SessionShardState {
+  private final int shardIndex;
+  private final SubscriptionIndex index;
+  private final Map<String, Session> sessionsByClientId = new HashMap<>();
+  private final Long2ObjectHashMap<Session> sessionsById = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Session> sessionsWithUnreadMessages = new Long2ObjectHashMap<>();
+  private final SortedMap<Integer, long[]> cursorsByStreamId = new TreeMap<>();
+  private final SortedMap<Long, DueWill> dueWills = new TreeMap<>();
+  private final SortedMap<Long, EndedSession> endedSessions = new TreeMap<>();
+  private final ShareState shares = new ShareState(this);
+  private final CredentialTable credentials = new CredentialTable();
+  private final FilterQueues queues;
+  private final StateSize size = new StateSize();
+  private long lastConnectionEpoch;
+  private long referenceCount;
+  private int snapshotNumber;
+  private @Nullable SessionEncoder encoder;
+
+  /** Creates an empty shard that keeps its subscriptions in the node's {@code index}. */
+  public SessionShardState(int shardIndex, SubscriptionIndex index) {
+    this.shardIndex = shardIndex;
+    this.index = index;
+    queues = new FilterQueues(this, index);
+    index.addShard(this);
+  }
+
+  public int getShardIndex() {
+    return shardIndex;
+  }
+
+  /** Returns the epoch that the next {@link SessionOperation.Connect} must carry. */
+  public long getNextConnectionEpoch() {
+    return SessionIds.getNextId(lastConnectionEpoch, shardIndex);
+  }
+
+  /** Returns the session of {@code clientId}, if there is one. */
+  public @Nullable Session findSession(String clientId) {
+    return sessionsByClientId.get(clientId);
+  }
+
+  /** Returns the session with {@code sessionId}, unless it has ended. */
+  public @Nullable Session findSession(long sessionId) {
+    return sessionsById.get(sessionId);
+  }
+
+  public CredentialTable getCredentials() {
+    return credentials;
+  }
+
+  public ShareState getShares() {
+    return shares;
+  }
+
+  public FilterQueues getQueues() {
+    return queues;
+  }
+
+  /** Returns the sessions that have inbox entries or backlog cursors. */
+  public Collection<Session> getSessionsWithUnreadMessages() {
+    return sessionsWithUnreadMessages.values();
+  }
+
+  /** Returns whether some session has its own cursor in the stream. */
+  public boolean hasBacklogCursors(int streamId) {
+    return size.hasCursors(streamId);
+  }
+
+  public Collection<Session> getSessions() {
+    return sessionsById.values();
+  }
+
+  public int getBacklogCursorCount() {
+    return size.getCursorCount();
+  }
+
+  /** Returns the estimated heap of everything except inboxes and queues. */
+  public long getSizeBytes() {
+    return size.getTotalBytes()
+        + credentials.getSizeBytes()
+        + (long) endedSessions.size() * StateSize.USED_SHARD_BYTES;
+  }
+
+  void addBytes(long deltaBytes) {
+    size.addBytes(deltaBytes);
+  }
+
+  /** Returns the sum of the spans of all inboxes. */
+  public long getReferenceCount() {
+    return referenceCount;
+  }
+
+  /** Returns, by stream id, the next offset to route in each shard. Callers do not modify them. */
+  public SortedMap<Integer, long[]> getCursors() {
+    return Collections.unmodifiableSortedMap(cursorsByStreamId);
+  }
+
+  /** Returns the wills that await publication, by connection epoch. */
+  public SortedMap<Long, DueWill> getDueWills() {
+    return Collections.unmodifiableSortedMap(dueWills);
+  }
+
+  /** Returns the ended sessions whose used shards have yet to be closed, by session id. */
+  public SortedMap<Long, EndedSession> getEndedSessions() {
+    return Collections.unmodifiableSortedMap(endedSessions);
+  }
+
+  /** Applies {@code operation}, which must be valid in the current state. */
+  public void apply(SessionOperation operation) {
+    switch (operation) {
+      case SessionOperation.Route route -> applyRoute(route);
+      case SessionOperation.Enqueue enqueue -> applyEnqueue(enqueue);
+      case SessionOperation.Dequeue dequeue -> queues.applyDequeue(dequeue);
+      case SessionOperation.CompactQueue compact -> queues.applyCompact(compact);
+      case SessionOperation.ReleaseQueued release -> queues.applyRelease(release);
+      case SessionOperation.CompleteDelivery complete ->
+          completeEntry(getSession(complete.sessionId()), complete.sequence());
+      case SessionOperation.MarkReceived received ->
+          getSession(received.sessionId()).getInbox().markReceived(received.sequence());
+      case SessionOperation.Refill refill -> applyRefill(refill);
+      case SessionOperation.StartRetainedScan start -> startRetainedScan(start);
+      case SessionOperation.DeferStart defer -> deferStart(defer);
+      case SessionOperation.ResolveStart resolve -> resolveStart(resolve);
+      case SessionOperation.RefillRetained refill -> refillRetained(refill);
+      case SessionOperation.Share share -> shares.apply(share.change());
+      case SessionOperation.Connect connect -> applyConnect(connect);
+      case SessionOperation.Disconnect disconnect -> applyDisconnect(disconnect);
+      case SessionOperation.EndSession end -> endSession(getSession(end.sessionId()));
+      case SessionOperation.TriggerWill trigger -> triggerWill(getSession(trigger.sessionId()));
+      case SessionOperation.CompleteWill complete -> completeWill(complete);
+      case SessionOperation.Subscribe subscribe ->
+          subscribe(getSession(subscribe.sessionId()), subscribe.subscription());
+      case SessionOperation.Unsubscribe unsubscribe ->
+          unsubscribe(getSession(unsubscribe.sessionId()), unsubscribe.filter());
+      case SessionOperation.UseShard use ->
+          getSession(use.sessionId()).addUsedShard(use.shard(), use.open());
+      case SessionOperation.CompleteClose complete -> endedSessions.remove(complete.sessionId());
+      case SessionOperation.SetCursors set ->
+          cursorsByStreamId.put(set.streamId(), set.offsets().clone());
+      case SessionOperation.PutCredential put -> credentials.putEntry(put.entry());
+      case SessionOperation.DiscardWill discard -> getSession(discard.sessionId()).clearWill();
+      case SessionOperation.Barrier _ -> {}
+      case SessionOperation.SkipEpoch _ -> consumeId(getNextConnectionEpoch());
+      case SessionOperation.DropBacklog drop ->
+          dropBacklog(getSession(drop.sessionId()), drop.streamId());
+      case SessionOperation.DropCursors drop -> dropCursors(drop.streamId());
+    }
+  }
+
+  /**
+   * Begins to take the shard's subscriptions out of the node's index. The state is unusable
+   * afterwards.
+   */
+  public void close() {
+    index.removeShard(this);
+  }
+
+  public long getLastConnectionEpoch() {
+    return lastConnectionEpoch;
+  }
+
+  void restoreHeader(SessionShardSnapshot.Header header) {
+    lastConnectionEpoch = header.lastConnectionEpoch();
+    header.cursors().forEach(this::apply);
+    queues.restoreNextSequence(header.nextQueueSequence());
+    shares.restoreImage(header.shares());
+    credentials.restoreImage(header.credentials());
+    header.dueWills().forEach(this::addDueWill);
+    header.endedSessions().forEach(ended -> endedSessions.put(ended.sessionId(), ended));
+  }
+
+  /** Returns a task that appends the sessions to {@code writer}, as they are during this call. */
+  SlicedTask beginEncodingSessions(WireWriter writer) {
+    SessionEncoder started =
+        new SessionEncoder(sessionsById.values().toArray(new Session[0]), ++snapshotNumber, writer);
+    encoder = started;
+    return sliceBytes -> {
+      boolean isComplete = started.encodeSlice(sliceBytes);
+      encoder = isComplete ? null : started;
+      return isComplete;
+    };
+  }
+
+  /** Must precede every change of {@code session}, so that a snapshot in progress excludes it. */
+  private Session prepareChange(Session session) {
+    if (encoder != null) {
+      encoder.encodeSession(session);
+    }
+    return session;
+  }
+
+  void addSession(Session session) {
+    session.snapshotNumber = snapshotNumber;
+    session.shardSize = size;
+    size.addBytes(StateSize.estimateTotalBytes(session) - getReservedDueWillBytes(session));
+    session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), 1));
+    sessionsByClientId.put(session.getClientId(), session);
+    sessionsById.put(session.getSessionId(), session);
+    session.getSubscriptions().forEach(queues::addSubscription);
+    trackUnreadMessages(session, 0);
+  }
+
+  /** Takes an id that no session or connection has. */
+  void consumeId(long id) {
+    lastConnectionEpoch = id;
+  }
+
+  void addEntry(Session session, InboxEntry entry) {
+    int previousSpan = session.getInbox().getSpan();
+    session.getInbox().addEntry(entry);
+    trackUnreadMessages(session, previousSpan);
+  }
+
+  void putBacklogCursor(Session session, BacklogCursor cursor) {
+    session.putBacklogCursor(cursor);
+    trackUnreadMessages(session, session.getInbox().getSpan());
+  }
+
+  boolean hasCursor(ShardId source) {
+    return cursorsByStreamId.containsKey(source.streamId());
+  }
+
+  long getCursor(ShardId source) {
+    return getStreamCursors(source)[source.index()];
+  }
+
+  void completeEntry(Session session, long sequence) {
+    int previousSpan = session.getInbox().getSpan();
+    session.getInbox().completeEntry(sequence);
+    trackUnreadMessages(session, previousSpan);
+  }
+
+  private void applyConnect(SessionOperation.Connect connect) {
+    Session session = sessionsById.get(connect.sessionId());
+    if (session == null) {
+      session = new Session(connect.clientId(), connect.sessionId());
+      addSession(session);
+    }
+    // The will reserve passes to the new connection.
+    size.addBytes(getReservedDueWillBytes(session));
+    prepareChange(session).connect(connect);
+    session.getSubscriptions().forEach(queues::updateSubscription);
+    lastConnectionEpoch = connect.connectionEpoch();
+  }
+
+  private void applyDisconnect(SessionOperation.Disconnect disconnect) {
+    Session session = getSession(disconnect.sessionId());
+    shares.returnLeases(
+        session, Math.max(session.getStartedSequence(), disconnect.startedSequence()));
+    int previousSpan = session.getInbox().getSpan();
+    session.disconnect(disconnect);
+    session.getSubscriptions().forEach(queues::updateSubscription);
+    trackUnreadMessages(session, previousSpan);
+  }
+
+  private void endSession(Session session) {
+    shares.endMemberships(session);
+    size.addBytes(getReservedDueWillBytes(session) - StateSize.estimateTotalBytes(session));
+    session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), -1));
+    session.shardSize = null;
+    sessionsByClientId.remove(session.getClientId());
+    sessionsById.remove(session.getSessionId());
+    sessionsWithUnreadMessages.remove(session.getSessionId());
+    referenceCount -= session.getInbox().getSpan();
+    session.getSubscriptions().forEach(queues::removeSubscription);
+    List<ShardId> usedShards = session.getUsedShards();
+    if (!usedShards.isEmpty()) {
+      endedSessions.put(
+          session.getSessionId(), new EndedSession(session.getSessionId(), usedShards));
+    }
+  }
+
+  private void triggerWill(Session session) {
+    Will will = Objects.requireNonNull(session.getWill());
+    long epoch = session.getConnectionEpoch();
+    addDueWill(new DueWill(session.getSessionId(), epoch, session.getClientId(), will.message()));
+    session.clearWill();
+  }
+
+  private void addDueWill(DueWill will) {
+    dueWills.put(will.connectionEpoch(), will);
+    size.addBytes(getUnreservedBytes(will));
+  }
+
+  /**
+   * A session's will reserve covers a due {@code will} until the session connects again or ends.
+   */
+  private long getUnreservedBytes(DueWill will) {
+    Session session = sessionsById.get(will.sessionId());
+    int reserveBytes =
+        session != null && session.getConnectionEpoch() == will.connectionEpoch()
+            ? session.getWillReserveBytes()
+            : 0;
+    return Math.max(0, StateSize.estimateWillBytes(will.message()) - reserveBytes);
+  }
+
+  private long getReservedDueWillBytes(Session session) {
+    DueWill will = dueWills.get(session.getConnectionEpoch());
+    return will == null
+        ? 0
+        : Math.min(session.getWillReserveBytes(), StateSize.estimateWillBytes(will.message()));
+  }
+
+  private void completeWill(SessionOperation.CompleteWill complete) {
+    DueWill will = dueWills.remove(complete.connectionEpoch());
+    size.addBytes(will == null ? 0 : -getUnreservedBytes(will));
+    long willId = SessionIds.getWillId(complete.connectionEpoch());
+    endedSessions.put(willId, new EndedSession(willId, complete.openedShards()));
+  }
+
+  private void startRetainedScan(SessionOperation.StartRetainedScan start) {
+    Session session = getSession(start.sessionId());
+    session.setRetainedCallNumber(start.callNumber());
+    addScans(session, start.filter(), start.sources(), null);
+  }
+
+  private void deferStart(SessionOperation.DeferStart defer) {
+    Session session = getSession(defer.sessionId());
+    for (var source : defer.timesBySource().entrySet()) {
+      var start = new RetainedScan.DeferredStart(source.getValue(), false);
+      addScans(session, defer.filter(), List.of(source.getKey()), start);
+    }
+  }
+
+  private void resolveStart(SessionOperation.ResolveStart resolve) {
+    Session session = getSession(resolve.sessionId());
+    BacklogCursor cursor = Objects.requireNonNull(session.findBacklogCursor(resolve.source()));
+    session.putBacklogCursor(cursor.withResolvedStart(resolve.offset()));
+  }
+
+  private void addScans(
+      Session session,
+      String filter,
+      List<ShardId> sources,
+      RetainedScan.@Nullable DeferredStart deferredStart) {
+    for (ShardId source : sources) {
+      long offset = getCursor(source);
+      BacklogCursor cursor =
+          Objects.requireNonNullElse(
+              session.findBacklogCursor(source), BacklogCursor.of(source, offset));
+      session.putBacklogCursor(
+          cursor.withScan(new RetainedScan(filter, "", offset, deferredStart)));
+    }
+    trackUnreadMessages(session, session.getInbox().getSpan());
+  }
+
+  private void refillRetained(SessionOperation.RefillRetained refill) {
+    Session session = getSession(refill.sessionId());
+    BacklogCursor cursor = Objects.requireNonNull(session.findBacklogCursor(refill.source()));
+    session.putBacklogCursor(cursor.withScanProgress(refill.afterTopic()));
+    refill.entries().forEach(entry -> addEntry(session, entry));
+  }
+
+  private void subscribe(Session session, Subscription options) {
+    ActiveSubscription existing = session.findSubscription(options.filter());
+    if (existing != null) {
+      existing.setOptions(options);
+      queues.updateSubscription(existing);
+      return;
+    }
+    queues.addCursorsInQueuedSources(session);
+    queues.addSubscription(session.addSubscription(options));
+    for (BacklogCursor cursor : List.copyOf(session.getBacklog())) {
+      long startOffset = getCursor(cursor.source());
+      session.putBacklogCursor(cursor.withStartOffset(options.filter(), startOffset));
+    }
+  }
+
+  private void unsubscribe(Session session, String filter) {
+    ActiveSubscription subscription = Objects.requireNonNull(session.findSubscription(filter));
+    session.removeSubscription(subscription);
+    queues.removeSubscription(subscription);
+    for (BacklogCursor cursor : List.copyOf(session.getBacklog())) {
+      session.putBacklogCursor(cursor.withoutFilter(filter));
+    }
+  }
+
+  private void dropCursors(int streamId) {
+    cursorsByStreamId.remove(streamId);
+    // Only a log of 0.1.0 lacks the preceding DropBacklog operations.
+    if (hasBacklogCursors(streamId)) {
+      List.copyOf(getSessionsWithUnreadMessages())
+          .forEach(session -> dropBacklog(prepareChange(session), streamId));
+    }
+  }
+
+  private void dropBacklog(Session session, int streamId) {
+    for (BacklogCursor cursor : List.copyOf(session.getBacklog())) {
+      if (cursor.source().streamId() == streamId) {
+        session.removeBacklogCursor(cursor.source());
+      }
+    }
+    trackUnreadMessages(session, session.getInbox().getSpan());
+  }
+
+  private void applyEnqueue(SessionOperation.Enqueue enqueue) {
+    getStreamCursors(enqueue.source())[enqueue.source().index()] = enqueue.offset() + 1;
+    queues.applyEnqueue(enqueue);
+  }
+
+  private void applyRoute(SessionOperation.Route route) {
+    getStreamCursors(route.source())[route.source().index()] = route.offset() + 1;
+    for (SessionOperation.Recipient recipient : route.recipients()) {
+      addEntry(
+          getSession(recipient.sessionId()),
+          new InboxEntry(route.source(), route.offset(), recipient.options(), false));
+    }
+    for (long sessionId : route.overflowedSessionIds()) {
+      Session session = getSession(sessionId);
+      session.putBacklogCursor(BacklogCursor.of(route.source(), route.offset()));
+      trackUnreadMessages(session, session.getInbox().getSpan());
+    }
+  }
+
+  private void applyRefill(SessionOperation.Refill refill) {
+    Session session = getSession(refill.sessionId());
+    ShardId source = refill.source();
+    int previousSpan = session.getInbox().getSpan();
+    refill.entries().forEach(session.getInbox()::addEntry);
+    BacklogCursor cursor = Objects.requireNonNull(session.findBacklogCursor(source));
+    if (cursor.retainedScans().isEmpty() && refill.nextOffset() >= getCursor(source)) {
+      session.removeBacklogCursor(source);
+    } else {
+      session.putBacklogCursor(cursor.withOffset(refill.nextOffset()));
+    }
+    trackUnreadMessages(session, previousSpan);
+  }
+
+  /** Updates the totals after the inbox of {@code session} changed from {@code previousSpan}. */
+  private void trackUnreadMessages(Session session, int previousSpan) {
+    referenceCount += session.getInbox().getSpan() - previousSpan;
+    if (session.hasUnreadMessages()) {
+      sessionsWithUnreadMessages.put(session.getSessionId(), session);
+    } else {
+      sessionsWithUnreadMessages.remove(session.getSessionId());
+    }
+  }
+
+  /** Returns the session with {@code sessionId}, which the caller may change. */
+  Session getSession(long sessionId) {
+    Session session = sessionsById.get(sessionId);
+    if (session == null) {
+      throw new IllegalStateException(
+          "sessionId=" + sessionId + " does not exist in shardIndex=" + shardIndex);
+    }
+    return prepareChange(session);
+  }
+
+  private long[] getStreamCursors(ShardId source) {
+    long[] cursors = cursorsByStreamId.get(source.streamId());
+    if (cursors == null) {
+      throw new IllegalStateException(
+          "source=" + source + " has no cursor in shardIndex=" + shardIndex);
+    }
+    return cursors;
+  }
+}

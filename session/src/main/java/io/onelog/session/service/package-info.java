@@ -1,5 +1,0 @@
-/** Assembles the session module on a storage node. Owned by the node's main loop. */
-@NullMarked
-package io.onelog.session.service;
-
-import org.jspecify.annotations.NullMarked;

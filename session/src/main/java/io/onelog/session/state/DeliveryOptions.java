@@ -1,9 +1,0 @@
-package io.onelog.session.state;
-
-import java.util.List;
-
-/**
- * How a message is delivered to one session. It is fixed when the message is routed, so a later
- * change of subscriptions cannot alter an exchange that has started.
- */
-public record DeliveryOptions(int qos, boolean retain, List<Integer> subscriptionIds) {}

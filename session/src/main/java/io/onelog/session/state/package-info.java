@@ -1,9 +1,0 @@
-/**
- * The replicated state of a session shard and the operations that change it. Applying an operation
- * reads no clock and no metadata, so every replica reaches the same state. Owned by the main loop
- * of a storage node.
- */
-@NullMarked
-package io.onelog.session.state;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,95 @@
+package io.onelog.session.server.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.replication.SlicedTask;
+import io.onelog.security.Principal;
+import io.onelog.session.Subscription;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SessionShardSnapshotTest {
+  private static final int CLIENT_COUNT = 100;
+  private static final int SLICE_BYTES = 100;
+  private static final ShardId SOURCE = new ShardId(1, 0);
+
+  private final SessionShardState state = new SessionShardState(0, new SubscriptionIndex());
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void shouldEncodeStateAsOfItsBeginningWhileSessionsChange(int seed) {
+    Random random = new Random(seed);
+    for (int snapshot = 0; snapshot < 5; snapshot++) {
+      changeSessions(random, 5 * CLIENT_COUNT);
+      if (snapshot % 2 == 1) {
+        // An abandoned snapshot must not affect the next one.
+        SessionShardSnapshot.beginEncoding(state, new WireWriter()).runSlice(SLICE_BYTES);
+        changeSessions(random, 10);
+      }
+      Map<Long, String> expected = describeSessions(state);
+
+      WireWriter output = new WireWriter();
+      SlicedTask encoding = SessionShardSnapshot.beginEncoding(state, output);
+      while (!encoding.runSlice(SLICE_BYTES)) {
+        changeSessions(random, 10);
+      }
+
+      SessionShardState restored = new SessionShardState(0, new SubscriptionIndex());
+      SlicedTask restore = SessionShardSnapshot.beginRestore(output.toByteArray(), restored);
+      int sliceCount = 1;
+      while (!restore.runSlice(SLICE_BYTES)) {
+        sliceCount++;
+      }
+      assertThat(describeSessions(state)).isNotEqualTo(expected);
+      assertThat(describeSessions(restored)).isEqualTo(expected);
+      assertThat(sliceCount).isGreaterThan(10);
+    }
+  }
+
+  private void changeSessions(Random random, int count) {
+    for (int change = 0; change < count; change++) {
+      state.apply(new SessionOperation.SetCursors(SOURCE.streamId(), new long[1]));
+      state.apply(drawOperation(random));
+    }
+  }
+
+  private SessionOperation drawOperation(Random random) {
+    String clientId = "client-" + random.nextInt(CLIENT_COUNT);
+    Session session = state.findSession(clientId);
+    long epoch = state.getNextConnectionEpoch();
+    long sessionId = session == null ? epoch : session.getSessionId();
+    List<SessionOperation.Recipient> recipients =
+        List.of(
+            new SessionOperation.Recipient(sessionId, new DeliveryOptions(1, false, List.of())));
+    return switch (session == null ? 0 : random.nextInt(8)) {
+      case 0 ->
+          new SessionOperation.Connect(
+              clientId, sessionId, epoch, 1, epoch, 0, 60, null, Principal.ANONYMOUS);
+      case 1 -> new SessionOperation.Disconnect(sessionId, epoch, 60, false, 0);
+      case 2 -> new SessionOperation.EndSession(sessionId);
+      case 3 ->
+          new SessionOperation.Subscribe(sessionId, Subscription.of(clientId, random.nextInt(3)));
+      case 4 -> new SessionOperation.UseShard(sessionId, SOURCE, true);
+      case 5 -> new SessionOperation.Route(SOURCE, epoch, recipients, List.of());
+      case 6 -> new SessionOperation.Route(SOURCE, epoch, List.of(), List.of(sessionId));
+      default -> new SessionOperation.DropCursors(SOURCE.streamId());
+    };
+  }
+
+  static Map<Long, String> describeSessions(SessionShardState described) {
+    Map<Long, String> images = new TreeMap<>();
+    for (Session session : described.getSessions()) {
+      WireWriter writer = new WireWriter();
+      SessionEncoder.CODEC.write(writer, session.takeImage());
+      images.put(session.getSessionId(), HexFormat.of().formatHex(writer.toByteArray()));
+    }
+    return images;
+  }
+}
