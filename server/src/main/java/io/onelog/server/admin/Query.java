@@ -9,28 +9,31 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A question to one node. Each names its {@link Answer}; any may get {@link Answer.Unavailable}.
+ * A question to one node. Each names its {@link QueryResult}; any may get {@link
+ * QueryResult.Unavailable}.
  */
 @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
 public sealed interface Query {
-  /** Answered with {@link Answer.NodeReport}. */
+  /** Answered with {@link QueryResult.NodeReport}. */
   @TypeId(1)
   record ReportNode() implements Query {}
 
   /**
-   * Answered with {@link Answer.Groups} by a storage node. A null {@code groupId} asks for a page
-   * of the groups whose ids exceed {@code afterGroupId}.
+   * Answered with {@link QueryResult.Groups} by a storage node. A null {@code groupId} asks for a
+   * page of the groups whose ids exceed {@code afterGroupId}.
    */
   @TypeId(2)
   record ListGroups(@Nullable String groupId, @Nullable String afterGroupId) implements Query {}
 
-  /** Answered with {@link Answer.SessionResult} by the leader of the client's session shard. */
+  /**
+   * Answered with {@link QueryResult.SessionResult} by the leader of the client's session shard.
+   */
   @TypeId(3)
   record ApplySessionAction(ShardId shardId, String clientId, SessionAdministration.Action action)
       implements Query {}
 
   /**
-   * Answered with {@link Answer.Records} by the leader of the shards.
+   * Answered with {@link QueryResult.Records} by the leader of the shards.
    *
    * @param offsets by shard index, where to start. A negative value counts from the end: -1 is the
    *     end itself, and -2 is the last record.
@@ -46,11 +49,11 @@ public sealed interface Query {
       int maxRecordCount)
       implements Query {}
 
-  /** Answered with {@link Answer.Appended} by the shard's leader. */
+  /** Answered with {@link QueryResult.Appended} by the shard's leader. */
   @TypeId(5)
   record AppendBatch(ShardId shardId, byte[] batch) implements Query {}
 
-  /** Answered with {@link Answer.Completed} by the leader of all {@code targets}. */
+  /** Answered with {@link QueryResult.Completed} by the leader of all {@code targets}. */
   @TypeId(40)
   record RemoveRetained(long clientKey, List<RetainedTarget> targets) implements Query {}
 

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 public final class QueryClient implements PeerListener {
   private static final int MAX_PENDING_QUERIES = 4096;
 
-  private record PendingQuery(Endpoint peer, Cancellable timer, Consumer<Answer> callback) {}
+  private record PendingQuery(Endpoint peer, Cancellable timer, Consumer<QueryResult> callback) {}
 
   private final EventLoop loop;
   private final Messenger messenger;
@@ -31,21 +31,21 @@ public final class QueryClient implements PeerListener {
     // An answer to a query of the previous boot must not match.
     nextQueryId = loop.getRandom().nextLong();
     messenger.register(
-        Answer.Envelope.class,
+        QueryResult.Envelope.class,
         (_, envelope) -> completeQuery(envelope.queryId(), envelope.answer()));
     messenger.addListener(this);
   }
 
   /** Sends {@code query}, and calls {@code callback} exactly once, within {@code timeout}. */
-  public void sendQuery(int nodeId, Query query, Duration timeout, Consumer<Answer> callback) {
+  public void sendQuery(int nodeId, Query query, Duration timeout, Consumer<QueryResult> callback) {
     if (pendingQueries.size() >= MAX_PENDING_QUERIES) {
       failedQueries.increment();
-      callback.accept(new Answer.Unavailable("too many queries are in progress"));
+      callback.accept(new QueryResult.Unavailable("too many queries are in progress"));
       return;
     }
     long queryId = nextQueryId++;
-    Answer timedOut =
-        new Answer.Unknown(
+    QueryResult timedOut =
+        new QueryResult.Unknown(
             "node %d did not answer within %d ms".formatted(nodeId, timeout.toMillis()));
     Endpoint peer = Endpoint.ofNode(nodeId);
     Cancellable timer = loop.schedule(timeout, () -> completeQuery(queryId, timedOut));
@@ -62,13 +62,13 @@ public final class QueryClient implements PeerListener {
         .forEach(
             queryId ->
                 completeQuery(
-                    queryId, new Answer.Unknown("no connection to node " + peer.nodeId())));
+                    queryId, new QueryResult.Unknown("no connection to node " + peer.nodeId())));
   }
 
-  private void completeQuery(long queryId, Answer answer) {
+  private void completeQuery(long queryId, QueryResult answer) {
     PendingQuery pending = pendingQueries.remove(queryId);
     if (pending != null) {
-      if (answer instanceof Answer.Unknown) {
+      if (answer instanceof QueryResult.Unknown) {
         failedQueries.increment();
       }
       pending.timer().cancel();

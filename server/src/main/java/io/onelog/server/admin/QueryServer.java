@@ -32,15 +32,16 @@ import org.jspecify.annotations.Nullable;
 public final class QueryServer {
   private static final int GROUP_PAGE_BYTES = 128 << 10;
   private static final int MAX_ANSWER_BYTES = Messenger.MAX_MESSAGE_BYTES / 2;
-  private static final RecordCodec<Answer> CODEC = RecordCodec.of(Answer.class);
-  private static final Answer NOT_LEADER = new Answer.Unavailable("the shard's leader is changing");
+  private static final RecordCodec<QueryResult> CODEC = RecordCodec.of(QueryResult.class);
+  private static final QueryResult NOT_LEADER =
+      new QueryResult.Unavailable("the shard's leader is changing");
 
   private final EventLoop loop;
   private final MetadataService metadata;
   private final ClockSynchronizer clock;
   private final @Nullable StorageAccess storage;
   private final LoadSampler loadSampler;
-  private final List<Consumer<Answer>> reportCallbacks = new ArrayList<>();
+  private final List<Consumer<QueryResult>> reportCallbacks = new ArrayList<>();
 
   /**
    * Creates the server.
@@ -69,29 +70,30 @@ public final class QueryServer {
                 envelope.query(),
                 answer ->
                     messenger.send(
-                        peer, new Answer.Envelope(envelope.queryId(), limitSize(answer)))));
+                        peer, new QueryResult.Envelope(envelope.queryId(), limitSize(answer)))));
   }
 
   /** Clients decide the size of groups and sessions, and an oversized message stops the node. */
-  private static Answer limitSize(Answer answer) {
+  private static QueryResult limitSize(QueryResult answer) {
     int sizeBytes = CODEC.encode(answer).length;
     return sizeBytes <= MAX_ANSWER_BYTES
         ? answer
-        : new Answer.Unknown(
+        : new QueryResult.Unknown(
             "the answer has %d bytes, and the limit is %d".formatted(sizeBytes, MAX_ANSWER_BYTES));
   }
 
-  private void answerQuery(Query query, Consumer<Answer> callback) {
+  private void answerQuery(Query query, Consumer<QueryResult> callback) {
     if (query instanceof Query.ReportNode) {
       requestReport(callback);
     } else if (storage == null) {
-      callback.accept(new Answer.Unavailable("the node has no storage role"));
+      callback.accept(new QueryResult.Unavailable("the node has no storage role"));
     } else {
       answerStorageQuery(storage, query, callback);
     }
   }
 
-  private void answerStorageQuery(StorageAccess storage, Query query, Consumer<Answer> callback) {
+  private void answerStorageQuery(
+      StorageAccess storage, Query query, Consumer<QueryResult> callback) {
     switch (query) {
       case Query.ListGroups list -> callback.accept(listGroups(list));
       case Query.ApplySessionAction action -> applySessionAction(storage, action, callback);
@@ -100,7 +102,7 @@ public final class QueryServer {
       case Query.ReadRecords read -> {
         StreamInfo stream = metadata.getClient().getMetadata().getStream(read.streamId());
         if (stream == null || stream.isInternal()) {
-          callback.accept(new Answer.Unavailable("the leader does not know the stream"));
+          callback.accept(new QueryResult.Unavailable("the leader does not know the stream"));
         } else {
           new RecordScan(loop, storage, stream, read, callback).readNextShard();
         }
@@ -110,7 +112,7 @@ public final class QueryServer {
   }
 
   /** Queries that arrive while a sample is being taken share it, which bounds the threads. */
-  private void requestReport(Consumer<Answer> callback) {
+  private void requestReport(Consumer<QueryResult> callback) {
     reportCallbacks.add(callback);
     if (reportCallbacks.size() == 1) {
       Thread.startVirtualThread(
@@ -122,8 +124,8 @@ public final class QueryServer {
   }
 
   private void sendReport(LoadSample load) {
-    Answer report =
-        new Answer.NodeReport(
+    QueryResult report =
+        new QueryResult.NodeReport(
             metadata.getClient().isControllerReachable(),
             metadata.isVoterLagging(),
             metadata.getClient().getDiskStatus(),
@@ -139,9 +141,9 @@ public final class QueryServer {
     reportCallbacks.clear();
   }
 
-  private static Answer.ReplicaReport describeReplica(Replica replica) {
+  private static QueryResult.ReplicaReport describeReplica(Replica replica) {
     List<SegmentSummary> segments = replica.getSegments();
-    return new Answer.ReplicaReport(
+    return new QueryResult.ReplicaReport(
         replica.getShardId(),
         replica.isLeader(),
         replica.isAvailableForWrites(),
@@ -154,20 +156,21 @@ public final class QueryServer {
         segments.stream().mapToLong(SegmentSummary::sizeBytes).sum());
   }
 
-  private Answer listGroups(Query.ListGroups query) {
+  private QueryResult listGroups(Query.ListGroups query) {
     MetadataClient client = metadata.getClient();
     if (client.getIncarnation() == 0) {
-      return new Answer.Unavailable("the node has not received the groups from the controller");
+      return new QueryResult.Unavailable(
+          "the node has not received the groups from the controller");
     }
     Iterator<GroupInfo> groups = selectGroups(client.getGroups(), query).iterator();
-    List<Answer.GroupReport> page = new ArrayList<>();
+    List<QueryResult.GroupReport> page = new ArrayList<>();
     long sizeBytes = 0;
     while (groups.hasNext() && sizeBytes < GROUP_PAGE_BYTES) {
       GroupInfo group = groups.next();
       page.add(describeGroup(group));
       sizeBytes += ControllerSizes.measureGroup(group, client.getMetadata()).getTotalBytes();
     }
-    return new Answer.Groups(page, groups.hasNext());
+    return new QueryResult.Groups(page, groups.hasNext());
   }
 
   private static List<GroupInfo> selectGroups(GroupDirectory directory, Query.ListGroups query) {
@@ -179,7 +182,7 @@ public final class QueryServer {
     return afterGroupId == null ? directory.getGroups() : directory.listGroupsAfter(afterGroupId);
   }
 
-  private Answer.GroupReport describeGroup(GroupInfo group) {
+  private QueryResult.GroupReport describeGroup(GroupInfo group) {
     Map<ShardId, Long> offsets = new TreeMap<>();
     for (StreamInfo stream : group.listStreams(metadata.getClient().getMetadata())) {
       for (int index = 0; index < stream.getShardCount(); index++) {
@@ -189,18 +192,18 @@ public final class QueryServer {
     group
         .offsets()
         .forEach((shardId, committed) -> offsets.put(shardId, Math.max(-1, committed.offset())));
-    return new Answer.GroupReport(
+    return new QueryResult.GroupReport(
         group.groupId(),
         group.membership().generation(),
         group.membership().members().stream()
-            .map(m -> new Answer.MemberReport(m.memberId(), m.clientId(), m.clientHost()))
+            .map(m -> new QueryResult.MemberReport(m.memberId(), m.clientId(), m.clientHost()))
             .toList(),
         group.protection(),
         offsets);
   }
 
   private static void applySessionAction(
-      StorageAccess storage, Query.ApplySessionAction query, Consumer<Answer> callback) {
+      StorageAccess storage, Query.ApplySessionAction query, Consumer<QueryResult> callback) {
     Replica replica = storage.findLeader(query.shardId());
     SessionAdministration sessions =
         replica != null && replica.getStateMachine() instanceof SessionShard shard
@@ -213,12 +216,12 @@ public final class QueryServer {
     sessions.applyAction(
         query.clientId(),
         query.action(),
-        report -> callback.accept(new Answer.SessionResult(report)),
-        () -> callback.accept(new Answer.Unavailable("the session's shard has no quorum")));
+        report -> callback.accept(new QueryResult.SessionResult(report)),
+        () -> callback.accept(new QueryResult.Unavailable("the session's shard has no quorum")));
   }
 
   private static void appendBatch(
-      StorageAccess storage, Query.AppendBatch query, Consumer<Answer> callback) {
+      StorageAccess storage, Query.AppendBatch query, Consumer<QueryResult> callback) {
     if (storage.findLeader(query.shardId()) == null) {
       callback.accept(NOT_LEADER);
       return;
@@ -231,13 +234,13 @@ public final class QueryServer {
             result -> callback.accept(describeResult(result)));
   }
 
-  private static Answer describeResult(ProduceResult result) {
+  private static QueryResult describeResult(ProduceResult result) {
     String reason = String.valueOf(result.errorMessage());
     return switch (result.error()) {
-      case NONE -> new Answer.Appended(result.baseOffset());
-      case NOT_LEADER_OR_FOLLOWER -> new Answer.Unknown(reason);
-      case NOT_ENOUGH_REPLICAS -> new Answer.Unavailable(reason);
-      default -> new Answer.Refused(reason);
+      case NONE -> new QueryResult.Appended(result.baseOffset());
+      case NOT_LEADER_OR_FOLLOWER -> new QueryResult.Unknown(reason);
+      case NOT_ENOUGH_REPLICAS -> new QueryResult.Unavailable(reason);
+      default -> new QueryResult.Refused(reason);
     };
   }
 }

@@ -44,11 +44,11 @@ final class RecordScan implements ReadListener {
   private final StorageAccess storage;
   private final StreamInfo stream;
   private final Query.ReadRecords query;
-  private final Consumer<Answer> callback;
+  private final Consumer<QueryResult> callback;
   private final RecordReader reader = new RecordReader(new KafkaDecompressor());
   private final Iterator<Integer> remainingShards;
   private final Map<Integer, Long> nextOffsets = new TreeMap<>();
-  private final List<Answer.StoredRecord> records = new ArrayList<>();
+  private final List<QueryResult.StoredRecord> records = new ArrayList<>();
   private long readBytes;
   private long scannedBytes;
   private long returnedBytes;
@@ -65,7 +65,7 @@ final class RecordScan implements ReadListener {
       StorageAccess storage,
       StreamInfo stream,
       Query.ReadRecords query,
-      Consumer<Answer> callback) {
+      Consumer<QueryResult> callback) {
     this.loop = loop;
     this.storage = storage;
     this.stream = stream;
@@ -82,7 +82,7 @@ final class RecordScan implements ReadListener {
       Replica replica = storage.findLeader(new ShardId(stream.id(), shardIndex));
       if (replica == null) {
         callback.accept(
-            new Answer.Unavailable("the leader of shard " + shardIndex + " is changing"));
+            new QueryResult.Unavailable("the leader of shard " + shardIndex + " is changing"));
         return;
       }
       RecordSource source = replica.getStateMachine().extendRecords(replica);
@@ -104,7 +104,7 @@ final class RecordScan implements ReadListener {
         finishShard(nextOffset);
       }
     }
-    callback.accept(new Answer.Records(records, nextOffsets, isAtEnd));
+    callback.accept(new QueryResult.Records(records, nextOffsets, isAtEnd));
   }
 
   @Override
@@ -132,7 +132,7 @@ final class RecordScan implements ReadListener {
   @Override
   public void onReadFailed() {
     callback.accept(
-        new Answer.Unavailable(
+        new QueryResult.Unavailable(
             "cannot read offset %d of shard %d at present".formatted(nextOffset, shardIndex)));
   }
 
@@ -166,20 +166,20 @@ final class RecordScan implements ReadListener {
   }
 
   /** Copies the current record of {@code reader}, up to the limits on size and header count. */
-  static Answer.StoredRecord copyRecord(
+  static QueryResult.StoredRecord copyRecord(
       RecordReader reader, int shardIndex, @Nullable String topic) {
     boolean isTruncated = reader.getBody().getLength() > MAX_RECORD_BYTES;
-    List<Answer.StoredHeader> headers = new ArrayList<>();
+    List<QueryResult.StoredHeader> headers = new ArrayList<>();
     reader.rewindHeaders();
     while (!isTruncated && reader.nextHeader()) {
       isTruncated = headers.size() == MAX_HEADER_COUNT;
       if (!isTruncated) {
         headers.add(
-            new Answer.StoredHeader(
+            new QueryResult.StoredHeader(
                 reader.getHeaderName().toString(), copyField(reader.getHeaderValue())));
       }
     }
-    return new Answer.StoredRecord(
+    return new QueryResult.StoredRecord(
         shardIndex,
         reader.getOffset(),
         reader.getTimestamp(),

@@ -7,16 +7,17 @@ import java.util.function.Consumer;
 
 /** Serves one {@link Query.RemoveRetained} in all of its shards at once. */
 final class RetainedRemoval {
-  private Answer answer = new Answer.Completed();
+  private QueryResult answer = new QueryResult.Completed();
 
-  void start(StorageAccess storage, Query.RemoveRetained query, Consumer<Answer> callback) {
+  void start(StorageAccess storage, Query.RemoveRetained query, Consumer<QueryResult> callback) {
     CompletionCounter completion = new CompletionCounter(() -> callback.accept(answer));
     for (Query.RetainedTarget target : query.targets()) {
       completion.startOperation();
       Consumer<Boolean> onDone =
           isCommitted -> {
             if (!isCommitted) {
-              answer = new Answer.Unavailable("shard " + target.shardId() + " accepts no writes");
+              answer =
+                  new QueryResult.Unavailable("shard " + target.shardId() + " accepts no writes");
             }
             completion.completeOperation();
           };

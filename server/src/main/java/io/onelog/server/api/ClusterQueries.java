@@ -4,9 +4,9 @@ import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.ShardInfo;
-import io.onelog.server.admin.Answer;
 import io.onelog.server.admin.Query;
 import io.onelog.server.admin.QueryClient;
+import io.onelog.server.admin.QueryResult;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.MainLoop;
@@ -87,7 +87,7 @@ public final class ClusterQueries {
               nodeId,
               new Query.ListGroups(groupId, groups.isEmpty() ? null : groups.getLast().id()),
               REPORT_TIMEOUT)
-          instanceof Answer.Groups page) {
+          instanceof QueryResult.Groups page) {
         page.groups()
             .forEach(
                 group -> groups.add(GroupView.describeGroup(snapshot, group, groupId != null)));
@@ -104,23 +104,23 @@ public final class ClusterQueries {
    *
    * @param isIdempotent whether a query with an unknown outcome may be repeated
    */
-  <T extends Answer> T askLeader(
+  <T extends QueryResult> T queryLeader(
       ShardId shardId, Query query, boolean isIdempotent, Class<T> answerType) {
     long startNanos = System.nanoTime();
     while (true) {
       int leaderId = mainLoop.getMetadata().getLeaderId(shardId);
-      Answer answer =
+      QueryResult answer =
           leaderId == ShardInfo.NO_NODE
-              ? new Answer.Unavailable("the shard has no leader")
+              ? new QueryResult.Unavailable("the shard has no leader")
               : queryNode(leaderId, query, QUERY_TIMEOUT);
       if (answerType.isInstance(answer)) {
         return answerType.cast(answer);
       }
-      Answer failure =
-          isIdempotent && answer instanceof Answer.Unknown(String reason)
-              ? new Answer.Unavailable(reason)
+      QueryResult failure =
+          isIdempotent && answer instanceof QueryResult.Unknown(String reason)
+              ? new QueryResult.Unavailable(reason)
               : answer;
-      if (!(failure instanceof Answer.Unavailable)
+      if (!(failure instanceof QueryResult.Unavailable)
           || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
         throw createException(failure);
       }
@@ -129,24 +129,25 @@ public final class ClusterQueries {
   }
 
   /** Sends each node of {@code queries} its query, all at once, and returns answers by node id. */
-  Map<Integer, Answer> queryNodes(Map<Integer, Query> queries) {
+  Map<Integer, QueryResult> queryNodes(Map<Integer, Query> queries) {
     return mainLoop.awaitResult(callback -> sendQueries(queries, QUERY_TIMEOUT, callback));
   }
 
   /** Returns the reports of those of {@code nodeIds} that answer within {@code timeout}. */
-  List<Answer.NodeReport> fetchReports(Collection<Integer> nodeIds, Duration timeout) {
+  List<QueryResult.NodeReport> fetchReports(Collection<Integer> nodeIds, Duration timeout) {
     Map<Integer, Query> queries = new TreeMap<>();
     nodeIds.forEach(nodeId -> queries.put(nodeId, new Query.ReportNode()));
-    Map<Integer, Answer> answers =
+    Map<Integer, QueryResult> answers =
         mainLoop.awaitResult(callback -> sendQueries(queries, timeout, callback));
     return List.copyOf(selectReports(answers).values());
   }
 
-  private static Map<Integer, Answer.NodeReport> selectReports(Map<Integer, Answer> answers) {
-    Map<Integer, Answer.NodeReport> reports = new TreeMap<>();
+  private static Map<Integer, QueryResult.NodeReport> selectReports(
+      Map<Integer, QueryResult> answers) {
+    Map<Integer, QueryResult.NodeReport> reports = new TreeMap<>();
     answers.forEach(
         (nodeId, answer) -> {
-          if (answer instanceof Answer.NodeReport report) {
+          if (answer instanceof QueryResult.NodeReport report) {
             reports.put(nodeId, report);
           }
         });
@@ -163,13 +164,13 @@ public final class ClusterQueries {
     }
   }
 
-  private Answer queryNode(int nodeId, Query query, Duration timeout) {
+  private QueryResult queryNode(int nodeId, Query query, Duration timeout) {
     return mainLoop.awaitResult(callback -> client.sendQuery(nodeId, query, timeout, callback));
   }
 
   private void sendQueries(
-      Map<Integer, Query> queries, Duration timeout, Consumer<Map<Integer, Answer>> callback) {
-    Map<Integer, Answer> answers = new TreeMap<>();
+      Map<Integer, Query> queries, Duration timeout, Consumer<Map<Integer, QueryResult>> callback) {
+    Map<Integer, QueryResult> answers = new TreeMap<>();
     if (queries.isEmpty()) {
       callback.accept(answers);
     }
@@ -187,11 +188,11 @@ public final class ClusterQueries {
                 }));
   }
 
-  private static ApiException createException(Answer failure) {
+  private static ApiException createException(QueryResult failure) {
     return switch (failure) {
-      case Answer.Unavailable(String reason) -> new ApiException(Code.UNAVAILABLE, reason);
-      case Answer.Refused(String reason) -> new ApiException(Code.INVALID_REQUEST, reason);
-      case Answer.Unknown(String reason) ->
+      case QueryResult.Unavailable(String reason) -> new ApiException(Code.UNAVAILABLE, reason);
+      case QueryResult.Refused(String reason) -> new ApiException(Code.INVALID_REQUEST, reason);
+      case QueryResult.Unknown(String reason) ->
           new ApiException(Code.TIMEOUT, reason + "; the outcome is unknown");
       default -> throw new IllegalStateException("unexpected answer " + failure.getClass());
     };

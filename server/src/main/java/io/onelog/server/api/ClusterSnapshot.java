@@ -10,7 +10,7 @@ import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.RetentionHold;
 import io.onelog.replication.UnreadRecords;
-import io.onelog.server.admin.Answer;
+import io.onelog.server.admin.QueryResult;
 import io.onelog.server.admin.RetentionReport;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,15 +29,15 @@ final class ClusterSnapshot {
   private final boolean isControllerReachable;
   private final DiskStatus diskStatus;
   private final ClusterMetadata metadata;
-  private final Map<Integer, Answer.NodeReport> reports;
-  private final Map<ReplicaKey, Answer.ReplicaReport> replicas = new HashMap<>();
+  private final Map<Integer, QueryResult.NodeReport> reports;
+  private final Map<ReplicaKey, QueryResult.ReplicaReport> replicas = new HashMap<>();
 
   ClusterSnapshot(
       int localNodeId,
       boolean isControllerReachable,
       DiskStatus diskStatus,
       ClusterMetadata metadata,
-      Map<Integer, Answer.NodeReport> reports) {
+      Map<Integer, QueryResult.NodeReport> reports) {
     this.localNodeId = localNodeId;
     this.isControllerReachable = isControllerReachable;
     this.diskStatus = diskStatus;
@@ -59,7 +59,7 @@ final class ClusterSnapshot {
   /** Returns the local status or, if that says nothing, as on a gateway, another node's. */
   DiskStatus getDiskStatus() {
     return Stream.concat(
-            Stream.of(diskStatus), reports.values().stream().map(Answer.NodeReport::disks))
+            Stream.of(diskStatus), reports.values().stream().map(QueryResult.NodeReport::disks))
         .filter(status -> !status.equals(DiskStatus.EMPTY))
         .findFirst()
         .orElse(DiskStatus.EMPTY);
@@ -70,19 +70,19 @@ final class ClusterSnapshot {
   }
 
   /** Returns null if the node is dead or did not answer. */
-  Answer.@Nullable NodeReport findReport(int nodeId) {
+  QueryResult.@Nullable NodeReport findReport(int nodeId) {
     return reports.get(nodeId);
   }
 
-  Answer.@Nullable ReplicaReport findReplica(ShardId shardId, int nodeId) {
+  QueryResult.@Nullable ReplicaReport findReplica(ShardId shardId, int nodeId) {
     return replicas.get(new ReplicaKey(shardId, nodeId));
   }
 
   /**
    * Returns the report of the shard's leader, or null if it has none that is ready and answered.
    */
-  Answer.@Nullable ReplicaReport findLeader(ShardId shardId) {
-    Answer.ReplicaReport replica = findReplica(shardId, metadata.getLeaderId(shardId));
+  QueryResult.@Nullable ReplicaReport findLeader(ShardId shardId) {
+    QueryResult.ReplicaReport replica = findReplica(shardId, metadata.getLeaderId(shardId));
     return replica != null && replica.isLeader() ? replica : null;
   }
 
@@ -91,7 +91,7 @@ final class ClusterSnapshot {
     List<ShardId> refusingShards = new ArrayList<>();
     metadata.forEachShard(
         (shardId, shard) -> {
-          Answer.ReplicaReport leader = findLeader(shardId);
+          QueryResult.ReplicaReport leader = findLeader(shardId);
           if ((leader == null || !leader.isWritable())
               && listInSyncNodes(shard).size() == shard.isr().size()) {
             refusingShards.add(shardId);

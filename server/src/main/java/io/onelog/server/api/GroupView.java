@@ -1,7 +1,7 @@
 package io.onelog.server.api;
 
 import io.onelog.replication.RetentionHold;
-import io.onelog.server.admin.Answer;
+import io.onelog.server.admin.QueryResult;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record GroupView(
     String id,
     int generation,
-    List<Answer.MemberReport> members,
+    List<QueryResult.MemberReport> members,
     List<String> streams,
     boolean isProtected,
     List<String> releasedStreams,
@@ -58,13 +58,13 @@ public record GroupView(
   }
 
   static GroupView describeGroup(
-      ClusterSnapshot snapshot, Answer.GroupReport group, boolean includesOffsets) {
+      ClusterSnapshot snapshot, QueryResult.GroupReport group, boolean includesOffsets) {
     List<Position> positions = new ArrayList<>();
     group
         .offsets()
         .forEach(
             (shardId, offset) -> {
-              Answer.ReplicaReport leader = snapshot.findLeader(shardId);
+              QueryResult.ReplicaReport leader = snapshot.findLeader(shardId);
               positions.add(
                   new Position(
                       snapshot.getStreamName(shardId.streamId()),

@@ -2,7 +2,7 @@ package io.onelog.server.api;
 
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.clock.ClockState;
-import io.onelog.server.admin.Answer;
+import io.onelog.server.admin.QueryResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -129,7 +129,7 @@ public record Health(
         Status.DEGRADED,
         "voters_lagging",
         "controller voter lagging",
-        selectReports(snapshot, Answer.NodeReport::isVoterLagging));
+        selectReports(snapshot, QueryResult.NodeReport::isVoterLagging));
     if (snapshot.isControllerReachable()) {
       addProblem(
           problems,
@@ -143,7 +143,7 @@ public record Health(
   private static void checkClocks(ClusterSnapshot snapshot, List<Problem> problems) {
     List<String> skews = new ArrayList<>();
     for (NodeInfo node : snapshot.getMetadata().getNodes()) {
-      Answer.NodeReport report = snapshot.findReport(node.id());
+      QueryResult.NodeReport report = snapshot.findReport(node.id());
       if (report != null && report.clock().isSkewed()) {
         long skewSeconds = Math.round(report.clock().skewMillis() / 1000.0);
         skews.add("node %d (%+d s)".formatted(node.id(), skewSeconds));
@@ -166,7 +166,7 @@ public record Health(
   }
 
   private static List<String> selectReports(
-      ClusterSnapshot snapshot, Predicate<Answer.NodeReport> condition) {
+      ClusterSnapshot snapshot, Predicate<QueryResult.NodeReport> condition) {
     return snapshot.getMetadata().getNodes().stream()
         .map(NodeInfo::id)
         .filter(id -> Optional.ofNullable(snapshot.findReport(id)).filter(condition).isPresent())

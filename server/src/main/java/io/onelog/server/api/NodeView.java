@@ -5,8 +5,8 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
-import io.onelog.server.admin.Answer;
 import io.onelog.server.admin.LoadSample;
+import io.onelog.server.admin.QueryResult;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -57,7 +57,7 @@ public record NodeView(
     List<NodeView> views = new ArrayList<>();
     for (NodeInfo node : metadata.getNodes()) {
       NodeDescriptor descriptor = node.descriptor();
-      Answer.NodeReport report = snapshot.findReport(node.id());
+      QueryResult.NodeReport report = snapshot.findReport(node.id());
       views.add(
           new NodeView(
               node.id(),
@@ -74,7 +74,9 @@ public record NodeView(
               leaderCounts.getOrDefault(node.id(), 0),
               report == null
                   ? null
-                  : report.replicas().stream().mapToLong(Answer.ReplicaReport::sizeBytes).sum(),
+                  : report.replicas().stream()
+                      .mapToLong(QueryResult.ReplicaReport::sizeBytes)
+                      .sum(),
               report == null ? null : report.load()));
     }
     return views;

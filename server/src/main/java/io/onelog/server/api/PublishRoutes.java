@@ -9,8 +9,8 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.server.admin.Answer;
 import io.onelog.server.admin.Query;
+import io.onelog.server.admin.QueryResult;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.ApiRequest;
@@ -90,11 +90,11 @@ public final class PublishRoutes {
     ByteBuffer encoded = batch.finish();
     byte[] bytes = new byte[encoded.remaining()];
     encoded.get(bytes);
-    Answer.Appended appended =
+    QueryResult.Appended appended =
         context
             .queries()
-            .askLeader(
-                shardId, new Query.AppendBatch(shardId, bytes), false, Answer.Appended.class);
+            .queryLeader(
+                shardId, new Query.AppendBatch(shardId, bytes), false, QueryResult.Appended.class);
     return new Receipt(
         StreamNames.getName(metadata, shardId.streamId()), shardId.index(), appended.offset());
   }

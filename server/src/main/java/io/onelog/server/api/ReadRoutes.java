@@ -2,8 +2,8 @@ package io.onelog.server.api;
 
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.server.admin.Answer;
 import io.onelog.server.admin.Query;
+import io.onelog.server.admin.QueryResult;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.ApiRequest;
@@ -80,11 +80,11 @@ public final class ReadRoutes {
     StreamInfo stream = StreamNames.requireStream(context.mainLoop().getMetadata(), name);
     Map<Integer, Long> offsets = resolveOffsets(stream, read);
     Set<Integer> unavailableShards = new TreeSet<>(offsets.keySet());
-    List<Answer.StoredRecord> records = new ArrayList<>();
+    List<QueryResult.StoredRecord> records = new ArrayList<>();
     boolean isAtEnd = true;
-    for (Answer answer :
+    for (QueryResult answer :
         context.queries().queryNodes(createQueries(stream, offsets, read)).values()) {
-      if (answer instanceof Answer.Records part) {
+      if (answer instanceof QueryResult.Records part) {
         records.addAll(part.records());
         offsets.putAll(part.nextOffsets());
         unavailableShards.removeAll(part.nextOffsets().keySet());
@@ -138,11 +138,11 @@ public final class ReadRoutes {
   }
 
   /** Producers choose timestamps, so the sort key is the greatest one so far in the shard. */
-  private static List<RecordView> mergeByTimestamp(List<Answer.StoredRecord> records) {
-    record SortedRecord(long sortKey, Answer.StoredRecord stored) {}
+  private static List<RecordView> mergeByTimestamp(List<QueryResult.StoredRecord> records) {
+    record SortedRecord(long sortKey, QueryResult.StoredRecord stored) {}
     Map<Integer, Long> maxTimestamps = new HashMap<>();
     List<SortedRecord> sorted = new ArrayList<>();
-    for (Answer.StoredRecord stored : records) {
+    for (QueryResult.StoredRecord stored : records) {
       long sortKey = maxTimestamps.merge(stored.shardIndex(), stored.timestampMs(), Math::max);
       sorted.add(new SortedRecord(sortKey, stored));
     }

@@ -1,6 +1,6 @@
 package io.onelog.server.api;
 
-import io.onelog.server.admin.Answer;
+import io.onelog.server.admin.QueryResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,7 @@ public record RecordView(
   /** A header, in the record's order. */
   public record Header(String name, @Nullable Bytes value) {}
 
-  static RecordView describeRecord(Answer.StoredRecord stored) {
+  static RecordView describeRecord(QueryResult.StoredRecord stored) {
     return new RecordView(
         stored.shardIndex(),
         stored.offset(),

@@ -9,8 +9,8 @@ import io.onelog.metadata.TopicTemplate;
 import io.onelog.security.Authorizer;
 import io.onelog.security.Permissions;
 import io.onelog.security.Principal;
-import io.onelog.server.admin.Answer;
 import io.onelog.server.admin.Query;
+import io.onelog.server.admin.QueryResult;
 import io.onelog.server.http.ApiException;
 import io.onelog.session.protocol.ClientKeys;
 import io.onelog.stream.mapping.KeyEncoding;
@@ -39,15 +39,15 @@ final class RetainedCleanup {
     targetsByLeader.forEach(
         (leaderId, targets) -> queries.put(leaderId, new Query.RemoveRetained(clientKey, targets)));
     queries.remove(ShardInfo.NO_NODE);
-    Map<Integer, Answer> answers = context.queries().queryNodes(queries);
+    Map<Integer, QueryResult> answers = context.queries().queryNodes(queries);
     targetsByLeader
         .keySet()
-        .removeIf(leaderId -> answers.get(leaderId) instanceof Answer.Completed);
+        .removeIf(leaderId -> answers.get(leaderId) instanceof QueryResult.Completed);
     for (List<Query.RetainedTarget> targets : targetsByLeader.values()) {
       for (Query.RetainedTarget target : targets) {
         Query retry = new Query.RemoveRetained(clientKey, List.of(target));
         try {
-          context.queries().askLeader(target.shardId(), retry, true, Answer.Completed.class);
+          context.queries().queryLeader(target.shardId(), retry, true, QueryResult.Completed.class);
         } catch (ApiException e) {
           throw new ApiException(
               ApiException.Code.PENDING,

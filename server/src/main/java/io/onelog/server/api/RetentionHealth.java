@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.RetentionHold;
 import io.onelog.replication.UnreadRecords;
-import io.onelog.server.admin.Answer;
+import io.onelog.server.admin.QueryResult;
 import io.onelog.server.admin.RetentionReport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ final class RetentionHealth {
   RetentionHealth(ClusterSnapshot snapshot) {
     this.snapshot = snapshot;
     for (int nodeId : snapshot.listStorageNodesByPreference()) {
-      Answer.NodeReport report = requireNonNull(snapshot.findReport(nodeId));
+      QueryResult.NodeReport report = requireNonNull(snapshot.findReport(nodeId));
       RetentionReport retention = report.retention();
       long writableBytes =
           report.load().isDiskFull()

@@ -5,8 +5,8 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.security.Principal;
-import io.onelog.server.admin.Answer;
 import io.onelog.server.admin.Query;
+import io.onelog.server.admin.QueryResult;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.ApiRequest;
@@ -61,11 +61,11 @@ final class SessionRoutes {
     SessionAdministration.Report report =
         context
             .queries()
-            .askLeader(
+            .queryLeader(
                 shardId,
                 new Query.ApplySessionAction(shardId, clientId, action),
                 action == Action.DESCRIBE,
-                Answer.SessionResult.class)
+                QueryResult.SessionResult.class)
             .report();
     SessionDescription session = report.session();
     if (session == null) {
@@ -118,7 +118,7 @@ final class SessionRoutes {
       if (action == Action.DESCRIBE
           && !skippedNodes.contains(leaderId)
           && caller.isAllowed(Permission.READ_STREAM, stream)) {
-        if (readRecord(leaderId, delivery) instanceof Answer.Records answer) {
+        if (readRecord(leaderId, delivery) instanceof QueryResult.Records answer) {
           record =
               answer.records().stream()
                   .filter(stored -> stored.offset() == delivery.offset())
@@ -141,7 +141,7 @@ final class SessionRoutes {
     return messages;
   }
 
-  private @Nullable Answer readRecord(int leaderId, PendingDelivery delivery) {
+  private @Nullable QueryResult readRecord(int leaderId, PendingDelivery delivery) {
     ShardId source = delivery.source();
     Query query =
         new Query.ReadRecords(

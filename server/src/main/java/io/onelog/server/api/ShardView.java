@@ -3,7 +3,7 @@ package io.onelog.server.api;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.RetentionHold;
-import io.onelog.server.admin.Answer;
+import io.onelog.server.admin.QueryResult;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -70,7 +70,7 @@ public record ShardView(
   }
 
   static State computeState(ClusterSnapshot snapshot, ShardId shardId, ShardInfo shard) {
-    Answer.ReplicaReport leader = snapshot.findLeader(shardId);
+    QueryResult.ReplicaReport leader = snapshot.findLeader(shardId);
     if (leader == null) {
       return State.LEADERLESS;
     }
@@ -85,7 +85,7 @@ public record ShardView(
 
   private static ShardView describeShard(
       ClusterSnapshot snapshot, ShardId shardId, ShardInfo shard, @Nullable Hold hold) {
-    Answer.ReplicaReport leader = snapshot.findLeader(shardId);
+    QueryResult.ReplicaReport leader = snapshot.findLeader(shardId);
     List<Integer> isr = snapshot.listInSyncNodes(shard);
     return new ShardView(
         snapshot.getStreamName(shardId.streamId()),
@@ -107,7 +107,9 @@ public record ShardView(
 
   /** What retention has deleted from the leader is never copied, and so does not count. */
   private static LaggingReplica measureLag(
-      int nodeId, Answer.@Nullable ReplicaReport leader, Answer.@Nullable ReplicaReport follower) {
+      int nodeId,
+      QueryResult.@Nullable ReplicaReport leader,
+      QueryResult.@Nullable ReplicaReport follower) {
     if (leader == null || follower == null) {
       return new LaggingReplica(nodeId, null, null);
     }

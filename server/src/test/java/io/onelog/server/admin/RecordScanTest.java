@@ -24,7 +24,7 @@ class RecordScanTest {
     RecordReader reader = new RecordReader(new KafkaDecompressor()).wrap(batch.buffer());
     assertThat(reader.next()).isTrue();
 
-    Answer.StoredRecord record = RecordScan.copyRecord(reader, 0, null);
+    QueryResult.StoredRecord record = RecordScan.copyRecord(reader, 0, null);
 
     assertThat(record.headers()).hasSize(1024);
     assertThat(record.isTruncated()).isTrue();

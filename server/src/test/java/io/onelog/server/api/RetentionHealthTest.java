@@ -8,8 +8,8 @@ import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.clock.ClockReport;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.replication.RetentionHold;
-import io.onelog.server.admin.Answer;
 import io.onelog.server.admin.LoadSample;
+import io.onelog.server.admin.QueryResult;
 import io.onelog.server.admin.RetentionReport;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +53,8 @@ class RetentionHealthTest {
             });
   }
 
-  private static Answer.NodeReport createReport(List<RetentionHold> holds, long writableBytes) {
+  private static QueryResult.NodeReport createReport(
+      List<RetentionHold> holds, long writableBytes) {
     LoadSample load =
         new LoadSample(
             "",
@@ -73,7 +74,7 @@ class RetentionHealthTest {
             0,
             List.of(),
             List.of());
-    return new Answer.NodeReport(
+    return new QueryResult.NodeReport(
         true,
         false,
         DiskStatus.EMPTY,

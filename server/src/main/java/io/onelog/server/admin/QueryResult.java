@@ -13,18 +13,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Query}. */
 @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
-public sealed interface Answer {
+public sealed interface QueryResult {
   /** Nothing was done, and the query may be repeated. */
   @TypeId(1)
-  record Unavailable(String reason) implements Answer {}
+  record Unavailable(String reason) implements QueryResult {}
 
   /** The connection broke or the timeout passed, so the query may have had its effect. */
   @TypeId(2)
-  record Unknown(String reason) implements Answer {}
+  record Unknown(String reason) implements QueryResult {}
 
   /** Nothing was done, and a repetition would fail too. */
   @TypeId(3)
-  record Refused(String reason) implements Answer {}
+  record Refused(String reason) implements QueryResult {}
 
   /** The state of one node. */
   @TypeId(4)
@@ -36,7 +36,7 @@ public sealed interface Answer {
       List<ReplicaReport> replicas,
       RetentionReport retention,
       LoadSample load)
-      implements Answer {}
+      implements QueryResult {}
 
   /** One replica of a node. */
   record ReplicaReport(
@@ -53,7 +53,7 @@ public sealed interface Answer {
 
   /** Consumer groups by ascending id. */
   @TypeId(5)
-  record Groups(List<GroupReport> groups, boolean hasMore) implements Answer {}
+  record Groups(List<GroupReport> groups, boolean hasMore) implements QueryResult {}
 
   /** A consumer group with its committed offset, or -1, in every shard of its streams. */
   record GroupReport(
@@ -68,12 +68,12 @@ public sealed interface Answer {
 
   /** The client id's state before the action. */
   @TypeId(6)
-  record SessionResult(SessionAdministration.Report report) implements Answer {}
+  record SessionResult(SessionAdministration.Report report) implements QueryResult {}
 
   /** Records in log order per shard, and by shard index the offset at which to continue. */
   @TypeId(7)
   record Records(List<StoredRecord> records, Map<Integer, Long> nextOffsets, boolean isAtEnd)
-      implements Answer {}
+      implements QueryResult {}
 
   /** A committed record; {@code topic} is null if it has no MQTT topic. */
   record StoredRecord(
@@ -91,13 +91,13 @@ public sealed interface Answer {
 
   /** The batch is committed at {@code offset}. */
   @TypeId(8)
-  record Appended(long offset) implements Answer {}
+  record Appended(long offset) implements QueryResult {}
 
   /** The requested change is committed. */
   @TypeId(40)
-  record Completed() implements Answer {}
+  record Completed() implements QueryResult {}
 
   /** Carries an answer between nodes. */
   @TypeId(481)
-  record Envelope(long queryId, Answer answer) implements Message {}
+  record Envelope(long queryId, QueryResult answer) implements Message {}
 }
