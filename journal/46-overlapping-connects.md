@@ -12,7 +12,8 @@ threads. Twelve busy loops took those cores for 0.6 s in every 1.6 s. Without th
 |---|---|---|
 | Before | 235, in 6 cases | There were 235 refusals. Each CONNECT counted as over 250 ms old at its first request. |
 | Kernel arrival time and queues | 1 | The answer took 713 ms. |
-| And the gateway's clock | 5 | One thread took 571 ms for a token, and lost that connection and the four behind it. |
+| And the gateway's clock | 0, 5, 0 | One thread took 571 ms for a token, and lost that connection and the four behind it. |
+| And announcements | 0, 0 | There was no refusal. Two runs cannot exclude a loss as rare as the previous one. |
 
 ## Causes
 
