@@ -2,7 +2,7 @@ package io.onelog.stream.protocol;
 
 import io.onelog.core.codec.DecodeException;
 
-/** What an {@link WriteOperation} does. */
+/** What a {@link WriteOperation} does. */
 public enum WriteOperationType {
   PUBLISH(0),
   RELEASE(1),

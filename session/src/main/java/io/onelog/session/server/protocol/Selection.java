@@ -1,6 +1,6 @@
 package io.onelog.session.server.protocol;
 
-import io.onelog.session.protocol.StartTime;
+import io.onelog.session.server.protocol.StartTime;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ShardInfo;
-import io.onelog.session.protocol.StartTime;
+import io.onelog.session.server.protocol.StartTime;
 import io.onelog.session.server.protocol.CommitOffsets;
 import io.onelog.session.server.protocol.Poll;
 import io.onelog.transport.Endpoint;

@@ -13,7 +13,7 @@ import io.onelog.replication.ReplicaManager;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.SessionFrameBatcher;
-import io.onelog.session.protocol.StartTime;
+import io.onelog.session.server.protocol.StartTime;
 import io.onelog.session.server.protocol.KeyFilter;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Poll;

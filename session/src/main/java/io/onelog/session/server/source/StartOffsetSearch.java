@@ -2,7 +2,7 @@ package io.onelog.session.server.source;
 
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
-import io.onelog.session.protocol.StartTime;
+import io.onelog.session.server.protocol.StartTime;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Selection;
 import io.onelog.storage.Entry;

@@ -1,7 +1,7 @@
 package io.onelog.session.server.state;
 
 import io.onelog.core.codec.AddedIn;
-import io.onelog.session.protocol.StartTime;
+import io.onelog.session.server.protocol.StartTime;
 import org.jspecify.annotations.Nullable;
 
 /**

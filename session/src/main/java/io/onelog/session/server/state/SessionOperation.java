@@ -5,7 +5,7 @@ import io.onelog.core.codec.TypeId;
 import io.onelog.security.Principal;
 import io.onelog.session.Subscription;
 import io.onelog.session.Will;
-import io.onelog.session.protocol.StartTime;
+import io.onelog.session.server.protocol.StartTime;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

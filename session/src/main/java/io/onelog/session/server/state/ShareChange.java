@@ -5,7 +5,7 @@ import io.onelog.session.Subscription;
 import io.onelog.session.server.protocol.ShareFrame;
 import java.util.List;
 
-/** The content of an {@link SessionOperation.Share}. See {@link ShareFrame} for the terms. */
+/** The content of a {@link SessionOperation.Share}. See {@link ShareFrame} for the terms. */
 public sealed interface ShareChange {
   /** Member: adds a shared subscription under a new {@code memberId}, or replaces its options. */
   @TypeId(1)

@@ -1,7 +1,7 @@
 package io.onelog.session.server.shard.delivery;
 
 import io.onelog.core.ShardId;
-import io.onelog.session.protocol.StartTime;
+import io.onelog.session.server.protocol.StartTime;
 import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.routing.StreamInterests;
 import io.onelog.session.server.shard.SessionShardContext;

@@ -1,4 +1,4 @@
-package io.onelog.session.protocol;
+package io.onelog.session.server.protocol;
 
 import io.onelog.stream.server.shard.ClockStamp;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package io.onelog.session.protocol;
+package io.onelog.session.server.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
