@@ -1,7 +1,9 @@
 package io.onelog.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -97,6 +99,36 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAPackage(libraryPackage)
         .check(CLASSES);
+  }
+
+  @Test
+  void shouldKeepGatewayOnClientSide() {
+    String[] serverPackages =
+        toPackages(Stream.of("stream.server", "session.server", "replication", "storage"));
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPackages(Stream.of("mqtt", "security", "stream", "session")))
+        .and()
+        .resideOutsideOfPackages(serverPackages)
+        .or()
+        .haveNameMatching(".*[.]GatewayRole([$].*)?")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(serverPackages)
+        .check(CLASSES);
+  }
+
+  @Test
+  void shouldGiveEachClassNameOneMeaning() {
+    assertThat(
+            CLASSES.stream()
+                .filter(
+                    type ->
+                        type.isTopLevelClass()
+                            && !type.getPackageName().startsWith("io.onelog.bench"))
+                .map(JavaClass::getSimpleName)
+                .filter(name -> !name.equals("package-info")))
+        .doesNotHaveDuplicates();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.onelog.session.server.protocol;
 
-import io.onelog.session.server.protocol.StartTime;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,4 @@
-/**
- * The state machine of a session shard, and what its leader does: connections, subscriptions,
- * delivery, wills and expiry. Owned by the main loop of a storage node.
- */
+/** The state machine of a session shard, and its leader, which assembles the subpackages. */
 @NullMarked
 package io.onelog.session.server.shard;
 

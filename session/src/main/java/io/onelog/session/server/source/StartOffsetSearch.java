@@ -2,9 +2,9 @@ package io.onelog.session.server.source;
 
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
-import io.onelog.session.server.protocol.StartTime;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Selection;
+import io.onelog.session.server.protocol.StartTime;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.stream.server.shard.ClockStamp;
