@@ -14,7 +14,7 @@ nothing may be added per reading.
 | HTTP/1.1 on `core.net.Network` | The listeners' limits and counters for free | A parser of our own facing browsers, and handshakes and JSON on the main loop |
 | Netty's HTTP codec | A well-kept parser | Our sockets bypass Netty's pipelines, so it would need a loop of its own on every gateway |
 
-Only the first was built.
+Only the first was built then. The third later replaced it ([journal 48](48-code-structure.md)).
 
 A failure: a request that announced a 5 MB body and sent none got no 413, only a closed connection after the request
 timeout. The server buffers the response and, on close, first drains the request's body. The response is now flushed.

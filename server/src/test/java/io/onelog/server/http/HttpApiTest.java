@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.onelog.core.HostPort;
 import io.onelog.server.config.ListenerAddress;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -64,6 +66,18 @@ class HttpApiTest {
     String responses = sendRequests(GET.repeat(10) + "GET /echo/last HTTP/1.0\r\n\r\n" + GET);
 
     assertThat(responses).endsWith("\"last\"\n");
+  }
+
+  @Test
+  void shouldServeMoreSequentialRequestsThanPipeliningLimit() throws IOException {
+    try (Socket client = connectClient("")) {
+      BufferedReader responses =
+          new BufferedReader(new InputStreamReader(client.getInputStream(), UTF_8));
+      for (int count = 0; count < 300; count++) {
+        client.getOutputStream().write(GET.getBytes(UTF_8));
+        assertThat(responses.lines().anyMatch("\"first\""::equals)).isTrue();
+      }
+    }
   }
 
   @Test
