@@ -285,7 +285,8 @@ final class ProducerBatchHandler {
         new Reply(
             context,
             delayCallback(callback, replyDelay),
-            ProduceResult.createSuccess(baseOffset, appendTimeMillis)));
+            ProduceResult.createSuccess(baseOffset, appendTimeMillis)),
+        context.metrics().produceAppendStage);
     if (needsAppendTime || appender.isFull()) {
       appender.flush();
     }
