@@ -75,7 +75,7 @@ final class FetchOperation {
             Math.min(context.config().maxResponseBytes(), request.getResponseAllowanceBytes()));
     boolean hasTopicIds = request.getVersion() >= FIRST_VERSION_WITH_TOPIC_IDS;
     Errors unknownTopic = hasTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
-    long acceptedAtNanos = request.getClientState().getAcceptedAtNanos();
+    KafkaConnectionState client = request.getClientState();
     for (FetchTopic topic : body.topics()) {
       StreamInfo stream =
           hasTopicIds
@@ -84,7 +84,8 @@ final class FetchOperation {
       topic
           .partitions()
           .forEach(
-              query -> reads.add(new PartitionRead(query, stream, unknownTopic, acceptedAtNanos)));
+              query ->
+                  reads.add(new PartitionRead(query, stream, unknownTopic, client, receivedNanos)));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.onelog.kafka.fetch;
 
 import io.onelog.core.loop.EventLoop;
+import io.onelog.kafka.protocol.KafkaConnectionState;
 import io.onelog.replication.Replica;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -9,7 +10,8 @@ import java.util.WeakHashMap;
  * Records when a quorum last confirmed each local leader. Consumers take the high watermark for the
  * end of the log, and a leader that is cut off learns only seconds later that it was replaced. So a
  * connection gets high watermarks only after a confirmation that began since it was accepted, and a
- * response without records only after one that began since its request arrived.
+ * response without records only after one that began since its request arrived. In any response,
+ * the end of a partition needs one since its {@link FetchCursor} started.
  */
 final class LogEndConfirmations {
   /** The outcome of the confirmations since some time. */
@@ -23,6 +25,7 @@ final class LogEndConfirmations {
     long confirmedNanos = Long.MIN_VALUE;
     long failedNanos = Long.MIN_VALUE;
     int pendingCount;
+    final Map<KafkaConnectionState, FetchCursor> cursors = new WeakHashMap<>();
   }
 
   private final EventLoop loop;
@@ -38,6 +41,10 @@ final class LogEndConfirmations {
       return Outcome.CONFIRMED;
     }
     return history.failedNanos >= sinceNanos ? Outcome.FAILED : Outcome.NONE;
+  }
+
+  FetchCursor getCursor(Replica replica, KafkaConnectionState client) {
+    return getHistory(replica).cursors.computeIfAbsent(client, _ -> new FetchCursor());
   }
 
   void confirmLeadership(Replica replica, Runnable onDone) {

@@ -7,6 +7,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.net.Connection;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.fetch.LogEndConfirmations.Outcome;
+import io.onelog.kafka.protocol.KafkaConnectionState;
 import io.onelog.kafka.protocol.StreamedRecords;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.EntryVisitor;
@@ -42,7 +43,8 @@ final class PartitionRead implements StreamedRecords {
   private final FetchPartition query;
   private final @Nullable ShardId shardId;
   private final Errors unknownTopicError;
-  private final long acceptedAtNanos;
+  private final KafkaConnectionState client;
+  private final long receivedNanos;
   private final List<ByteBuffer> coldRecords = new ArrayList<>(0);
   private Status status = Status.WAITING;
   private Errors error = Errors.NONE;
@@ -60,17 +62,19 @@ final class PartitionRead implements StreamedRecords {
    * Creates the read of {@code query} in {@code stream}.
    *
    * @param unknownTopicError the error if {@code stream} is null
-   * @param acceptedAtNanos when the connection was accepted
+   * @param receivedNanos when the request arrived
    */
   PartitionRead(
       FetchPartition query,
       @Nullable StreamInfo stream,
       Errors unknownTopicError,
-      long acceptedAtNanos) {
+      KafkaConnectionState client,
+      long receivedNanos) {
     this.query = query;
     this.shardId = stream == null ? null : new ShardId(stream.id(), query.partition());
     this.unknownTopicError = unknownTopicError;
-    this.acceptedAtNanos = acceptedAtNanos;
+    this.client = client;
+    this.receivedNanos = receivedNanos;
   }
 
   @Nullable ShardId getShardId() {
@@ -210,6 +214,16 @@ final class PartitionRead implements StreamedRecords {
             .setErrorCode(context.errors().recordError(error))
             .setHighWatermark(-1)
             .setRecords(this);
+    if (access != null) {
+      context
+          .confirmations()
+          .getCursor(getReplica(), client)
+          .advanceOffset(
+              query.fetchOffset(),
+              getRecordCount(),
+              receivedNanos,
+              context.loop().getMonotonicNanos());
+    }
     if (error == Errors.NONE) {
       boolean isConfirmed =
           confirmation == Outcome.CONFIRMED
@@ -249,7 +263,13 @@ final class PartitionRead implements StreamedRecords {
     if (granted.isFallbackLeader()) {
       return Outcome.FAILED;
     }
-    Outcome outcome = confirmations.getOutcome(granted.replica(), acceptedAtNanos);
+    long sinceNanos =
+        query.fetchOffset() < granted.replica().getCommitOffset()
+            ? client.getAcceptedAtNanos()
+            : confirmations
+                .getCursor(granted.replica(), client)
+                .getStartNanos(query.fetchOffset(), receivedNanos);
+    Outcome outcome = confirmations.getOutcome(granted.replica(), sinceNanos);
     if (outcome == Outcome.FAILED) {
       confirmations.retryConfirmation(granted.replica());
     }

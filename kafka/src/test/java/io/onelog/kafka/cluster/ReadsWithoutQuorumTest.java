@@ -2,13 +2,16 @@ package io.onelog.kafka.cluster;
 
 import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
 import static io.onelog.kafka.testing.Requests.EARLIEST;
+import static io.onelog.kafka.testing.Requests.FETCH_VERSION;
 import static io.onelog.kafka.testing.Requests.LATEST;
 import static io.onelog.kafka.testing.Requests.METADATA_VERSION;
+import static io.onelog.kafka.testing.Requests.PRODUCE_VERSION;
 import static io.onelog.kafka.testing.Requests.appendValues;
 import static io.onelog.kafka.testing.Requests.assertError;
 import static io.onelog.kafka.testing.Requests.createBatch;
 import static io.onelog.kafka.testing.Requests.createFetch;
 import static io.onelog.kafka.testing.Requests.createMetadata;
+import static io.onelog.kafka.testing.Requests.createProduce;
 import static io.onelog.kafka.testing.Requests.describeTopic;
 import static io.onelog.kafka.testing.Requests.fetch;
 import static io.onelog.kafka.testing.Requests.findEpochEnd;
@@ -27,9 +30,12 @@ import io.onelog.transport.Endpoint;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
@@ -224,34 +230,56 @@ class ReadsWithoutQuorumTest {
   @ParameterizedTest
   @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
   void shouldReportNoStaleEndWhileMajorityCommits(int partition, boolean hasFetchedBefore) {
-    ShardInfo before = cluster.getShard(partition);
     WireClient isolated = cluster.connectToLeader(partition);
     FetchRequestData request = createFetch(0, 100);
     getQuery(request).setPartition(partition);
     if (hasFetchedBefore) {
       assertThat(fetch(isolated, request).highWatermark()).isZero();
     }
-    List<Integer> majorityIds =
-        before.replicas().stream().filter(id -> id != before.leaderId()).toList();
-    cluster
-        .getSimulator()
-        .getNetwork()
-        .partition(
-            List.of(getHostName(before.leaderId())),
-            majorityIds.stream().map(this::getHostName).toList());
-    for (int attempt = 0; ; attempt++) {
-      assertThat(attempt).isLessThan(500);
-      cluster.runFor(Duration.ofMillis(20));
-      WireClient producer = cluster.connect(majorityIds.get(attempt % majorityIds.size()));
-      if (produce(producer, partition, createBatch("new")).errorCode() == Errors.NONE.code()) {
-        break;
-      }
-    }
+    commitWithoutLeader(partition);
 
     for (int count = 0; count < 50; count++) {
       assertThat(fetch(isolated, request).highWatermark()).as("fetch %d", count).isEqualTo(-1);
       cluster.runFor(Duration.ofMillis(100));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldReportNoStaleEndBesideRecordsOfAnotherPartition(boolean hasFetchedBefore) {
+    WireClient isolated = cluster.connectToLeader(0);
+    FetchRequestData busyRequest = createFetchOfOtherTopic(isolated);
+    FetchRequestData request = createFetch(0, 100);
+    request.setTopics(List.of(request.topics().getFirst(), busyRequest.topics().getFirst()));
+    if (hasFetchedBefore) {
+      assertThat(fetch(isolated, request).highWatermark()).isZero();
+      cluster.runFor(Duration.ofSeconds(1));
+    } else {
+      assertThat(fetch(isolated, busyRequest).highWatermark()).isOne();
+      assertThat(fetch(cluster.connectToLeader(0), 0).highWatermark()).isZero();
+    }
+    commitWithoutLeader(0);
+
+    FetchResponseData response = isolated.call(request, FETCH_VERSION);
+
+    assertThat(response.responses().getFirst().partitions().getFirst().highWatermark())
+        .isEqualTo(-1);
+    assertThat(getValues(response.responses().getLast().partitions().getFirst()))
+        .containsExactly("a");
+  }
+
+  @Test
+  void shouldNotReconfirmIdlePartitionDuringSequentialRead() {
+    WireClient client = cluster.connectToLeader(0);
+    FetchRequestData request = createFetch(0, 100);
+    request.setTopics(
+        List.of(request.topics().getFirst(), createFetchOfOtherTopic(client).topics().getFirst()));
+    assertThat(fetch(client, request).highWatermark()).isZero();
+
+    // A confirmation would now fail, and give a high watermark of -1.
+    isolateLeader(shard);
+
+    assertThat(fetch(client, request).highWatermark()).isZero();
   }
 
   @Test
@@ -292,6 +320,58 @@ class ReadsWithoutQuorumTest {
 
     assertError(deleted.responses().find(TOPIC).errorCode(), Errors.NOT_CONTROLLER);
     assertThat(metadata.controllerId()).isNotEqualTo(survivorId).isNotNegative();
+  }
+
+  /** Writes one record to a new topic's partition that has the same leader as {@link #shard}. */
+  private FetchRequestData createFetchOfOtherTopic(WireClient leader) {
+    CreateTopicsRequestData creation = new CreateTopicsRequestData();
+    creation
+        .topics()
+        .add(
+            new CreatableTopic()
+                .setName("other")
+                .setNumPartitions(3)
+                .setReplicationFactor((short) 3));
+    leader.call(creation, 5);
+    cluster.runFor(Duration.ofSeconds(1));
+    int partition =
+        describeTopic(leader, "other").partitions().stream()
+            .filter(candidate -> candidate.leaderId() == shard.leaderId())
+            .findFirst()
+            .orElseThrow()
+            .partitionIndex();
+    var production = createProduce(partition, createBatch("a"));
+    production.topicData().iterator().next().setName("other");
+    leader.call(production, PRODUCE_VERSION);
+    FetchRequestData request = createFetch(0, 100);
+    request.topics().getFirst().setTopic("other");
+    getQuery(request).setPartition(partition);
+    return request;
+  }
+
+  /** Returns the ids of the other replicas. */
+  private List<Integer> isolateLeader(ShardInfo target) {
+    List<Integer> majorityIds =
+        target.replicas().stream().filter(id -> id != target.leaderId()).toList();
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .partition(
+            List.of(getHostName(target.leaderId())),
+            majorityIds.stream().map(this::getHostName).toList());
+    return majorityIds;
+  }
+
+  private void commitWithoutLeader(int partition) {
+    List<Integer> majorityIds = isolateLeader(cluster.getShard(partition));
+    for (int attempt = 0; ; attempt++) {
+      assertThat(attempt).isLessThan(500);
+      cluster.runFor(Duration.ofMillis(20));
+      WireClient producer = cluster.connect(majorityIds.get(attempt % majorityIds.size()));
+      if (produce(producer, partition, createBatch("new")).errorCode() == Errors.NONE.code()) {
+        break;
+      }
+    }
   }
 
   private String getHostName(int nodeId) {
