@@ -36,8 +36,8 @@ final class BufferBudget {
     if (headroomBytes >= 0) {
       return;
     }
-    Backlog output = new Backlog(ClientConnection::getUnsentOutputBytes);
-    Backlog input = new Backlog(ClientConnection::getUnhandledInputBytes);
+    Backlog output = new Backlog(MqttConnection::getUnsentOutputBytes);
+    Backlog input = new Backlog(MqttConnection::getUnhandledInputBytes);
     while (output.totalBytes + input.totalBytes > maxBytes - maxBytes / 4) {
       (output.totalBytes >= input.totalBytes ? output : input).closeLargest();
     }
@@ -49,13 +49,13 @@ final class BufferBudget {
 
   /** The buffers of one direction as they were when it was created, by ascending size. */
   private final class Backlog {
-    private record Buffer(ClientConnection connection, long sizeBytes) {}
+    private record Buffer(MqttConnection connection, long sizeBytes) {}
 
     private final List<Buffer> buffers = new ArrayList<>();
     private long totalBytes;
 
-    Backlog(ToLongFunction<ClientConnection> getSizeBytes) {
-      for (ClientConnection connection : connections.getConnections()) {
+    Backlog(ToLongFunction<MqttConnection> getSizeBytes) {
+      for (MqttConnection connection : connections.getConnections()) {
         long sizeBytes = getSizeBytes.applyAsLong(connection);
         if (sizeBytes > 0) {
           buffers.add(new Buffer(connection, sizeBytes));

@@ -15,14 +15,14 @@ final class CapacityWaiters {
   private final PublishClient publishClient;
 
   /** A shard is present exactly while its callback is outstanding. */
-  private final Map<ShardId, SequencedSet<ClientConnection>> waitersByShard = new LinkedHashMap<>();
+  private final Map<ShardId, SequencedSet<MqttConnection>> waitersByShard = new LinkedHashMap<>();
 
   CapacityWaiters(PublishClient publishClient) {
     this.publishClient = publishClient;
   }
 
   /** Returns whether {@code shard} has capacity. If not, {@code connection} is resumed later. */
-  boolean checkOrAwaitCapacity(ShardId shard, ClientConnection connection) {
+  boolean checkOrAwaitCapacity(ShardId shard, MqttConnection connection) {
     if (publishClient.hasCapacity(shard)) {
       return true;
     }
@@ -30,17 +30,17 @@ final class CapacityWaiters {
     return false;
   }
 
-  void cancel(ClientConnection connection) {
+  void cancel(MqttConnection connection) {
     waitersByShard.values().forEach(waiters -> waiters.remove(connection));
   }
 
-  private SequencedSet<ClientConnection> createWaiterQueue(ShardId shard) {
-    SequencedSet<ClientConnection> waiters = new LinkedHashSet<>();
+  private SequencedSet<MqttConnection> createWaiterQueue(ShardId shard) {
+    SequencedSet<MqttConnection> waiters = new LinkedHashSet<>();
     publishClient.awaitCapacity(shard, () -> resumeWaiters(shard, waiters));
     return waiters;
   }
 
-  private void resumeWaiters(ShardId shard, SequencedSet<ClientConnection> waiters) {
+  private void resumeWaiters(ShardId shard, SequencedSet<MqttConnection> waiters) {
     while (!waiters.isEmpty() && publishClient.hasCapacity(shard)) {
       waiters.removeFirst().resume();
     }

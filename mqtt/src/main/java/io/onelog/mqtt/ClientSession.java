@@ -36,7 +36,7 @@ final class ClientSession implements SessionListener {
   private static final int FILTER_OVERHEAD_BYTES = 80;
 
   private final GatewayContext context;
-  private final ClientConnection connection;
+  private final MqttConnection connection;
   private final PacketOutput output;
   private final SessionHandle handle;
   private final String clientId;
@@ -62,7 +62,7 @@ final class ClientSession implements SessionListener {
   /** Asks the session shard for the session. */
   ClientSession(
       GatewayContext context,
-      ClientConnection connection,
+      MqttConnection connection,
       PacketOutput output,
       ConnectRequest request,
       Login login) {
@@ -86,7 +86,7 @@ final class ClientSession implements SessionListener {
   /**
    * Handles a packet that follows CONNACK.
    *
-   * @return false if it must be offered again after {@link ClientConnection#resume}
+   * @return false if it must be offered again after {@link MqttConnection#resume}
    */
   boolean tryHandle(PacketType type, ByteBuffer packet, int packetBytes) {
     ProtocolVersion version = output.getVersion();

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConnectAttempt {
   private final GatewayContext context;
-  private final ClientConnection connection;
+  private final MqttConnection connection;
   private final Connection socket;
   private final ConnectRequest request;
   private final long arrivalNanos;
@@ -24,7 +24,7 @@ final class ConnectAttempt {
 
   ConnectAttempt(
       GatewayContext context,
-      ClientConnection connection,
+      MqttConnection connection,
       Connection socket,
       ConnectRequest request) {
     this.context = context;

@@ -16,12 +16,12 @@ final class ConnectionReleaser {
   /** Lets the last requests reach their session shards before the process may end. */
   private static final int TRAILING_CHECK_COUNT = 5;
 
-  private record Closing(ClientConnection connection, long deadlineNanos) {}
+  private record Closing(MqttConnection connection, long deadlineNanos) {}
 
   private final GatewayContext context;
   private final ReleaseConfig config;
   private final Runnable onReleased;
-  private final Queue<ClientConnection> waiting;
+  private final Queue<MqttConnection> waiting;
   private final List<Closing> closing = new ArrayList<>();
   private final double connectionsPerCheck;
   private final Cancellable timer;
@@ -57,7 +57,7 @@ final class ConnectionReleaser {
     // A delivery that was on its way at the start of a turn has arrived by the next check.
     closing.removeIf(entry -> tryClose(entry.connection(), nowNanos >= entry.deadlineNanos()));
     for (allowance += connectionsPerCheck; allowance >= 1 && !waiting.isEmpty(); allowance--) {
-      ClientConnection connection = waiting.remove();
+      MqttConnection connection = waiting.remove();
       connection.finishExchanges();
       closing.add(new Closing(connection, nowNanos + config.exchangeTimeout().toNanos()));
     }
@@ -69,7 +69,7 @@ final class ConnectionReleaser {
     }
   }
 
-  private static boolean tryClose(ClientConnection connection, boolean isOverdue) {
+  private static boolean tryClose(MqttConnection connection, boolean isOverdue) {
     if (connection.finishExchanges() || isOverdue) {
       connection.close(CloseCause.SHUTDOWN);
     }

@@ -10,7 +10,7 @@ import org.agrona.collections.LongArrayList;
  * that are due. Traffic never updates the table: a due connection computes its next time.
  */
 final class ConnectionTable {
-  private final List<ClientConnection> connections = new ArrayList<>();
+  private final List<MqttConnection> connections = new ArrayList<>();
   private final LongArrayList checkTimesNanos = new LongArrayList();
 
   int getSize() {
@@ -18,20 +18,20 @@ final class ConnectionTable {
   }
 
   /** Adds {@code connection}, which the next sweep checks. */
-  void add(ClientConnection connection) {
+  void add(MqttConnection connection) {
     connection.setTableIndex(connections.size());
     connections.add(connection);
     checkTimesNanos.addLong(0);
   }
 
   /** Makes the next sweep check {@code connection}, because it has a new, shorter timeout. */
-  void requestCheck(ClientConnection connection) {
+  void requestCheck(MqttConnection connection) {
     checkTimesNanos.setLong(connection.getTableIndex(), 0);
   }
 
-  void remove(ClientConnection connection) {
+  void remove(MqttConnection connection) {
     int index = connection.getTableIndex();
-    ClientConnection last = connections.removeLast();
+    MqttConnection last = connections.removeLast();
     checkTimesNanos.fastUnorderedRemove(index);
     if (index < connections.size()) {
       connections.set(index, last);
@@ -40,7 +40,7 @@ final class ConnectionTable {
   }
 
   /** Returns a copy, so that the caller may close connections while it iterates. */
-  List<ClientConnection> getConnections() {
+  List<MqttConnection> getConnections() {
     return new ArrayList<>(connections);
   }
 
@@ -49,7 +49,7 @@ final class ConnectionTable {
     // Descending, because a removal moves the last connection into the vacated index.
     for (int index = connections.size() - 1; index >= 0; index--) {
       if (checkTimesNanos.getLong(index) <= nowNanos) {
-        ClientConnection connection = connections.get(index);
+        MqttConnection connection = connections.get(index);
         long nextCheckNanos = connection.checkTimeouts(nowNanos);
         if (!connection.isClosed()) {
           checkTimesNanos.setLong(index, nextCheckNanos);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * session deduplicates in {@link #heldPacketIds} alone.
  *
  * <p>A {@code try} method returns false if the packet has to wait. It has then changed nothing that
- * a second attempt would notice, and has arranged for {@link ClientConnection#resume} to run.
+ * a second attempt would notice, and has arranged for {@link MqttConnection#resume} to run.
  */
 final class InboundPublisher implements PublishListener {
   private static final ShardId[] NO_SHARDS = new ShardId[0];
@@ -47,7 +47,7 @@ final class InboundPublisher implements PublishListener {
   private static final long RESENDABLE_WRITE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final GatewayContext context;
-  private final ClientConnection connection;
+  private final MqttConnection connection;
   private final PacketOutput output;
   private final SessionHandle session;
   private final PublishWindow window;
@@ -89,7 +89,7 @@ final class InboundPublisher implements PublishListener {
 
   InboundPublisher(
       GatewayContext context,
-      ClientConnection connection,
+      MqttConnection connection,
       PacketOutput output,
       SessionHandle session,
       SessionInfo info,

@@ -65,7 +65,7 @@ public final class MqttGateway {
     metadataView.addListener(this::checkFencing);
     if (authenticator != null) {
       authenticator.addChangeListener(
-          () -> context.connections.getConnections().forEach(ClientConnection::checkAccess));
+          () -> context.connections.getConnections().forEach(MqttConnection::checkAccess));
     }
   }
 
@@ -109,7 +109,7 @@ public final class MqttGateway {
   private ConnectionHandler accept(Connection socket) {
     boolean isFromStaleBacklog = context.pauseDetector.check();
     boolean isOverLimit = getConnectionCount() >= context.config.capacity().maxConnections();
-    ClientConnection connection = new ClientConnection(context, socket);
+    MqttConnection connection = new MqttConnection(context, socket);
     context.connections.add(connection);
     context.metrics.acceptedConnections.increment();
     if (isFromStaleBacklog) {
@@ -146,7 +146,7 @@ public final class MqttGateway {
   }
 
   private void closeUnestablishedConnections(CloseCause cause) {
-    for (ClientConnection connection : context.connections.getConnections()) {
+    for (MqttConnection connection : context.connections.getConnections()) {
       if (!connection.isEstablished()) {
         connection.close(cause);
       }

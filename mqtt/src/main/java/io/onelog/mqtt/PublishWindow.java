@@ -19,7 +19,7 @@ final class PublishWindow {
   private static final int MAX_ORDINARY_SLOT_COUNT = 8;
 
   private final GatewayContext context;
-  private final ClientConnection connection;
+  private final MqttConnection connection;
 
   /** The slots in use, and those that the current packet needs. */
   private int usedSlotCount;
@@ -32,7 +32,7 @@ final class PublishWindow {
 
   private long pacingStartNanos;
 
-  PublishWindow(GatewayContext context, ClientConnection connection) {
+  PublishWindow(GatewayContext context, MqttConnection connection) {
     this.context = context;
     this.connection = connection;
     this.pacingStartNanos = context.loop.getMonotonicNanos();

@@ -13,13 +13,13 @@ import java.util.List;
  * suspended meanwhile.
  */
 final class ResendProbe implements PublishListener {
-  private final ClientConnection connection;
+  private final MqttConnection connection;
   private final ShardId shard;
   private int pendingCount;
   private boolean isFound;
 
   /** Creates the probe of a PUBLISH that now resolves to {@code shard}. */
-  ResendProbe(ClientConnection connection, ShardId shard) {
+  ResendProbe(MqttConnection connection, ShardId shard) {
     this.connection = connection;
     this.shard = shard;
   }

@@ -46,7 +46,7 @@ class AllocationTest {
   })
   void shouldNotAllocatePerReading(ProtocolVersion version, int qos, boolean authenticates) {
     NettyCodec codec = new NettyCodec(version);
-    ClientConnection connection =
+    MqttConnection connection =
         connect(
             codec.encode(GatewayFixture.createLogin(version, "d42", "d42", "password").build()),
             authenticates);
@@ -67,7 +67,7 @@ class AllocationTest {
     assertThat(allocatedBytes / READING_COUNT).isZero();
   }
 
-  private ClientConnection connect(ByteBuffer connectPacket, boolean authenticates) {
+  private MqttConnection connect(ByteBuffer connectPacket, boolean authenticates) {
     MutableMetadataView metadata = new MutableMetadataView();
     metadata.publish(new ClusterMetadataBuilder().addNodes(3).addInitialStreams(1).build());
     List<FakeSession> sessions = new ArrayList<>();
@@ -80,7 +80,7 @@ class AllocationTest {
             authenticates ? GatewayFixture.createAuthenticator(environment, metadata, null) : null,
             new ClientHistory(),
             () -> {});
-    ClientConnection connection = new ClientConnection(context, socket);
+    MqttConnection connection = new MqttConnection(context, socket);
     context.connections.add(connection);
     connection.onData(connectPacket);
     simulator.runUntil(() -> !sessions.isEmpty(), Duration.ofSeconds(1));
@@ -88,7 +88,7 @@ class AllocationTest {
     return connection;
   }
 
-  private void sendReadings(ClientConnection connection, List<ByteBuffer> packets) {
+  private void sendReadings(MqttConnection connection, List<ByteBuffer> packets) {
     for (int i = 0; i < READING_COUNT * packets.size(); i++) {
       environment.loop().getWorkBudget().reset();
       connection.onData(packets.get(i % packets.size()).rewind());

@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
  * allows. Deferred packets are handled even if the client has closed its socket meanwhile, since a
  * client may send PUBLISH and DISCONNECT and leave without waiting.
  */
-final class ClientConnection implements ConnectionHandler {
-  private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+final class MqttConnection implements ConnectionHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(MqttConnection.class);
 
   /** A client is disconnected after one and a half keep-alive intervals. */
   private static final long KEEP_ALIVE_NANOS_PER_SECOND = 1_500_000_000L;
@@ -85,7 +85,7 @@ final class ClientConnection implements ConnectionHandler {
   private boolean isSocketClosed;
   private boolean hasDeferredDisconnect;
 
-  ClientConnection(GatewayContext context, Connection socket) {
+  MqttConnection(GatewayContext context, Connection socket) {
     this.context = context;
     this.socket = socket;
     this.output = new PacketOutput(context, socket);
