@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * Paces floods of large publishes and of new sessions by the commit latency of this gateway's
  * ordinary publishes. That latency includes every queue that a command also passes, whether a loop,
- * the network or a disk is saturated. See journal/45-flood-pacing.md.
+ * the network or a disk is saturated. See journal/47-flood-pacing.md.
  */
 final class CongestionMonitor {
   private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();

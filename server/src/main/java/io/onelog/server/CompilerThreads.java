@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes the optimizing JIT compiler yield to the loops. A new kind of input invalidates about a
  * hundred hot methods, and compiling them again takes two cores for seconds. The first-tier
- * compiler, which ends their interpretation, keeps its priority. See journal/45-flood-pacing.md.
+ * compiler, which ends their interpretation, keeps its priority. See journal/47-flood-pacing.md.
  */
 public final class CompilerThreads {
   private static final Logger LOG = LoggerFactory.getLogger(CompilerThreads.class);
