@@ -57,3 +57,16 @@ A leader keeps at most 1,024 queues of 32 entries. The path of a reading is unch
 ## Why the simulator missed it
 
 Its checkers allow the loss of unacknowledged messages, and they still do. Its sockets now report the arrival time. Seeds 0 to 299 pass.
+
+## Independent review
+
+The first two rows ran once on real processes behind TLS. After their first 15 s, the nodes shared three cores with twelve busy loops for 0.6 s in about every 2 s.
+
+| Variation | Result |
+|---|---|
+| 600 overlapping connections with tokens, passwords and certificates, of which 400 alternate between three nodes | All were stored. |
+| A pipelined login with a wrong password precedes each of a device's own | 90 of 90 were stored, and no refused message. The median CONNACK took 9 to 13 ms (worst 113), against 8 to 11 (worst 26) without it. |
+| A failed login of the same client id, or 1,100 of others, while a device is authenticated (`shouldKeepQueuePositionWhileOtherLoginsFail`) | **The device lost its position in the queue in both cases.** |
+
+An announcement now replaces and evicts nothing, and a cancellation names its own. Announcements may fill half of the table and half of a queue; further ones are ignored.
+By reading, a CONNECT that waits for CONNACK neither enters a queue nor waits for one, and without pipelined packets it is not announced.

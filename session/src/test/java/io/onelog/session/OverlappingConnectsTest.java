@@ -9,6 +9,7 @@ import io.onelog.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +104,29 @@ class OverlappingConnectsTest {
     runForMillis(30);
 
     assertThat(acceptedIndexes).containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d1, 1", "other%d, 1100"})
+  void shouldKeepQueuePositionWhileOtherLoginsFail(String clientIdFormat, int loginCount) {
+    new Device(cluster, "d1").announceConnect(0);
+    runForMillis(100);
+    List<Cancellable> announcements =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(clientIdFormat::formatted)
+            .filter(id -> cluster.getSessionShard(id).equals(cluster.getSessionShard("d1")))
+            .limit(loginCount)
+            .map(id -> new Device(cluster, id).announceConnect(0))
+            .toList();
+    announcements.forEach(Cancellable::cancel);
+    runForMillis(200);
+    startConnect(1, ClientState.CLOSED);
+    runForMillis(200);
+
+    startConnect(0, ClientState.CLOSED, Duration.ofMillis(500), Duration.ZERO);
+    runForMillis(200);
+
+    assertThat(acceptedIndexes).containsExactly(1, 0);
   }
 
   /** The leader cannot queue a CONNECT that a stalled gateway has not announced. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 
 /**
  * The unanswered CONNECTs of each client id whose senders do not wait for CONNACK. They get the
@@ -23,13 +24,20 @@ final class ConnectQueues {
   /** A gateway thread normally sends one CONNECT of a client id at a time. */
   private static final int MAX_QUEUE_LENGTH = 32;
 
-  /** The connection id of an announcement, which the gateway's next request replaces. */
-  private static final long ANNOUNCED = 0;
+  /**
+   * A queued CONNECT.
+   *
+   * @param id the connection id, or the gateway's {@code turnStartNanos} for an announcement
+   */
+  private record Entry(
+      long gatewayId, boolean isAnnouncement, long id, long arrivalNanos, long expiryNanos) {
+    /** A gateway's next request replaces its announcements. */
+    boolean isForRequest(GatewayChannel channel, long connectionId) {
+      return gatewayId == channel.getGatewayId() && (isAnnouncement || id == connectionId);
+    }
 
-  private record Entry(long gatewayId, long connectionId, long arrivalNanos, long expiryNanos) {
-    boolean isFor(long otherGatewayId, long otherConnectionId) {
-      return gatewayId == otherGatewayId
-          && (connectionId == otherConnectionId || connectionId == ANNOUNCED);
+    boolean isForAnnouncement(GatewayChannel channel, long turnStartNanos) {
+      return gatewayId == channel.getGatewayId() && isAnnouncement && id == turnStartNanos;
     }
   }
 
@@ -41,42 +49,58 @@ final class ConnectQueues {
       GatewayChannel channel, SessionRequest.Connect request, long arrivalNanos, long nowNanos) {
     long clientKey = ClientKeys.computeClientKey(request.options().clientId());
     long expiryNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
+    removeEntries(
+        clientKey,
+        entry ->
+            entry.isForRequest(channel, request.connectionId()) || entry.expiryNanos() <= nowNanos);
     Entry entry =
-        new Entry(channel.getGatewayId(), request.connectionId(), arrivalNanos, expiryNanos);
-    return putEntry(clientKey, entry, nowNanos).stream()
+        new Entry(channel.getGatewayId(), false, request.connectionId(), arrivalNanos, expiryNanos);
+    return addEntry(clientKey, entry).stream()
         .anyMatch(other -> other.arrivalNanos() < arrivalNanos);
   }
 
   /**
-   * The sender is not authenticated, so the entry cannot be renewed, and precedes only CONNECTs
-   * that come close to superseding it.
+   * The sender is not authenticated, so the entry cannot be renewed, displaces no other, and
+   * precedes only CONNECTs that come close to superseding it.
    */
   void handleAnnouncement(
       GatewayChannel channel, SessionRequest.AnnounceConnect request, long nowNanos) {
     if (request.isCanceled()) {
-      removeEntry(request.clientKey(), channel.getGatewayId(), ANNOUNCED);
+      removeEntries(
+          request.clientKey(), entry -> entry.isForAnnouncement(channel, request.turnStartNanos()));
+      return;
+    }
+    Predicate<Entry> isExpired = entry -> entry.expiryNanos() <= nowNanos;
+    removeEntries(request.clientKey(), isExpired);
+    if (!queues.isEmpty()) {
+      removeEntries(queues.firstEntry().getKey(), isExpired);
+    }
+    List<Entry> queue = queues.get(request.clientKey());
+    if (queue == null
+        ? queues.size() >= MAX_QUEUE_COUNT / 2
+        : queue.size() >= MAX_QUEUE_LENGTH / 2) {
       return;
     }
     long arrivalNanos =
         channel.getClock().toLeaderNanos(request.turnStartNanos())
             + SessionRequest.Connect.UNORDERED_WINDOW_NANOS / 2;
     long expiryNanos = arrivalNanos + SILENCE_TIMEOUT_NANOS;
-    Entry entry = new Entry(channel.getGatewayId(), ANNOUNCED, arrivalNanos, expiryNanos);
-    putEntry(request.clientKey(), entry, nowNanos);
+    addEntry(
+        request.clientKey(),
+        new Entry(
+            channel.getGatewayId(), true, request.turnStartNanos(), arrivalNanos, expiryNanos));
   }
 
   void removeRequest(GatewayChannel channel, long connectionId, String clientId) {
     if (!queues.isEmpty()) {
-      removeEntry(ClientKeys.computeClientKey(clientId), channel.getGatewayId(), connectionId);
+      removeEntries(
+          ClientKeys.computeClientKey(clientId),
+          entry -> entry.isForRequest(channel, connectionId));
     }
   }
 
-  private List<Entry> putEntry(long clientKey, Entry entry, long nowNanos) {
+  private List<Entry> addEntry(long clientKey, Entry entry) {
     List<Entry> queue = queues.computeIfAbsent(clientKey, _ -> new ArrayList<>(1));
-    queue.removeIf(
-        other ->
-            other.isFor(entry.gatewayId(), entry.connectionId())
-                || other.expiryNanos() <= nowNanos);
     if (queue.size() < MAX_QUEUE_LENGTH) {
       queue.add(entry);
     }
@@ -87,11 +111,11 @@ final class ConnectQueues {
     return queue;
   }
 
-  private void removeEntry(long clientKey, long gatewayId, long connectionId) {
+  private void removeEntries(long clientKey, Predicate<Entry> condition) {
     queues.computeIfPresent(
         clientKey,
         (_, queue) -> {
-          queue.removeIf(entry -> entry.isFor(gatewayId, connectionId));
+          queue.removeIf(condition);
           return queue.isEmpty() ? null : queue;
         });
   }
