@@ -294,3 +294,14 @@ fails with the first rule, and `shouldKeepFencesOfABurstUpToTwiceTheBudget` with
 
 One gap was found by reading, and was neither reproduced nor fixed. `max_index_bytes` counts only indexes that were loaded from disk, and an open segment's index takes at least 48 bytes
 per 32 KiB. With 8,000 shards whose segments are nearly full, that is 750 MiB of heap for 500 GiB of data. Closing segments early would bound it, but multiplies their number.
+
+## Third review: cursors beyond the reserve
+
+By calculation, a 2 GiB heap has an 840 MiB share, which admits about 1.2 million sessions with one keyed filter and no reserve. A producer that spreads their keys
+over 48 shards adds 0.5 GB of cursors, and over 2,000 shards 19 GB. Each cursor needs one record, so the heap is full after about 150 million records.
+
+Routing now pauses at 170% of the share, which is the essential limit plus the whole reserve, or 70% of that heap. Only a session shard with at least 4,096 cursors
+that may exceed its reserve pauses. That delays its other devices' commands and subscriptions, but the alternative is that every replica exits at each start. Pages that are being routed
+can overshoot the limit. One position per session would avoid the pause, and is still not built. The limit was not tried on a real heap.
+
+Without the pause, `shouldPauseRoutingAndLoseNothingWhileCursorsExceedTheBudgetAndTheReserve` kept routing with nearly 6,000 cursors in a share of 20 kB.

@@ -297,6 +297,39 @@ class SessionMemoryTest {
   }
 
   @Test
+  void shouldPauseRoutingAndLoseNothingWhileCursorsExceedTheBudgetAndTheReserve() {
+    SessionCluster tiny = createClusterWithStreams(BROADCAST_STREAM_COUNT);
+    List<String> clientIds = listClientIdsInShardOf(tiny, "d1").subList(0, 20);
+    List<Device> devices =
+        clientIds.stream()
+            .map(id -> new Device(tiny, id).connect(0).subscribe("wide/+/" + id, 1))
+            .toList();
+    devices.forEach(Device::disconnect);
+    Device other = new Device(tiny, "d1").connect(0).subscribe("devices/d1/commands", 1);
+    tiny.setShareBytes(HeapShare.SESSIONS, SHARE_BYTES);
+    for (int index = 0; index < BROADCAST_STREAM_COUNT; index++) {
+      for (String clientId : clientIds) {
+        tiny.publish("wide/" + index + "/" + clientId, 1, "m" + index);
+      }
+    }
+    tiny.runForSeconds(2);
+
+    tiny.publish("devices/d1/commands", 1, "stop");
+    tiny.runForSeconds(2);
+    assertThat(other.payloads).isEmpty();
+
+    devices.forEach(device -> device.connect(0));
+    tiny.runForSeconds(20);
+    assertThat(other.payloads).containsExactly("stop");
+    assertThat(devices)
+        .allSatisfy(
+            device ->
+                assertThat(device.payloads)
+                    .hasSize(BROADCAST_STREAM_COUNT)
+                    .doesNotHaveDuplicates());
+  }
+
+  @Test
   void shouldChargeADueWillOnce() {
     cluster.setShareBytes(HeapShare.SESSIONS, SHARE_BYTES);
     cluster.getStreams().setWillsBlocked(true);

@@ -5,11 +5,14 @@ import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.server.routing.CursorReserve;
+import io.onelog.session.server.state.Backlog;
 import io.onelog.session.server.state.FilterQueues;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.session.server.state.StateSize;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a session shard has the memory for a request. The thresholds are percentages of
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * for the devices that already have a session.
  */
 public final class MemoryAdmission {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MemoryAdmission.class);
+
   private static final int NEW_SESSION_PERCENT = 90;
 
   /** For sessions that end with their connection, and for credentials. */
@@ -31,8 +36,8 @@ public final class MemoryAdmission {
   private static final int BROADCAST_CURSOR_PERCENT = 110;
 
   /**
-   * Routing never waits for memory, so the worst-case cursors of all distinct filters must fit into
-   * this percentage, which is in addition to the others.
+   * Routing should not wait for memory, so the worst-case cursors of all distinct filters must fit
+   * into this percentage, which is in addition to the others.
    */
   private static final int CURSOR_RESERVE_PERCENT = 55;
 
@@ -42,6 +47,10 @@ public final class MemoryAdmission {
   /** The allowance of {@link RangeAdmission}, which is in addition to the others. */
   private static final int RANGE_ALLOWANCE_PERCENT = 1;
 
+  /** Only cursors that exceed their reserve reach this. More of them would exhaust the heap. */
+  private static final int ROUTING_PERCENT = ESSENTIAL_PERCENT + CURSOR_RESERVE_PERCENT;
+
+  private static final int MIN_PAUSING_CURSOR_COUNT = 4096;
   private static final int MAX_ESSENTIAL_WILL_BYTES = 1024;
   private static final int MIN_LIMITED_CURSOR_BYTES = 32 << 10;
   private static final int MAX_ORDINARY_SUBSCRIPTIONS = 4;
@@ -53,6 +62,7 @@ public final class MemoryAdmission {
   private final StateBudget.Account account;
   private final SessionShardContext context;
   private final RangeAdmission ranges;
+  private boolean isRoutingPaused;
 
   MemoryAdmission(
       SessionShardContext context, SessionShardState state, StateBudget.Account account) {
@@ -168,6 +178,33 @@ public final class MemoryAdmission {
             context.loop().getMonotonicNanos());
   }
 
+  /**
+   * Returns whether the shard may route records, which can add cursors. They have no client to
+   * refuse, so they wait in their streams until sessions resume or end. Stored state that exceeds
+   * the budget without its cursors is still served.
+   */
+  public boolean admitRouting() {
+    if (!isRoutingPaused && !hasRoomForRouting()) {
+      isRoutingPaused = true;
+      account.countRefusal();
+      LOGGER.warn(
+          "Session shard {} pauses routing, because cursorCount={} exceeds its memory budget: delete"
+              + " offline sessions with a backlog, or raise -Xmx",
+          state.getShardIndex(),
+          state.getBacklogCursorCount());
+    }
+    return !isRoutingPaused;
+  }
+
+  /** Ends a pause of {@link #admitRouting} if there is memory, and returns whether it did. */
+  boolean tryResumeRouting() {
+    if (!isRoutingPaused || !hasRoomForRouting()) {
+      return false;
+    }
+    isRoutingPaused = false;
+    return true;
+  }
+
   /** Frees the allowance of the sessions that have read their ranges. */
   public void releaseReadRanges() {
     ranges.removeFinishedSessions();
@@ -176,6 +213,14 @@ public final class MemoryAdmission {
   /** Returns whether a client may connect, and so add a will, while its earlier ones are due. */
   public boolean hasRoomForDueWills() {
     return account.hasRoom(1, EXISTING_SESSION_PERCENT);
+  }
+
+  private boolean hasRoomForRouting() {
+    long cursorCount = state.getBacklogCursorCount();
+    return cursorCount < MIN_PAUSING_CURSOR_COUNT
+        || cursorCount * (Backlog.PACKED_CURSOR_BYTES + Backlog.STREAM_BYTES)
+            <= account.getEqualPartBytes() * CURSOR_RESERVE_PERCENT / 100
+        || account.hasRoom(1, ROUTING_PERCENT);
   }
 
   private boolean admitGrowth(long growthBytes, int percent) {

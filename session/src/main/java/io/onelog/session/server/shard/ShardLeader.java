@@ -249,6 +249,9 @@ public final class ShardLeader {
       dispatcher.resumeRefills();
       members.onTick();
       groups.onTick();
+      if (memory.tryResumeRouting()) {
+        context.router().restartPolls(inboxRouter);
+      }
     }
     ownership.answerRequests(replica.isWritable());
     log.requestFlush();

@@ -80,7 +80,7 @@ public final class InboxRouter implements RouteTarget {
 
   @Override
   public boolean isWritable() {
-    return replica.isWritable();
+    return replica.isWritable() && memory.admitRouting();
   }
 
   @Override
