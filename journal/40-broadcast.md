@@ -278,3 +278,24 @@ metadata. Seeds 0 to 399 passed, and none used an exception.
 
 `NotificationChurnTest` reviews the earlier fix of the notification pass. During a broadcast, 100 of about 1,500 subscribers of one shard unsubscribe,
 change their QoS or are taken over. All others get the message once.
+
+## Independent review: no clock decides the start
+
+The stamps made the loss of a message depend on clocks, in order to avoid an extra one. We removed them.
+
+| Variation | Result with stamps |
+|---|---|
+| Cluster time steps back under an unannounced leader (`shouldMissNothingPublishedAfterSubackWhenClusterTimeStepsBack`) | **The test failed: a message published after SUBACK was skipped.** |
+| The leader's machine is suspended during the SUBSCRIBE, and appends before its next poll (reasoned) | Skipped. Both of its times follow one oscillator, and the agreement has not expired by that clock. |
+| The session's node is in holdover with a fast clock (reasoned) | Skipped. `StartTime.agreedMillis` held the estimate, not the agreed time. |
+
+| Option (reasoned) | Verdict |
+|---|---|
+| A wider margin | A suspension has no bound. |
+| Confirm each stamp by a later reading of a majority | The last entries before a crash have none, and they are the common case. A majority's step would still lose messages. |
+| Followers store their own time of each entry | It needs a second log per replica, and still depends on clocks. |
+| **The latest announced commit offset and its epoch** | Chosen. Commit bdaef2f keeps the stamps. |
+
+Entries are 19 bytes smaller again and take two clock reads fewer. In exchange, a subscription gets the unannounced end of an unreachable shard's log, as P3 states.
+Eleven cases of `UnavailableSourceTest` now expect exactly those messages too. The simulator's checker allows any early message from a shard that the barrier
+skipped, since it does not know which announcements arrived. `subscription-start.pml` was rewritten, and finds the suspension when times are used.

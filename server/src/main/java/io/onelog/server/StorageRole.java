@@ -64,7 +64,6 @@ final class StorageRole {
         new SessionService(
             environment,
             modules.session(),
-            modules.clock().maxSkew(),
             messenger,
             metadata,
             replication,

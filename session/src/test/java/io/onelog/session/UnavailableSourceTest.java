@@ -6,6 +6,8 @@ import static io.onelog.session.testing.SessionCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.time.Calibration;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
@@ -131,7 +133,8 @@ class UnavailableSourceTest {
 
   @ParameterizedTest
   @ValueSource(strings = {TOPIC, "devices/+/commands", "$share/chargers/" + TOPIC})
-  void shouldSkipMessagesThatUnreachableShardCommittedBeforeSubscribe(String filter) {
+  void shouldSkipOnlyMessagesWhoseCommitWasAnnounced(String filter) {
+    produceMessage(0, "announced");
     cluster.runForSeconds(2);
     produceMessage(0, "before outage");
     setAvailable(0, false);
@@ -146,7 +149,7 @@ class UnavailableSourceTest {
     setAvailable(0, true);
     cluster.runForSeconds(4);
 
-    assertThat(device.payloads).containsExactly("after");
+    assertThat(device.payloads).containsExactly("before outage", "during outage", "after");
   }
 
   @ParameterizedTest
@@ -154,6 +157,7 @@ class UnavailableSourceTest {
   void shouldKeepStartOfEachFilterAcrossFailovers(int failoverCount) {
     String otherTopic = "devices/other/commands";
     ShardId source = new ShardId(COMMANDS, 0);
+    produceMessage(0, "announced");
     cluster.runForSeconds(3);
     setAvailable(0, false);
     produceMessage(0, "before first");
@@ -173,11 +177,12 @@ class UnavailableSourceTest {
     setAvailable(0, true);
     cluster.runForSeconds(6);
 
-    assertThat(device.payloads).containsExactly("after first", "after second");
+    assertThat(device.payloads)
+        .containsExactly("before first", "after first", "before second", "after second");
   }
 
   @Test
-  void shouldSendOnlyLatestMessageRetainedDuringOutage() {
+  void shouldSendMessagesRetainedDuringOutageInOrder() {
     cluster.runForSeconds(2);
     IntStream.range(0, SHARD_COUNT).forEach(index -> setAvailable(index, false));
     cluster.publishRetained(TOPIC, 1, "replaced");
@@ -190,12 +195,13 @@ class UnavailableSourceTest {
     IntStream.range(0, SHARD_COUNT).forEach(index -> setAvailable(index, true));
     cluster.runForSeconds(4);
 
-    assertThat(device.payloads).containsExactly("latest", "live");
+    assertThat(device.payloads).containsExactly("replaced", "latest", "live");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void shouldKeepStartWhenEveryNodeRestarts(boolean restartsBeforeSubscribe) {
+    produceMessage(0, "announced");
     device.subscribe("devices/other/commands", 1);
     cluster.runForSeconds(2);
     setAvailable(0, false);
@@ -212,11 +218,11 @@ class UnavailableSourceTest {
     setAvailable(0, true);
     cluster.runForSeconds(6);
 
-    assertThat(device.payloads).containsExactly("after");
+    assertThat(device.payloads).containsExactly("before", "after");
   }
 
   @Test
-  void shouldKeepPrecisionWhileUnreachableShardKeepsCommitting() {
+  void shouldMissNothingWhileUnreachableShardKeepsCommitting() {
     cluster.runForSeconds(2);
     setAvailable(0, false);
     subscribeAndWait("devices/other/commands", Duration.ofSeconds(3));
@@ -232,7 +238,7 @@ class UnavailableSourceTest {
     setAvailable(0, true);
     cluster.runForSeconds(6);
 
-    assertThat(device.payloads).containsExactly("after");
+    assertThat(device.payloads).containsExactly("before", "after");
   }
 
   @Test
@@ -247,6 +253,46 @@ class UnavailableSourceTest {
     subscribeAndWait("devices/d1/readings", Duration.ofSeconds(1));
 
     assertThat(device.payloads).containsExactly("retained");
+  }
+
+  @Test
+  void shouldMissNothingPublishedAfterSubackWhenClusterTimeStepsBack() {
+    cluster.runForSeconds(2);
+    setAvailable(0, false);
+    cluster.failOver(cluster.getShard(new ShardId(COMMANDS, 0)), 0);
+    subscribeAndWait(TOPIC, Duration.ofSeconds(3));
+    assertThat(results).hasSize(1);
+
+    for (int nodeId = 0; nodeId < SessionCluster.STORAGE_NODE_COUNT; nodeId++) {
+      ClusterClock clock = cluster.getNodeProcess(nodeId).getClock();
+      long offsetMillis = clock.getTimeMillis() - clock.getMonotonicMillis() - 60_000;
+      clock.setCalibration(new Calibration(offsetMillis, 0, 0, 0, Long.MAX_VALUE, 0, true, false));
+    }
+    produceMessage(0, "after");
+    setAvailable(0, true);
+    cluster.runForSeconds(6);
+
+    assertThat(device.payloads).containsExactly("after");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TOPIC, "devices/+/commands", "$share/chargers/" + TOPIC})
+  void shouldSkipAnnouncedMessagesThatRoutingHasNotReached(String filter) {
+    device.subscribe("devices/other/commands", 1);
+    cluster.getSessionShard("d1").setWritable(false);
+    produceMessage(0, "announced");
+    cluster.runForSeconds(2);
+    setAvailable(0, false);
+    cluster.getSessionShard("d1").setWritable(true);
+    subscribeAndWait(filter, Duration.ofSeconds(10));
+    assertThat(results).hasSize(1);
+    produceMessage(0, "after");
+    restartAllNodes();
+
+    setAvailable(0, true);
+    cluster.runForSeconds(6);
+
+    assertThat(device.payloads).containsExactly("after");
   }
 
   private void restartAllNodes() {

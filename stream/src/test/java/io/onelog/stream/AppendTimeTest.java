@@ -6,14 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.time.Calibration;
 import io.onelog.core.time.ClusterClock;
-import io.onelog.replication.ReadListener;
-import io.onelog.replication.Replica;
-import io.onelog.storage.Entry;
-import io.onelog.storage.IoClass;
 import io.onelog.stream.record.Compression;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.server.retained.RetainedSource;
-import io.onelog.stream.server.shard.ClockStamp;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import org.apache.kafka.common.header.Header;
@@ -58,44 +53,6 @@ class AppendTimeTest {
     produceRetained(createRecord("a", clock.getTimeMillis()));
 
     assertThat(getPublishTime(0)).isBetween(trueMillis, trueMillis + 1000);
-  }
-
-  @Test
-  void shouldKeepLeaderClocksOfEntryAcrossPowerLoss() {
-    long startMillis = clock.getTimeMillis();
-    long offsetMillis = startMillis - clock.getMonotonicMillis();
-    produceRetained(createRecord("a", startMillis - HOUR_MILLIS));
-    long endMillis = clock.getTimeMillis();
-    cluster.restartAllAfterPowerLoss();
-
-    Replica replica = cluster.waitForLeaderReplica(cluster.shard);
-    ClockStamp stamp =
-        cluster.waitForResult(
-            done ->
-                replica.readRecords(
-                    0,
-                    1,
-                    IoClass.HISTORICAL,
-                    new ReadListener() {
-                      @Override
-                      public boolean visitEntry(Entry entry) {
-                        done.accept(requireNonNull(ClockStamp.findInEntry(entry)));
-                        return false;
-                      }
-
-                      @Override
-                      public void onReadCompleted(long nextOffset) {}
-
-                      @Override
-                      public void onReadFailed() {
-                        throw new AssertionError("offset=0 is unreadable");
-                      }
-                    }));
-
-    assertThat(stamp.isAgreed()).isTrue();
-    assertThat(stamp.clusterMillis())
-        .isBetween(startMillis, endMillis)
-        .isEqualTo(stamp.monotonicMillis() + offsetMillis);
   }
 
   private static SimpleRecord createRecord(String key, long timestamp) {

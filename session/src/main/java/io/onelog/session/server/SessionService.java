@@ -35,7 +35,6 @@ import io.onelog.stream.record.Decompressor;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -63,7 +62,6 @@ public final class SessionService {
   public SessionService(
       Environment environment,
       SessionConfig config,
-      Duration maxClockSkew,
       Messenger messenger,
       MetadataView metadataView,
       ReplicaManager replicas,
@@ -81,7 +79,7 @@ public final class SessionService {
             new SessionMetrics(environment),
             new SessionAccess(new Authorizer(metadataView)),
             index,
-            new Router(environment, config, messenger, metadataView, index, maxClockSkew),
+            new Router(environment, config, messenger, metadataView, index),
             new LogReader(environment, config, messenger, metadataView),
             new EventSender(environment, messenger),
             shareTransport,
@@ -121,9 +119,7 @@ public final class SessionService {
         .loop()
         .schedulePeriodic(
             config.timeouts().heartbeatInterval(),
-            new CommitOffsetAnnouncer(
-                    messenger, metadataView, replicas, environment.loop().getClock())
-                ::announceOffsets);
+            new CommitOffsetAnnouncer(messenger, metadataView, replicas)::announceOffsets);
   }
 
   /** Creates the state machine of {@code replica}, which belongs to the session stream. */

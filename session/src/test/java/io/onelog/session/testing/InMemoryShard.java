@@ -1,7 +1,6 @@
 package io.onelog.session.testing;
 
 import io.onelog.core.ShardId;
-import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
@@ -25,7 +24,6 @@ public final class InMemoryShard {
   final TopicTemplate template;
   final List<Entry> entries = new ArrayList<>();
   final Map<Integer, InMemoryReplica> replicas = new TreeMap<>();
-  final Map<Integer, ClusterClock> clocksByNodeId = new TreeMap<>();
   int leaderId;
   int leaderEpoch = 1;
   int commitIndex;

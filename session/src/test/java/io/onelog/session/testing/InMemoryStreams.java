@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.loop.EventLoop;
-import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.MetadataView;
 import io.onelog.stream.client.FenceClient;
 import io.onelog.stream.client.PublishClient;
@@ -17,7 +16,7 @@ import io.onelog.stream.mapping.RecordEncoder;
 import io.onelog.stream.mapping.TopicResolver;
 import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.record.Slice;
-import io.onelog.stream.server.shard.ClockStamp;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -77,11 +76,7 @@ public final class InMemoryStreams {
       new RecordEncoder().writeBody(publication, body);
       batch.appendRecord(timestampMs, new Slice().wrap(body.toByteArray()));
     }
-    WireWriter changes = new WireWriter();
-    ClockStamp.reserveChange(changes);
-    ClusterClock clock = shard.clocksByNodeId.get(shard.leaderId);
-    ClockStamp.fillChange(changes.getView(), clock, clock.getTimeMillis());
-    shard.appendEntry(changes.getView(), batch.finish(), messages.size(), timestampMs);
+    shard.appendEntry(ByteBuffer.allocate(0), batch.finish(), messages.size(), timestampMs);
   }
 
   FenceClient createFenceClient(EventLoop loop) {

@@ -1,7 +1,6 @@
 package io.onelog.session.testing;
 
 import io.onelog.core.ShardId;
-import io.onelog.metadata.clock.ClockConfig;
 import io.onelog.replication.CommitListener;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
@@ -30,7 +29,6 @@ final class StorageNode extends ClusterMember implements ReplicaManager {
         new SessionService(
             process.getEnvironment(),
             config,
-            ClockConfig.DEFAULT.maxSkew(),
             messenger,
             metadataView,
             this,
@@ -44,7 +42,6 @@ final class StorageNode extends ClusterMember implements ReplicaManager {
     InMemoryReplica replica = new InMemoryReplica(shard, this);
     replicas.put(shard.shardId, replica);
     shard.replicas.put(nodeId, replica);
-    shard.clocksByNodeId.put(nodeId, process.getClock());
     if (shard.leaderId == nodeId) {
       replica.acquireLeadership();
     }

@@ -4,7 +4,6 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.testkit.Simulator;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -36,10 +35,6 @@ public final class IncompleteBarriers {
     }
   }
 
-  /** A node skips an unavailable shard once a second, so a longer gap ends an outage. */
-  private static final long MAX_OUTAGE_GAP_NANOS = Duration.ofSeconds(5).toNanos();
-
-  private final StartTimeLimits limits;
   private final Simulator simulator;
 
   /** By its end, the start of each interval between two samples in which a shard's count rose. */
@@ -53,15 +48,10 @@ public final class IncompleteBarriers {
 
   IncompleteBarriers(Simulator simulator) {
     this.simulator = simulator;
-    limits = new StartTimeLimits(simulator);
   }
 
   public void setRegistrySupplier(Supplier<Stream<MeterRegistry>> registrySupplier) {
     this.registrySupplier = registrySupplier;
-  }
-
-  public StartTimeLimits getLimits() {
-    return limits;
   }
 
   /** Reads the counts. The more often this is called, the shorter the intervals are. */
@@ -81,33 +71,15 @@ public final class IncompleteBarriers {
 
   /**
    * Returns whether a subscription made from {@code fromNanos} to {@code toNanos} may get a record
-   * that was committed by {@code committedNanos}. A shard that {@code isSource} must have been left
-   * out, and one of the {@link StartTimeLimits} must apply.
+   * that was committed earlier. A shard that {@code isSource} must have been left out.
    */
   public boolean allowsEarlyDelivery(
-      Predicate<TopicPartition> isSource, long committedNanos, long fromNanos, long toNanos) {
+      Predicate<TopicPartition> isSource, long fromNanos, long toNanos) {
     takeSample();
-    for (var shard : intervalsByShard.entrySet()) {
-      Map.Entry<Long, Long> interval = shard.getValue().ceilingEntry(fromNanos);
-      if (isSource.test(shard.getKey()) && interval != null && interval.getValue() <= toNanos) {
-        long outageNanos = findOutageStart(shard.getValue(), interval.getValue());
-        if (limits.allowsEarlyDelivery(
-            shard.getKey(), outageNanos, committedNanos, fromNanos, toNanos)) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  private static long findOutageStart(NavigableMap<Long, Long> intervals, long skippedNanos) {
-    long startNanos = skippedNanos;
-    for (var interval : intervals.headMap(skippedNanos, true).descendingMap().entrySet()) {
-      if (startNanos - interval.getKey() <= MAX_OUTAGE_GAP_NANOS) {
-        startNanos = interval.getValue();
-      }
-    }
-    return startNanos;
+    return intervalsByShard.entrySet().stream()
+        .filter(shard -> isSource.test(shard.getKey()))
+        .map(shard -> shard.getValue().ceilingEntry(fromNanos))
+        .anyMatch(interval -> interval != null && interval.getValue() <= toNanos);
   }
 
   private void watchRegistry(MeterRegistry registry) {

@@ -3,20 +3,14 @@ package io.onelog.session.server.protocol;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.TypeId;
 import io.onelog.transport.Message;
-import java.util.List;
 import java.util.Map;
 
 /**
  * Offsets that the sender's replicas know to be committed. A session shard's first subscription to
  * a stream starts there in a shard that is unavailable.
- *
- * @param ledShards the shards of {@code positions} of which the sender is the ready leader
- * @param monotonicMillis the sender's monotonic clock
  */
 @TypeId(430)
-public record CommitOffsets(
-    Map<ShardId, Position> positions, List<ShardId> ledShards, long monotonicMillis)
-    implements Message {
+public record CommitOffsets(Map<ShardId, Position> positions) implements Message {
   /** Unchanged offsets are repeated this rarely, for nodes that have restarted or joined. */
   public static final int ROUNDS_PER_REPETITION = 5;
 

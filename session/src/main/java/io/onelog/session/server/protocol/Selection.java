@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param offsets if not empty, the only offsets to return, in ascending order
  * @param retained if not null, the read returns retained messages below {@code endOffset} in topic
  *     order, and not records of the log
- * @param beforeTime see {@link #ofRecordsBefore}
+ * @param beforePosition see {@link #ofRecordsBefore}
  */
 public record Selection(
     long fromOffset,
@@ -18,7 +18,7 @@ public record Selection(
     KeyFilter filter,
     int maxMessages,
     @Nullable Retained retained,
-    @Nullable StartTime beforeTime) {
+    @Nullable StartPosition beforePosition) {
   private static final long[] ANY_OFFSET = {};
 
   /**
@@ -52,15 +52,16 @@ public record Selection(
   }
 
   /**
-   * Selects no message. The page covers only records that were appended before {@code time}, and
-   * covers none only if {@code fromOffset} is the end of those records.
+   * Selects no message. The page covers only records that were committed before {@code position},
+   * and covers none only if {@code fromOffset} is the end of those records.
    */
-  public static Selection ofRecordsBefore(long fromOffset, StartTime time) {
-    return new Selection(fromOffset, Long.MAX_VALUE, ANY_OFFSET, KeyFilter.ALL_KEYS, 0, null, time);
+  public static Selection ofRecordsBefore(long fromOffset, StartPosition position) {
+    return new Selection(
+        fromOffset, Long.MAX_VALUE, ANY_OFFSET, KeyFilter.ALL_KEYS, 0, null, position);
   }
 
   /** Returns whether the read returns messages of the log. */
   public boolean selectsLogMessages() {
-    return retained == null && beforeTime == null;
+    return retained == null && beforePosition == null;
   }
 }

@@ -2,18 +2,15 @@ package io.onelog.session.server.routing;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
-import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.ClusterMetadata;
-import io.onelog.metadata.ShardInfo;
 import io.onelog.session.server.protocol.CommitOffsets;
 import io.onelog.session.server.protocol.Poll;
-import io.onelog.session.server.protocol.StartTime;
+import io.onelog.session.server.protocol.StartPosition;
 import io.onelog.transport.Endpoint;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BinaryOperator;
 
 /** The {@link CommitOffsets} that this node has received. */
@@ -23,24 +20,15 @@ final class AnnouncedOffsets {
       Comparator.comparingInt(CommitOffsets.Position::leaderEpoch)
           .thenComparingLong(CommitOffsets.Position::offset);
 
-  /** NTP changes the rate of each of two clocks by at most 0.05%. */
-  private static final long MILLIS_PER_DRIFT_MILLI = 1000;
-
-  /** The monotonic clock of the leader of {@code leaderEpoch}, and this node's at the receipt. */
-  private record LeaderClock(int leaderEpoch, long leaderMillis, long receivedMillis) {
-    /** Returns a lower bound, which also allows for the rounding of both local times. */
-    long estimateMillis(long nowMillis) {
-      long elapsedMillis = nowMillis - receivedMillis - 1;
-      return leaderMillis + elapsedMillis - Math.ceilDiv(elapsedMillis, MILLIS_PER_DRIFT_MILLI);
-    }
-  }
-
   private record Announcement(long offset, long expiryNanos) {}
 
   private final EventLoop loop;
   private final long validityNanos;
   private final Map<ShardId, CommitOffsets.Position> latestPositions = new HashMap<>();
-  private final Map<ShardId, LeaderClock> leaderClocks = new HashMap<>();
+
+  /** Omits routed offsets, whose epoch is the metadata's and may follow an accepted loss. */
+  private final Map<ShardId, CommitOffsets.Position> announcedPositions = new HashMap<>();
+
   private final Map<Endpoint, Map<ShardId, Announcement>> announcementsBySender = new HashMap<>();
 
   AnnouncedOffsets(EventLoop loop, Duration roundInterval) {
@@ -57,32 +45,16 @@ final class AnnouncedOffsets {
         .forEach(
             (source, position) -> {
               recordPosition(source, position);
+              announcedPositions.merge(source, position, BinaryOperator.maxBy(BY_RECENCY));
               announcements.put(source, new Announcement(position.offset(), expiryNanos));
             });
-    recordLeaderClocks(message);
   }
 
-  private void recordLeaderClocks(CommitOffsets message) {
-    long nowMillis = loop.getClock().getMonotonicMillis();
-    for (ShardId source : message.ledShards()) {
-      int epoch = Objects.requireNonNull(message.positions().get(source)).leaderEpoch();
-      leaderClocks.merge(
-          source,
-          new LeaderClock(epoch, message.monotonicMillis(), nowMillis),
-          (known, added) -> added.leaderEpoch() < known.leaderEpoch() ? known : added);
-    }
-  }
-
-  /** Returns the current time in the terms of {@code source}, whose metadata is {@code shard}. */
-  StartTime getStartTime(ShardId source, ShardInfo shard, Duration maxClockSkew) {
-    ClusterClock clock = loop.getClock();
-    LeaderClock leader = leaderClocks.get(source);
-    return new StartTime(
-        leader == null ? 0 : leader.leaderEpoch(),
-        leader == null ? 0 : leader.estimateMillis(clock.getMonotonicMillis()),
-        shard.hasLeader() ? shard.leaderEpoch() : shard.leaderEpoch() - 1,
-        clock.getTimeMillis(),
-        clock.getAgreedMillis() - maxClockSkew.toMillis());
+  StartPosition getStartPosition(ShardId source) {
+    CommitOffsets.Position position = announcedPositions.get(source);
+    return position == null
+        ? new StartPosition(0, 0)
+        : new StartPosition(position.leaderEpoch(), position.offset());
   }
 
   void recordPosition(ShardId source, CommitOffsets.Position position) {
@@ -112,7 +84,7 @@ final class AnnouncedOffsets {
 
   void removeDeletedStreams(ClusterMetadata metadata) {
     latestPositions.keySet().removeIf(source -> metadata.isStreamDeleted(source.streamId()));
-    leaderClocks.keySet().retainAll(latestPositions.keySet());
+    announcedPositions.keySet().retainAll(latestPositions.keySet());
     announcementsBySender
         .values()
         .forEach(announcements -> announcements.keySet().retainAll(latestPositions.keySet()));

@@ -9,12 +9,11 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.server.protocol.CommitOffsets;
 import io.onelog.session.server.protocol.Poll;
-import io.onelog.session.server.protocol.StartTime;
+import io.onelog.session.server.protocol.StartPosition;
 import io.onelog.session.server.state.SubscriptionIndex;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,6 @@ public final class Router {
   private final ReadIntents readIntents;
   private final StreamInterests interests;
   private final StreamPoller.Context context;
-  private final Duration maxClockSkew;
 
   /** The image that {@link #interests} reflects, which other listeners may see replaced first. */
   private ClusterMetadata metadata = ClusterMetadata.EMPTY;
@@ -41,9 +39,7 @@ public final class Router {
       SessionConfig config,
       Messenger messenger,
       MetadataView metadataView,
-      SubscriptionIndex index,
-      Duration maxClockSkew) {
-    this.maxClockSkew = maxClockSkew;
+      SubscriptionIndex index) {
     EventLoop loop = environment.loop();
     interests = new StreamInterests(loop, index, config.routing().keyBucketCount());
     announcedOffsets = new AnnouncedOffsets(loop, config.timeouts().heartbeatInterval());
@@ -136,12 +132,9 @@ public final class Router {
         .toList();
   }
 
-  /**
-   * Returns the time at which a subscription that is logged now starts in a known {@code source}.
-   */
-  public StartTime getStartTime(ShardId source) {
-    return announcedOffsets.getStartTime(
-        source, Objects.requireNonNull(metadata.getShard(source)), maxClockSkew);
+  /** Returns where a subscription that is logged now starts in {@code source}. */
+  public StartPosition getStartPosition(ShardId source) {
+    return announcedOffsets.getStartPosition(source);
   }
 
   /** Returns whether {@code source} has failed to answer a barrier, and has answered none since. */

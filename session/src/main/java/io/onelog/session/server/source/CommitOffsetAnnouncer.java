@@ -1,7 +1,6 @@
 package io.onelog.session.server.source;
 
 import io.onelog.core.ShardId;
-import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
@@ -9,10 +8,8 @@ import io.onelog.replication.ReplicaManager;
 import io.onelog.session.server.protocol.CommitOffsets;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -20,19 +17,15 @@ import java.util.Map;
  * precision.
  */
 public final class CommitOffsetAnnouncer {
-  private record Announcement(CommitOffsets.Position position, boolean isLeader) {}
-
   private final Messenger messenger;
   private final MetadataView metadataView;
   private final ReplicaManager replicas;
-  private final Map<ShardId, Announcement> announcedOffsets = new HashMap<>();
-  private final ClusterClock clock;
+  private final Map<ShardId, CommitOffsets.Position> announcedOffsets = new HashMap<>();
   private long roundCount;
 
   /** Creates an announcer of the stream shards in {@code replicas}. */
   public CommitOffsetAnnouncer(
-      Messenger messenger, MetadataView metadataView, ReplicaManager replicas, ClusterClock clock) {
-    this.clock = clock;
+      Messenger messenger, MetadataView metadataView, ReplicaManager replicas) {
     this.messenger = messenger;
     this.metadataView = metadataView;
     this.replicas = replicas;
@@ -44,23 +37,18 @@ public final class CommitOffsetAnnouncer {
       announcedOffsets.clear();
     }
     Map<ShardId, CommitOffsets.Position> changed = new LinkedHashMap<>();
-    List<ShardId> ledShards = new ArrayList<>();
     for (Replica replica : replicas.getReplicas()) {
       CommitOffsets.Position position =
           new CommitOffsets.Position(replica.getLeaderEpoch(), replica.getCommitOffset());
-      Announcement announcement = new Announcement(position, replica.isLeader());
       if (replica.canServeReads()
-          && !announcement.equals(announcedOffsets.put(replica.getShardId(), announcement))) {
+          && !position.equals(announcedOffsets.put(replica.getShardId(), position))) {
         changed.put(replica.getShardId(), position);
-        if (replica.isLeader()) {
-          ledShards.add(replica.getShardId());
-        }
       }
     }
 
     StreamInfo sessionStream = metadataView.getMetadata().getSessionStream();
     if (sessionStream != null && !changed.isEmpty()) {
-      CommitOffsets message = new CommitOffsets(changed, ledShards, clock.getMonotonicMillis());
+      CommitOffsets message = new CommitOffsets(changed);
       sessionStream.shards().stream()
           .flatMap(shard -> shard.replicas().stream())
           .distinct()

@@ -18,7 +18,7 @@ import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Poll;
 import io.onelog.session.server.protocol.ReadFrame;
 import io.onelog.session.server.protocol.SourceMessage;
-import io.onelog.session.server.protocol.StartTime;
+import io.onelog.session.server.protocol.StartPosition;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -165,12 +165,12 @@ public final class SourceService {
 
   private void handleRead(Endpoint peer, ReadFrame.Read read) {
     Replica replica = replicas.getReplica(read.source());
-    StartTime beforeTime = read.selection().beforeTime();
-    if (replica != null && beforeTime != null) {
+    StartPosition beforePosition = read.selection().beforePosition();
+    if (replica != null && beforePosition != null) {
       new StartOffsetSearch(
               replica,
               read.selection().fromOffset(),
-              beforeTime,
+              beforePosition,
               page -> sendResult(peer, read, page))
           .startSearch(config.maxReplyBytes());
     } else if (replica != null && retainedReader.isResponsible(replica, read.selection())) {

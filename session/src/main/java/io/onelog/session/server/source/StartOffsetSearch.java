@@ -4,10 +4,9 @@ import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Selection;
-import io.onelog.session.server.protocol.StartTime;
+import io.onelog.session.server.protocol.StartPosition;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
-import io.onelog.stream.server.shard.ClockStamp;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,15 +15,18 @@ import org.jspecify.annotations.Nullable;
 final class StartOffsetSearch implements ReadListener {
   private final Replica replica;
   private final long fromOffset;
-  private final StartTime time;
+  private final StartPosition position;
   private final Consumer<@Nullable MessagePage> callback;
   private long stopOffset = Long.MAX_VALUE;
 
   StartOffsetSearch(
-      Replica replica, long fromOffset, StartTime time, Consumer<@Nullable MessagePage> callback) {
+      Replica replica,
+      long fromOffset,
+      StartPosition position,
+      Consumer<@Nullable MessagePage> callback) {
     this.replica = replica;
     this.fromOffset = fromOffset;
-    this.time = time;
+    this.position = position;
     this.callback = callback;
   }
 
@@ -46,7 +48,7 @@ final class StartOffsetSearch implements ReadListener {
 
   @Override
   public boolean visitEntry(Entry entry) {
-    if (time.isAfterAppend(entry.getEpoch(), ClockStamp.findInEntry(entry))) {
+    if (position.isAfterEntry(entry.getEpoch(), entry.getBaseOffset())) {
       return true;
     }
     stopOffset = Math.max(fromOffset, entry.getBaseOffset());

@@ -81,7 +81,7 @@ public record BacklogCursor(
                 scan.filter(),
                 "",
                 existing.endOffset(),
-                new RetainedScan.DeferredStart(start.time(), true)));
+                new RetainedScan.DeferredStart(start.position(), true)));
         return new BacklogCursor(source, offset, startOffsets, merged);
       }
     }

@@ -1,7 +1,7 @@
 package io.onelog.session.server.state;
 
 import io.onelog.core.codec.AddedIn;
-import io.onelog.session.server.protocol.StartTime;
+import io.onelog.session.server.protocol.StartPosition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +18,9 @@ public record RetainedScan(
     long endOffset,
     @AddedIn(formatVersion = 4) @Nullable DeferredStart deferredStart) {
   /**
-   * The start of a subscription in a shard that was unavailable at {@code time}.
+   * The start of a subscription in a shard that was unavailable.
    *
    * @param sendsRetained false if the scan only blocks the cursor, and ends when it is resolved
    */
-  public record DeferredStart(StartTime time, boolean sendsRetained) {}
+  public record DeferredStart(StartPosition position, boolean sendsRetained) {}
 }

@@ -5,7 +5,7 @@ import io.onelog.core.codec.TypeId;
 import io.onelog.security.Principal;
 import io.onelog.session.Subscription;
 import io.onelog.session.Will;
-import io.onelog.session.server.protocol.StartTime;
+import io.onelog.session.server.protocol.StartPosition;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -169,12 +169,12 @@ public sealed interface SessionOperation {
   record DropBacklog(long sessionId, int streamId) implements SessionOperation {}
 
   /**
-   * Blocks the session in each source of {@code timesBySource}, where the new subscription to
-   * {@code filter} starts after the records appended before that time. It precedes {@link
+   * Blocks the session in each source of {@code positionsBySource}, where the new subscription to
+   * {@code filter} starts after the records committed before that position. It precedes {@link
    * StartRetainedScan}.
    */
   @TypeId(28)
-  record DeferStart(long sessionId, String filter, Map<ShardId, StartTime> timesBySource)
+  record DeferStart(long sessionId, String filter, Map<ShardId, StartPosition> positionsBySource)
       implements SessionOperation {}
 
   /**

@@ -337,7 +337,7 @@ public final class SessionShardState {
 
   private void deferStart(SessionOperation.DeferStart defer) {
     Session session = getSession(defer.sessionId());
-    for (var source : defer.timesBySource().entrySet()) {
+    for (var source : defer.positionsBySource().entrySet()) {
       var start = new RetainedScan.DeferredStart(source.getValue(), false);
       addScans(session, defer.filter(), List.of(source.getKey()), start);
     }

@@ -22,8 +22,8 @@ public final class StateSize {
   /** A start offset or a retained scan of a {@link BacklogCursor}. */
   public static final int CURSOR_ITEM_BYTES = 56;
 
-  /** A {@link RetainedScan.DeferredStart} with its time. */
-  public static final int DEFERRED_START_BYTES = 72;
+  /** A {@link RetainedScan.DeferredStart} with its position. */
+  public static final int DEFERRED_START_BYTES = 48;
 
   /** It includes a connection, and the first used shard. */
   private static final int SESSION_BYTES = 450;

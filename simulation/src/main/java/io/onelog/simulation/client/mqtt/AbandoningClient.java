@@ -177,7 +177,6 @@ public final class AbandoningClient implements Client {
             .getIncompleteBarriers()
             .allowsEarlyDelivery(
                 context.shape().computePartition("mqtt", TOPIC)::equals,
-                lastReceivedNanos,
                 subscribedAtNanos,
                 subackNanos);
   }

@@ -123,7 +123,6 @@ public final class MeterClients {
   private final class Viewer extends SessionEndpoint {
     private int[] versions = new int[TOPIC_COUNT];
     private int[] minFirstVersions = new int[TOPIC_COUNT];
-    private long[] minFirstVersionNanos = new long[TOPIC_COUNT];
     private long connectedNanos;
 
     Viewer(ClientContext context) {
@@ -134,7 +133,6 @@ public final class MeterClients {
     void onConnected() {
       versions = new int[TOPIC_COUNT];
       minFirstVersions = acknowledgedVersions.clone();
-      minFirstVersionNanos = acknowledgedNanos.clone();
       connectedNanos = context.getNowNanos();
     }
 
@@ -175,7 +173,6 @@ public final class MeterClients {
               .getIncompleteBarriers()
               .allowsEarlyDelivery(
                   shard -> !ClusterShape.TOPICS.contains(shard.topic()),
-                  minFirstVersionNanos[getTopicIndex(value)],
                   connectedNanos,
                   isSubscribed() ? getSubackNanos() : context.getNowNanos());
     }

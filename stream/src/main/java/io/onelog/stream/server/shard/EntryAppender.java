@@ -59,7 +59,6 @@ final class EntryAppender {
     EntryBuffer entry =
         context.bufferPool().acquire(replica.getEndOffset(), replica.getLeaderEpoch());
     openEntry = entry;
-    ClockStamp.reserveChange(entry.changes());
     appendTimeMillis = AppendTimes.NO_APPEND_TIME;
     if (logsAppendTime) {
       ClusterClock clock = context.loop().getClock();
@@ -134,9 +133,7 @@ final class EntryAppender {
               entry.changes());
     }
     onRecordsAppended.accept(records);
-    ByteBuffer changes = entry.changes().getView();
-    ClockStamp.fillChange(changes, context.loop().getClock(), nowMillis);
-    replica.append(changes, records, batches.getRecordCount(), maxTimestamp);
+    replica.append(entry.changes().getView(), records, batches.getRecordCount(), maxTimestamp);
     ShardMetrics metrics = context.metrics();
     metrics.publishAppendStage.finishStage(
         this, replica.getLastIndex(), metrics.publishCommitStage);

@@ -40,9 +40,8 @@ import java.nio.ByteBuffer;
  * 41 RETAINED_REMOVAL   0, then a RetainedTable.Removal
  * 42 RETAINED_CHANGE    0, then a RetainedTable.Change (only in snapshots)
  * 45 RETAINED_TRANSFER  0, then a RetainedTable.Change of a transfer or of tombstones
- * 50 APPEND_TIME        timeMillis (directly follows CLOCK_STAMP; changes nothing)
+ * 50 APPEND_TIME        timeMillis (the first change of its entry; changes nothing)
  * 51 APPEND_RANGE       firstKeptOffset, then an AppendTimes.Range
- * 52 CLOCK_STAMP        a ClockStamp (the first change of every entry; changes nothing)
  * </pre>
  */
 final class StateChanges {
@@ -71,7 +70,6 @@ final class StateChanges {
   static final byte RETAINED_TRANSFER = 45;
   static final byte APPEND_TIME = 50;
   static final byte APPEND_RANGE = 51;
-  static final byte CLOCK_STAMP = 52;
 
   static final RecordCodec<AppendTimes.Range> APPEND_RANGE_CODEC =
       RecordCodec.of(AppendTimes.Range.class);
@@ -92,17 +90,16 @@ final class StateChanges {
 
   static long readAppendTime(Entry entry) {
     if (entry.getRecordCount() == 0
-        || !ClockStamp.isInEntry(entry)
-        || entry.getStateLength() == ClockStamp.END_INDEX
-        || entry.getBuffer().get(entry.getStatePosition() + ClockStamp.END_INDEX) != APPEND_TIME) {
+        || entry.getStateLength() < 2
+        || entry.getBuffer().get(entry.getStatePosition() + 1) != APPEND_TIME) {
       return AppendTimes.NO_APPEND_TIME;
     }
     WireReader input = openChanges(entry.sliceState());
-    input.skip(ClockStamp.END_INDEX);
+    input.skip(1);
     return input.readUnsignedVarint();
   }
 
-  /** {@code log} must hold only the stamp, so that a reader need not decode other changes. */
+  /** {@code log} must be empty, so that a reader need not decode other changes. */
   static WireWriter writeAppendTime(long timeMillis, WireWriter log) {
     return startChange(APPEND_TIME, timeMillis, log);
   }

@@ -197,7 +197,7 @@ public final class BacklogReader<T extends InboxOwner> {
     startRead(
         owner,
         source,
-        Selection.ofRecordsBefore(fromOffset, requireNonNull(scan.deferredStart()).time()),
+        Selection.ofRecordsBefore(fromOffset, requireNonNull(scan.deferredStart()).position()),
         page -> {
           BacklogCursor current = owner.session.findBacklogCursor(source);
           if (current == null || current.retainedScans().indexOf(scan) != 0) {

@@ -1,7 +1,7 @@
 package io.onelog.session.server.shard.delivery;
 
 import io.onelog.core.ShardId;
-import io.onelog.session.server.protocol.StartTime;
+import io.onelog.session.server.protocol.StartPosition;
 import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.routing.StreamInterests;
 import io.onelog.session.server.shard.SessionShardContext;
@@ -71,9 +71,9 @@ public final class SubscribeBarrier {
       if (sources.isEmpty()) {
         return Optional.empty();
       }
-      Map<ShardId, StartTime> times = new LinkedHashMap<>();
-      sources.forEach(source -> times.put(source, context.router().getStartTime(source)));
-      return Optional.of(new SessionOperation.DeferStart(sessionId, filter, times));
+      Map<ShardId, StartPosition> positions = new LinkedHashMap<>();
+      sources.forEach(source -> positions.put(source, context.router().getStartPosition(source)));
+      return Optional.of(new SessionOperation.DeferStart(sessionId, filter, positions));
     }
   }
 
