@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The text form of rows. A header names the figures of the rows that follow it. */
 public final class RowTable {
@@ -18,6 +19,12 @@ public final class RowTable {
       Arrays.stream(Figure.values())
           .map(Figure::toString)
           .collect(joining(" ", String.join(" ", KEY_COLUMNS) + " ", " gates"));
+
+  /** The columns of release 0.1.0, whose rows are recognized without a header by their length. */
+  private static final List<Figure> RELEASE_FIGURES =
+      Stream.of("acked/s", "per-cpu-s", "cores", "ack", "command", "consumer", "lag", "steal%")
+          .map(Figure::parse)
+          .toList();
 
   private RowTable() {}
 
@@ -86,10 +93,11 @@ public final class RowTable {
     return String.join(" ", listWords(run, cell -> Cell.formatNumber(cell.median())));
   }
 
-  private static Map<Figure, Cell> parseCells(List<Figure> figures, List<String> columns) {
+  private static Map<Figure, Cell> parseCells(List<Figure> header, List<String> columns) {
+    List<Figure> figures = columns.size() == header.size() ? header : RELEASE_FIGURES;
     if (columns.size() != figures.size()) {
       throw new IllegalArgumentException(
-          "the values " + columns + " do not match the header " + figures);
+          "the values " + columns + " do not match the header " + header);
     }
     Map<Figure, Cell> cells = new EnumMap<>(Figure.class);
     for (int index = 0; index < columns.size(); index++) {

@@ -1,4 +1,4 @@
-# 46: Measuring the data path
+# 49: Measuring the data path
 
 ## The problem
 
