@@ -158,10 +158,25 @@ The simulator checks the high watermarks of sole survivors only, and still does.
 
 An idle consumer now costs one empty section and acknowledgment per shard, follower and long poll, without a disk write. Consumers of a shard share them.
 A response with records still gives lower bounds, also for its partitions that have none. librdkafka can therefore raise an end-of-partition event for such a partition
-while it reads another one's backlog from a leader that was just cut off. Its position is unaffected.
+while it reads another one's backlog from a leader that was just cut off. Its position is unaffected. [The second review](#second-independent-review) narrows this.
 
 ## Redirects to stopped nodes
 
 `shouldRedirectOnlyToRunningNodes` and `shouldClearRefusalWhenNodeConnects` failed first. The redirect chose a node and then checked it. A refusal was remembered for the failure timeout, even after a
 new connection, and only heartbeats to voters renewed it. The link to each peer now keeps the outcome of its last attempt, a node without the controller probes all storage nodes at each timeout check,
 and the choice is among the running ones. `AccessEnforcer` keeps using the event instead of that state, because it needs a refusal that follows its request.
+
+## Second independent review
+
+librdkafka raises an end-of-partition event when the high watermark equals its position. An application cannot see when its library fetches, so the event is
+wrong only if that offset was at no time the end since the assignment or seek. That happened for a partition that was newly read on an old connection:
+both cases of `shouldReportNoStaleEndBesideRecordsOfAnotherPartition` got 0 instead of -1. `FetchCursor` now requires one confirmation per sequential read.
+A partition that is assigned again at the same offset within 1 s produces the same requests as a continued read, so that case would need a round trip per Fetch.
+
+| Variation | Result |
+|---|---|
+| `kcat -e` on 48 partitions under continuous writes, three times | It ended after 0.4, 1.1 and 0.8 s. |
+| Groups of KafkaJS, kafka-python and kcat on a topic that was created again | Each read 100 of 100 records once, and ended without lag. |
+| CPU seconds of three nodes in 5 s, without and with five idle consumers of 48 partitions | 1.90 and 2.24, 1.81 and 2.92, 0.97 and 1.05, on a loaded machine during JIT warm-up. |
+| Retained messages of 0.1.0: expired, unexpired and without expiry | Only the last two were delivered. |
+| 200 simulator seeds | All passed. |

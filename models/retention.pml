@@ -7,6 +7,7 @@
 #define DELETION_BARRIER 1 /* The leader reads the group again after a barrier. */
 #define PENDING_START 2    /* From before that barrier, it serves no record that it intends to delete. */
 #define PENDING_LIMIT 3    /* It deletes no more than it intended before the barrier. */
+#define QUORUM_READS 4     /* An assumption, which P5 rules out: only a leader with a quorum serves. */
 
 /* Bounds, from models/checks.txt: RECORD_COUNT. */
 
@@ -32,6 +33,11 @@ active proctype runShard() {
        served_offset = MIN(served_offset,
          MAX(MAX(committed_offset, log_start), HAS_RULE(PENDING_START) * pending_log_start));
        printf("the group is served from offset %d\n", served_offset)
+     }
+  /* A follower that was cut off before any deletion cannot tell whether its peers have stopped. */
+  :: d_step { !HAS_RULE(QUORUM_READS) ->
+       served_offset = MIN(served_offset, committed_offset);
+       printf("an isolated follower serves the group from offset %d\n", served_offset)
      }
   /* ControllerClient.onUpdate */
   :: d_step {
