@@ -98,3 +98,8 @@ The leader now logs the time of the expiry as that bound. A retry whose timestam
 
 The simulator had missed the producer's clock because only nodes had wrong ones where it checks retention. The producers of odd partitions are now 6 hours behind. With `AppendTimes` disabled,
 `TimeChecker` reports an early deletion in 2 of 60 seeds. Unchanged, seeds 7451000 to 7451299 pass. The fault tests' producer still has a correct clock.
+
+## Expiry counts from the producer's timestamp again
+
+Counting message expiry from the append was a wrong choice. Version 0.1.0 documents expiry from the timestamp, and a command that a producer retried
+through an outage reached its device after the deadline. Such a batch now logs only the range that retention reads.

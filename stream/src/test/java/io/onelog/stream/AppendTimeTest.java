@@ -29,16 +29,15 @@ class AppendTimeTest {
 
   @ParameterizedTest
   @ValueSource(longs = {-86_400_000, -5_000, 1_800_000})
-  void shouldExpireFromAppendWhateverProducerClockShows(long errorMillis) {
+  void shouldExpireFromProducerTimestamp(long errorMillis) {
     long startMillis = clock.getTimeMillis();
     produceRetained(createRecord("a", startMillis), createRecord("b", startMillis + errorMillis));
-    long endMillis = clock.getTimeMillis();
     cluster.simulator.runFor(Duration.ofSeconds(3));
     long laterMillis = clock.getTimeMillis() - 100;
     produceRetained(createRecord("c", laterMillis));
 
     for (int boot = 0; boot < 2; boot++) {
-      assertThat(getPublishTime(1)).isBetween(startMillis, endMillis);
+      assertThat(getPublishTime(1)).isEqualTo(startMillis + errorMillis);
       assertThat(getPublishTime(2)).isEqualTo(laterMillis);
       cluster.restartAllAfterPowerLoss();
     }

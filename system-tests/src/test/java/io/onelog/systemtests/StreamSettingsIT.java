@@ -72,7 +72,7 @@ class StreamSettingsIT {
   }
 
   @Test
-  void shouldDeliverCommandOfProducerWithSlowClock() throws Exception {
+  void shouldExpireCommandByProducerTimestamp() throws Exception {
     createStream(
         "c", Map.of("mqtt.topic.template", "c/{key}", "mqtt.message.expiry.seconds", "900"));
     long slowMillis = Instant.now().minus(Duration.ofHours(6)).toEpochMilli();
@@ -84,7 +84,7 @@ class StreamSettingsIT {
       producer.send(new ProducerRecord<>("c", "k", "2")).get();
 
       assertThat(HexFormat.of().formatHex(subscriber.readShortPacket()))
-          .isEqualTo("30060003632f6b31");
+          .isEqualTo("30060003632f6b32");
     }
     assertThat(kafka.readRecords("c", "k").getFirst().timestamp()).isEqualTo(slowMillis);
   }

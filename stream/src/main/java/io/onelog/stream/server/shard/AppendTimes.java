@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * When a shard appended the records whose timestamps do not show it. Message expiry reads the exact
- * time from each entry. Retention uses this table, which keeps an upper bound in constant space.
+ * time from entries that were appended in holdover. Retention uses this table, which keeps an upper
+ * bound in constant space.
  */
 public final class AppendTimes {
   /** The entry's records expire by their own timestamps. */

@@ -27,8 +27,10 @@ final class EntryAppender {
   private final LongArrayQueue waiterIndexes = new LongArrayQueue(-1);
   private @Nullable EntryBuffer openEntry;
 
-  /** The logged append time of {@link #openEntry}, or {@link AppendTimes#NO_APPEND_TIME}. */
+  /** The append time of {@link #openEntry}, or {@link AppendTimes#NO_APPEND_TIME}. */
   private long appendTimeMillis;
+
+  private boolean expiresFromAppend;
 
   EntryAppender(
       StreamShardContext context,
@@ -49,10 +51,19 @@ final class EntryAppender {
     return openEntry == null ? startEntry(context.loop().getClock().isInHoldover()) : openEntry;
   }
 
-  /** Flushes, and opens an entry whose records age from now, whatever their timestamps. */
+  /**
+   * Flushes, and opens an entry whose retention counts from now. Its records expire by their
+   * timestamps.
+   */
   void startEntryWithAppendTime() {
     flush();
-    startEntry(true);
+    startEntry(false);
+    appendTimeMillis = computeAppendTime();
+  }
+
+  private long computeAppendTime() {
+    ClusterClock clock = context.loop().getClock();
+    return Math.max(0, clock.isInHoldover() ? clock.getLatestMillis() : clock.getTimeMillis());
   }
 
   private EntryBuffer startEntry(boolean logsAppendTime) {
@@ -60,10 +71,9 @@ final class EntryAppender {
         context.bufferPool().acquire(replica.getEndOffset(), replica.getLeaderEpoch());
     openEntry = entry;
     appendTimeMillis = AppendTimes.NO_APPEND_TIME;
+    expiresFromAppend = logsAppendTime;
     if (logsAppendTime) {
-      ClusterClock clock = context.loop().getClock();
-      appendTimeMillis =
-          Math.max(0, clock.isInHoldover() ? clock.getLatestMillis() : clock.getTimeMillis());
+      appendTimeMillis = computeAppendTime();
       StateChanges.writeAppendTime(appendTimeMillis, entry.changes());
     }
     replica.requestDeferredFlush();
@@ -121,16 +131,15 @@ final class EntryAppender {
       maxTimestamp = Math.max(maxTimestamp, nowMillis);
     }
     if (appendTimeMillis != AppendTimes.NO_APPEND_TIME && batches.getRecordCount() > 0) {
-      state
-          .getMutator()
-          .addAppendRange(
-              new AppendTimes.Range(
-                  replica.getEndOffset(),
-                  batches.getEndOffset(),
-                  appendTimeMillis,
-                  appendTimeMillis),
-              state.getFirstKeptOffset(replica),
-              entry.changes());
+      AppendTimes.Range range =
+          new AppendTimes.Range(
+              replica.getEndOffset(), batches.getEndOffset(), appendTimeMillis, appendTimeMillis);
+      long firstKeptOffset = state.getFirstKeptOffset(replica);
+      if (expiresFromAppend) {
+        state.getMutator().addAppendRange(range, firstKeptOffset, entry.changes());
+      } else {
+        state.getMutator().addRetentionRange(range, firstKeptOffset, entry.changes());
+      }
     }
     onRecordsAppended.accept(records);
     replica.append(entry.changes().getView(), records, batches.getRecordCount(), maxTimestamp);

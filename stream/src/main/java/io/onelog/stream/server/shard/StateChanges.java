@@ -42,6 +42,7 @@ import java.nio.ByteBuffer;
  * 45 RETAINED_TRANSFER  0, then a RetainedTable.Change of a transfer or of tombstones
  * 50 APPEND_TIME        timeMillis (the first change of its entry; changes nothing)
  * 51 APPEND_RANGE       firstKeptOffset, then an AppendTimes.Range
+ * 52 RETENTION_RANGE    as APPEND_RANGE, for records that expire by their timestamps
  * </pre>
  */
 final class StateChanges {
@@ -70,6 +71,7 @@ final class StateChanges {
   static final byte RETAINED_TRANSFER = 45;
   static final byte APPEND_TIME = 50;
   static final byte APPEND_RANGE = 51;
+  static final byte RETENTION_RANGE = 52;
 
   static final RecordCodec<AppendTimes.Range> APPEND_RANGE_CODEC =
       RecordCodec.of(AppendTimes.Range.class);
@@ -191,6 +193,12 @@ final class StateChanges {
   static WireWriter writeAppendRange(
       AppendTimes.Range range, long firstKeptOffset, WireWriter log) {
     APPEND_RANGE_CODEC.write(startChange(APPEND_RANGE, firstKeptOffset, log), range);
+    return log;
+  }
+
+  static WireWriter writeRetentionRange(
+      AppendTimes.Range range, long firstKeptOffset, WireWriter log) {
+    APPEND_RANGE_CODEC.write(startChange(RETENTION_RANGE, firstKeptOffset, log), range);
     return log;
   }
 

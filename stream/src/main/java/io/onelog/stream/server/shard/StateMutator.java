@@ -127,6 +127,10 @@ final class StateMutator {
     logAndApply(StateChanges.writeAppendRange(range, firstKeptOffset, scratch.clear()), log);
   }
 
+  void addRetentionRange(AppendTimes.Range range, long firstKeptOffset, WireWriter log) {
+    logAndApply(StateChanges.writeRetentionRange(range, firstKeptOffset, scratch.clear()), log);
+  }
+
   void setChunkIndex(CompactedChunkIndex chunkIndex, WireWriter log) {
     logAndApply(StateChanges.writeChunkIndex(chunkIndex, scratch.clear()), log);
   }

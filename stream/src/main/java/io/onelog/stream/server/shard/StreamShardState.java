@@ -202,6 +202,8 @@ final class StreamShardState {
       case StateChanges.APPEND_TIME -> {}
       case StateChanges.APPEND_RANGE ->
           applyAppendRange(StateChanges.APPEND_RANGE_CODEC.read(input), id);
+      case StateChanges.RETENTION_RANGE ->
+          appendTimes.addRange(StateChanges.APPEND_RANGE_CODEC.read(input), id);
       case StateChanges.CHUNK -> input.skip((int) id);
       case StateChanges.CHUNK_INDEX -> chunkIndex = CompactedChunkIndex.CODEC.read(input);
       default -> throw new DecodeException("shard state change type=" + type + " is unknown");
