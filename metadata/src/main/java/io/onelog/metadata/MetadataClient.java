@@ -3,7 +3,7 @@ package io.onelog.metadata;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A node's connection to the controller. Confined to the node's main loop. */
+/** A node's connection to the controller. Each instance is confined to one loop. */
 public interface MetadataClient extends MetadataView {
 
   int getNodeId();
@@ -50,7 +50,7 @@ public interface MetadataClient extends MetadataView {
    */
   void renewIncarnation();
 
-  /** Returns which data directories wait for verification or have diverged. */
+  /** Returns which data directories wait for verification or have diverged. Main loop only. */
   DiskStatus getDiskStatus();
 
   /**

@@ -1,16 +1,25 @@
 package io.onelog.metadata;
 
+import io.onelog.core.loop.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/**
- * A view whose owner supplies the images. To extend a view to another loop, add a listener to the
- * source that runs {@link #publish} on that loop.
- */
+/** A view whose owner supplies the images. */
 public final class MutableMetadataView implements MetadataView {
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
   private ClusterMetadata metadata = ClusterMetadata.EMPTY;
+
+  /**
+   * Returns a view of {@code source} that is confined to {@code loop}. Call it on the loop of
+   * {@code source}.
+   */
+  public static MetadataView follow(MetadataView source, EventLoop loop) {
+    MutableMetadataView view = new MutableMetadataView();
+    view.publish(source.getMetadata());
+    source.addListener(image -> loop.execute(() -> view.publish(image)));
+    return view;
+  }
 
   @Override
   public ClusterMetadata getMetadata() {

@@ -29,7 +29,7 @@ final class SimulatedConnection implements Connection {
   private record Segment(long arrivalNanos, byte[] bytes) {}
 
   private final Simulator simulator;
-  private final SimulatedProcess process;
+  private final SimulatedLoop loop;
   private final HostPort remoteAddress;
   private final Consumer<SimulatedConnection> onTerminated;
   private final WireWriter queued = new WireWriter();
@@ -50,11 +50,11 @@ final class SimulatedConnection implements Connection {
 
   SimulatedConnection(
       Simulator simulator,
-      SimulatedProcess process,
+      SimulatedLoop loop,
       HostPort remoteAddress,
       Consumer<SimulatedConnection> onTerminated) {
     this.simulator = simulator;
-    this.process = process;
+    this.loop = loop;
     this.remoteAddress = remoteAddress;
     this.onTerminated = onTerminated;
   }
@@ -68,11 +68,12 @@ final class SimulatedConnection implements Connection {
     boolean closedBeforeOpen = closed;
     ConnectionHandler created = handlerFactory.apply(this);
     handler = created;
-    process.execute(closedBeforeOpen ? created::onClosed : this::readSegments);
+    loop.deliverEvent(closedBeforeOpen ? created::onClosed : this::readSegments);
   }
 
   @Override
   public void write(ByteBuffer data) {
+    loop.checkCaller();
     if (!closing && !closed) {
       queued.writeRaw(data);
       scheduleFlush();
@@ -86,8 +87,9 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public void setReadEnabled(boolean enabled) {
+    loop.checkCaller();
     if (enabled && !readEnabled) {
-      process.execute(
+      loop.deliverEvent(
           () -> {
             if (handler != null && isReading()) {
               receiveBuffer.redeliver(handler);
@@ -100,15 +102,17 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public void close() {
+    loop.checkCaller();
     if (!closing && !closed) {
       closing = true;
       scheduleFlush();
-      process.schedule(CLOSE_TIMEOUT, this::abort);
+      loop.deliverEvent(CLOSE_TIMEOUT, this::abort);
     }
   }
 
   @Override
   public void abort() {
+    loop.checkCaller();
     terminate(true);
   }
 
@@ -154,7 +158,7 @@ final class SimulatedConnection implements Connection {
       sendClose();
     }
     if (handler != null) {
-      process.execute(handler::onClosed);
+      loop.deliverEvent(handler::onClosed);
     }
   }
 
@@ -169,7 +173,7 @@ final class SimulatedConnection implements Connection {
   private void scheduleFlush() {
     if (!flushScheduled) {
       flushScheduled = true;
-      process.execute(this::flush);
+      loop.deliverEvent(this::flush);
     }
   }
 
@@ -213,7 +217,7 @@ final class SimulatedConnection implements Connection {
 
   private void transmitSegments() {
     SimulatedNetwork network = simulator.getNetwork();
-    if (!network.isReachable(process.getHost().getName(), remoteAddress.host())) {
+    if (!network.isReachable(loop.getHost().getName(), remoteAddress.host())) {
       network.retryAfterHeal(this::transmitSegments);
       return;
     }
@@ -232,7 +236,7 @@ final class SimulatedConnection implements Connection {
         receivedByteCount += bytes.length;
         lastInputNanos = simulator.getNowNanos();
       }
-      process.execute(this::readSegments);
+      loop.deliverEvent(this::readSegments);
     }
   }
 

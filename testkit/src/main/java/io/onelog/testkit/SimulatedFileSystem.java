@@ -9,17 +9,17 @@ import java.util.List;
 
 /** One process's access to a {@link SimulatedDisk}. */
 final class SimulatedFileSystem implements FileSystem {
-  private final SimulatedProcess process;
+  private final SimulatedLoop loop;
   private final SimulatedDisk disk;
 
-  SimulatedFileSystem(SimulatedProcess process, SimulatedDisk disk) {
-    this.process = process;
+  SimulatedFileSystem(SimulatedLoop loop, SimulatedDisk disk) {
+    this.loop = loop;
     this.disk = disk;
   }
 
   @Override
   public IoExecutor createExecutor(String name) {
-    return new SimulatedIoExecutor(process, disk);
+    return new SimulatedIoExecutor(loop, disk);
   }
 
   @Override

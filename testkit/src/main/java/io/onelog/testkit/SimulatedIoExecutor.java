@@ -13,12 +13,12 @@ import java.util.function.Supplier;
  * between them.
  */
 final class SimulatedIoExecutor implements IoExecutor {
-  private final SimulatedProcess process;
+  private final SimulatedLoop loop;
   private final SimulatedDisk disk;
   private final Queue<Supplier<Runnable>> tasks = new ArrayDeque<>();
 
-  SimulatedIoExecutor(SimulatedProcess process, SimulatedDisk disk) {
-    this.process = process;
+  SimulatedIoExecutor(SimulatedLoop loop, SimulatedDisk disk) {
+    this.loop = loop;
     this.disk = disk;
   }
 
@@ -40,11 +40,11 @@ final class SimulatedIoExecutor implements IoExecutor {
 
   private void startNextTask() {
     Duration halfLatency = disk.drawLatency().dividedBy(2);
-    process.schedule(
+    loop.schedule(
         halfLatency,
         () -> {
           Runnable callback = tasks.element().get();
-          process.schedule(
+          loop.schedule(
               halfLatency,
               () -> {
                 tasks.remove();

@@ -32,8 +32,8 @@ final class SimulatedListener implements Listener {
     SimulatedConnection connection = sockets.createConnection(remoteAddress);
     backlog.add(connection);
     sockets
-        .getProcess()
-        .execute(
+        .getLoop()
+        .deliverEvent(
             () -> {
               if (backlog.remove(connection)) {
                 connection.open(acceptor);

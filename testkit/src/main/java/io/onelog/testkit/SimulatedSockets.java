@@ -17,25 +17,25 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** The sockets of one process. */
+/** The sockets of one loop. */
 final class SimulatedSockets implements Network {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
 
   private final Simulator simulator;
-  private final SimulatedProcess process;
+  private final SimulatedLoop loop;
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final List<SimulatedListener> listeners = new ArrayList<>();
-  private int nextPort = 32_768;
 
-  SimulatedSockets(Simulator simulator, SimulatedProcess process) {
+  SimulatedSockets(Simulator simulator, SimulatedLoop loop) {
     this.simulator = simulator;
-    this.process = process;
+    this.loop = loop;
   }
 
   @Override
   public Listener listen(HostPort address, Function<Connection, ConnectionHandler> acceptor) {
+    loop.checkCaller();
     Map<HostPort, SimulatedListener> bound = simulator.getNetwork().getListeners();
-    HostPort localAddress = process.getHost().getAddress(address.port());
+    HostPort localAddress = loop.getHost().getAddress(address.port());
     if (bound.containsKey(localAddress)) {
       throw new UncheckedIOException(new IOException("address " + localAddress + " is in use"));
     }
@@ -50,10 +50,11 @@ final class SimulatedSockets implements Network {
       HostPort address,
       Function<Connection, ConnectionHandler> onConnected,
       Consumer<IOException> onFailure) {
+    loop.checkCaller();
     simulator.scheduleAt(
         simulator.getNetwork().drawArrivalNanos(),
         () -> {
-          if (process.isAlive()) {
+          if (loop.isAlive()) {
             completeHandshake(address, onConnected, onFailure);
           }
         });
@@ -64,32 +65,33 @@ final class SimulatedSockets implements Network {
       Function<Connection, ConnectionHandler> onConnected,
       Consumer<IOException> onFailure) {
     SimulatedNetwork network = simulator.getNetwork();
-    String host = process.getHost().getName();
+    String host = loop.getHost().getName();
     SimulatedListener listener = network.getListeners().get(address);
     if (!network.isReachable(host, address.host()) || !network.isReachable(address.host(), host)) {
-      process.schedule(
+      loop.deliverEvent(
           CONNECT_TIMEOUT,
           () -> onFailure.accept(new IOException("timed out connecting to " + address)));
     } else if (listener == null) {
-      process.execute(
+      loop.deliverEvent(
           () -> onFailure.accept(new ConnectException("connection refused by " + address)));
     } else {
-      nextPort = nextPort % 60_000 + 1;
+
       SimulatedConnection client = createConnection(address);
       SimulatedConnection server =
-          listener.createConnection(process.getHost().getAddress(nextPort));
+          listener.createConnection(
+              loop.getHost().getAddress(loop.getProcessState().allocatePort()));
       SimulatedConnection.pair(client, server);
-      process.execute(() -> client.open(onConnected));
+      loop.deliverEvent(() -> client.open(onConnected));
     }
   }
 
-  SimulatedProcess getProcess() {
-    return process;
+  SimulatedLoop getLoop() {
+    return loop;
   }
 
   SimulatedConnection createConnection(HostPort remoteAddress) {
     SimulatedConnection connection =
-        new SimulatedConnection(simulator, process, remoteAddress, connections::remove);
+        new SimulatedConnection(simulator, loop, remoteAddress, connections::remove);
     connections.add(connection);
     return connection;
   }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.core.loop.LoopCalls;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
@@ -57,6 +58,7 @@ public final class ControllerClient implements MetadataClient {
   private final CommandChannel groupChannel;
   private final VoteReporter voteReporter;
   private final Counter receivedParts;
+  private final List<LoopMetadataClient> loopClients = new ArrayList<>();
   private final MutableMetadataView view = new MutableMetadataView();
   private final List<Consumer<GroupDirectory>> groupListeners = new ArrayList<>();
 
@@ -74,6 +76,7 @@ public final class ControllerClient implements MetadataClient {
   private long registeredIncarnation;
   private boolean isRegistering;
   private boolean isStarted;
+  private boolean isProbingLoops;
 
   /** {@code identityManager} is null on a node that has no data directory. */
   public ControllerClient(
@@ -123,6 +126,14 @@ public final class ControllerClient implements MetadataClient {
     voterTracker.getVoters().getNodeIds().forEach(this::sendHeartbeat);
   }
 
+  /** See {@link io.onelog.metadata.service.MetadataService#createLoopClient}. */
+  public MetadataClient createLoopClient(EventLoop otherLoop) {
+    LoopMetadataClient client =
+        new LoopMetadataClient(this, loop, otherLoop, captureState(getMetadata()));
+    loopClients.add(client);
+    return client;
+  }
+
   @Override
   public ClusterMetadata getMetadata() {
     return view.getMetadata();
@@ -145,8 +156,7 @@ public final class ControllerClient implements MetadataClient {
 
   @Override
   public boolean isControllerReachable() {
-    return isRegistered()
-        && loop.getMonotonicNanos() - lastUpdateNanos < config.failureTimeout().toNanos();
+    return loop.getMonotonicNanos() < getReachableUntilNanos();
   }
 
   @Override
@@ -209,7 +219,7 @@ public final class ControllerClient implements MetadataClient {
 
   private void onTick() {
     if (isStarted) {
-      voterTracker.getVoters().getNodeIds().forEach(this::sendHeartbeat);
+      sendHeartbeatsThroughLoops();
       if (!isControllerReachable()) {
         voterTracker.queryVoters();
       }
@@ -217,6 +227,22 @@ public final class ControllerClient implements MetadataClient {
     voteReporter.sendVotes();
     clusterChannel.checkTimeouts();
     groupChannel.checkTimeouts();
+  }
+
+  /** Heartbeats wait for a task on each loop, so a stuck loop makes the whole node fail over. */
+  private void sendHeartbeatsThroughLoops() {
+    if (!isProbingLoops) {
+      isProbingLoops = true;
+      LoopCalls.awaitAll(
+          loop,
+          loopClients,
+          LoopMetadataClient::getLoop,
+          (_, onDone) -> onDone.run(),
+          () -> {
+            isProbingLoops = false;
+            voterTracker.getVoters().getNodeIds().forEach(this::sendHeartbeat);
+          });
+    }
   }
 
   private void sendHeartbeat(int voterNodeId) {
@@ -315,6 +341,8 @@ public final class ControllerClient implements MetadataClient {
       }
       voteReporter.removeObsoleteVotes(received);
       publishMetadata();
+    } else {
+      sendStateToLoops(getMetadata());
     }
     if (groupDelta != null) {
       publishGroups();
@@ -363,6 +391,7 @@ public final class ControllerClient implements MetadataClient {
   private void publishMetadata() {
     long incarnation = received.getIncarnation(node.id());
     if (isRegistered() && incarnation == registeredIncarnation) {
+      sendStateToLoops(received);
       view.publish(received);
     } else if (isRegistered() && !isRegistering) {
       throw new NodeRefusedException(
@@ -371,6 +400,19 @@ public final class ControllerClient implements MetadataClient {
               + " in incarnation="
               + incarnation);
     }
+  }
+
+  /** It precedes the listeners here, so that what they send to another loop follows the image. */
+  private void sendStateToLoops(ClusterMetadata image) {
+    loopClients.forEach(client -> client.sendState(captureState(image)));
+  }
+
+  private LoopMetadataClient.State captureState(ClusterMetadata image) {
+    return new LoopMetadataClient.State(image, getGroups(), version, getReachableUntilNanos());
+  }
+
+  private long getReachableUntilNanos() {
+    return isRegistered() ? lastUpdateNanos + config.failureTimeout().toNanos() : 0;
   }
 
   private void publishGroups() {

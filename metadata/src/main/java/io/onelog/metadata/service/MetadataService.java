@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.Environment;
 import io.onelog.core.HostPort;
 import io.onelog.core.disk.FileSystem;
+import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.MetadataView;
@@ -94,6 +95,14 @@ public final class MetadataService {
   /** Returns the client. It may be used before {@link #start}. */
   public MetadataClient getClient() {
     return client;
+  }
+
+  /**
+   * Creates a client that is confined to {@code otherLoop}. Call it on the main loop. While {@code
+   * otherLoop} runs no tasks, the node sends no heartbeats.
+   */
+  public MetadataClient createLoopClient(EventLoop otherLoop) {
+    return client.createLoopClient(otherLoop);
   }
 
   /** Requires the storage or the controller role. */
