@@ -18,6 +18,7 @@ import io.onelog.server.admin.StorageAccess;
 import io.onelog.server.config.ModuleConfigs;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.session.server.SessionService;
+import io.onelog.session.server.source.UnreadRecordGuard;
 import io.onelog.storage.LogStore;
 import io.onelog.storage.log.DiskLogStore;
 import io.onelog.stream.record.Decompressor;
@@ -91,7 +92,7 @@ final class StorageRole {
             stream.isInternal()
                 ? sessions.createStateMachine(replica)
                 : streams.createStateMachine(replica, stream),
-        sessions.getRetentionGuard());
+        new UnreadRecordGuard(environment, modules.session().timeouts(), messenger, metadata));
     identity.addDivergenceListener(kafka::close);
     kafka.listen(network, config.kafka().bind());
   }

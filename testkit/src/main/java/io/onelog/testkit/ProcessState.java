@@ -2,7 +2,7 @@ package io.onelog.testkit;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.onelog.core.NodeGauges;
+import io.onelog.core.SharedObjects;
 import io.onelog.core.time.ClusterClock;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +15,7 @@ final class ProcessState {
   final SimulatedHost host;
   final ClusterClock clock;
   final MeterRegistry metrics = new SimpleMeterRegistry();
-  final NodeGauges gauges = new NodeGauges(metrics);
+  final SharedObjects sharedObjects = new SharedObjects();
   final List<SimulatedLoop> loops = new ArrayList<>();
   Executor taskRunner = Runnable::run;
   boolean isAlive = true;

@@ -62,7 +62,7 @@ public sealed class SimulatedLoop implements EventLoop permits SimulatedProcess 
   }
 
   public Environment getEnvironment() {
-    return new Environment(this, process.metrics, process.gauges);
+    return new Environment(this, process.metrics, process.sharedObjects);
   }
 
   public Network getNetwork() {

@@ -3,21 +3,23 @@ package io.onelog.metadata.capacity;
 import static io.onelog.core.Invariants.checkInvariant;
 
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Tags;
+import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
@@ -30,16 +32,22 @@ import org.jspecify.annotations.Nullable;
  * {@link HeapShare} that corresponds to the pool's shard count, and the smallest of those parts is
  * the pool's limit. A leader holds every shard of its pools, so it knows their use without a
  * message, and a failover changes neither limit nor use.
+ *
+ * <p>Each shard loop has an instance, and they share the count of each pool's bytes. Loops that
+ * admit at the same moment may each exceed the limit by one request.
  */
 public final class StateBudget {
+  private static final Duration POOL_UPDATE_INTERVAL = Duration.ofMillis(100);
+
   private final HeapShare share;
+  private final NodeUsage nodeUsage;
   private final Predicate<StreamInfo> streamFilter;
   private final MetadataView view;
   private final Counter refusals;
   private final Map<Integer, Set<Account>> accountsByStreamId = new HashMap<>();
 
   /** For the shards that the image does not list. It admits nothing. */
-  private final Pool unlistedPool = new Pool();
+  private final Pool unlistedPool = new Pool(new AtomicLong());
 
   /** Has each order of a pool's replicas, so that finding a shard's pool builds no set. */
   private final Map<List<Integer>, Pool> poolsByReplicaList = new HashMap<>();
@@ -48,9 +56,25 @@ public final class StateBudget {
   private volatile Map<Set<Integer>, Pool> poolsByReplicas = Map.of();
 
   private static final class Pool {
+    final AtomicLong usedBytes;
     int shardCount;
     long limitBytes;
-    long usedBytes;
+
+    Pool(AtomicLong usedBytes) {
+      this.usedBytes = usedBytes;
+    }
+  }
+
+  /** The used bytes of each pool, summed over the node's loops. */
+  private static final class NodeUsage {
+    private record PoolId(HeapShare share, Set<Integer> nodeIds) {}
+
+    private final Map<PoolId, AtomicLong> bytesByPool = new ConcurrentHashMap<>();
+
+    Pool createPool(HeapShare share, Set<Integer> nodeIds) {
+      return new Pool(
+          bytesByPool.computeIfAbsent(new PoolId(share, nodeIds), _ -> new AtomicLong()));
+    }
   }
 
   /** Creates the budget of the shards of the streams that pass {@code streamFilter}. */
@@ -58,14 +82,19 @@ public final class StateBudget {
       HeapShare share,
       Predicate<StreamInfo> streamFilter,
       MetadataView view,
-      MeterRegistry metrics) {
+      Environment environment) {
     this.share = share;
     this.streamFilter = streamFilter;
     this.view = view;
-    Tags tags = Tags.of("share", share.name().toLowerCase(Locale.ROOT));
-    refusals = metrics.counter("onelog.budget.refusals", tags);
-    Gauge.builder("onelog.budget.used.bytes", this::sumUsedBytes).tags(tags).register(metrics);
-    Gauge.builder("onelog.budget.used.ratio", this::findHighestRatio).tags(tags).register(metrics);
+    nodeUsage = environment.getShared(NodeUsage.class, NodeUsage::new);
+    String[] tags = {"share", share.name().toLowerCase(Locale.ROOT)};
+    refusals = environment.metrics().counter("onelog.budget.refusals", tags);
+    environment.gauges().registerMax("onelog.budget.used.bytes", this::sumUsedBytes, tags);
+    environment.gauges().registerMax("onelog.budget.used.ratio", this::findHighestRatio, tags);
+    // The other loops must see a moved shard's bytes in its new pool, even if this loop is idle.
+    CoalescingTimer updateTimer =
+        new CoalescingTimer(environment.loop(), POOL_UPDATE_INTERVAL, this::updatePools);
+    view.addListener(_ -> updateTimer.request());
   }
 
   /** Starts to account for the local replica of {@code shardId}, which is empty. */
@@ -91,8 +120,8 @@ public final class StateBudget {
     /** Records the replica's size, which may exceed the limit. Followers call it too. */
     public void setUsedBytes(long bytes) {
       checkInvariant(bytes >= 0, "usedBytes=%d is negative", bytes);
-      if (!isClosed) {
-        pool.usedBytes += bytes - usedBytes;
+      if (!isClosed && bytes != usedBytes) {
+        pool.usedBytes.addAndGet(bytes - usedBytes);
         usedBytes = bytes;
       }
     }
@@ -100,13 +129,13 @@ public final class StateBudget {
     /** Returns the bytes by which the shard may grow, which is negative above the limit. */
     public long getFreeBytes() {
       updatePools();
-      return pool.limitBytes - pool.usedBytes;
+      return pool.limitBytes - pool.usedBytes.get();
     }
 
     /** Returns whether the pool stays within {@code percent} of its limit after the growth. */
     public boolean hasRoom(long growthBytes, int percent) {
       updatePools();
-      return pool.usedBytes + growthBytes <= pool.limitBytes * percent / 100;
+      return pool.usedBytes.get() + growthBytes <= pool.limitBytes * percent / 100;
     }
 
     /**
@@ -120,7 +149,7 @@ public final class StateBudget {
     /** Returns the used fraction of the room of {@link #hasSharedOrReservedRoom}. */
     public double getSharedOrReservedRatio() {
       double reservedRatio = 2.0 * usedBytes / Math.max(1, getEqualPartBytes());
-      return Math.min(reservedRatio, 2.0 * pool.usedBytes / Math.max(1, pool.limitBytes));
+      return Math.min(reservedRatio, 2.0 * pool.usedBytes.get() / Math.max(1, pool.limitBytes));
     }
 
     /** Returns the shard's part of the limit if all shards of its pool had the same size. */
@@ -131,6 +160,14 @@ public final class StateBudget {
 
     public void countRefusal() {
       refusals.increment();
+    }
+
+    private void moveToPool(Pool newPool) {
+      if (!newPool.equals(pool)) {
+        newPool.usedBytes.addAndGet(usedBytes);
+        pool.usedBytes.addAndGet(-usedBytes);
+        pool = newPool;
+      }
     }
 
     @Override
@@ -146,7 +183,7 @@ public final class StateBudget {
     }
   }
 
-  /** Runs on demand, so that the images of an election cost nothing. */
+  /** Does not run for every image, so that those of an election cost little. */
   private void updatePools() {
     ClusterMetadata image = view.getMetadata();
     if (image.equals(pooledImage)) {
@@ -159,9 +196,7 @@ public final class StateBudget {
       countShards(pools, previous.getStream(streamId), -1);
       countShards(pools, image.getStream(streamId), 1);
       for (Account account : accountsByStreamId.getOrDefault(streamId, Set.of())) {
-        account.pool.usedBytes -= account.usedBytes;
-        account.pool = findPool(account.shardId);
-        account.pool.usedBytes += account.usedBytes;
+        account.moveToPool(findPool(account.shardId));
       }
     }
     pools.values().removeIf(pool -> pool.shardCount == 0);
@@ -177,7 +212,9 @@ public final class StateBudget {
         Pool pool =
             poolsByReplicaList.computeIfAbsent(
                 shard.getTargetReplicas(),
-                nodeIds -> pools.computeIfAbsent(Set.copyOf(nodeIds), _ -> new Pool()));
+                nodeIds ->
+                    pools.computeIfAbsent(
+                        Set.copyOf(nodeIds), key -> nodeUsage.createPool(share, key)));
         pool.shardCount += delta;
       }
     }
@@ -211,13 +248,13 @@ public final class StateBudget {
 
   /** Other threads call it, and may get a stale value. */
   private long sumUsedBytes() {
-    return poolsByReplicas.values().stream().mapToLong(pool -> pool.usedBytes).sum();
+    return poolsByReplicas.values().stream().mapToLong(pool -> pool.usedBytes.get()).sum();
   }
 
   /** Other threads call it, and may get a stale value. */
   private double findHighestRatio() {
     return poolsByReplicas.values().stream()
-        .mapToDouble(pool -> (double) pool.usedBytes / Math.max(1, pool.limitBytes))
+        .mapToDouble(pool -> (double) pool.usedBytes.get() / Math.max(1, pool.limitBytes))
         .max()
         .orElse(0);
   }

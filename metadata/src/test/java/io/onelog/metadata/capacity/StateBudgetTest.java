@@ -2,11 +2,14 @@ package io.onelog.metadata.capacity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import io.onelog.testkit.SimulatedLoop;
+import io.onelog.testkit.SimulatedProcess;
+import io.onelog.testkit.Simulator;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -17,8 +20,10 @@ import org.junit.jupiter.api.Test;
 class StateBudgetTest {
   private final ClusterMetadataBuilder metadata = new ClusterMetadataBuilder();
   private final MutableMetadataView view = new MutableMetadataView();
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedProcess process = simulator.getHost("node").startProcess();
   private final StateBudget budget =
-      new StateBudget(HeapShare.SESSIONS, StreamInfo::isInternal, view, new SimpleMeterRegistry());
+      new StateBudget(HeapShare.SESSIONS, StreamInfo::isInternal, view, process.getEnvironment());
 
   private void createCluster(int shardCount, long... shareBytesByNode) {
     metadata.addNodes(shareBytesByNode.length).addInitialStreams(shardCount);
@@ -30,6 +35,28 @@ class StateBudgetTest {
 
   private StateBudget.Account openAccount(int shardIndex) {
     return budget.openAccount(new ShardId(StreamInfo.SESSION_STREAM_ID, shardIndex));
+  }
+
+  @Test
+  void shouldShareTheLimitAmongLoopsAndFollowTheMoveOfAnIdleLoopsShard() {
+    createCluster(2, 6000, 6000, 6000, 6000);
+    SimulatedLoop idleLoop = process.createLoop("idle");
+    StateBudget.Account account = openAccount(0);
+    ShardId movedShardId = new ShardId(StreamInfo.SESSION_STREAM_ID, 1);
+    new StateBudget(
+            HeapShare.SESSIONS,
+            StreamInfo::isInternal,
+            MutableMetadataView.follow(view, idleLoop),
+            idleLoop.getEnvironment())
+        .openAccount(movedShardId)
+        .setUsedBytes(1000);
+    assertThat(account.getFreeBytes()).isEqualTo(3000);
+
+    List<Integer> target = view.getMetadata().getShard(new ShardId(0, 0)).replicas();
+    view.publish(metadata.updateShard(movedShardId, shard -> shard.withTarget(target)).build());
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(account.getFreeBytes()).isEqualTo(5000);
   }
 
   @Test
@@ -106,7 +133,11 @@ class StateBudgetTest {
   }
 
   private StateBudget createStreamBudget() {
-    return new StateBudget(HeapShare.SESSIONS, _ -> true, view, new SimpleMeterRegistry());
+    return new StateBudget(
+        HeapShare.SESSIONS,
+        _ -> true,
+        view,
+        simulator.getHost("other").startProcess().getEnvironment());
   }
 
   @Test

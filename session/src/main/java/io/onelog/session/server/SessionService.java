@@ -1,6 +1,5 @@
 package io.onelog.session.server;
 
-import io.micrometer.core.instrument.Gauge;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.MetadataView;
@@ -9,7 +8,6 @@ import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
-import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.security.Authorizer;
 import io.onelog.session.SessionConfig;
@@ -29,7 +27,6 @@ import io.onelog.session.server.shard.delivery.MessageCache;
 import io.onelog.session.server.shard.sharing.ShareTransport;
 import io.onelog.session.server.source.CommitOffsetAnnouncer;
 import io.onelog.session.server.source.SourceService;
-import io.onelog.session.server.source.UnreadRecordGuard;
 import io.onelog.session.server.state.SubscriptionIndex;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.transport.Endpoint;
@@ -42,15 +39,15 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * The session module on one storage node: it creates the state machines of session shards, serves
- * gateways, routes records, and guards retention.
+ * The session module on one shard loop: it creates the state machines of session shards, serves
+ * gateways, and routes records.
  */
 public final class SessionService {
   private final Messenger messenger;
   private final ReplicaManager replicas;
   private final SessionShardContext context;
   private final SourceService source;
-  private final UnreadRecordGuard retentionGuard;
+
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
 
   // Gauges are read from other threads.
@@ -84,22 +81,20 @@ public final class SessionService {
             new EventSender(environment, messenger),
             shareTransport,
             fenceClients,
-            new MessageCache.Capacity(config.limits().messageCacheBytes()),
-            new DeliveryWindow(config.limits().nodeWindowBytes()),
-            new StateBudget(
-                HeapShare.SESSIONS, StreamInfo::isInternal, metadataView, environment.metrics()),
-            new StateBudget(
-                HeapShare.INBOXES, StreamInfo::isInternal, metadataView, environment.metrics()));
-    retentionGuard = new UnreadRecordGuard(environment, config.timeouts(), messenger, metadataView);
+            environment.getShared(
+                MessageCache.Capacity.class,
+                () -> new MessageCache.Capacity(config.limits().messageCacheBytes())),
+            new DeliveryWindow(environment, config.limits().nodeWindowBytes()),
+            new StateBudget(HeapShare.SESSIONS, StreamInfo::isInternal, metadataView, environment),
+            new StateBudget(HeapShare.INBOXES, StreamInfo::isInternal, metadataView, environment));
+
     source =
         new SourceService(
             environment, config.routing(), messenger, metadataView, replicas, decompressor);
 
-    Gauge.builder("onelog.session.stored", sessionCount::get).register(environment.metrics());
-    Gauge.builder("onelog.session.credentials.stored", credentialCount::get)
-        .register(environment.metrics());
-    Gauge.builder("onelog.session.inbox.references", referenceCount::get)
-        .register(environment.metrics());
+    environment.gauges().registerSum("onelog.session.stored", sessionCount::get);
+    environment.gauges().registerSum("onelog.session.credentials.stored", credentialCount::get);
+    environment.gauges().registerSum("onelog.session.inbox.references", referenceCount::get);
     RequestBatchQueue batches =
         new RequestBatchQueue(
             environment.loop(), config.limits().requestsPerCycle(), this::handleBatch);
@@ -125,11 +120,6 @@ public final class SessionService {
   /** Creates the state machine of {@code replica}, which belongs to the session stream. */
   public ShardStateMachine createStateMachine(Replica replica) {
     return new SessionShard(context, replica, leaders);
-  }
-
-  /** Returns the guard that keeps records until every session has read them. */
-  public RetentionGuard getRetentionGuard() {
-    return retentionGuard;
   }
 
   private void handleBatch(Endpoint gateway, long gatewayId, GatewayFrame.RequestBatch batch) {

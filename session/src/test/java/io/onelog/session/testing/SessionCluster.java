@@ -110,7 +110,7 @@ public final class SessionCluster {
   }
 
   public RetentionGuard getRetentionGuard() {
-    return nodes.getFirst().service.getRetentionGuard();
+    return nodes.getFirst().retentionGuard;
   }
 
   /** Returns the sum of a counter over all running processes. */

@@ -4,8 +4,10 @@ import io.onelog.core.ShardId;
 import io.onelog.replication.CommitListener;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
+import io.onelog.replication.RetentionGuard;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.server.SessionService;
+import io.onelog.session.server.source.UnreadRecordGuard;
 import io.onelog.testkit.Simulator;
 import io.onelog.transport.Endpoint;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ import java.util.TreeMap;
 /** A process that runs the session service over {@link InMemoryReplica}s. */
 final class StorageNode extends ClusterMember implements ReplicaManager {
   final SessionService service;
+  final RetentionGuard retentionGuard;
 
   private final int nodeId;
   private final Map<ShardId, Replica> replicas = new TreeMap<>();
@@ -25,6 +28,9 @@ final class StorageNode extends ClusterMember implements ReplicaManager {
   StorageNode(Simulator simulator, int nodeId, SessionConfig config, InMemoryStreams streams) {
     super(simulator, Endpoint.ofNode(nodeId));
     this.nodeId = nodeId;
+    retentionGuard =
+        new UnreadRecordGuard(process.getEnvironment(), config.timeouts(), messenger, metadataView)
+            .createLoopGuard(process);
     service =
         new SessionService(
             process.getEnvironment(),

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps retention behind the session shards. One query to all of them serves every request made
  * before it was sent. If a shard's leader does not answer, its other replicas and the voters are
  * asked, and the shard holds only what {@link LastKnownOffsets} cannot rule out. Every voter
- * therefore runs a guard, with or without storage.
+ * therefore runs a guard, with or without storage. A node has one guard, on its main loop.
  */
 public final class UnreadRecordGuard implements RetentionGuard {
   /** How often the last known offsets are renewed while retention has nothing to delete. */
@@ -97,6 +97,11 @@ public final class UnreadRecordGuard implements RetentionGuard {
       Messenger messenger,
       MetadataView metadataView) {
     var _ = new UnreadRecordGuard(environment, timeouts, messenger, metadataView);
+  }
+
+  /** Returns a guard that is confined to {@code shardLoop}. */
+  public RetentionGuard createLoopGuard(EventLoop shardLoop) {
+    return new ForwardingRetentionGuard(this, loop, shardLoop);
   }
 
   @Override

@@ -8,27 +8,30 @@ import io.onelog.replication.Replica;
 import io.onelog.storage.SegmentSummary;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.RecordReader;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.HashSet;
+import java.util.Set;
 
-/** Decides when the shards that a node leads are compacted, one at a time. */
+/** Decides when the shards that a loop leads are compacted. */
 public final class Compactor {
   private final Environment environment;
   private final CompactionConfig config;
   private final Decompressor decompressor;
 
-  /** The shards that are due, in order of arrival. The first one is being compacted. */
-  private final SequencedMap<ShardId, Runnable> passStarters = new LinkedHashMap<>();
+  private final PassQueue passQueue;
+
+  /** The shards whose pass is queued or running. */
+  private final Set<ShardId> dueShardIds = new HashSet<>();
 
   public Compactor(Environment environment, CompactionConfig config, Decompressor decompressor) {
     this.environment = environment;
     this.config = config;
     this.decompressor = decompressor;
+    passQueue = environment.getShared(PassQueue.class, PassQueue::new);
   }
 
   /** Queues a pass over the shard of the leader {@code replica}, if one is due. */
   public void requestPass(Replica replica, CompactionLog log, StreamConfig stream) {
-    if (passStarters.containsKey(replica.getShardId())) {
+    if (dueShardIds.contains(replica.getShardId())) {
       return;
     }
     CompactedChunkIndex previous =
@@ -57,23 +60,19 @@ public final class Compactor {
                     stream,
                     previous,
                     endOffset,
-                    this::startNextPass)
+                    () -> finishPass(replica))
                 .start();
           } else {
-            startNextPass();
+            finishPass(replica);
           }
         };
-    passStarters.put(replica.getShardId(), starter);
-    if (passStarters.size() == 1) {
-      starter.run();
-    }
+    dueShardIds.add(replica.getShardId());
+    passQueue.addPass(environment.loop(), starter);
   }
 
-  private void startNextPass() {
-    passStarters.pollFirstEntry();
-    if (!passStarters.isEmpty()) {
-      environment.loop().execute(passStarters.firstEntry().getValue());
-    }
+  private void finishPass(Replica replica) {
+    dueShardIds.remove(replica.getShardId());
+    passQueue.finishPass();
   }
 
   /**

@@ -1,13 +1,13 @@
 package io.onelog.stream.server.shard;
 
-import io.micrometer.core.instrument.MeterRegistry;
+import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.metadata.capacity.StateBudget.Account;
 
-/** The memory budgets of the state of a node's stream shards. */
+/** The memory budgets of the state of a loop's stream shards. */
 final class ShardBudgets {
   private final StateBudget retainedMessages;
   private final StateBudget producers;
@@ -25,11 +25,11 @@ final class ShardBudgets {
     }
   }
 
-  ShardBudgets(MetadataView view, MeterRegistry metrics) {
-    retainedMessages = createBudget(HeapShare.RETAINED_MESSAGES, view, metrics);
-    producers = createBudget(HeapShare.PRODUCERS, view, metrics);
-    packetIds = createBudget(HeapShare.PACKET_IDS, view, metrics);
-    clientFences = createBudget(HeapShare.CLIENT_FENCES, view, metrics);
+  ShardBudgets(MetadataView view, Environment environment) {
+    retainedMessages = createBudget(HeapShare.RETAINED_MESSAGES, view, environment);
+    producers = createBudget(HeapShare.PRODUCERS, view, environment);
+    packetIds = createBudget(HeapShare.PACKET_IDS, view, environment);
+    clientFences = createBudget(HeapShare.CLIENT_FENCES, view, environment);
   }
 
   Accounts openAccounts(ShardId shardId) {
@@ -41,7 +41,7 @@ final class ShardBudgets {
   }
 
   private static StateBudget createBudget(
-      HeapShare share, MetadataView view, MeterRegistry metrics) {
-    return new StateBudget(share, stream -> !stream.isInternal(), view, metrics);
+      HeapShare share, MetadataView view, Environment environment) {
+    return new StateBudget(share, stream -> !stream.isInternal(), view, environment);
   }
 }

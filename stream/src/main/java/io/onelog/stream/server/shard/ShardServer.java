@@ -73,7 +73,7 @@ public final class ShardServer {
             messenger,
             responses,
             compactor,
-            new ShardBudgets(view, environment.metrics()));
+            new ShardBudgets(view, environment));
     this.view = view;
     this.nodeId = messenger.getLocalEndpoint().nodeId();
 

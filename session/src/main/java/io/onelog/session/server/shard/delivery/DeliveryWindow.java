@@ -1,16 +1,28 @@
 package io.onelog.session.server.shard.delivery;
 
+import io.onelog.core.Environment;
+import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.BatchConfig;
 import io.onelog.session.server.shard.connection.Attachment;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
  * Bounds the delivery bytes on their way from one node to all gateways. The windows of the channels
  * cannot, because there is one per session shard and gateway, and each admits a message of any
  * size. Only the bytes above each channel's reserve count, so small messages never wait here.
+ *
+ * <p>Each shard loop has an instance with its own waiters. They share the bytes, and take turns in
+ * the order of the waiters' tickets.
  */
 public final class DeliveryWindow {
   /** A grant that is this old has lost its connection, or waits for a shard that is down. */
@@ -24,10 +36,24 @@ public final class DeliveryWindow {
   /** Leaves the loops idle for most of the time, so that commands do not queue. */
   private static final int OVERSIZED_BYTES_PER_TICK = 6 << 20;
 
-  private record Waiter(long sizeBytes, Consumer<Attachment> onGranted) {}
+  private static final long NO_TICKET = Long.MAX_VALUE;
+
+  private record Waiter(long sizeBytes, Consumer<Attachment> onGranted, long ticket) {}
+
+  private static final class NodeState {
+    final List<DeliveryWindow> windows = new CopyOnWriteArrayList<>();
+
+    /** In flight or granted. */
+    final AtomicLong usedBytes = new AtomicLong();
+
+    final AtomicLong waiterCount = new AtomicLong();
+    final AtomicLong nextTicket = new AtomicLong();
+  }
 
   private record Grant(long sizeBytes, long expiryTick) {}
 
+  private final EventLoop loop;
+  private final NodeState node;
   private final long limitBytes;
   private final SequencedMap<Attachment, Waiter> waiters = new LinkedHashMap<>();
 
@@ -37,13 +63,19 @@ public final class DeliveryWindow {
   /** Room that is set aside while a former waiter reads its message again. */
   private final Map<Attachment, Grant> grants = new LinkedHashMap<>();
 
-  private long inFlightBytes;
-  private long grantedBytes;
   private long tickCount;
   private long oversizedDebtBytes;
 
-  public DeliveryWindow(long limitBytes) {
+  // The windows of other loops use these.
+  private final AtomicBoolean isResumeScheduled = new AtomicBoolean();
+  private volatile long firstTicket = NO_TICKET;
+  private volatile boolean hasOversizedWaiters;
+
+  public DeliveryWindow(Environment environment, long limitBytes) {
+    this.loop = environment.loop();
     this.limitBytes = limitBytes;
+    node = environment.getShared(NodeState.class, NodeState::new);
+    node.windows.add(this);
   }
 
   /**
@@ -53,19 +85,22 @@ public final class DeliveryWindow {
   boolean checkOrAwaitRoom(Attachment attachment, long sizeBytes, Consumer<Attachment> onGranted) {
     Grant grant = grants.isEmpty() ? null : grants.remove(attachment);
     if (grant != null) {
-      grantedBytes -= grant.sizeBytes();
+      addInFlightBytes(-grant.sizeBytes());
     } else if (sizeBytes > OVERSIZED_BYTES) {
-      oversizedWaiters.putIfAbsent(attachment, new Waiter(sizeBytes, onGranted));
+      oversizedWaiters.putIfAbsent(attachment, new Waiter(sizeBytes, onGranted, NO_TICKET));
+      hasOversizedWaiters = true;
       return false;
     } else if (!attachment.channel.fitsInReserve(sizeBytes) && isCongested()) {
-      waiters.putIfAbsent(attachment, new Waiter(sizeBytes, onGranted));
+      addWaiter(attachment, sizeBytes, onGranted);
+      // Another loop may have made room since the check.
+      wakeFirstWindow();
       return false;
     }
     return true;
   }
 
   public boolean isCongested() {
-    return !waiters.isEmpty() || !hasRoom();
+    return node.waiterCount.get() > 0 || !hasRoom();
   }
 
   boolean isWaiting(Attachment attachment) {
@@ -74,41 +109,87 @@ public final class DeliveryWindow {
   }
 
   public void addInFlightBytes(long deltaBytes) {
-    inFlightBytes += deltaBytes;
+    if (deltaBytes != 0) {
+      node.usedBytes.addAndGet(deltaBytes);
+    }
   }
 
   void resumeWaiters() {
-    while (!waiters.isEmpty() && hasRoom()) {
+    while (!waiters.isEmpty() && hasRoom() && equals(findFirstWindow())) {
       Map.Entry<Attachment, Waiter> first = waiters.pollFirstEntry();
+      onWaitersChanged(-1);
       if (first.getKey().isActive()) {
         long sizeBytes = first.getValue().sizeBytes();
         // One that cannot send for another reason queues again when that has passed.
         if (first.getKey().writable && first.getKey().channel.hasWindow()) {
           grants.put(first.getKey(), new Grant(sizeBytes, tickCount + GRANT_TIMEOUT_TICKS));
-          grantedBytes += sizeBytes;
+          addInFlightBytes(sizeBytes);
         }
         first.getValue().onGranted().accept(first.getKey());
       }
     }
+    wakeFirstWindow();
   }
 
   public void onTick() {
     tickCount++;
-    oversizedDebtBytes = Math.max(0, oversizedDebtBytes - OVERSIZED_BYTES_PER_TICK);
-    while (oversizedDebtBytes < OVERSIZED_BYTES_PER_TICK && !oversizedWaiters.isEmpty()) {
-      Map.Entry<Attachment, Waiter> first = oversizedWaiters.pollFirstEntry();
-      if (first.getKey().isActive()) {
-        oversizedDebtBytes += first.getValue().sizeBytes();
-        waiters.put(first.getKey(), first.getValue());
+    admitOversizedWaiters();
+    for (Iterator<Grant> iterator = grants.values().iterator(); iterator.hasNext(); ) {
+      Grant grant = iterator.next();
+      if (grant.expiryTick() <= tickCount) {
+        iterator.remove();
+        addInFlightBytes(-grant.sizeBytes());
       }
-    }
-    if (grants.values().removeIf(grant -> grant.expiryTick() <= tickCount)) {
-      grantedBytes = grants.values().stream().mapToLong(Grant::sizeBytes).sum();
     }
     resumeWaiters();
   }
 
+  /** The loops that have such waiters get equal parts of the rate. */
+  private void admitOversizedWaiters() {
+    hasOversizedWaiters = !oversizedWaiters.isEmpty();
+    long windowCount = node.windows.stream().filter(window -> window.hasOversizedWaiters).count();
+    long bytesPerTick = OVERSIZED_BYTES_PER_TICK / Math.max(1, windowCount);
+    oversizedDebtBytes = Math.max(0, oversizedDebtBytes - bytesPerTick);
+    while (oversizedDebtBytes < bytesPerTick && !oversizedWaiters.isEmpty()) {
+      Map.Entry<Attachment, Waiter> first = oversizedWaiters.pollFirstEntry();
+      if (first.getKey().isActive()) {
+        oversizedDebtBytes += first.getValue().sizeBytes();
+        addWaiter(first.getKey(), first.getValue().sizeBytes(), first.getValue().onGranted());
+      }
+    }
+  }
+
+  private void addWaiter(Attachment attachment, long sizeBytes, Consumer<Attachment> onGranted) {
+    Waiter previous = waiters.get(attachment);
+    long ticket = previous == null ? node.nextTicket.getAndIncrement() : previous.ticket();
+    waiters.put(attachment, new Waiter(sizeBytes, onGranted, ticket));
+    onWaitersChanged(previous == null ? 1 : 0);
+  }
+
+  private void onWaitersChanged(int addedCount) {
+    firstTicket = waiters.isEmpty() ? NO_TICKET : waiters.firstEntry().getValue().ticket();
+    node.waiterCount.addAndGet(addedCount);
+  }
+
+  /** Returns the window with the node's oldest waiter, or any window if there is no waiter. */
+  private DeliveryWindow findFirstWindow() {
+    return Collections.min(node.windows, Comparator.comparingLong(window -> window.firstTicket));
+  }
+
+  private void wakeFirstWindow() {
+    if (node.waiterCount.get() > 0 && hasRoom()) {
+      DeliveryWindow first = findFirstWindow();
+      if (!first.isResumeScheduled.getAndSet(true)) {
+        first.loop.execute(
+            () -> {
+              first.isResumeScheduled.set(false);
+              first.resumeWaiters();
+            });
+      }
+    }
+  }
+
   private boolean hasRoom() {
-    return inFlightBytes + grantedBytes < limitBytes;
+    return node.usedBytes.get() < limitBytes;
   }
 }

@@ -3,6 +3,7 @@ package io.onelog.session.server.shard.delivery;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.connection.Attachment;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * devices from slowing the others.
  */
 public final class MessageCache {
-  /** The memory that the caches of a node's session shards share. */
+  /** The memory that the caches of a node's session shards share. Thread-safe. */
   public static final class Capacity {
     private final long maxBytes;
-    private long usedBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
 
     public Capacity(long maxBytes) {
       this.maxBytes = maxBytes;
@@ -31,14 +32,14 @@ public final class MessageCache {
 
   /** Returns whether there is room for messages that are not about to be sent. */
   boolean hasFreeCapacity() {
-    return capacity.usedBytes < capacity.maxBytes / 2;
+    return capacity.usedBytes.get() < capacity.maxBytes / 2;
   }
 
   /** Keeps {@code message} for the entry at {@code sequence}, if there is room. */
   void offerMessage(Attachment attachment, long sequence, SourceMessage message) {
     if (message.hasContent()
         && MessageSizes.estimateBytes(message.message())
-            <= (capacity.maxBytes - capacity.usedBytes) / 2
+            <= (capacity.maxBytes - capacity.usedBytes.get()) / 2
         && (hasFreeCapacity() || (attachment.messages == null && attachment.canSend()))) {
       putMessage(attachment, sequence, message);
     }
@@ -84,6 +85,6 @@ public final class MessageCache {
 
   private void addBytes(long deltaBytes) {
     sizeBytes += deltaBytes;
-    capacity.usedBytes += deltaBytes;
+    capacity.usedBytes.addAndGet(deltaBytes);
   }
 }
