@@ -1,270 +1,76 @@
 // An MQTT server that acknowledges every packet and stores nothing, on one thread. Its CPU time per
 // reading is the cost of the kernel's socket path, and so a lower bound for any broker.
 //
-// Usage: bare-server PORT epoll|io_uring INTERVAL_US
+// Usage: bare-server PORT [KEY=VALUE]...    (see options.h)
 //
-// After a cycle that had work, the server sleeps INTERVAL_US, so that one wake-up serves many
-// sockets. It listens on loopback, and exits on any condition that would invalidate a measurement.
+// It listens on loopback, prints its cost per reading every second, and exits on any condition that
+// would invalidate a measurement. The generator's audit detects a failed send.
 
 #define _GNU_SOURCE
 #include <arpa/inet.h>
-#include <err.h>
-#include <errno.h>
-#include <linux/io_uring.h>
 #include <netinet/tcp.h>
-#include <stdbool.h>
-#include <stdint.h>
-#include <stdlib.h>
-#include <string.h>
+#include <poll.h>
+#include <pthread.h>
+#include <sched.h>
+#include <stdio.h>
 #include <sys/epoll.h>
-#include <sys/mman.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
-#include <unistd.h>
+#include <time.h>
+
+#include "mqtt_parser.h"
+#include "options.h"
+#include "ring.h"
 
 enum {
   MAX_DESCRIPTORS = 1 << 16,
-  MAX_EVENTS = 4096,
-  RECEIVE_BYTES = 2048,
+  MAX_EVENTS = RECEIVE_BUFFER_COUNT,
   // A reply is at most 4 bytes longer than twice its packet.
   MAX_REPLY_BYTES = 2 * RECEIVE_BYTES + 8,
-  RING_ENTRIES = 16384,
-  RECEIVE_BUFFER_COUNT = 4096,
+  MAX_HELD_REPLIES = 1 << 16,
+  NANOS_PER_SECOND = 1000000000,
 };
 
-enum packet_type { CONNECT = 1, PUBLISH = 3, PUBREL = 6, SUBSCRIBE = 8, PINGREQ = 12 };
-
-// The state of a streaming parser, which keeps only the bytes of a packet that its reply needs.
-struct connection {
-  enum { FIRST_BYTE, REMAINING_LENGTH, BODY } state;
-  uint8_t first_byte;
-  uint8_t length_shift;
-  bool mqtt5;
-  uint8_t fields[2]; // The packet id, or for CONNECT the protocol level.
-  uint32_t fields_offset;
-  uint32_t body_length;
-  uint32_t body_offset;
+// A socket has at most one held reply per cycle, so reordering within a cycle keeps its byte order.
+struct reply {
+  long due_nanos;
+  int descriptor;
+  unsigned generation;
+  size_t length;
+  uint8_t *bytes;
 };
 
-static struct connection connections[MAX_DESCRIPTORS];
-static useconds_t interval_us;
+static struct socket_state {
+  struct connection parser;
+  unsigned generation; // Incremented on close, which discards the held replies.
+  unsigned last_reply;
+  long last_reply_due_nanos;
+} sockets[MAX_DESCRIPTORS];
 
-static long check_result(long result, const char *operation) {
-  if (result < 0) {
-    err(1, "%s", operation);
-  }
-  return result;
+static struct reply replies[MAX_HELD_REPLIES];
+static unsigned reply_head, reply_tail;
+static long cycle_start_nanos;
+static int listener, epoll;
+
+static long read_clock(clockid_t clock) {
+  struct timespec time;
+  clock_gettime(clock, &time);
+  return time.tv_sec * NANOS_PER_SECOND + time.tv_nsec;
 }
 
-// Writes the reply to the packet that has just ended, and returns its length.
-static size_t write_reply(struct connection *connection, uint8_t *output) {
-  uint8_t reply[] = {0, 2, connection->fields[0], connection->fields[1], 0, 0};
-  int qos = connection->first_byte >> 1 & 3;
-  switch (connection->first_byte >> 4) {
-  case CONNECT:
-    connection->mqtt5 = connection->fields[0] == 5;
-    memcpy(reply, (uint8_t[]){0x20, connection->mqtt5 ? 3 : 2, 0, 0}, 4);
-    break;
-  case PUBLISH:
-    if (qos == 0) {
-      return 0;
-    }
-    reply[0] = qos == 1 ? 0x40 : 0x50;
-    break;
-  case PUBREL:
-    reply[0] = 0x70;
-    break;
-  case SUBSCRIBE: // Grants QoS 0 to one filter.
-    memcpy(reply, (uint8_t[]){0x90, connection->mqtt5 ? 4 : 3}, 2);
-    break;
-  case PINGREQ:
-    memcpy(reply, (uint8_t[]){0xD0, 0}, 2);
-    break;
-  default:
-    return 0;
-  }
-  memcpy(output, reply, 2 + reply[1]);
-  return 2 + reply[1];
+static void set_option(int descriptor, int level, int name, int value) {
+  check_result(setsockopt(descriptor, level, name, &value, sizeof value), "setsockopt");
 }
 
-// Consumes at least 1 and at most `length` bytes of a packet's body, and returns their number.
-static size_t parse_body(struct connection *connection, const uint8_t *input, size_t length) {
-  uint32_t offset = connection->body_offset;
-  size_t consumed_bytes = 1;
-  if (connection->first_byte >> 4 == PUBLISH && offset < 2) {
-    connection->fields_offset += *input << (offset == 0 ? 8 : 0); // The length of the topic.
-  } else if (offset - connection->fields_offset < 2) {
-    connection->fields[offset - connection->fields_offset] = *input;
-  } else {
-    uint32_t end = connection->body_length;
-    if (offset < connection->fields_offset && connection->fields_offset < end) {
-      end = connection->fields_offset;
-    }
-    consumed_bytes = end - offset < length ? end - offset : length;
-  }
-  connection->body_offset += consumed_bytes;
-  return consumed_bytes;
-}
-
-// Consumes all of `input`, and returns the length of the replies that it wrote to `output`.
-static size_t parse_packets(int descriptor, const uint8_t *input, size_t length, uint8_t *output) {
-  struct connection *connection = &connections[descriptor];
-  size_t output_length = 0;
-  for (const uint8_t *end = input + length; input < end;) {
-    if (connection->state == FIRST_BYTE) {
-      int type = *input >> 4;
-      *connection = (struct connection){
-          .state = REMAINING_LENGTH,
-          .first_byte = *input++,
-          .mqtt5 = connection->mqtt5,
-          .fields_offset = type == CONNECT ? 6 : type == PUBLISH ? 2 : 0,
-      };
-    } else if (connection->state == REMAINING_LENGTH) {
-      connection->body_length |= (uint32_t)(*input & 0x7F) << connection->length_shift;
-      connection->length_shift += 7;
-      if (*input++ < 0x80 || connection->length_shift == 28) {
-        connection->state = BODY;
-      }
-    } else {
-      input += parse_body(connection, input, end - input);
-    }
-    if (connection->state == BODY && connection->body_offset == connection->body_length) {
-      output_length += write_reply(connection, output + output_length);
-      connection->state = FIRST_BYTE;
-    }
-  }
-  return output_length;
-}
-
-static void reset_connection(int descriptor) {
-  if (descriptor >= MAX_DESCRIPTORS) {
-    errx(1, "descriptor=%d exceeds MAX_DESCRIPTORS=%d", descriptor, MAX_DESCRIPTORS);
-  }
-  connections[descriptor] = (struct connection){0};
-}
-
-static void sleep_interval(void) {
-  if (interval_us > 0) {
-    usleep(interval_us);
-  }
-}
-
-static void add_to_epoll(int epoll, int descriptor, uint32_t flags) {
+static void add_to_epoll(int descriptor, uint32_t flags) {
   struct epoll_event event = {.events = EPOLLIN | flags, .data.fd = descriptor};
   check_result(epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
 }
 
-// Sockets are edge-triggered, and a short read shows that one is drained: one recv and one send.
-static void serve_socket(int descriptor, bool hung_up) {
-  uint8_t input[RECEIVE_BYTES], output[MAX_REPLY_BYTES];
-  ssize_t length;
-  do {
-    length = recv(descriptor, input, sizeof input, MSG_DONTWAIT);
-    size_t reply_length = length > 0 ? parse_packets(descriptor, input, length, output) : 0;
-    if (reply_length > 0 && send(descriptor, output, reply_length, MSG_NOSIGNAL) < 0) {
-      hung_up = true;
-    }
-  } while (length == sizeof input);
-  if (hung_up) {
-    close(descriptor);
-  }
+static uint8_t get_file_flag(void) {
+  return options.registered_files ? IOSQE_FIXED_FILE : 0;
 }
 
-static void run_epoll(int listener) {
-  static struct epoll_event events[MAX_EVENTS];
-  int epoll = check_result(epoll_create1(0), "epoll_create1");
-  add_to_epoll(epoll, listener, 0);
-  for (;;) {
-    int event_count = epoll_wait(epoll, events, MAX_EVENTS, -1);
-    bool accepted = false;
-    for (int index = 0; index < event_count; index++) {
-      if (events[index].data.fd == listener) {
-        int descriptor = check_result(accept(listener, NULL, NULL), "accept");
-        reset_connection(descriptor);
-        add_to_epoll(epoll, descriptor, EPOLLET | EPOLLRDHUP);
-        accepted = true;
-      } else {
-        serve_socket(events[index].data.fd, events[index].events & ~EPOLLIN);
-      }
-    }
-    if (!accepted) {
-      sleep_interval();
-    }
-  }
-}
-
-// One io_uring instance with provided receive buffers. The user_data of a request is its opcode in
-// the upper half and its descriptor in the lower half.
-static struct {
-  int descriptor;
-  unsigned *submission_tail, *completion_head, *completion_tail;
-  struct io_uring_sqe *submissions;
-  struct io_uring_cqe *completions;
-  unsigned queued_count;
-  struct io_uring_buf_ring *buffer_ring;
-  uint8_t buffers[RECEIVE_BUFFER_COUNT][RECEIVE_BYTES];
-} ring;
-
-static void *map_memory(size_t length, int flags, int descriptor, off_t offset) {
-  void *memory = mmap(NULL, length, PROT_READ | PROT_WRITE, flags, descriptor, offset);
-  check_result(memory == MAP_FAILED ? -1 : 0, "mmap");
-  return memory;
-}
-
-static void provide_buffer(uint16_t buffer_id) {
-  uint16_t tail = ring.buffer_ring->tail;
-  struct io_uring_buf *entry = &ring.buffer_ring->bufs[tail % RECEIVE_BUFFER_COUNT];
-  entry->addr = (uintptr_t)ring.buffers[buffer_id];
-  entry->len = RECEIVE_BYTES;
-  entry->bid = buffer_id;
-  ring.buffer_ring->tail = tail + 1;
-}
-
-// With DEFER_TASKRUN the kernel uses the rings only inside io_uring_enter, so no fences are needed.
-static void create_ring(void) {
-  struct io_uring_params parameters = {
-      .flags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_SUBMIT_ALL};
-  ring.descriptor =
-      check_result(syscall(SYS_io_uring_setup, RING_ENTRIES, &parameters), "io_uring_setup");
-  char *memory = map_memory(parameters.sq_off.array + RING_ENTRIES * sizeof(unsigned), MAP_SHARED,
-                            ring.descriptor, IORING_OFF_SQ_RING);
-  ring.submission_tail = (void *)(memory + parameters.sq_off.tail);
-  ring.completion_head = (void *)(memory + parameters.cq_off.head);
-  ring.completion_tail = (void *)(memory + parameters.cq_off.tail);
-  ring.completions = (void *)(memory + parameters.cq_off.cqes);
-  ring.submissions = map_memory(RING_ENTRIES * sizeof(struct io_uring_sqe), MAP_SHARED,
-                                ring.descriptor, IORING_OFF_SQES);
-  for (unsigned index = 0; index < RING_ENTRIES; index++) {
-    ((unsigned *)(memory + parameters.sq_off.array))[index] = index;
-  }
-  ring.buffer_ring = map_memory(RECEIVE_BUFFER_COUNT * sizeof(struct io_uring_buf),
-                                MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  struct io_uring_buf_reg registration = {.ring_addr = (uintptr_t)ring.buffer_ring,
-                                          .ring_entries = RECEIVE_BUFFER_COUNT};
-  check_result(
-      syscall(SYS_io_uring_register, ring.descriptor, IORING_REGISTER_PBUF_RING, &registration, 1),
-      "io_uring_register");
-  for (int buffer_id = 0; buffer_id < RECEIVE_BUFFER_COUNT; buffer_id++) {
-    provide_buffer(buffer_id);
-  }
-}
-
-static void queue_request(struct io_uring_sqe request) {
-  request.user_data = (uint64_t)request.opcode << 32 | (uint32_t)request.fd;
-  ring.submissions[(*ring.submission_tail)++ % RING_ENTRIES] = request;
-  ring.queued_count++;
-}
-
-// Submits the queued requests and, if `wait` is set, waits for a completion.
-static void enter_ring(bool wait) {
-  long submitted_count = syscall(SYS_io_uring_enter, ring.descriptor, ring.queued_count, wait,
-                                 wait ? IORING_ENTER_GETEVENTS : 0, NULL, 0);
-  if (submitted_count >= 0 || errno != EINTR) {
-    ring.queued_count -= check_result(submitted_count, "io_uring_enter");
-  }
-}
-
-static void queue_accept(int listener) {
+static void queue_accept(void) {
   queue_request((struct io_uring_sqe){
       .opcode = IORING_OP_ACCEPT, .fd = listener, .ioprio = IORING_ACCEPT_MULTISHOT});
 }
@@ -272,93 +78,295 @@ static void queue_accept(int listener) {
 static void queue_receive(int descriptor) {
   queue_request((struct io_uring_sqe){.opcode = IORING_OP_RECV,
                                       .fd = descriptor,
-                                      .ioprio = IORING_RECV_MULTISHOT,
-                                      .flags = IOSQE_BUFFER_SELECT});
+                                      .ioprio = options.multishot ? IORING_RECV_MULTISHOT : 0,
+                                      .msg_flags = options.multishot ? 0 : MSG_DONTWAIT,
+                                      .flags = IOSQE_BUFFER_SELECT | get_file_flag()});
 }
 
-// Returns the number of bytes of `output` that must stay unchanged until the next enter_ring.
-static size_t handle_receive(const struct io_uring_cqe *completion, uint8_t *output) {
+static void add_socket(int descriptor) {
+  if (descriptor >= MAX_DESCRIPTORS) {
+    errx(1, "descriptor=%d exceeds MAX_DESCRIPTORS=%d", descriptor, MAX_DESCRIPTORS);
+  }
+  if (options.reserved_bytes) {
+    set_option(descriptor, SOL_SOCKET, SO_RESERVE_MEM, options.reserved_bytes);
+  }
+  if (options.registered_files) {
+    register_file(descriptor, descriptor);
+  }
+  if (options.multishot) {
+    queue_receive(descriptor);
+  } else {
+    add_to_epoll(descriptor, EPOLLRDHUP | (options.edge_triggered ? EPOLLET : 0));
+  }
+}
+
+static void close_socket(int descriptor) {
+  sockets[descriptor] = (struct socket_state){.generation = sockets[descriptor].generation + 1};
+  if (options.registered_files) {
+    register_file(descriptor, -1);
+  }
+  close(descriptor);
+}
+
+static void handle_input(int descriptor, const uint8_t *input, size_t input_length) {
+  struct socket_state *state = &sockets[descriptor];
+  uint8_t output[MAX_REPLY_BYTES];
+  size_t length = parse_packets(&state->parser, input, input_length, output);
+  if (length == 0) {
+    return;
+  }
+  long due_nanos = cycle_start_nanos + options.hold_us * 1000L;
+  if (state->last_reply_due_nanos != due_nanos) {
+    if (reply_tail - reply_head == MAX_HELD_REPLIES) {
+      errx(1, "the held replies exceed MAX_HELD_REPLIES=%d", MAX_HELD_REPLIES);
+    }
+    state->last_reply_due_nanos = due_nanos;
+    state->last_reply = reply_tail++ % MAX_HELD_REPLIES;
+    replies[state->last_reply] = (struct reply){due_nanos, descriptor, state->generation, 0, NULL};
+  }
+  struct reply *reply = &replies[state->last_reply];
+  reply->bytes = realloc(reply->bytes, reply->length + length);
+  memcpy(reply->bytes + reply->length, output, length);
+  reply->length += length;
+}
+
+// A short read shows that the socket is drained.
+static void read_socket(int descriptor) {
+  uint8_t input[RECEIVE_BYTES];
+  ssize_t length;
+  do {
+    length = recv(descriptor, input, sizeof input, MSG_DONTWAIT);
+    handle_input(descriptor, input, length > 0 ? length : 0);
+  } while (length == sizeof input);
+}
+
+static void handle_receive(const struct io_uring_cqe *completion) {
   int descriptor = (int32_t)completion->user_data;
-  size_t reply_length = 0;
-  if (completion->res > 0) {
+  if (completion->flags & IORING_CQE_F_BUFFER) {
     uint16_t buffer_id = completion->flags >> IORING_CQE_BUFFER_SHIFT;
-    reply_length = parse_packets(descriptor, ring.buffers[buffer_id], completion->res, output);
+    handle_input(descriptor, ring.buffers[buffer_id], completion->res > 0 ? completion->res : 0);
     provide_buffer(buffer_id);
-  } else if (completion->res != -ENOBUFS) {
-    queue_request((struct io_uring_sqe){.opcode = IORING_OP_CLOSE, .fd = descriptor});
-    return 0;
   }
-  if (reply_length > 0) {
-    // MSG_DONTWAIT makes the send finish inside enter_ring. The audit detects a failed send.
-    queue_request((struct io_uring_sqe){.opcode = IORING_OP_SEND,
-                                        .fd = descriptor,
-                                        .addr = (uintptr_t)output,
-                                        .len = reply_length,
-                                        .msg_flags = MSG_DONTWAIT | MSG_NOSIGNAL,
-                                        .flags = IOSQE_CQE_SKIP_SUCCESS});
-  }
-  if (!(completion->flags & IORING_CQE_F_MORE)) {
+  if (!options.multishot) {
+    if (completion->res == RECEIVE_BYTES) {
+      read_socket(descriptor);
+    }
+  } else if (completion->res <= 0 && completion->res != -ENOBUFS) {
+    close_socket(descriptor);
+  } else if (!(completion->flags & IORING_CQE_F_MORE)) {
     queue_receive(descriptor);
   }
-  return reply_length;
 }
 
-static void run_io_uring(int listener) {
-  static uint8_t output[MAX_EVENTS * MAX_REPLY_BYTES];
-  create_ring();
-  queue_accept(listener);
-  for (;;) {
-    enter_ring(true);
-    size_t output_length = 0;
-    // The kernel may run only part of its deferred work per call, so repeat until none is left.
-    for (int count = 0; count < MAX_EVENTS && *ring.completion_head != *ring.completion_tail;) {
-      struct io_uring_cqe *completion =
-          &ring.completions[(*ring.completion_head)++ % (2 * RING_ENTRIES)];
-      int opcode = completion->user_data >> 32;
-      if (opcode == IORING_OP_RECV) {
-        output_length += handle_receive(completion, output + output_length);
-      } else if (opcode == IORING_OP_ACCEPT) {
-        errno = -completion->res;
-        reset_connection(check_result(completion->res, "accept"));
-        queue_receive(completion->res);
-        if (!(completion->flags & IORING_CQE_F_MORE)) {
-          queue_accept(listener);
-        }
-      }
-      if (++count < MAX_EVENTS && *ring.completion_head == *ring.completion_tail) {
-        syscall(SYS_io_uring_enter, ring.descriptor, 0, 0, IORING_ENTER_GETEVENTS, NULL, 0);
+// Returns the number of completions.
+static int handle_completions(void) {
+  int count = 0;
+  for (; *ring.completion_head != *ring.completion_tail; count++) {
+    struct io_uring_cqe *completion =
+        &ring.completions[(*ring.completion_head)++ % (2 * RING_ENTRIES)];
+    int opcode = completion->user_data >> 32;
+    if (opcode == IORING_OP_RECV) {
+      handle_receive(completion);
+    } else if (opcode == IORING_OP_ACCEPT) {
+      errno = -completion->res;
+      add_socket(check_result(completion->res, "accept"));
+      if (!(completion->flags & IORING_CQE_F_MORE)) {
+        queue_accept();
       }
     }
-    if (interval_us > 0) {
-      enter_ring(false);
-      sleep_interval();
-    }
+  }
+  return count;
+}
+
+// The kernel may run only part of its deferred work per call, so this repeats until none is left.
+static void poll_ring(bool wait) {
+  enter_ring(wait, IORING_ENTER_GETEVENTS);
+  for (int total = 0, count; (count = handle_completions()) > 0 && total < MAX_EVENTS;) {
+    total += count;
+    enter_ring(0, IORING_ENTER_GETEVENTS);
   }
 }
 
-// Accepted sockets inherit TCP_NODELAY.
-static int create_listener(int port) {
-  int listener = check_result(socket(AF_INET, SOCK_STREAM, 0), "socket");
-  int enabled = 1;
-  check_result(setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled), "SO_REUSEADDR");
-  check_result(setsockopt(listener, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled), "TCP_NODELAY");
-  struct sockaddr_in address = {
+static void poll_epoll(bool wait) {
+  static struct epoll_event events[MAX_EVENTS];
+  int event_count = epoll_wait(epoll, events, MAX_EVENTS, wait ? -1 : 0);
+  for (int index = 0; index < event_count; index++) {
+    int descriptor = events[index].data.fd;
+    if (descriptor == listener) {
+      while ((descriptor = accept(listener, NULL, NULL)) >= 0 || errno != EAGAIN) {
+        add_socket(check_result(descriptor, "accept"));
+      }
+    } else if (events[index].events & ~EPOLLIN) {
+      close_socket(descriptor);
+    } else if (options.batch_receives) {
+      queue_receive(descriptor);
+    } else {
+      read_socket(descriptor);
+    }
+  }
+  if (ring.queued_count > 0) {
+    enter_ring(0, 0);
+    handle_completions();
+  }
+}
+
+static void send_reply(const struct reply *reply) {
+  // MSG_DONTWAIT makes a queued send finish inside enter_ring.
+  int flags = MSG_DONTWAIT | MSG_NOSIGNAL;
+  if (reply->generation != sockets[reply->descriptor].generation) {
+    return;
+  } else if (options.batch_sends) {
+    queue_request((struct io_uring_sqe){.opcode = IORING_OP_SEND,
+                                        .fd = reply->descriptor,
+                                        .addr = (uintptr_t)reply->bytes,
+                                        .len = reply->length,
+                                        .msg_flags = flags,
+                                        .flags = IOSQE_CQE_SKIP_SUCCESS | get_file_flag()});
+  } else if (send(reply->descriptor, reply->bytes, reply->length, flags) > 0 && options.quick_ack) {
+    set_option(reply->descriptor, IPPROTO_TCP, TCP_QUICKACK, 1);
+  }
+}
+
+static int compare_descriptors(const void *left, const void *right) {
+  return ((const struct reply *)left)->descriptor - ((const struct reply *)right)->descriptor;
+}
+
+static void prefetch_sockets(const struct reply *batch, int count) {
+  static struct pollfd requests[MAX_EVENTS];
+  for (int index = 0; index < count; index++) {
+    requests[index] = (struct pollfd){.fd = batch[index].descriptor, .events = POLLOUT};
+  }
+  poll(requests, count, 0);
+}
+
+// Sends replies of the oldest cycle that has any.
+static void send_oldest_replies(void) {
+  static struct reply batch[MAX_EVENTS];
+  long due_nanos = replies[reply_head % MAX_HELD_REPLIES].due_nanos;
+  int count = 0;
+  while (count < MAX_EVENTS && reply_head != reply_tail &&
+         replies[reply_head % MAX_HELD_REPLIES].due_nanos == due_nanos) {
+    batch[count++] = replies[reply_head++ % MAX_HELD_REPLIES];
+  }
+  if (options.send_order == 2) {
+    qsort(batch, count, sizeof *batch, compare_descriptors);
+  }
+  if (options.prefetch) {
+    prefetch_sockets(batch, count);
+  }
+  for (int index = 0; index < count; index++) {
+    send_reply(&batch[options.send_order == 1 ? count - 1 - index : index]);
+  }
+  if (ring.queued_count > 0) {
+    enter_ring(0, 0);
+  }
+  for (int index = 0; index < count; index++) {
+    free(batch[index].bytes);
+  }
+}
+
+// `receive_nanos` and `send_nanos` are elapsed times of this cycle, so they include preemption.
+static void record_cycle(long receive_nanos, long send_nanos) {
+  static long report_nanos, report_cpu_nanos, total_receive_nanos, total_send_nanos;
+  total_receive_nanos += receive_nanos;
+  total_send_nanos += send_nanos;
+  if (cycle_start_nanos - report_nanos >= NANOS_PER_SECOND) {
+    long cpu_nanos = read_clock(CLOCK_PROCESS_CPUTIME_ID);
+    double divisor = 1000.0 * publish_count;
+    if (publish_count > 0) {
+      dprintf(STDOUT_FILENO, "readings %ld cpu_us %.2f receive_us %.2f send_us %.2f\n",
+              publish_count, (cpu_nanos - report_cpu_nanos) / divisor,
+              total_receive_nanos / divisor, total_send_nanos / divisor);
+    }
+    report_nanos = cycle_start_nanos;
+    report_cpu_nanos = cpu_nanos;
+    publish_count = total_receive_nanos = total_send_nanos = 0;
+  }
+}
+
+static void run_cycle(void) {
+  cycle_start_nanos = read_clock(CLOCK_MONOTONIC);
+  (options.multishot ? poll_ring : poll_epoll)(options.interval_us == 0);
+  long receive_end_nanos = read_clock(CLOCK_MONOTONIC);
+  while (reply_head != reply_tail &&
+         replies[reply_head % MAX_HELD_REPLIES].due_nanos <= cycle_start_nanos) {
+    send_oldest_replies();
+  }
+  long end_nanos = read_clock(CLOCK_MONOTONIC);
+  record_cycle(receive_end_nanos - cycle_start_nanos, end_nanos - receive_end_nanos);
+  long sleep_us = options.interval_us - (end_nanos - cycle_start_nanos) / 1000;
+  if (sleep_us > 0) {
+    usleep(sleep_us);
+  }
+}
+
+// Accepted sockets inherit the listener's options.
+static void create_listener(int port) {
+  struct sockaddr_in ipv4 = {
       .sin_family = AF_INET, .sin_port = htons(port), .sin_addr.s_addr = htonl(INADDR_LOOPBACK)};
-  check_result(bind(listener, (struct sockaddr *)&address, sizeof address), "bind");
+  struct sockaddr_in6 ipv6 = {.sin6_family = AF_INET6, .sin6_port = htons(port)};
+  inet_pton(AF_INET6, "::ffff:127.0.0.1", &ipv6.sin6_addr);
+  struct sockaddr *address = options.dual_stack ? (void *)&ipv6 : (void *)&ipv4;
+  listener = check_result(socket(address->sa_family, SOCK_STREAM | SOCK_NONBLOCK, 0), "socket");
+  set_option(listener, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(listener, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (options.receive_buffer) {
+    set_option(listener, SOL_SOCKET, SO_RCVBUF, options.receive_buffer);
+  }
+  const char *algorithm = options.congestion_control;
+  if (algorithm != NULL) {
+    check_result(setsockopt(listener, IPPROTO_TCP, TCP_CONGESTION, algorithm, strlen(algorithm)),
+                 "TCP_CONGESTION");
+  }
+  check_result(bind(listener, address, options.dual_stack ? sizeof ipv6 : sizeof ipv4), "bind");
   check_result(listen(listener, SOMAXCONN), "listen");
-  return listener;
+}
+
+static void *wait_forever(void *argument) {
+  pause();
+  return argument;
+}
+
+static void configure_process(void) {
+  if (options.shared_files) {
+    pthread_t thread;
+    errno = pthread_create(&thread, NULL, wait_forever, NULL);
+    check_result(-errno, "pthread_create");
+  }
+  if (options.cpu >= 0) {
+    cpu_set_t cpus = {0};
+    CPU_SET(options.cpu, &cpus);
+    check_result(sched_setaffinity(0, sizeof cpus, &cpus), "sched_setaffinity");
+  }
 }
 
 int main(int argument_count, char **arguments) {
-  bool use_epoll = argument_count == 4 && strcmp(arguments[2], "epoll") == 0;
-  if (argument_count != 4 || (!use_epoll && strcmp(arguments[2], "io_uring") != 0)) {
-    errx(2, "usage: bare-server PORT epoll|io_uring INTERVAL_US");
+  if (argument_count < 2) {
+    errx(2, "usage: bare-server PORT [KEY=VALUE]...");
   }
-  interval_us = atoi(arguments[3]);
-  int listener = create_listener(atoi(arguments[1]));
-  if (use_epoll) {
-    run_epoll(listener);
+  for (int index = 2; index < argument_count; index++) {
+    parse_option(arguments[index]);
+  }
+  if (options.hold_us > 0 && options.interval_us == 0) {
+    errx(2, "hold_us=%d needs interval_us above 0", options.hold_us);
+  }
+  configure_process();
+  create_listener(atoi(arguments[1]));
+  if (options.multishot || options.batch_receives || options.batch_sends) {
+    create_ring(options.defer_task_work ? IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN
+                                        : IORING_SETUP_COOP_TASKRUN);
+  }
+  if (options.registered_files) {
+    create_file_table(getdtablesize() < MAX_DESCRIPTORS ? getdtablesize() : MAX_DESCRIPTORS);
+  }
+  if (options.multishot) {
+    queue_accept();
   } else {
-    run_io_uring(listener);
+    epoll = check_result(epoll_create1(0), "epoll_create1");
+    add_to_epoll(listener, 0);
+  }
+  dprintf(STDOUT_FILENO, "listening\n");
+  for (;;) {
+    run_cycle();
   }
 }
