@@ -10,10 +10,7 @@ import io.onelog.server.config.ModuleConfigs;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.session.client.GatewaySessionClient;
 import io.onelog.stream.client.PublishClient;
-import io.onelog.transport.Endpoint;
-import io.onelog.transport.InProcessNetwork;
 import io.onelog.transport.Messenger;
-import io.onelog.transport.NetworkMessenger;
 
 /**
  * One gateway instance. It shares nothing with its {@link Node} but metadata images, so it may run
@@ -51,23 +48,9 @@ public final class GatewayRole implements DeviceRelease.Gateway {
     this.address = address;
     this.network = network;
     ModuleConfigs modules = config.modules();
-    Network clusterNetwork =
-        new InProcessNetwork(environment.loop(), network, node.getInProcessTarget());
-    Messenger messenger =
-        new NetworkMessenger(
-            environment,
-            clusterNetwork,
-            new Endpoint(config.nodeId(), instance),
-            modules.transport());
+    Messenger messenger = node.attachEndpoint(environment, instance);
     MutableMetadataView metadata = new MutableMetadataView();
-    node.forwardMetadata(
-        environment.loop(),
-        image -> {
-          image
-              .getNodes()
-              .forEach(peer -> messenger.setAddress(peer.id(), peer.descriptor().clusterAddress()));
-          metadata.publish(image);
-        });
+    node.forwardMetadata(environment.loop(), metadata::publish);
     gateway =
         new MqttGateway(
             environment,

@@ -24,7 +24,6 @@ import io.onelog.server.config.NodeConfig;
 import io.onelog.session.client.CredentialClient;
 import io.onelog.session.server.source.UnreadRecordGuard;
 import io.onelog.transport.Endpoint;
-import io.onelog.transport.InProcessNetwork;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.NetworkMessenger;
 import java.io.IOException;
@@ -222,9 +221,9 @@ public final class Node {
     return new QueryClient(environment, messenger);
   }
 
-  InProcessNetwork.Target getInProcessTarget() {
-    return new InProcessNetwork.Target(
-        config.cluster().advertised(), environment.loop(), messenger::acceptConnection);
+  /** See {@link NetworkMessenger#attachEndpoint}. */
+  Messenger attachEndpoint(Environment endpointEnvironment, int instance) {
+    return messenger.attachEndpoint(endpointEnvironment, instance);
   }
 
   /**

@@ -104,8 +104,8 @@ class InternalFormatsFuzzTest {
             CompactedChunkIndex.class,
             loadClass("metadata.identity.DiskIdentity"),
             loadClass("metadata.state.ControllerState$Snapshot"),
-            loadClass("session.state.ShardSnapshot$Header"),
-            loadClass("session.state.Session$Image"),
+            loadClass("session.server.state.SessionShardSnapshot$Header"),
+            loadClass("session.server.state.Session$Image"),
             WriteRequest.class,
             WriteResponse.class)) {
       decoders.add(RecordCodec.of(type)::decode);

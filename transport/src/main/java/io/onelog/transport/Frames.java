@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * int32  length of what follows
  * uint16 type: a message's TypeId, or one of the control types below
+ * int16  the instance of the sending endpoint
+ * int16  the instance of the receiving endpoint
  * bytes  the record, encoded by RecordCodec
  * </pre>
  *
@@ -25,14 +27,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class Frames {
   /** "OLG" and the format version. */
-  static final int MAGIC = 0x4F4C4702;
+  static final int MAGIC = 0x4F4C4703;
 
   static final int MAX_HELLO_BYTES = 1024;
+
+  private static final int TYPE_OFFSET = 4;
+  private static final int SOURCE_OFFSET = 6;
+  private static final int TARGET_OFFSET = 8;
+  private static final int BODY_OFFSET = 10;
+  private static final int MIN_LENGTH = BODY_OFFSET - Integer.BYTES;
 
   /** Identifies the dialer, and names the node that it expects to reach. */
   @TypeId(1)
   record Hello(
-      int magic, Endpoint source, int targetNodeId, Lane lane, @Nullable HostPort sourceAddress)
+      int magic,
+      int sourceNodeId,
+      int targetNodeId,
+      Lane lane,
+      @Nullable HostPort sourceAddress,
+      int shardLoopCount)
       implements Message {}
 
   /**
@@ -59,10 +72,12 @@ final class Frames {
 
   private Frames() {}
 
-  static void writeFrame(WireWriter writer, Message message) {
+  static void writeFrame(
+      WireWriter writer, int sourceInstance, int targetInstance, Message message) {
     MessageType type = TYPES.get(message.getClass());
     int start = writer.getSize();
-    type.codec().write(writer.writeInt(0).writeShort(type.typeId()), message);
+    writer.writeInt(0).writeShort(type.typeId());
+    type.codec().write(writer.writeShort(sourceInstance).writeShort(targetInstance), message);
     int length = writer.getSize() - start - Integer.BYTES;
     checkInvariant(
         length <= Messenger.MAX_MESSAGE_BYTES,
@@ -72,20 +87,36 @@ final class Frames {
     writer.reserve(0).putInt(start, length);
   }
 
-  /** Consumes one frame and returns its type and body, or returns null if it is incomplete. */
-  static @Nullable WireReader readFrame(ByteBuffer data, int maxLength) {
+  /** Consumes one frame and returns a view of it, or returns null if it is incomplete. */
+  static @Nullable ByteBuffer readFrame(ByteBuffer data, int maxLength) {
     if (data.remaining() < Integer.BYTES) {
       return null;
     }
-    int length = data.getInt(data.position());
-    if (length < Short.BYTES || length > maxLength) {
-      throw new DecodeException("frame length=" + length + " is outside 2.." + maxLength);
+    int start = data.position();
+    int length = data.getInt(start);
+    if (length < MIN_LENGTH || length > maxLength) {
+      throw new DecodeException(
+          "frame length=" + length + " is outside " + MIN_LENGTH + ".." + maxLength);
     }
     if (data.remaining() - Integer.BYTES < length) {
       return null;
     }
-    WireReader reader = new WireReader(data);
-    reader.skip(Integer.BYTES);
-    return new WireReader(reader.readSlice(length));
+    return data.position(start + Integer.BYTES + length).slice(start, Integer.BYTES + length);
+  }
+
+  static int getTypeId(ByteBuffer frame) {
+    return Short.toUnsignedInt(frame.getShort(TYPE_OFFSET));
+  }
+
+  static int getSourceInstance(ByteBuffer frame) {
+    return frame.getShort(SOURCE_OFFSET);
+  }
+
+  static int getTargetInstance(ByteBuffer frame) {
+    return frame.getShort(TARGET_OFFSET);
+  }
+
+  static WireReader openBody(ByteBuffer frame) {
+    return new WireReader(frame.position(BODY_OFFSET));
   }
 }

@@ -1,7 +1,10 @@
 package io.onelog.transport;
 
 import io.onelog.core.HostPort;
+import io.onelog.core.ShardId;
+import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Sends messages to other endpoints. For each peer and lane they arrive in order and at most once.
@@ -14,10 +17,43 @@ public interface Messenger {
 
   Endpoint getLocalEndpoint();
 
+  /** Returns {@link TransportConfig#shardLoopCount}. */
+  int getShardLoopCount();
+
   /**
-   * Records where the main loop of {@code nodeId} listens. A gateway is reachable only while it is
-   * connected.
+   * Returns the index in {@link #listShardEndpoints} of the owner of {@code shardId}. It is the
+   * same on every node.
    */
+  default int getShardLoopIndex(ShardId shardId) {
+    // One of K nodes leads every Kth shard, so a plain remainder could give them all to one loop.
+    // This permutation spreads them for every K up to 12. See journal/51-virtual-loops.md.
+    return Math.floorMod(13L * (shardId.streamId() + shardId.index()), 48)
+        * getShardLoopCount()
+        / 48;
+  }
+
+  /** Returns the endpoint that owns the replica of {@code shardId} on {@code nodeId}. */
+  default Endpoint getShardEndpoint(int nodeId, ShardId shardId) {
+    return getShardLoopCount() == 0
+        ? Endpoint.ofNode(nodeId)
+        : Endpoint.ofShardLoop(nodeId, getShardLoopIndex(shardId));
+  }
+
+  /** Returns the endpoints that own the replicas of the storage node {@code nodeId}. */
+  default List<Endpoint> listShardEndpoints(int nodeId) {
+    return getShardLoopCount() == 0
+        ? List.of(Endpoint.ofNode(nodeId))
+        : IntStream.range(0, getShardLoopCount())
+            .mapToObj(loopIndex -> Endpoint.ofShardLoop(nodeId, loopIndex))
+            .toList();
+  }
+
+  /** Returns whether a replica of {@code shardId} on this node belongs to the local endpoint. */
+  default boolean ownsShard(ShardId shardId) {
+    return getShardEndpoint(getLocalEndpoint().nodeId(), shardId).equals(getLocalEndpoint());
+  }
+
+  /** Records where {@code nodeId} listens. Without an address, it is reachable while connected. */
   void setAddress(int nodeId, HostPort address);
 
   /**
@@ -48,6 +84,9 @@ public interface Messenger {
 
   void addListener(PeerListener listener);
 
-  /** Sets the only filter. Without one, every message is delivered. */
+  /**
+   * Sets the only filter. Without one, every message is delivered. The main loop's filter also
+   * covers what other nodes send to the node's other endpoints.
+   */
   void setPeerFilter(PeerFilter filter);
 }

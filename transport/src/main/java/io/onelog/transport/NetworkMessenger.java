@@ -4,79 +4,51 @@ import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.Environment;
 import io.onelog.core.HostPort;
-import io.onelog.core.LoopCounter;
-import io.onelog.core.codec.RecordCodec;
-import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
-import io.onelog.core.loop.EventLoop;
 import io.onelog.core.net.Connection;
-import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.Listener;
 import io.onelog.core.net.Network;
 import io.onelog.core.net.PeerIdentity;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentHashMap;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A {@link Messenger} over a {@link Network}: it dispatches messages and keeps one {@link PeerLink}
- * per peer and lane.
+ * The endpoint that owns a node's connections: one {@link PeerLink} per other node and lane. The
+ * node's other endpoints share them, so a node sends no more TCP segments for having more loops.
  */
-public final class NetworkMessenger implements Messenger {
+public final class NetworkMessenger extends EndpointMessenger {
   private static final Logger LOGGER = LoggerFactory.getLogger(NetworkMessenger.class);
-  private static final String FRAMES_METER = "onelog.transport.frames.sent";
   private static final Duration MIN_LOG_INTERVAL = Duration.ofSeconds(5);
 
-  private record LinkKey(Endpoint peer, Lane lane) {}
-
-  private record Registration<M>(RecordCodec<M> codec, BiConsumer<Endpoint, M> handler) {
-    Runnable decodeMessage(Endpoint sender, WireReader frame) {
-      M message = codec.read(frame);
-      return () -> handler.accept(sender, message);
-    }
-  }
-
-  private final Environment environment;
   private final Network network;
-  private final Endpoint localEndpoint;
-  private final TransportConfig config;
   private final long bootId;
-  private final Map<LinkKey, PeerLink> links = new LinkedHashMap<>();
+  private final Long2ObjectHashMap<PeerLink> links = new Long2ObjectHashMap<>();
+  private final Int2ObjectHashMap<EndpointRelay> relays = new Int2ObjectHashMap<>();
   private final Set<PeerConnection> connections = new LinkedHashSet<>();
   private final Map<Integer, HostPort> addresses = new HashMap<>();
-  private final Map<Integer, Registration<?>> registrations = new HashMap<>();
-  private final List<PeerListener> listeners = new ArrayList<>();
   private final WireWriter frameWriter = new WireWriter();
-  private final LoopbackQueue loopback;
-  private final LoopCounter localFrames;
-  private final LoopCounter remoteFrames;
   private long earliestLogNanos;
-  private @Nullable PeerFilter peerFilter;
 
   public NetworkMessenger(
       Environment environment, Network network, Endpoint localEndpoint, TransportConfig config) {
-    this.environment = environment;
+    super(
+        environment,
+        localEndpoint,
+        new ProcessContext(config, new FrameBufferPool(), new ConcurrentHashMap<>()));
     this.network = network;
-    this.localEndpoint = localEndpoint;
-    this.config = config;
     this.bootId = environment.loop().getRandom().nextLong();
-    this.localFrames = LoopCounter.register(environment.metrics(), FRAMES_METER, "peer", "local");
-    this.remoteFrames = LoopCounter.register(environment.metrics(), FRAMES_METER, "peer", "remote");
-    this.loopback =
-        new LoopbackQueue(
-            environment.loop(),
-            frame -> decodeMessage(localEndpoint, frame.readUnsignedShort(), frame).run());
+    getProcess().endpoints().put(localEndpoint.instance(), this);
     environment
         .loop()
         .schedulePeriodic(
@@ -85,22 +57,25 @@ public final class NetworkMessenger implements Messenger {
   }
 
   /**
-   * Accepts other endpoints on {@code bindAddress}, and tells those that it dials to use {@code
+   * Accepts other nodes on {@code bindAddress}, and tells those that it dials to use {@code
    * advertisedAddress}.
    */
   public Listener listen(HostPort bindAddress, HostPort advertisedAddress) {
-    setAddress(localEndpoint.nodeId(), advertisedAddress);
-    return network.listen(bindAddress, this::acceptConnection);
+    setAddress(getLocalEndpoint().nodeId(), advertisedAddress);
+    return network.listen(bindAddress, connection -> trackConnection(connection, null));
   }
 
-  /** Returns the handler of a connection that another endpoint opened. */
-  public ConnectionHandler acceptConnection(Connection connection) {
-    return trackConnection(connection, null);
-  }
-
-  @Override
-  public Endpoint getLocalEndpoint() {
-    return localEndpoint;
+  /**
+   * Returns the messenger of another endpoint of this node. Call this method and the result on the
+   * loop of {@code environment}.
+   */
+  public Messenger attachEndpoint(Environment environment, int instance) {
+    EndpointRelay relay =
+        new EndpointRelay(this, environment, new Endpoint(getLocalEndpoint().nodeId(), instance));
+    EndpointMessenger previous = getProcess().endpoints().put(instance, relay.getEndpoint());
+    checkInvariant(previous == null, "instance=%d is already attached", instance);
+    getLoop().execute(() -> relays.put(instance, relay));
+    return relay.getEndpoint();
   }
 
   @Override
@@ -109,53 +84,71 @@ public final class NetworkMessenger implements Messenger {
   }
 
   @Override
-  public void send(Endpoint peer, Lane lane, Message message) {
-    (peer.nodeId() == localEndpoint.nodeId() ? localFrames : remoteFrames).increment();
-    if (peer.equals(localEndpoint)) {
-      loopback.add(message);
-    } else {
-      getLink(peer, lane).send(message);
-    }
-  }
-
-  @Override
-  public <M extends Message> void register(Class<M> type, BiConsumer<Endpoint, M> handler) {
-    int typeId = RecordCodec.getTypeId(type);
-    Registration<?> previous =
-        registrations.put(typeId, new Registration<>(RecordCodec.of(type), handler));
-    checkInvariant(previous == null, "typeId=%d already has a handler", typeId);
-  }
-
-  @Override
   public void probeNode(int nodeId, HostPort defaultAddress) {
-    if (nodeId != localEndpoint.nodeId()) {
+    if (nodeId != getLocalEndpoint().nodeId()) {
       addresses.putIfAbsent(nodeId, defaultAddress);
-      getLink(Endpoint.ofNode(nodeId), Lane.LIVE).ensureConnection();
+      getLink(nodeId, Lane.LIVE).ensureConnection();
     }
   }
 
   @Override
   public boolean isRefusingConnections(Endpoint peer) {
-    PeerLink link = links.get(new LinkKey(peer, Lane.LIVE));
+    PeerLink link = links.get(computeLinkKey(peer.nodeId(), Lane.LIVE));
     return link != null && link.isRefused();
   }
 
   @Override
-  public void addListener(PeerListener listener) {
-    listeners.add(listener);
+  void sendToOtherNode(Endpoint peer, Lane lane, Message message) {
+    writeFrame(frameWriter.clear(), peer, message);
+    getLink(peer.nodeId(), lane).sendFrame(frameWriter.getView());
   }
 
   @Override
-  public void setPeerFilter(PeerFilter filter) {
-    peerFilter = filter;
+  void disconnectNode(int nodeId) {
+    connections.stream()
+        .filter(connection -> connection.isLinkedTo(nodeId))
+        .forEach(PeerConnection::abort);
   }
 
-  @Nullable Message createHandshakeMessage(Endpoint peer) {
-    return peerFilter != null && peer.isMain() ? peerFilter.createHandshakeMessage() : null;
+  /** The frames may be another node's, which learns of a loss only from a closed connection. */
+  @Override
+  void reportDiscardedFrames() {
+    connections.forEach(PeerConnection::abort);
+    handleLinkEvent(getLocalEndpoint().nodeId(), LinkEvent.DISCONNECTED);
   }
 
-  PeerLink getLink(Endpoint peer, Lane lane) {
-    return links.computeIfAbsent(new LinkKey(peer, lane), _ -> new PeerLink(this, peer, lane));
+  /** Passes a frame of {@code nodeId} to the endpoint that it names. */
+  void routeFrame(PeerConnection source, int nodeId, ByteBuffer frame) {
+    int instance = Frames.getTargetInstance(frame);
+    if (instance == getLocalEndpoint().instance()) {
+      handleFrame(nodeId, frame);
+      return;
+    }
+    EndpointRelay relay = relays.get(instance);
+    if (relay == null) {
+      countEvent("unhandled_messages");
+    } else if (checkFilter(new Endpoint(nodeId, Frames.getSourceInstance(frame)), frame)) {
+      relay.forwardFrame(source, nodeId, frame);
+    }
+  }
+
+  void publishLinkEvent(PeerLink link, LinkEvent event) {
+    List.copyOf(relays.values()).forEach(relay -> relay.forwardEvent(link, event));
+    handleLinkEvent(link.getNodeId(), event);
+  }
+
+  void publishRefusalState(int nodeId, boolean isRefusing) {
+    relays.values().forEach(relay -> relay.forwardRefusalState(nodeId, isRefusing));
+  }
+
+  PeerLink getLink(int nodeId, Lane lane) {
+    long key = computeLinkKey(nodeId, lane);
+    PeerLink link = links.get(key);
+    if (link == null) {
+      link = new PeerLink(this, nodeId, lane);
+      links.put(key, link);
+    }
+    return link;
   }
 
   PeerConnection trackConnection(Connection connection, @Nullable PeerLink link) {
@@ -164,9 +157,13 @@ public final class NetworkMessenger implements Messenger {
     return tracked;
   }
 
+  void removeConnection(PeerConnection connection) {
+    connections.remove(connection);
+  }
+
   /**
    * Returns whether the peer of {@code connection} may speak as {@code nodeId}, and counts a
-   * refusal. Plaintext connections exist only within a process, or if the cluster port has no TLS.
+   * refusal. Plaintext connections exist only if the cluster port has no TLS.
    */
   boolean checkPeerIdentity(Connection connection, int nodeId) {
     PeerIdentity identity = connection.getPeerIdentity();
@@ -174,66 +171,36 @@ public final class NetworkMessenger implements Messenger {
       return true;
     }
     countEvent("identity_mismatches");
-    if (getLoop().getMonotonicNanos() >= earliestLogNanos) {
-      earliestLogNanos = getLoop().getMonotonicNanos() + MIN_LOG_INTERVAL.toNanos();
-      LOGGER.warn(
-          "Refusing {} as node {}: its certificate is for {}",
-          connection.getRemoteAddress(),
-          nodeId,
-          identity);
-    }
+    logRefusal(connection, nodeId, "its certificate is for " + identity);
     return false;
   }
 
-  void removeConnection(PeerConnection connection) {
-    connections.remove(connection);
-  }
-
-  /**
-   * Returns the call of the handler, so that the caller can tell a malformed frame from a failed
-   * handler.
-   */
-  Runnable decodeMessage(Endpoint sender, int typeId, WireReader frame) {
-    if (peerFilter != null && !peerFilter.isAccepted(sender, typeId)) {
-      return () -> countEvent("filtered_messages");
+  void logRefusal(Connection connection, int nodeId, String reason) {
+    if (getLoop().getMonotonicNanos() >= earliestLogNanos) {
+      earliestLogNanos = getLoop().getMonotonicNanos() + MIN_LOG_INTERVAL.toNanos();
+      LOGGER.warn("Refusing {} as node {}: {}", connection.getRemoteAddress(), nodeId, reason);
     }
-    Registration<?> registration = registrations.get(typeId);
-    return registration == null
-        ? () -> countEvent("unhandled_messages")
-        : registration.decodeMessage(sender, frame);
   }
 
-  /** Returns the frame of {@code message}, valid until the next call. */
-  ByteBuffer encodeFrame(Message message) {
-    Frames.writeFrame(frameWriter.clear(), message);
+  /** Returns the frame of a message between two nodes' main loops, valid until the next send. */
+  ByteBuffer encodeControlFrame(Message message) {
+    Frames.writeFrame(frameWriter.clear(), Endpoint.MAIN_INSTANCE, Endpoint.MAIN_INSTANCE, message);
     return frameWriter.getView();
   }
 
-  void notifyListeners(Consumer<PeerListener> event) {
-    List.copyOf(listeners).forEach(event);
-  }
-
-  void countEvent(String name) {
-    environment.metrics().counter("onelog.transport." + name).increment();
-  }
-
-  @Nullable HostPort getAddress(Endpoint endpoint) {
-    return endpoint.isMain() ? addresses.get(endpoint.nodeId()) : null;
-  }
-
-  EventLoop getLoop() {
-    return environment.loop();
+  @Nullable HostPort getAddress(int nodeId) {
+    return addresses.get(nodeId);
   }
 
   Network getNetwork() {
     return network;
   }
 
-  TransportConfig getConfig() {
-    return config;
-  }
-
   long getBootId() {
     return bootId;
+  }
+
+  private static long computeLinkKey(int nodeId, Lane lane) {
+    return 2L * nodeId + (lane == Lane.BULK ? 1 : 0);
   }
 }

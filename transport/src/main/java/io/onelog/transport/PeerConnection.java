@@ -2,7 +2,6 @@ package io.onelog.transport;
 
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
-import io.onelog.core.codec.WireReader;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import java.nio.ByteBuffer;
@@ -26,6 +25,7 @@ final class PeerConnection implements ConnectionHandler {
   private int silentIntervalCount;
   private boolean wroteInInterval;
   private boolean aborted;
+  private boolean readEnabled = true;
 
   /** {@code link} is null for an accepted connection, whose first frame names the peer. */
   PeerConnection(NetworkMessenger messenger, Connection connection, @Nullable PeerLink link) {
@@ -58,49 +58,60 @@ final class PeerConnection implements ConnectionHandler {
       messenger.countEvent("silence_timeouts");
       abort();
     } else if (!wroteInInterval) {
-      writeFrames(messenger.encodeFrame(new Frames.Ping()));
+      writeFrames(messenger.encodeControlFrame(new Frames.Ping()));
     }
     wroteInInterval = false;
+  }
+
+  boolean isLinkedTo(int nodeId) {
+    return link != null && link.getNodeId() == nodeId;
+  }
+
+  void setReadEnabled(boolean enabled) {
+    readEnabled = enabled;
+    connection.setReadEnabled(enabled);
   }
 
   @Override
   public void onData(ByteBuffer data) {
     silentIntervalCount = 0;
-    while (!aborted) {
-      Runnable action;
+    while (!aborted && readEnabled) {
+      ByteBuffer frame;
+      PeerLink messageLink;
       try {
-        WireReader frame =
+        frame =
             Frames.readFrame(
                 data, link == null ? Frames.MAX_HELLO_BYTES : Messenger.MAX_MESSAGE_BYTES);
         if (frame == null) {
           return;
         }
-        action = decodeFrame(frame);
+        messageLink = handleControlFrame(frame);
       } catch (DecodeException e) {
         LOGGER.debug("Closing the connection from {}", connection.getRemoteAddress(), e);
         messenger.countEvent("malformed_frames");
         abort();
         return;
       }
-      action.run();
+      if (messageLink != null) {
+        messenger.routeFrame(this, messageLink.getNodeId(), frame);
+      }
     }
   }
 
-  private Runnable decodeFrame(WireReader frame) {
-    int typeId = frame.readUnsignedShort();
-    PeerLink currentLink = link;
-    if (typeId == PING_TYPE) {
-      return () -> {};
-    } else if (currentLink == null && typeId == HELLO_TYPE) {
-      acceptHello(HELLO_CODEC.read(frame));
-      return () -> {};
-    } else if (currentLink != null && typeId == SELECT_TYPE) {
-      Frames.Select selection = SELECT_CODEC.read(frame);
-      return () -> currentLink.selectConnection(this, selection);
-    } else if (currentLink != null && currentLink.isReceivingOn(this)) {
-      return messenger.decodeMessage(currentLink.getPeer(), typeId, frame);
+  /** Returns null after handling a control frame, and the link of any other frame. */
+  private @Nullable PeerLink handleControlFrame(ByteBuffer frame) {
+    int typeId = Frames.getTypeId(frame);
+    if (link == null && typeId == HELLO_TYPE) {
+      acceptHello(HELLO_CODEC.read(Frames.openBody(frame)));
+    } else if (link != null && typeId == SELECT_TYPE) {
+      link.selectConnection(this, SELECT_CODEC.read(Frames.openBody(frame)));
+    } else if (typeId != PING_TYPE) {
+      if (link == null || !link.isReceivingOn(this)) {
+        throw new DecodeException("typeId=" + typeId + " arrived before the handshake");
+      }
+      return link;
     }
-    throw new DecodeException("typeId=" + typeId + " arrived before the handshake");
+    return null;
   }
 
   private void acceptHello(Frames.Hello hello) {
@@ -108,15 +119,25 @@ final class PeerConnection implements ConnectionHandler {
         || hello.targetNodeId() != messenger.getLocalEndpoint().nodeId()) {
       throw new DecodeException("the handshake is for another version or node: " + hello);
     }
-    if (!messenger.checkPeerIdentity(connection, hello.source().nodeId())) {
+    int nodeId = hello.sourceNodeId();
+    if (!messenger.checkPeerIdentity(connection, nodeId)) {
+      abort();
+      return;
+    }
+    if (hello.shardLoopCount() != messenger.getShardLoopCount()) {
+      messenger.logRefusal(
+          connection,
+          nodeId,
+          "its tuning.transport.shard_loop_count is %d, and this node's is %d"
+              .formatted(hello.shardLoopCount(), messenger.getShardLoopCount()));
       abort();
       return;
     }
     connection.markAuthenticated();
-    if (hello.sourceAddress() != null && messenger.getAddress(hello.source()) == null) {
-      messenger.setAddress(hello.source().nodeId(), hello.sourceAddress());
+    if (hello.sourceAddress() != null && messenger.getAddress(nodeId) == null) {
+      messenger.setAddress(nodeId, hello.sourceAddress());
     }
-    link = messenger.getLink(hello.source(), hello.lane());
+    link = messenger.getLink(nodeId, hello.lane());
   }
 
   @Override

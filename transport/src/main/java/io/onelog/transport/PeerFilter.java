@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 /** Decides which peers' messages a {@link Messenger} delivers. */
 public interface PeerFilter {
   /**
-   * Returns the message that precedes all others on a new connection to a main loop, on every lane,
-   * or null. The peer's filter can therefore decide before any other message is handled.
+   * Returns the message that precedes all others on a new connection, on every lane, or null. The
+   * peer's filter can therefore decide before any other message is handled.
    */
   @Nullable Message createHandshakeMessage();
 

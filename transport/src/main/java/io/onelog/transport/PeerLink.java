@@ -5,6 +5,7 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import java.net.ConnectException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerLink {
   private final NetworkMessenger messenger;
-  private final Endpoint peer;
+  private final int nodeId;
   private final Lane lane;
   private @Nullable PeerConnection sendConnection;
   private @Nullable PeerConnection receiveConnection;
@@ -25,14 +26,14 @@ final class PeerLink {
   private boolean isRefused;
   private long earliestDialNanos;
 
-  PeerLink(NetworkMessenger messenger, Endpoint peer, Lane lane) {
+  PeerLink(NetworkMessenger messenger, int nodeId, Lane lane) {
     this.messenger = messenger;
-    this.peer = peer;
+    this.nodeId = nodeId;
     this.lane = lane;
   }
 
-  Endpoint getPeer() {
-    return peer;
+  int getNodeId() {
+    return nodeId;
   }
 
   /** Returns whether the last attempt was refused, and no connection has been opened since. */
@@ -46,12 +47,12 @@ final class PeerLink {
     }
   }
 
-  void send(Message message) {
+  void sendFrame(ByteBuffer frame) {
     if (sendConnection != null) {
-      sendConnection.writeFrames(messenger.encodeFrame(message));
+      sendConnection.writeFrames(frame);
       return;
     }
-    Frames.writeFrame(pendingFrames, message);
+    pendingFrames.writeRaw(frame);
     if (pendingFrames.getSize() > messenger.getConfig().maxQueuedBytes()) {
       // Nothing may follow a gap unannounced, so the whole queue goes.
       pendingFrames = new WireWriter();
@@ -67,16 +68,17 @@ final class PeerLink {
       return;
     }
     sendConnection = connection;
-    isRefused = false;
-    send(new Frames.Select(messenger.getBootId(), ++sendGeneration));
-    Message handshake = messenger.createHandshakeMessage(peer);
+    setRefused(false);
+    sendFrame(
+        messenger.encodeControlFrame(new Frames.Select(messenger.getBootId(), ++sendGeneration)));
+    Message handshake = messenger.createHandshakeMessage();
     if (handshake != null) {
-      send(handshake);
+      sendFrame(messenger.encodeControlFrame(handshake));
     }
     connection.writeFrames(pendingFrames.getView());
     pendingFrames = new WireWriter();
     if (lane == Lane.LIVE) {
-      messenger.notifyListeners(listener -> listener.onConnected(peer));
+      messenger.publishLinkEvent(this, LinkEvent.CONNECTED);
     }
   }
 
@@ -136,7 +138,7 @@ final class PeerLink {
   }
 
   private void openConnection() {
-    HostPort address = messenger.getAddress(peer);
+    HostPort address = messenger.getAddress(nodeId);
     earliestDialNanos =
         messenger.getLoop().getMonotonicNanos()
             + messenger.getConfig().reconnectBackoff().toNanos();
@@ -153,16 +155,21 @@ final class PeerLink {
   private ConnectionHandler completeDial(Connection connection) {
     dialing = false;
     PeerConnection dialed = messenger.trackConnection(connection, this);
-    if (sendConnection != null || !messenger.checkPeerIdentity(connection, peer.nodeId())) {
+    if (sendConnection != null || !messenger.checkPeerIdentity(connection, nodeId)) {
       dialed.abort();
       failDial(false);
       return dialed;
     }
-    Endpoint local = messenger.getLocalEndpoint();
+    int localNodeId = messenger.getLocalEndpoint().nodeId();
     dialed.writeFrames(
-        messenger.encodeFrame(
+        messenger.encodeControlFrame(
             new Frames.Hello(
-                Frames.MAGIC, local, peer.nodeId(), lane, messenger.getAddress(local))));
+                Frames.MAGIC,
+                localNodeId,
+                nodeId,
+                lane,
+                messenger.getAddress(localNodeId),
+                messenger.getShardLoopCount())));
     offerConnection(dialed);
     return dialed;
   }
@@ -172,20 +179,25 @@ final class PeerLink {
     if (sendConnection != null) {
       return;
     }
-    isRefused = refused;
+    setRefused(refused);
     if (pendingFrames.getSize() > 0) {
       pendingFrames = new WireWriter();
       reportLoss();
     }
     if (refused) {
-      messenger.notifyListeners(listener -> listener.onConnectionRefused(peer));
+      messenger.publishLinkEvent(this, LinkEvent.REFUSED);
     }
   }
 
+  private void setRefused(boolean refused) {
+    if (refused != isRefused && lane == Lane.LIVE) {
+      messenger.publishRefusalState(nodeId, refused);
+    }
+    isRefused = refused;
+  }
+
   private void reportLoss() {
-    messenger.notifyListeners(
-        lane == Lane.LIVE
-            ? listener -> listener.onDisconnected(peer)
-            : listener -> listener.onBulkDisconnected(peer));
+    messenger.publishLinkEvent(
+        this, lane == Lane.LIVE ? LinkEvent.DISCONNECTED : LinkEvent.BULK_DISCONNECTED);
   }
 }

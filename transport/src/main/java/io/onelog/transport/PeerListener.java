@@ -2,6 +2,10 @@ package io.onelog.transport;
 
 /**
  * Learns of changes to a {@link Messenger}'s connections. It is never called from within a send.
+ *
+ * <p>Two nodes' endpoints share their connections. Every event is reported with the other node's
+ * main loop as {@code peer}. A loss is then also reported for each of that node's other endpoints
+ * that this endpoint has ever sent to or received from.
  */
 public interface PeerListener {
   /** A connection on {@link Lane#LIVE} is open. */

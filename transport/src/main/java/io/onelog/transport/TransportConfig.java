@@ -9,6 +9,8 @@ import java.time.Duration;
  * @param silenceTimeout how long a peer may be silent before its connection is closed
  * @param reconnectBackoff the delay before another attempt after a failed connect
  * @param maxQueuedBytes unsent bytes for one peer and lane beyond which the connection is closed
+ * @param shardLoopCount the number of loops among which a storage node divides its shards, or 0 for
+ *     the main loop. Nodes with different counts refuse each other.
  * @param mainPollInterval the least time between two polls of a busy main loop
  * @param gatewayPollInterval the same for a gateway's own loop
  * @param maxGatewayPollInterval the limit of {@link #computeGatewayPollInterval}
@@ -18,6 +20,7 @@ public record TransportConfig(
     Duration silenceTimeout,
     Duration reconnectBackoff,
     int maxQueuedBytes,
+    int shardLoopCount,
     Duration mainPollInterval,
     Duration gatewayPollInterval,
     Duration maxGatewayPollInterval) {
@@ -29,9 +32,22 @@ public record TransportConfig(
           Duration.ofSeconds(3),
           Duration.ofMillis(50),
           128 << 20,
+          0,
           Duration.ofNanos(500_000),
           Duration.ofMillis(2),
           Duration.ofMillis(6));
+
+  public TransportConfig withShardLoopCount(int count) {
+    return new TransportConfig(
+        pingInterval,
+        silenceTimeout,
+        reconnectBackoff,
+        maxQueuedBytes,
+        count,
+        mainPollInterval,
+        gatewayPollInterval,
+        maxGatewayPollInterval);
+  }
 
   /**
    * Returns the poll interval of a gateway-only node in a cluster of {@code gatewayCount} gateways.

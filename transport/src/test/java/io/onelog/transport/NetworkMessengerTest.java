@@ -93,7 +93,8 @@ class NetworkMessengerTest {
   void shouldReachGatewayOnlyAfterItHasSent() {
     Peer gateway = new Peer(simulator, 2, 1);
     first.sendTo(gateway);
-    simulator.runUntil(() -> first.disconnectCount == 1, TIMEOUT);
+    // The loss is reported for the gateway and for its node's main loop.
+    simulator.runUntil(() -> first.disconnectCount == 2, TIMEOUT);
     gateway.sendTo(first);
     simulator.runUntil(() -> !first.received.isEmpty(), TIMEOUT);
     first.sendTo(gateway);

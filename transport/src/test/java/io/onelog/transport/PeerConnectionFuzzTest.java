@@ -27,11 +27,18 @@ class PeerConnectionFuzzTest {
     WireWriter frames = new WireWriter();
     Frames.writeFrame(
         frames,
+        0,
+        0,
         new Frames.Hello(
-            Frames.MAGIC, Endpoint.ofNode(2), 0, Lane.values()[0], new HostPort("host2", 7000)));
-    Frames.writeFrame(frames, new Frames.Select(1, 1));
-    Frames.writeFrame(frames, new Frames.Ping());
-    Frames.writeFrame(frames, new Text("seed"));
+            Frames.MAGIC,
+            2,
+            0,
+            Lane.values()[0],
+            new HostPort("host2", 7000),
+            TransportConfig.DEFAULT.shardLoopCount()));
+    Frames.writeFrame(frames, 0, 0, new Frames.Select(1, 1));
+    Frames.writeFrame(frames, 0, 0, new Frames.Ping());
+    Frames.writeFrame(frames, 0, 0, new Text("seed"));
     return Stream.of(frames.toByteArray());
   }
 

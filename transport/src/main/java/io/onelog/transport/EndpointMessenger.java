@@ -1,0 +1,229 @@
+package io.onelog.transport;
+
+import static io.onelog.core.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.Environment;
+import io.onelog.core.LoopCounter;
+import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.core.loop.EventLoop;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One endpoint's handlers and listeners, and its messages to the endpoints of its own process. */
+abstract sealed class EndpointMessenger implements Messenger
+    permits NetworkMessenger, AttachedMessenger {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EndpointMessenger.class);
+  private static final String FRAMES_METER = "onelog.transport.frames.sent";
+
+  /**
+   * What the endpoints of one process share.
+   *
+   * @param endpoints a thread-safe map from instance to messenger
+   */
+  record ProcessContext(
+      TransportConfig config,
+      FrameBufferPool bufferPool,
+      Map<Integer, EndpointMessenger> endpoints) {}
+
+  private record Registration<M>(RecordCodec<M> codec, BiConsumer<Endpoint, M> handler) {}
+
+  private final Environment environment;
+  private final Endpoint localEndpoint;
+  private final ProcessContext process;
+  private final Int2ObjectHashMap<Registration<?>> registrations = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<FrameQueue> localQueues = new Int2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Endpoint> knownPeers = new Long2ObjectHashMap<>();
+  private final List<PeerListener> listeners = new ArrayList<>();
+  private final LoopCounter localFrames;
+  private final LoopCounter remoteFrames;
+  private @Nullable PeerFilter peerFilter;
+
+  EndpointMessenger(Environment environment, Endpoint localEndpoint, ProcessContext process) {
+    this.environment = environment;
+    this.localEndpoint = localEndpoint;
+    this.process = process;
+    this.localFrames = LoopCounter.register(environment.metrics(), FRAMES_METER, "peer", "local");
+    this.remoteFrames = LoopCounter.register(environment.metrics(), FRAMES_METER, "peer", "remote");
+  }
+
+  abstract void sendToOtherNode(Endpoint peer, Lane lane, Message message);
+
+  /** Closes the connections of {@code nodeId}, which has sent a malformed message. */
+  abstract void disconnectNode(int nodeId);
+
+  @Override
+  public final Endpoint getLocalEndpoint() {
+    return localEndpoint;
+  }
+
+  @Override
+  public final int getShardLoopCount() {
+    return process.config().shardLoopCount();
+  }
+
+  @Override
+  public final void send(Endpoint peer, Lane lane, Message message) {
+    trackPeer(peer.nodeId(), peer.instance());
+    if (peer.nodeId() != localEndpoint.nodeId()) {
+      remoteFrames.increment();
+      sendToOtherNode(peer, lane, message);
+      return;
+    }
+    localFrames.increment();
+    FrameQueue queue = findLocalQueue(peer.instance());
+    if (queue == null) {
+      countEvent("unhandled_messages");
+    } else {
+      writeFrame(queue.startFrame(), peer, message);
+    }
+  }
+
+  @Override
+  public final <M extends Message> void register(Class<M> type, BiConsumer<Endpoint, M> handler) {
+    int typeId = RecordCodec.getTypeId(type);
+    Registration<?> previous =
+        registrations.put(typeId, new Registration<>(RecordCodec.of(type), handler));
+    checkInvariant(previous == null, "typeId=%d already has a handler", typeId);
+  }
+
+  @Override
+  public final void addListener(PeerListener listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public final void setPeerFilter(PeerFilter filter) {
+    peerFilter = filter;
+  }
+
+  final @Nullable Message createHandshakeMessage() {
+    return peerFilter == null ? null : peerFilter.createHandshakeMessage();
+  }
+
+  final void writeFrame(WireWriter output, Endpoint peer, Message message) {
+    Frames.writeFrame(output, localEndpoint.instance(), peer.instance(), message);
+  }
+
+  /** Returns the queue to an endpoint of this process, or null if there is no such endpoint. */
+  final @Nullable FrameQueue findLocalQueue(int instance) {
+    FrameQueue queue = localQueues.get(instance);
+    if (queue == null) {
+      EndpointMessenger target = process.endpoints().get(instance);
+      if (target != null) {
+        queue = createQueue(target, localEndpoint.nodeId());
+        localQueues.put(instance, queue);
+      }
+    }
+    return queue;
+  }
+
+  /** Returns a new queue to {@code target}, for frames that originate on {@code sourceNodeId}. */
+  final FrameQueue createQueue(EndpointMessenger target, int sourceNodeId) {
+    return new FrameQueue(
+        this,
+        target.getLoop(),
+        frames -> {
+          while (frames.hasRemaining()) {
+            target.handleFrame(
+                sourceNodeId, requireNonNull(Frames.readFrame(frames, MAX_MESSAGE_BYTES)));
+          }
+        });
+  }
+
+  final void handleFrame(int nodeId, ByteBuffer frame) {
+    Endpoint sender = trackPeer(nodeId, Frames.getSourceInstance(frame));
+    if (!checkFilter(sender, frame)) {
+      return;
+    }
+    Registration<?> registration = registrations.get(Frames.getTypeId(frame));
+    if (registration == null) {
+      countEvent("unhandled_messages");
+    } else {
+      callHandler(registration, sender, frame);
+    }
+  }
+
+  /** Returns whether the filter accepts {@code frame}, and counts a refusal. */
+  final boolean checkFilter(Endpoint sender, ByteBuffer frame) {
+    if (peerFilter == null || peerFilter.isAccepted(sender, Frames.getTypeId(frame))) {
+      return true;
+    }
+    countEvent("filtered_messages");
+    return false;
+  }
+
+  /** Tells the listeners. A loss is also reported for each known endpoint of {@code nodeId}. */
+  void handleLinkEvent(int nodeId, LinkEvent event) {
+    NavigableSet<Endpoint> peers = new TreeSet<>(List.of(Endpoint.ofNode(nodeId)));
+    if (event.isLoss()) {
+      knownPeers.values().stream().filter(peer -> peer.nodeId() == nodeId).forEach(peers::add);
+    }
+    for (Endpoint peer : peers) {
+      List.copyOf(listeners).forEach(listener -> event.notifyListener(listener, peer));
+    }
+  }
+
+  /** Called when one of this endpoint's queues has overflowed. Any peer may be affected. */
+  void reportDiscardedFrames() {
+    for (int nodeId : knownPeers.values().stream().map(Endpoint::nodeId).distinct().toList()) {
+      handleLinkEvent(nodeId, LinkEvent.DISCONNECTED);
+      handleLinkEvent(nodeId, LinkEvent.BULK_DISCONNECTED);
+    }
+  }
+
+  final void countEvent(String name) {
+    environment.metrics().counter("onelog.transport." + name).increment();
+  }
+
+  final EventLoop getLoop() {
+    return environment.loop();
+  }
+
+  final ProcessContext getProcess() {
+    return process;
+  }
+
+  final TransportConfig getConfig() {
+    return process.config();
+  }
+
+  final FrameBufferPool getBufferPool() {
+    return process.bufferPool();
+  }
+
+  private <M> void callHandler(Registration<M> registration, Endpoint sender, ByteBuffer frame) {
+    M message;
+    try {
+      message = registration.codec().read(Frames.openBody(frame));
+    } catch (DecodeException e) {
+      LOGGER.debug("Closing the connections of node {}", sender.nodeId(), e);
+      countEvent("malformed_frames");
+      disconnectNode(sender.nodeId());
+      return;
+    }
+    registration.handler().accept(sender, message);
+  }
+
+  private Endpoint trackPeer(int nodeId, int instance) {
+    long key = ((long) nodeId << Integer.SIZE) | Integer.toUnsignedLong(instance);
+    Endpoint peer = knownPeers.get(key);
+    if (peer == null) {
+      peer = new Endpoint(nodeId, instance);
+      knownPeers.put(key, peer);
+    }
+    return peer;
+  }
+}

@@ -1,0 +1,22 @@
+package io.onelog.transport;
+
+/** A change of a {@link PeerLink}, which every endpoint of the node learns. */
+enum LinkEvent {
+  CONNECTED,
+  DISCONNECTED,
+  BULK_DISCONNECTED,
+  REFUSED;
+
+  boolean isLoss() {
+    return this == DISCONNECTED || this == BULK_DISCONNECTED;
+  }
+
+  void notifyListener(PeerListener listener, Endpoint peer) {
+    switch (this) {
+      case CONNECTED -> listener.onConnected(peer);
+      case DISCONNECTED -> listener.onDisconnected(peer);
+      case BULK_DISCONNECTED -> listener.onBulkDisconnected(peer);
+      case REFUSED -> listener.onConnectionRefused(peer);
+    }
+  }
+}

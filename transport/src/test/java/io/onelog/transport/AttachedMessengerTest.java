@@ -1,0 +1,196 @@
+package io.onelog.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.HostPort;
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.TypeId;
+import io.onelog.testkit.SimulatedProcess;
+import io.onelog.testkit.Simulator;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class AttachedMessengerTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int PORT = 7000;
+  private static final int LOOP_COUNT = 4;
+
+  /** {@code lossCount} is the number of losses that the sender knew of. */
+  @TypeId(100)
+  record Numbered(int sequence, int lossCount, ByteBuffer payload) implements Message {}
+
+  private static final class ShardLoop implements PeerListener {
+    final Messenger messenger;
+    final Endpoint counterpart;
+    final List<Numbered> received = new ArrayList<>();
+    final List<Endpoint> senders = new ArrayList<>();
+    int lossCount;
+    int nextSequence;
+
+    ShardLoop(Messenger messenger) {
+      this.messenger = messenger;
+      Endpoint local = messenger.getLocalEndpoint();
+      counterpart = new Endpoint(1 - local.nodeId(), local.instance());
+      messenger.addListener(this);
+      messenger.register(
+          Numbered.class,
+          (sender, message) -> {
+            senders.add(sender);
+            received.add(message);
+          });
+    }
+
+    void sendTo(Endpoint peer, int payloadBytes) {
+      messenger.send(
+          peer, new Numbered(nextSequence++, lossCount, ByteBuffer.allocate(payloadBytes)));
+    }
+
+    @Override
+    public void onDisconnected(Endpoint peer) {
+      if (peer.equals(counterpart)) {
+        lossCount++;
+      }
+    }
+  }
+
+  private record Node(SimulatedProcess process, NetworkMessenger main, List<ShardLoop> loops) {}
+
+  private final Simulator simulator = new Simulator(1);
+
+  @Test
+  void shouldDeliverToTheNamedEndpointOfAnyNode() {
+    Node first = startNode(simulator, 0, LOOP_COUNT);
+    Node second = startNode(simulator, 1, LOOP_COUNT);
+
+    first.loops().get(1).sendTo(Endpoint.ofShardLoop(1, 2), 10);
+    first.loops().get(1).sendTo(Endpoint.ofShardLoop(0, 3), 10);
+    simulator.runFor(TIMEOUT);
+
+    assertThat(second.loops()).map(loop -> loop.received.size()).containsExactly(0, 0, 1, 0);
+    assertThat(first.loops()).map(loop -> loop.received.size()).containsExactly(0, 0, 0, 1);
+    assertThat(second.loops().get(2).senders).containsExactly(Endpoint.ofShardLoop(0, 1));
+  }
+
+  @Test
+  void shouldApplyTheFilterOfTheMainLoop() {
+    Node first = startNode(simulator, 0, 1);
+    Node second = startNode(simulator, 1, 1);
+    second
+        .main()
+        .setPeerFilter(
+            new PeerFilter() {
+              @Override
+              public @Nullable Message createHandshakeMessage() {
+                return null;
+              }
+
+              @Override
+              public boolean isAccepted(Endpoint sender, int typeId) {
+                return false;
+              }
+            });
+
+    first.loops().getFirst().sendTo(Endpoint.ofShardLoop(1, 0), 10);
+    second.loops().getFirst().sendTo(Endpoint.ofShardLoop(0, 0), 10);
+    simulator.runFor(TIMEOUT);
+
+    assertThat(first.loops().getFirst().received).hasSize(1);
+    assertThat(second.loops().getFirst().received).isEmpty();
+  }
+
+  @Test
+  void shouldRefuseNodeWithAnotherShardLoopCount() {
+    Node first = startNode(simulator, 0, 1);
+    Node second = startNode(simulator, 1, 2);
+
+    first.loops().getFirst().sendTo(Endpoint.ofShardLoop(1, 0), 10);
+    simulator.runFor(TIMEOUT);
+
+    assertThat(second.loops().getFirst().received).isEmpty();
+    assertThat(first.loops().getFirst().lossCount).isPositive();
+  }
+
+  @Test
+  void shouldDeliverMoreThanTheTransitLimitWithoutLoss() {
+    ShardLoop sender = startNode(simulator, 0, 1).loops().getFirst();
+    ShardLoop receiver = startNode(simulator, 1, 1).loops().getFirst();
+
+    for (int count = 0; count < 4; count++) {
+      sender.sendTo(sender.counterpart, 5 << 20);
+      sender.sendTo(sender.counterpart, 10);
+    }
+    simulator.runFor(TIMEOUT);
+
+    assertThat(receiver.received).map(Numbered::sequence).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
+    assertThat(sender.lossCount).isZero();
+  }
+
+  @Test
+  void shouldSpreadTheShardsThatOneOfThreeNodesLeads() {
+    Messenger messenger = startNode(simulator, 0, LOOP_COUNT).main();
+
+    assertThat(
+            IntStream.range(0, 16)
+                .mapToObj(rank -> messenger.getShardEndpoint(0, new ShardId(2, 3 * rank)))
+                .collect(Collectors.groupingBy(endpoint -> endpoint, Collectors.counting())))
+        .containsOnlyKeys(messenger.listShardEndpoints(0))
+        .allSatisfy((_, shardCount) -> assertThat(shardCount).isBetween(3L, 5L));
+  }
+
+  @Property(tries = 100, seed = "1")
+  void shouldSendNothingAfterAGapOfWhichTheEndpointDoesNotKnow(@ForAll long seed) {
+    Simulator faulty = new Simulator(seed);
+    Node first = startNode(faulty, 0, 1);
+    Node second = startNode(faulty, 1, 1);
+    ShardLoop sender = first.loops().getFirst();
+
+    for (int step = 0; step < 300; step++) {
+      if (faulty.getRandom().nextInt(20) == 0) {
+        (faulty.getRandom().nextBoolean() ? first : second).process().resetConnections();
+      }
+      sender.sendTo(sender.counterpart, 10);
+      faulty.runFor(Duration.ofNanos(1L << faulty.getRandom().nextInt(10, 27)));
+    }
+    faulty.runFor(TIMEOUT);
+    sender.sendTo(sender.counterpart, 10);
+    faulty.runFor(TIMEOUT);
+
+    Numbered previous = new Numbered(-1, 0, ByteBuffer.allocate(0));
+    for (Numbered message : second.loops().getFirst().received) {
+      assertThat(message.sequence()).isGreaterThan(previous.sequence());
+      if (message.sequence() > previous.sequence() + 1) {
+        assertThat(message.lossCount()).isGreaterThan(previous.lossCount());
+      }
+      previous = message;
+    }
+    assertThat(previous.sequence()).isEqualTo(sender.nextSequence - 1);
+  }
+
+  private static Node startNode(Simulator simulator, int nodeId, int loopCount) {
+    SimulatedProcess process = simulator.getHost("host" + nodeId).startProcess();
+    NetworkMessenger main =
+        new NetworkMessenger(
+            process.getEnvironment(),
+            process.getNetwork(),
+            Endpoint.ofNode(nodeId),
+            TransportConfig.DEFAULT.withShardLoopCount(loopCount));
+    main.listen(process.getHost().getAddress(PORT), process.getHost().getAddress(PORT));
+    main.setAddress(1 - nodeId, new HostPort("host" + (1 - nodeId), PORT));
+    List<ShardLoop> loops =
+        main.listShardEndpoints(nodeId).stream()
+            .map(
+                endpoint ->
+                    new ShardLoop(
+                        main.attachEndpoint(process.getEnvironment(), endpoint.instance())))
+            .toList();
+    return new Node(process, main, loops);
+  }
+}
