@@ -22,7 +22,7 @@ import java.nio.ByteBuffer;
  * </pre>
  *
  * <p>Decoded collections are unmodifiable and keep their order. Types may not be recursive. The
- * codec boxes primitives, so per-message data belongs in a packed {@code ByteBuffer} component.
+ * code is {@linkplain CodecGenerator generated}, and boxes only the elements of collections.
  */
 public final class RecordCodec<T> {
   private final Class<T> type;
@@ -44,12 +44,18 @@ public final class RecordCodec<T> {
   }
 
   public void write(WireWriter writer, T value) {
-    codec.encoder().accept(writer, value);
+    codec.write(writer, value);
   }
 
   /** Reads one value, or throws {@link DecodeException}. */
   public T read(WireReader reader) {
-    return type.cast(codec.decoder().apply(reader));
+    try {
+      return type.cast(codec.read(reader));
+    } catch (DecodeException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw new DecodeException("invalid components for " + type.getName(), e);
+    }
   }
 
   public byte[] encode(T value) {

@@ -3,6 +3,7 @@ package io.onelog.core.codec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.UUID;
 
 /**
  * Reads what a {@link WireWriter} wrote, advancing the buffer's position. Truncated input throws
@@ -40,10 +41,15 @@ public final class WireReader {
 
   private ByteBuffer require(long length) {
     if (length < 0 || length > buffer.remaining()) {
-      throw new DecodeException(
-          "length=" + length + " is outside remainingBytes=" + buffer.remaining());
+      throw createLengthException(length);
     }
     return buffer;
+  }
+
+  /** Is a separate method to keep {@link #require} within the JIT compiler's inlining limit. */
+  private DecodeException createLengthException(long length) {
+    return new DecodeException(
+        "length=" + length + " is outside remainingBytes=" + buffer.remaining());
   }
 
   public byte readByte() {
@@ -66,9 +72,22 @@ public final class WireReader {
     return require(Long.BYTES).getLong();
   }
 
+  public double readDouble() {
+    return Double.longBitsToDouble(readLong());
+  }
+
+  public UUID readUuid() {
+    return new UUID(readLong(), readLong());
+  }
+
   public long readUnsignedVarint() {
-    long value = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+    byte firstByte = readByte();
+    return firstByte >= 0 ? firstByte : readVarintContinuation(firstByte);
+  }
+
+  private long readVarintContinuation(byte firstByte) {
+    long value = firstByte & 0x7FL;
+    for (int shift = 7; shift < Long.SIZE; shift += 7) {
       byte next = readByte();
       value |= (next & 0x7FL) << shift;
       if (next >= 0) {
@@ -90,6 +109,22 @@ public final class WireReader {
       throw new DecodeException("varint value=" + value + " does not fit 32 bits");
     }
     return (int) value;
+  }
+
+  public int[] readIntVarints() {
+    int[] values = new int[readLength()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = readIntVarint();
+    }
+    return values;
+  }
+
+  public long[] readVarints() {
+    long[] values = new long[readLength()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = readVarint();
+    }
+    return values;
   }
 
   /** Reads an unsigned varint count of bytes, or of elements that take at least one byte each. */
@@ -130,6 +165,9 @@ public final class WireReader {
   }
 
   public String readString() {
-    return new String(readBytes(), UTF_8);
+    int length = readLength();
+    return buffer.hasArray()
+        ? new String(buffer.array(), buffer.arrayOffset() + skip(length), length, UTF_8)
+        : new String(readBytes(length), UTF_8);
   }
 }

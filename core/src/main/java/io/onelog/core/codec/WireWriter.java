@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.UUID;
 
 /**
  * A growable, reusable, big-endian output buffer. Varints are base 128, least significant group
@@ -22,6 +23,10 @@ public final class WireWriter {
   private static final int MAX_SMALL_USES = 32;
 
   private ByteBuffer buffer;
+
+  /** The array of {@code buffer}. Writing to it avoids the buffer's checks for each byte. */
+  private byte[] array;
+
   private int smallUseCount;
 
   public WireWriter() {
@@ -29,7 +34,7 @@ public final class WireWriter {
   }
 
   public WireWriter(int initialCapacity) {
-    buffer = ByteBuffer.allocate(initialCapacity);
+    setBuffer(ByteBuffer.allocate(initialCapacity));
   }
 
   /** Returns the number of bytes that {@link #writeUnsignedVarint} writes for {@code value}. */
@@ -61,7 +66,7 @@ public final class WireWriter {
       smallUseCount = buffer.position() > MAX_IDLE_CAPACITY ? 0 : smallUseCount + 1;
       if (smallUseCount == MAX_SMALL_USES) {
         smallUseCount = 0;
-        buffer = ByteBuffer.allocate(DEFAULT_CAPACITY);
+        setBuffer(ByteBuffer.allocate(DEFAULT_CAPACITY));
       }
     }
     buffer.clear();
@@ -74,7 +79,7 @@ public final class WireWriter {
   }
 
   public byte[] toByteArray() {
-    return Arrays.copyOf(buffer.array(), buffer.position());
+    return Arrays.copyOf(array, buffer.position());
   }
 
   /**
@@ -82,11 +87,20 @@ public final class WireWriter {
    * next write. Relative puts on it append; absolute puts patch earlier bytes.
    */
   public ByteBuffer reserve(int length) {
-    if (buffer.remaining() < length) {
-      int capacity = Math.max(Math.addExact(buffer.position(), length), 2 * buffer.capacity());
-      buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+    if (buffer.limit() - buffer.position() < length) {
+      growBuffer(length);
     }
     return buffer;
+  }
+
+  private void growBuffer(int length) {
+    int capacity = Math.max(Math.addExact(buffer.position(), length), 2 * buffer.capacity());
+    setBuffer(ByteBuffer.allocate(capacity).put(buffer.flip()));
+  }
+
+  private void setBuffer(ByteBuffer buffer) {
+    this.buffer = buffer;
+    array = buffer.array();
   }
 
   public WireWriter writeByte(int value) {
@@ -113,14 +127,24 @@ public final class WireWriter {
     return this;
   }
 
+  public WireWriter writeDouble(double value) {
+    return writeLong(Double.doubleToLongBits(value));
+  }
+
+  public WireWriter writeUuid(UUID value) {
+    return writeLong(value.getMostSignificantBits()).writeLong(value.getLeastSignificantBits());
+  }
+
   public WireWriter writeUnsignedVarint(long value) {
     ByteBuffer target = reserve(MAX_VARINT_BYTES);
+    int index = target.position();
     long remaining = value;
     while ((remaining & ~0x7FL) != 0) {
-      target.put((byte) (remaining | 0x80));
+      array[index++] = (byte) (remaining | 0x80);
       remaining >>>= 7;
     }
-    target.put((byte) remaining);
+    array[index] = (byte) remaining;
+    target.position(index + 1);
     return this;
   }
 
@@ -128,9 +152,30 @@ public final class WireWriter {
     return writeUnsignedVarint(encodeZigZag(value));
   }
 
+  /** Appends an unsigned varint count and a signed varint for each of {@code values}. */
+  public WireWriter writeVarints(int[] values) {
+    writeUnsignedVarint(values.length);
+    for (int value : values) {
+      writeVarint(value);
+    }
+    return this;
+  }
+
+  /** Appends an unsigned varint count and a signed varint for each of {@code values}. */
+  public WireWriter writeVarints(long[] values) {
+    writeUnsignedVarint(values.length);
+    for (long value : values) {
+      writeVarint(value);
+    }
+    return this;
+  }
+
   /** Appends {@code bytes} with no length prefix. */
   public WireWriter writeRaw(byte[] bytes) {
-    reserve(bytes.length).put(bytes);
+    ByteBuffer target = reserve(bytes.length);
+    int position = target.position();
+    System.arraycopy(bytes, 0, array, position, bytes.length);
+    target.position(position + bytes.length);
     return this;
   }
 
@@ -142,7 +187,9 @@ public final class WireWriter {
   /** Appends {@code length} bytes of {@code source} from {@code index} with no length prefix. */
   public WireWriter writeRaw(ByteBuffer source, int index, int length) {
     ByteBuffer target = reserve(length);
-    target.put(target.position(), source, index, length).position(target.position() + length);
+    int position = target.position();
+    source.get(index, array, position, length);
+    target.position(position + length);
     return this;
   }
 

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.onelog.core.ShardId;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,32 @@ class RecordCodecTest {
       byte @Nullable [] data,
       long[] offsets) {}
 
+  private record Scalars(
+      boolean flag,
+      byte level,
+      short port,
+      double ratio,
+      UUID id,
+      ByteBuffer payload,
+      int[] indexes,
+      @Nullable Long limit,
+      List<Short> ports,
+      Map<Byte, Boolean> flagsByLevel) {}
+
+  private record Extended(
+      @AddedIn(formatVersion = 2, defaultValue = -7) int count,
+      @AddedIn(formatVersion = 2) @Nullable Circle circle,
+      String name,
+      @AddedIn(formatVersion = 3) List<String> tags) {}
+
+  private record Positive(int value) {
+    Positive {
+      if (value <= 0) {
+        throw new IllegalArgumentException("value=" + value + " is not positive");
+      }
+    }
+  }
+
   private static final RecordCodec<Drawing> CODEC = RecordCodec.of(Drawing.class);
 
   @Property(seed = "1")
@@ -53,6 +82,57 @@ class RecordCodecTest {
   void shouldKeepDocumentedEncoding() {
     assertThat(RecordCodec.of(Shape.class).encode(new Label("ab", Color.GREEN)))
         .containsExactly(4, 1, 2, 'a', 'b', 2);
+  }
+
+  @Test
+  void shouldKeepEncodingOfScalars() {
+    RecordCodec<Scalars> codec = RecordCodec.of(Scalars.class);
+    Scalars scalars =
+        new Scalars(
+            true,
+            (byte) -2,
+            (short) -300,
+            1.5,
+            new UUID(1, 2),
+            ByteBuffer.wrap(new byte[] {9}),
+            new int[] {-1, 64},
+            5L,
+            List.of((short) 3),
+            Map.of((byte) 4, false));
+    String expectedHex =
+        "01fed7043ff800000000000000000000000000010000000000000002010902018001010a0106010400";
+
+    assertThat(HexFormat.of().formatHex(codec.encode(scalars))).isEqualTo(expectedHex);
+    assertThat(codec.decode(HexFormat.of().parseHex(expectedHex)))
+        .usingRecursiveComparison()
+        .isEqualTo(scalars);
+  }
+
+  @Test
+  void shouldUseDefaultsForComponentsThatFormatVersionLacks() {
+    WireReader reader = new WireReader(new WireWriter().writeString("a").getView());
+    reader.setFormatVersion(1);
+
+    assertThat(RecordCodec.of(Extended.class).read(reader))
+        .isEqualTo(new Extended(-7, null, "a", List.of()));
+  }
+
+  @Test
+  void shouldDecodeSlicesAndDirectBuffers() {
+    RecordCodec<Shape> codec = RecordCodec.of(Shape.class);
+    Label label = new Label("é", Color.RED);
+    byte[] bytes = codec.encode(label);
+
+    for (ByteBuffer buffer : List.of(ByteBuffer.allocate(32), ByteBuffer.allocateDirect(32))) {
+      assertThat(codec.decode(buffer.put(5, bytes).slice(5, bytes.length))).isEqualTo(label);
+    }
+  }
+
+  @Test
+  void shouldRejectComponentsThatConstructorRejects() {
+    assertThatThrownBy(() -> RecordCodec.of(Positive.class).decode(new byte[] {0}))
+        .isInstanceOf(DecodeException.class)
+        .hasRootCauseMessage("value=0 is not positive");
   }
 
   @Test
