@@ -29,7 +29,7 @@ public final class BatchConverter {
     output.clear();
     for (int start = batches.position(); start < batches.limit(); start += source.getSizeBytes()) {
       source.wrap(batches, start);
-      Compression compression = selectCompression(config.compression());
+      Compression compression = selectCompression(source, config.compression());
       int targetStart = output.getSize();
       output
           .writeRaw(batches, start, RecordBatch.HEADER_BYTES)
@@ -45,7 +45,14 @@ public final class BatchConverter {
     return output.getView();
   }
 
-  private Compression selectCompression(BatchConfig.CompressionType type) {
+  /** Returns whether {@code config} prescribes another codec than that of {@code batch}. */
+  public static boolean changesCodec(ByteBuffer batch, BatchConfig config) {
+    RecordBatch header = new RecordBatch().wrap(batch, batch.position());
+    return selectCompression(header, config.compression()) != header.getCompression();
+  }
+
+  private static Compression selectCompression(
+      RecordBatch source, BatchConfig.CompressionType type) {
     return switch (type) {
       case PRODUCER -> source.getCompression();
       case UNCOMPRESSED -> Compression.NONE;

@@ -19,6 +19,11 @@ public final class BatchCost {
 
   private BatchCost() {}
 
+  /** Returns the cost of a batch of {@code sentBytes} whose records are not decoded. */
+  public static long computeCopyUnits(int sentBytes) {
+    return computeUnits(sentBytes, 0, 0);
+  }
+
   /** {@code elementCount} is the number of records and headers. */
   static long computeUnits(int sentBytes, long decompressedBytes, long elementCount) {
     return Math.min(

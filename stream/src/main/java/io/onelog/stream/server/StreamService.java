@@ -14,6 +14,8 @@ import io.onelog.stream.record.Compressor;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.server.compaction.Compactor;
 import io.onelog.stream.server.shard.ProduceCallback;
+import io.onelog.stream.server.shard.ProducedBatch;
+import io.onelog.stream.server.shard.ProducedBatchValidator;
 import io.onelog.stream.server.shard.ShardServer;
 import io.onelog.transport.Messenger;
 import java.nio.ByteBuffer;
@@ -56,6 +58,17 @@ public final class StreamService implements BatchProducer, ShardStateMachineFact
   @Override
   public void produce(ShardId shard, ByteBuffer batch, ProduceCallback callback) {
     server.produce(shard, batch, callback);
+  }
+
+  @Override
+  public void appendValidated(ProducedBatch batch, ProduceCallback callback) {
+    server.appendValidated(batch, callback);
+  }
+
+  @Override
+  public ProducedBatchValidator createValidator(
+      Decompressor decompressor, Compressor compressor, int maxDecompressedBytes) {
+    return server.createValidator(decompressor, compressor, maxDecompressedBytes);
   }
 
   /**

@@ -4,21 +4,18 @@ import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
-import io.onelog.stream.mapping.ProducedRecordCheck;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
-import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.retained.RetainedQuota;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Validates, deduplicates and appends the batches of Kafka producers, for one leader epoch. */
+/** Deduplicates and appends the validated batches of Kafka producers, for one leader epoch. */
 final class ProducerBatchHandler {
 
   private final StreamShardContext context;
@@ -26,8 +23,6 @@ final class ProducerBatchHandler {
   private final StreamShardState state;
   private final EntryAppender appender;
   private final Supplier<StreamConfig> config;
-  private final ProducedRecordCheck recordCheck;
-  private final Consumer<RecordReader> recordChecks;
   private final RetainedQuota retainedQuota;
   private final ProducerAdmission producerAdmission;
   private final FirstSequenceGate firstSequences = new FirstSequenceGate();
@@ -56,7 +51,6 @@ final class ProducerBatchHandler {
       StreamShardState state,
       EntryAppender appender,
       Supplier<StreamConfig> config,
-      ProducedRecordCheck recordCheck,
       RetainedQuota retainedQuota,
       ProducerAdmission producerAdmission) {
     this.producerAdmission = producerAdmission;
@@ -66,40 +60,31 @@ final class ProducerBatchHandler {
     this.state = state;
     this.appender = appender;
     this.config = config;
-    this.recordCheck = recordCheck;
-    recordChecks = new RecordSizeCheck(context.view()).andThen(recordCheck);
     epochStartLoggedTimeMs = state.getProducers().getLoggedTimeMs();
     epochStartUptimeMs = context.loop().getClock().getAgreedUptimeMillis();
   }
 
-  void produce(ByteBuffer source, ProduceCallback callback) {
-    handleBatch(source, callback);
+  void produce(ProducedBatch produced, ProduceCallback callback) {
+    handleBatch(produced, callback);
     // Otherwise each idle shard would keep its last request alive.
     batch = new RecordBatch();
   }
 
-  private void handleBatch(ByteBuffer source, ProduceCallback callback) {
-    StreamConfig stream = config.get();
+  private void handleBatch(ProducedBatch produced, ProduceCallback callback) {
     long nowMillis = context.loop().getClock().getTimeMillis();
-    long maxTimestamp;
-    ByteBuffer stored = source;
+    ByteBuffer stored = produced.converted();
     ProducerTable.Batch original;
     boolean isDuplicate;
     try {
-      // A duplicate is not judged by settings that may have changed since the original was
-      // accepted.
-      original = findOriginal(source);
+      original = findOriginal(produced.sent());
       isDuplicate = original != null || state.getProducers().isForgottenDuplicate(batch);
-      recordCheck.startBatch(!isDuplicate && stream.cleanup().isCompacted());
-      long timestampLimit =
-          stream.batches().useLogAppendTime() || isDuplicate
-              ? Long.MAX_VALUE
-              : context.loop().getClock().getLatestMillis()
-                  + context.config().maxTimestampLead().toMillis();
-      maxTimestamp = context.validator().validate(source, timestampLimit, recordChecks);
+      InvalidBatchException error = isDuplicate ? produced.duplicateError() : produced.error();
+      if (error != null) {
+        throw error;
+      }
       if (!isDuplicate) {
-        stored = convertNewBatch(source, stream.batches(), nowMillis);
-        checkProducer(maxTimestamp);
+        stored = convertNewBatch(produced, config.get().batches(), nowMillis);
+        checkProducer(produced.maxTimestamp());
       }
     } catch (InvalidBatchException e) {
       refuseInvalidBatch(e, callback);
@@ -117,7 +102,7 @@ final class ProducerBatchHandler {
           ProduceResult.createFailure(ProduceError.DUPLICATE_SEQUENCE_NUMBER, null),
           callback);
     } else if (replica.isWritable()) {
-      appendBatch(stored, maxTimestamp, nowMillis, callback);
+      appendBatch(stored, produced, nowMillis, callback);
     } else {
       context.refuseBatch(
           callback,
@@ -132,10 +117,10 @@ final class ProducerBatchHandler {
         : state.getProducers().findDuplicate(batch);
   }
 
-  /** Returns {@code source} as it is to be stored, which {@link #batch} then views. */
-  private ByteBuffer convertNewBatch(ByteBuffer source, BatchConfig format, long nowMillis) {
-    ByteBuffer stored = context.converter().convertBatches(source, format, nowMillis);
-    int sizeBytes = Math.max(source.remaining(), stored.remaining());
+  /** Returns {@code produced} as it is to be stored, which {@link #batch} then views. */
+  private ByteBuffer convertNewBatch(ProducedBatch produced, BatchConfig format, long nowMillis) {
+    ByteBuffer stored = context.converter().convertBatches(produced.converted(), format, nowMillis);
+    int sizeBytes = Math.max(produced.sent().remaining(), stored.remaining());
     if (sizeBytes > format.maxBatchBytes()) {
       throw new InvalidBatchException(
           ProduceError.MESSAGE_TOO_LARGE,
@@ -216,7 +201,8 @@ final class ProducerBatchHandler {
   }
 
   private void appendBatch(
-      ByteBuffer source, long sentMaxTimestamp, long nowMillis, ProduceCallback callback) {
+      ByteBuffer source, ProducedBatch produced, long nowMillis, ProduceCallback callback) {
+    long sentMaxTimestamp = produced.maxTimestamp();
     long maxTimestamp = batch.hasLogAppendTime() ? nowMillis : sentMaxTimestamp;
     long ledMs = context.loop().getClock().getAgreedUptimeMillis() - epochStartUptimeMs;
     long loggedTimeMs = epochStartLoggedTimeMs + ledMs;
@@ -231,7 +217,7 @@ final class ProducerBatchHandler {
     // Such a batch gets an entry of its own, so that its append time applies to no other record.
     boolean needsAppendTime =
         !batch.hasLogAppendTime()
-            && (recordCheck.getMinTimestamp() < nowMillis - AppendTimes.TOLERANCE_MILLIS
+            && (produced.minTimestamp() < nowMillis - AppendTimes.TOLERANCE_MILLIS
                 || maxTimestamp > nowMillis + AppendTimes.TOLERANCE_MILLIS);
     if (needsAppendTime) {
       appender.startEntryWithAppendTime();
@@ -239,7 +225,7 @@ final class ProducerBatchHandler {
     EntryBuffer entry = appender.getOpenEntry();
     long baseOffset = entry.batches().getEndOffset();
     long appendTimeMillis = batch.hasLogAppendTime() ? maxTimestamp : RecordBatch.NO_TIMESTAMP;
-    if (recordCheck.hasRetainedRecord()) {
+    if (produced.hasRetainedRecord()) {
       if (!retainedQuota.tryReserve(
           context.recordReader().wrap(source),
           Publication.NO_CLIENT,

@@ -3,7 +3,6 @@ package io.onelog.stream.server.shard;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.WireReader;
-import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
@@ -18,7 +17,7 @@ import io.onelog.stream.protocol.WriteFrameBatcher;
 import io.onelog.stream.protocol.WriteRequest;
 import io.onelog.stream.protocol.WriteResponse;
 import io.onelog.stream.record.BatchConverter;
-import io.onelog.stream.record.BatchValidator;
+import io.onelog.stream.record.BatchCost;
 import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.record.Compressor;
 import io.onelog.stream.record.Decompressor;
@@ -64,8 +63,12 @@ public final class ShardServer {
             new ShardMetrics(environment),
             new EntryBufferPool(),
             view,
-            new BatchValidator(
-                decompressor, BatchConfig.MAX_BATCH_BYTES, config.maxDecompressedBytes()),
+            new ProducedBatchValidator(
+                config,
+                environment.loop().getClock(),
+                decompressor,
+                compressor,
+                config.maxDecompressedBytes()),
             new BatchConverter(decompressor, compressor),
             new RecordReader(decompressor),
             new BatchWriter(),
@@ -96,15 +99,52 @@ public final class ShardServer {
 
   /** Appends one batch from a Kafka producer. {@code batch} is borrowed. */
   public void produce(ShardId shard, ByteBuffer batch, ProduceCallback callback) {
-    Leadership leadership = findLeadership(shard);
-    if (leadership == null) {
-      context.refuseBatch(
-          callback, ProduceError.NOT_LEADER_OR_FOLLOWER, "this node does not lead shard " + shard);
+    if (view.getMetadata().getShard(shard) == null) {
+      refuseAsNotLeader(shard, callback);
     } else {
-      int sentBytes = batch.remaining();
-      leadership.batches().produce(batch, callback);
-      context.loop().getWorkBudget().charge(context.validator().takeWorkUnits(sentBytes));
+      appendValidated(validateBatch(shard, batch), callback);
     }
+  }
+
+  /** Appends one batch from a Kafka producer. Its bytes are borrowed. */
+  public void appendValidated(ProducedBatch batch, ProduceCallback callback) {
+    Leadership leadership = findLeadership(batch.shardId());
+    if (leadership == null) {
+      refuseAsNotLeader(batch.shardId(), callback);
+    } else if (batch.isValidatedFor(view.getMetadata())) {
+      // The shard decodes a batch again only to reserve memory for its retained records.
+      context
+          .loop()
+          .getWorkBudget()
+          .charge(
+              batch.hasRetainedRecord()
+                  ? batch.workUnits()
+                  : BatchCost.computeCopyUnits(batch.sent().remaining()));
+      leadership.batches().produce(batch, callback);
+    } else {
+      leadership.batches().produce(validateBatch(batch.shardId(), batch.sent()), callback);
+    }
+  }
+
+  public ProducedBatchValidator createValidator(
+      Decompressor decompressor, Compressor compressor, int maxDecompressedBytes) {
+    return new ProducedBatchValidator(
+        context.config(),
+        context.loop().getClock(),
+        decompressor,
+        compressor,
+        maxDecompressedBytes);
+  }
+
+  private ProducedBatch validateBatch(ShardId shard, ByteBuffer sent) {
+    ProducedBatch batch = context.validator().validateBatch(view.getMetadata(), shard, sent);
+    context.loop().getWorkBudget().charge(batch.workUnits());
+    return batch;
+  }
+
+  private void refuseAsNotLeader(ShardId shard, ProduceCallback callback) {
+    context.refuseBatch(
+        callback, ProduceError.NOT_LEADER_OR_FOLLOWER, "this node does not lead shard " + shard);
   }
 
   private void onRequest(Endpoint sender, WriteRequest request) {

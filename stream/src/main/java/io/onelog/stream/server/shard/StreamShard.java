@@ -9,7 +9,6 @@ import io.onelog.replication.Replica;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.SlicedTask;
 import io.onelog.storage.Entry;
-import io.onelog.stream.mapping.ProducedRecordCheck;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
 import io.onelog.stream.server.compaction.CompactedRecords;
 import io.onelog.stream.server.retained.RetainedQuota;
@@ -29,7 +28,6 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
   private final StreamShardContext context;
   private final Replica replica;
   private final TopicTemplate template;
-  private final ProducedRecordCheck recordCheck;
 
   private final Runnable leadershipListener;
 
@@ -71,7 +69,6 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
     config = stream.config();
     state = new StreamShardState(template);
     accounts = context.budgets().openAccounts(replica.getShardId());
-    recordCheck = new ProducedRecordCheck(context.resolver(), stream, replica.getShardId().index());
   }
 
   @Nullable Leadership getLeadership() {
@@ -170,7 +167,6 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
                 state,
                 appender,
                 this::getConfig,
-                recordCheck,
                 quota,
                 new ProducerAdmission(context, state, appender, accounts.producers())),
             quota,

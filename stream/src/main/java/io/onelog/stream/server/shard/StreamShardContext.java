@@ -7,7 +7,6 @@ import io.onelog.stream.protocol.ShardBatch;
 import io.onelog.stream.protocol.ShardBatchResult;
 import io.onelog.stream.protocol.WriteFrameBatcher;
 import io.onelog.stream.record.BatchConverter;
-import io.onelog.stream.record.BatchValidator;
 import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
@@ -25,7 +24,7 @@ record StreamShardContext(
     ShardMetrics metrics,
     EntryBufferPool bufferPool,
     MetadataView view,
-    BatchValidator validator,
+    ProducedBatchValidator validator,
     BatchConverter converter,
     RecordReader recordReader,
     BatchWriter scratchBatch,

@@ -1,0 +1,51 @@
+package io.onelog.stream.server.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.stream.record.InvalidBatchException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Kafka producer's batch with the outcome of all checks that need no state of its shard.
+ *
+ * @param image the metadata by which the batch was validated
+ * @param sent the bytes as the producer sent them
+ * @param converted {@code sent} in the codec that the stream prescribes
+ * @param maxTimestamp the greatest record timestamp as sent
+ * @param error why the batch may not be appended
+ * @param duplicateError why the batch is refused even as a duplicate, which is not judged by
+ *     settings that may have changed since the original was accepted
+ * @param workUnits the {@link io.onelog.stream.record.BatchCost} of the validation
+ */
+public record ProducedBatch(
+    ShardId shardId,
+    ClusterMetadata image,
+    ByteBuffer sent,
+    ByteBuffer converted,
+    long minTimestamp,
+    long maxTimestamp,
+    boolean hasRetainedRecord,
+    @Nullable InvalidBatchException error,
+    @Nullable InvalidBatchException duplicateError,
+    long workUnits) {
+  /**
+   * Returns whether the validation may be relied on under {@code current}. A retained record may
+   * belong to another stream or partition in any other image.
+   */
+  @SuppressWarnings("ReferenceEquality") // All loops of a node share each immutable image.
+  boolean isValidatedFor(ClusterMetadata current) {
+    if (image == current) {
+      return true;
+    }
+    StreamInfo stream = current.getStream(shardId.streamId());
+    return stream == null
+        || (!hasRetainedRecord
+            && stream
+                .config()
+                .equals(requireNonNull(image.getStream(shardId.streamId())).config()));
+  }
+}
