@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * All shard logs of a node. Changes take effect in memory at once and become durable in the order
- * in which they were made, across all logs, so a crash loses only a suffix of them.
+ * The shard logs of one loop. Changes take effect in memory at once and become durable in the order
+ * in which they were made, across all logs of the node, so a crash loses only a suffix of them.
  */
 public interface LogStore extends AutoCloseable {
   /** Receives the store's events on the loop. */
@@ -30,7 +30,7 @@ public interface LogStore extends AutoCloseable {
   /** Deletes the log of {@code shardId}, if any. Its {@link ShardLog} must not be changed again. */
   void deleteLog(ShardId shardId);
 
-  /** Starts a group commit of all changes so far, or queues one if one is running. */
+  /** Starts a group commit of this loop's changes so far, or queues one if one is running. */
   void sync();
 
   /**
@@ -56,7 +56,10 @@ public interface LogStore extends AutoCloseable {
    */
   boolean isDamaged();
 
-  /** Declares that every log which may have existed before the damage has been opened. */
+  /**
+   * Declares that every log of this loop which may have existed before the damage has been opened.
+   * A restart finds the store damaged again unless all loops have declared that.
+   */
   void clearDamaged();
 
   /**
@@ -65,7 +68,7 @@ public interface LogStore extends AutoCloseable {
    */
   long getDurablePosition();
 
-  /** Stops all timers and callbacks. Changes that are not durable may be lost. */
+  /** Stops the timers and callbacks of all loops. Changes that are not durable may be lost. */
   @Override
   void close();
 }

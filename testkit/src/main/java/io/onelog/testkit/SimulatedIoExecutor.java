@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -24,13 +25,23 @@ final class SimulatedIoExecutor implements IoExecutor {
 
   @Override
   public <T> void submit(Task<T> task, Consumer<T> onSuccess, Consumer<IOException> onFailure) {
+    loop.checkCaller();
+    submit(task, Runnable::run, onSuccess, onFailure);
+  }
+
+  @Override
+  public <T> void submit(
+      Task<T> task,
+      Executor callbackExecutor,
+      Consumer<T> onSuccess,
+      Consumer<IOException> onFailure) {
     tasks.add(
         () -> {
           try {
             T result = task.run();
-            return () -> onSuccess.accept(result);
+            return () -> callbackExecutor.execute(() -> onSuccess.accept(result));
           } catch (IOException e) {
-            return () -> onFailure.accept(e);
+            return () -> callbackExecutor.execute(() -> onFailure.accept(e));
           }
         });
     if (tasks.size() == 1) {
@@ -40,11 +51,11 @@ final class SimulatedIoExecutor implements IoExecutor {
 
   private void startNextTask() {
     Duration halfLatency = disk.drawLatency().dividedBy(2);
-    loop.schedule(
+    loop.deliverEvent(
         halfLatency,
         () -> {
           Runnable callback = tasks.element().get();
-          loop.schedule(
+          loop.deliverEvent(
               halfLatency,
               () -> {
                 tasks.remove();

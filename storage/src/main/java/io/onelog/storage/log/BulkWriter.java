@@ -4,10 +4,8 @@ import static io.onelog.core.Invariants.checkInvariant;
 
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
-import io.onelog.core.disk.IoExecutor;
 import io.onelog.storage.Entry;
 import io.onelog.storage.SegmentSummary;
-import io.onelog.storage.StorageConfig;
 import io.onelog.storage.WriteCallback;
 import io.onelog.storage.WriteCapacity;
 import io.onelog.storage.log.LogChange.PutSegment;
@@ -15,10 +13,8 @@ import io.onelog.storage.segment.DataPaths;
 import io.onelog.storage.segment.SegmentFile;
 import io.onelog.storage.segment.SegmentFiles;
 import io.onelog.storage.segment.SegmentRun;
-import io.onelog.storage.segment.SegmentWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +25,7 @@ import java.util.function.BooleanSupplier;
  * a segment file and only then put into the log, by one small record, so a crash at any point
  * leaves either all of them or none.
  *
- * <p>One write is in flight at a time, so a sync of the write-ahead log waits for at most one.
+ * <p>All loops share one thread, so a sync of the write-ahead log waits for at most one write.
  * There is no further pacing: the leaders pace their reads, and a pause here could drop the rate
  * below that of the live writes.
  */
@@ -49,19 +45,19 @@ final class BulkWriter {
   private final Disk disk;
   private final Journal journal;
   private final SegmentFiles files;
-  private final IoExecutor executor;
-  private final SegmentWriter writer;
+  private final StoreLoop loop;
+  private final WriterThread thread;
   private final Counter writtenBytes;
   private final Counter rejections;
   private final ArrayDeque<Write> queue = new ArrayDeque<>();
   private boolean busy;
 
-  BulkWriter(Environment environment, Disk disk, Journal journal, StorageConfig config) {
-    this.disk = disk;
+  BulkWriter(Environment environment, Journal journal, WriterThread thread) {
+    this.thread = thread;
     this.journal = journal;
     files = journal.getState().getFiles();
-    executor = disk.createExecutor("bulk");
-    writer = new SegmentWriter(disk.getFileSystem(), config.ioBufferBytes());
+    loop = journal.getLoop();
+    disk = loop.getDisk();
     writtenBytes = environment.metrics().counter("onelog.storage.bulk.bytes");
     rejections = environment.metrics().counter("onelog.storage.bulk.rejected");
   }
@@ -94,7 +90,7 @@ final class BulkWriter {
       BooleanSupplier condition,
       WriteCallback callback) {
     if (disk.getCapacity() == WriteCapacity.NONE || !condition.getAsBoolean()) {
-      disk.schedule(Duration.ZERO, () -> reject(callback));
+      loop.execute(() -> reject(callback));
       return;
     }
     int truncationCount = log.getDurability().getTruncationCount();
@@ -124,7 +120,8 @@ final class BulkWriter {
     while (!queue.isEmpty() && batch.size() < MAX_WRITES_PER_BATCH) {
       batch.add(queue.removeFirst());
     }
-    executor.submit(
+    loop.submit(
+        thread.executor(),
         () -> writeRuns(batch.stream().map(Write::run).toList()),
         byteCount -> {
           writtenBytes.increment((double) byteCount);
@@ -134,7 +131,7 @@ final class BulkWriter {
   }
 
   private long writeRuns(List<SegmentRun> runs) throws IOException {
-    long byteCount = writer.writeRuns(runs);
+    long byteCount = thread.writer().writeRuns(runs);
     if (runs.stream().anyMatch(run -> run.position() == 0)) {
       disk.getFileSystem().syncDirectory(DataPaths.SHARDS);
     }
@@ -153,9 +150,9 @@ final class BulkWriter {
     }
     journal.sync();
     if (batch.stream().anyMatch(write -> write.run.position() == 0)) {
-      files.trimMemory(journal.getWal().getBuffer());
+      journal.trimMemory();
     }
-    disk.schedule(Duration.ZERO, this::writeNextBatch);
+    loop.execute(this::writeNextBatch);
   }
 
   private void reject(WriteCallback callback) {

@@ -4,23 +4,30 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import io.onelog.core.Environment;
 import io.onelog.core.disk.FileSystem;
-import io.onelog.core.disk.IoExecutor;
-import io.onelog.core.loop.EventLoop;
+import io.onelog.core.loop.LoopCalls;
 import io.onelog.storage.StorageConfig;
+import io.onelog.storage.log.Journal.CheckpointPart;
+import io.onelog.storage.log.Manifest.LogImage;
 import io.onelog.storage.segment.DataPaths;
 import io.onelog.storage.segment.SegmentRun;
-import io.onelog.storage.segment.SegmentWriter;
+import io.onelog.storage.wal.WalCursor;
 import io.onelog.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Frees the write-ahead log. A checkpoint captures the state at a frame boundary, writes the
  * entries before it to their segments, and replaces the manifest. The logs keep changing meanwhile.
  * A step that finds the disk full is repeated until it succeeds.
+ *
+ * <p>Any thread may start a checkpoint, which fixes the boundary. Each loop captures its own logs,
+ * when it is asked or before it applies its first record after the boundary. The main loop does the
+ * rest.
  */
 final class Checkpointer {
   /** A checkpoint starts when this fraction of the write-ahead log awaits one. */
@@ -35,45 +42,42 @@ final class Checkpointer {
   /** Short runs are bound by the latency of a write and a sync per file, so they get more. */
   private static final int RUNS_PER_WORKER = 128;
 
-  private record Worker(IoExecutor executor, SegmentWriter writer) {}
+  private record OwnedRun(Journal owner, SegmentRun run) {}
 
-  private final EventLoop loop;
+  private final StoreLoop loop;
   private final Disk disk;
   private final FileSystem fileSystem;
   private final StorageConfig config;
   private final WriteAheadLog wal;
-  private final StoreState state;
-  private final List<Worker> workers = new ArrayList<>();
+  private final List<Journal> journals;
+  private final List<WriterThread> workers = new ArrayList<>();
   private final Timer timer;
   private final Counter writtenBytes;
-  private boolean running;
-  private int stepsAwaitingSpace;
-  private long withheldBytes;
+  private final AtomicBoolean running = new AtomicBoolean();
+  private final AtomicInteger stepsAwaitingSpace = new AtomicInteger();
+  private volatile long withheldBytes;
 
   Checkpointer(
       Environment environment,
-      Disk disk,
+      StoreLoop mainLoop,
       StorageConfig config,
       WriteAheadLog wal,
-      StoreState state) {
-    this.loop = environment.loop();
-    this.disk = disk;
+      List<Journal> journals) {
+    this.loop = mainLoop;
+    this.disk = mainLoop.getDisk();
     this.fileSystem = disk.getFileSystem();
     this.config = config;
     this.wal = wal;
-    this.state = state;
+    this.journals = journals;
     for (int i = 0; i < config.writerCount(); i++) {
-      workers.add(
-          new Worker(
-              disk.createExecutor("writer-" + i),
-              new SegmentWriter(fileSystem, config.ioBufferBytes())));
+      workers.add(WriterThread.create(disk, "writer-" + i, config));
     }
     timer = environment.metrics().timer("onelog.storage.checkpoint");
     writtenBytes = environment.metrics().counter("onelog.storage.checkpoint.bytes");
   }
 
   boolean isAwaitingSpace() {
-    return stepsAwaitingSpace > 0;
+    return stepsAwaitingSpace.get() > 0;
   }
 
   /**
@@ -86,60 +90,81 @@ final class Checkpointer {
   }
 
   void startIfDue() {
-    if (!running
-        && disk.isInService()
-        && wal.getBytesSinceCheckpoint() >= wal.getCapacity() / TRIGGER_DIVISOR) {
-      running = true;
-      new Checkpoint(wal.getCapacity()).start();
+    if (running.get()
+        || wal.getBytesSinceCheckpoint() < wal.getCapacity() / TRIGGER_DIVISOR
+        || !running.compareAndSet(false, true)) {
+      return;
     }
+    withheldBytes = Math.max(0, wal.getFreeBytes()) / 2;
+    WalCursor cursor = wal.beginCheckpoint();
+    wal.sync(cursor.position());
+    LoopCalls.<Journal, CheckpointPart>collectResults(
+        loop.getEventLoop(),
+        journals,
+        journal -> journal.getLoop().getEventLoop(),
+        (journal, callback) -> callback.accept(journal.takeCheckpointPart()),
+        parts -> disk.runIfInService(new Checkpoint(cursor, wal.getCapacity(), parts)::start));
   }
 
   /** Blocks until the segments and the returned manifest no longer need a write-ahead log. */
   Manifest drainAtStartup() throws IOException {
-    Checkpoint checkpoint = new Checkpoint(Manifest.NO_WAL);
+    WalCursor cursor = wal.beginCheckpoint();
+    Checkpoint checkpoint =
+        new Checkpoint(
+            cursor, Manifest.NO_WAL, journals.stream().map(Journal::takeCheckpointPart).toList());
     while (!checkpoint.unwrittenRuns.isEmpty()) {
-      workers.getFirst().writer.writeRuns(checkpoint.takeBatch());
+      writeRuns(workers.getFirst(), checkpoint.takeBatch());
     }
     return checkpoint.commitManifest();
   }
 
+  private static long writeRuns(WriterThread worker, List<OwnedRun> batch) throws IOException {
+    return worker.writer().writeRuns(batch.stream().map(OwnedRun::run).toList());
+  }
+
+  private static void releaseFile(OwnedRun written) {
+    Journal owner = written.owner;
+    owner.getLoop().execute(() -> owner.getState().getFiles().release(written.run.file()));
+  }
+
   private void retryWhenSpaceReturns(Runnable step) {
-    stepsAwaitingSpace++;
-    disk.schedule(
+    stepsAwaitingSpace.incrementAndGet();
+    loop.schedule(
         config.diskPollInterval(),
         () -> {
-          stepsAwaitingSpace--;
+          stepsAwaitingSpace.decrementAndGet();
           step.run();
         });
   }
 
   private final class Checkpoint {
-    private final long startNanos = loop.getMonotonicNanos();
+    private final long startNanos = loop.getEventLoop().getMonotonicNanos();
     private final Manifest manifest;
-    private final ArrayDeque<SegmentRun> unwrittenRuns;
+    private final ArrayDeque<OwnedRun> unwrittenRuns = new ArrayDeque<>();
     private final int runCount;
-    private final long initialWithheldBytes = Math.max(0, wal.getFreeBytes()) / 2;
+    private final long initialWithheldBytes = withheldBytes;
     private int writtenRunCount;
     private int busyWorkerCount;
 
-    Checkpoint(int walBytes) {
-      manifest = state.createManifest(wal.beginCheckpoint(), walBytes);
-      unwrittenRuns =
-          new ArrayDeque<>(
-              state.getFiles().takeWalRuns(wal.getBuffer(), fileSystem.getBlockSize()));
-      unwrittenRuns.forEach(run -> state.getFiles().retain(run.file()));
+    Checkpoint(WalCursor cursor, int walBytes, List<CheckpointPart> parts) {
+      List<LogImage> images = new ArrayList<>();
+      for (CheckpointPart part : parts) {
+        images.addAll(part.images());
+        part.runs().forEach(run -> unwrittenRuns.add(new OwnedRun(part.journal(), run)));
+      }
+      manifest =
+          new Manifest(cursor, walBytes, parts.stream().anyMatch(CheckpointPart::damaged), images);
       runCount = unwrittenRuns.size();
     }
 
     void start() {
-      withheldBytes = initialWithheldBytes;
-      wal.sync();
+
       int usefulCount = Math.max(MIN_WORKER_COUNT, unwrittenRuns.size() / RUNS_PER_WORKER);
       busyWorkerCount = Math.min(workers.size(), usefulCount);
       workers.subList(0, busyWorkerCount).forEach(this::writeNextBatch);
     }
 
-    private void writeNextBatch(Worker worker) {
+    private void writeNextBatch(WriterThread worker) {
       if (!unwrittenRuns.isEmpty()) {
         writeBatch(worker, takeBatch());
       } else if (--busyWorkerCount == 0) {
@@ -147,22 +172,23 @@ final class Checkpointer {
       }
     }
 
-    private List<SegmentRun> takeBatch() {
-      List<SegmentRun> batch = new ArrayList<>();
+    private List<OwnedRun> takeBatch() {
+      List<OwnedRun> batch = new ArrayList<>();
       long remainingBytes = (long) BUFFERS_PER_BATCH * config.ioBufferBytes();
       while (!unwrittenRuns.isEmpty() && remainingBytes > 0 && batch.size() < MAX_FILES_PER_BATCH) {
         batch.add(unwrittenRuns.removeFirst());
-        remainingBytes -= batch.getLast().length();
+        remainingBytes -= batch.getLast().run.length();
       }
       return batch;
     }
 
-    private void writeBatch(Worker worker, List<SegmentRun> batch) {
-      worker.executor.submit(
-          () -> worker.writer.writeRuns(batch),
+    private void writeBatch(WriterThread worker, List<OwnedRun> batch) {
+      loop.submit(
+          worker.executor(),
+          () -> writeRuns(worker, batch),
           byteCount -> {
             writtenBytes.increment((double) byteCount);
-            batch.forEach(run -> state.getFiles().release(run.file()));
+            batch.forEach(Checkpointer::releaseFile);
             writtenRunCount += batch.size();
             withheldBytes = initialWithheldBytes * (runCount - writtenRunCount) / runCount;
             writeNextBatch(worker);
@@ -170,8 +196,9 @@ final class Checkpointer {
           disk.handleWriteFailure(() -> retryWhenSpaceReturns(() -> writeBatch(worker, batch))));
     }
 
-    private void writeManifest(Worker worker) {
-      worker.executor.submit(
+    private void writeManifest(WriterThread worker) {
+      loop.submit(
+          worker.executor(),
           this::commitManifest,
           written -> complete(),
           disk.handleWriteFailure(() -> retryWhenSpaceReturns(() -> writeManifest(worker))));
@@ -183,11 +210,12 @@ final class Checkpointer {
     }
 
     private void complete() {
-      running = false;
+
       withheldBytes = 0;
-      timer.record(loop.getMonotonicNanos() - startNanos, TimeUnit.NANOSECONDS);
+      timer.record(loop.getEventLoop().getMonotonicNanos() - startNanos, TimeUnit.NANOSECONDS);
       wal.completeCheckpoint(manifest.cursor());
-      state.getFiles().trimMemory(wal.getBuffer());
+      journals.forEach(journal -> journal.getLoop().execute(journal::trimMemory));
+      running.set(false);
       disk.pollFreeBytes();
       startIfDue();
     }

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * Measures live writes in windows, and adjusts each {@link ReadPacer} after every window. Two
  * latencies count: that of the local sync, and that of a replicated commit, which includes the
  * queues of the network. A window ends at its first event after 100 ms, so an idle store has no
- * timer.
+ * timer. It is thread-safe, and its lock guards the pacers.
  */
 final class CommitLatency {
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -64,18 +64,18 @@ final class CommitLatency {
   }
 
   /** Creates a pacer whose rate stays above {@code floorFactor} times that of live writes. */
-  ReadPacer createPacer(int floorFactor) {
+  synchronized ReadPacer createPacer(int floorFactor) {
     ReadPacer pacer = new ReadPacer(floorFactor);
     pacers.add(pacer);
     return pacer;
   }
 
-  void recordSyncStart() {
+  synchronized void recordSyncStart() {
     syncStartNanos = loop.getMonotonicNanos();
   }
 
   /** Records the end of a sync that made the write-ahead log durable up to {@code position}. */
-  void recordSyncEnd(long position) {
+  synchronized void recordSyncEnd(long position) {
     long nowNanos = loop.getMonotonicNanos();
     syncMean.addSample(nowNanos - syncStartNanos);
     syncTimer.record(nowNanos - syncStartNanos, TimeUnit.NANOSECONDS);
@@ -84,13 +84,13 @@ final class CommitLatency {
     endWindowIfDue(nowNanos);
   }
 
-  void recordReplicatedCommit(long latencyNanos) {
+  synchronized void recordReplicatedCommit(long latencyNanos) {
     replicatedMean.addSample(latencyNanos);
     replicatedTimer.record(latencyNanos, TimeUnit.NANOSECONDS);
   }
 
   /** Returns how long a reader pauses after it has read {@code byteCount} under {@code pacer}. */
-  Duration computePause(ReadPacer pacer, int byteCount) {
+  synchronized Duration computePause(ReadPacer pacer, int byteCount) {
     long nowNanos = loop.getMonotonicNanos();
     endWindowIfDue(nowNanos);
     return pacer.recordRead(nowNanos, byteCount);

@@ -10,8 +10,9 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.WriteCapacity;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,8 @@ import org.slf4j.LoggerFactory;
  * The store's access to its disk, and that disk's health. A write failure other than lack of space
  * takes the disk out of service for good, because a sync that is retried can report success for
  * data that the kernel has dropped. From then on, as after {@link #close}, no callback runs.
+ *
+ * <p>It is thread-safe, except that only the main loop polls the free space.
  */
 final class Disk {
   private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
@@ -33,17 +36,17 @@ final class Disk {
   private final IoExecutor maintenanceExecutor;
   private final ReserveFile reserveFile;
   private final Counter fullCounter;
-  private Consumer<IOException> failureHandler = Disk::throwFailure;
+  private final List<Consumer<IOException>> failureHandlers = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean inService = new AtomicBoolean(true);
+  private volatile WriteCapacity capacity = WriteCapacity.NORMAL;
   private Cancellable pollTimer = () -> {};
-  private boolean inService = true;
-  private WriteCapacity capacity = WriteCapacity.NORMAL;
   private boolean polling;
 
   Disk(Environment environment, FileSystem fileSystem, StorageConfig config) {
     this.loop = environment.loop();
     this.fileSystem = fileSystem;
     this.config = config;
-    maintenanceExecutor = guardCallbacks(fileSystem.createExecutor("storage-maintenance"));
+    maintenanceExecutor = createExecutor("maintenance");
     reserveFile = new ReserveFile(fileSystem, config.minFreeBytes());
     fullCounter = environment.metrics().counter("onelog.storage.disk.full");
   }
@@ -58,28 +61,25 @@ final class Disk {
   }
 
   boolean isInService() {
-    return inService;
+    return inService.get();
   }
 
   WriteCapacity getCapacity() {
-    return inService ? capacity : WriteCapacity.NONE;
+    return isInService() ? capacity : WriteCapacity.NONE;
   }
 
-  void setFailureHandler(Consumer<IOException> failureHandler) {
-    this.failureHandler = failureHandler;
+  /** Adds a handler for the first failure, which runs on the thread that meets it. */
+  void addFailureHandler(Consumer<IOException> failureHandler) {
+    failureHandlers.add(failureHandler);
   }
 
   IoExecutor createExecutor(String name) {
-    return guardCallbacks(fileSystem.createExecutor("storage-" + name));
+    return fileSystem.createExecutor("storage-" + name);
   }
 
-  /** Runs {@code task} on the loop after {@code delay}, if the disk is still in service then. */
-  void schedule(Duration delay, Runnable task) {
-    Runnable guardedTask = () -> runIfInService(task);
-    if (delay.isZero()) {
-      loop.execute(guardedTask);
-    } else {
-      loop.schedule(delay, guardedTask);
+  void runIfInService(Runnable task) {
+    if (isInService()) {
+      task.run();
     }
   }
 
@@ -102,12 +102,15 @@ final class Disk {
           fileSystem.delete(path);
           return path;
         },
+        this::runIfInService,
         deleted -> {},
         this::fail);
   }
 
   void pollFreeBytes() {
-    if (!polling) {
+    if (!isInService()) {
+      pollTimer.cancel();
+    } else if (!polling) {
       polling = true;
       maintenanceExecutor.submit(
           this::measureFreeBytes,
@@ -120,14 +123,14 @@ final class Disk {
   }
 
   void fail(IOException cause) {
-    LOG.error("The disk is out of service", cause);
-    close();
-    failureHandler.accept(cause);
+    if (inService.getAndSet(false)) {
+      LOG.error("The disk is out of service", cause);
+      failureHandlers.forEach(handler -> handler.accept(cause));
+    }
   }
 
   void close() {
-    inService = false;
-    pollTimer.cancel();
+    inService.set(false);
   }
 
   private long measureFreeBytes() throws IOException {
@@ -136,7 +139,7 @@ final class Disk {
     return freeBytes;
   }
 
-  private void updateFreeBytes(long freeBytes) {
+  private synchronized void updateFreeBytes(long freeBytes) {
     boolean wasLow = capacity != WriteCapacity.NORMAL;
     boolean lowOnSpace = freeBytes < config.minFreeBytes();
     if (freeBytes < config.minFreeBytes() / RESERVE_FLOOR_DIVISOR) {
@@ -150,27 +153,5 @@ final class Disk {
     } else if (wasLow && !lowOnSpace) {
       LOG.info("Accepting writes again: freeBytes={}", freeBytes);
     }
-  }
-
-  private void runIfInService(Runnable task) {
-    if (inService) {
-      task.run();
-    }
-  }
-
-  private IoExecutor guardCallbacks(IoExecutor executor) {
-    return new IoExecutor() {
-      @Override
-      public <T> void submit(Task<T> task, Consumer<T> onSuccess, Consumer<IOException> onFailure) {
-        executor.submit(
-            task,
-            result -> runIfInService(() -> onSuccess.accept(result)),
-            cause -> runIfInService(() -> onFailure.accept(cause)));
-      }
-    };
-  }
-
-  private static void throwFailure(IOException cause) {
-    throw new UncheckedIOException(cause);
   }
 }

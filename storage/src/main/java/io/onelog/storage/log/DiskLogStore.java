@@ -1,97 +1,77 @@
 package io.onelog.storage.log;
 
-import static java.util.Objects.requireNonNull;
+import static io.onelog.core.Invariants.checkInvariant;
 
-import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.disk.FileSystem;
+import io.onelog.core.net.Listener;
 import io.onelog.storage.LogStore;
 import io.onelog.storage.ShardLog;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.WriteCapacity;
+import io.onelog.storage.log.LogChange.ClearLogDamage;
 import io.onelog.storage.log.LogChange.CreateLog;
 import io.onelog.storage.log.LogChange.DeleteLog;
-import io.onelog.storage.wal.WriteAheadLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The {@link LogStore} in the subdirectory {@code log} of a data directory. */
+/** One loop's view of a {@link SharedStore}. */
 public final class DiskLogStore implements LogStore {
-  private static final Logger LOG = LoggerFactory.getLogger(DiskLogStore.class);
-
-  /** The reserve is this fraction of the write-ahead log, and sessions may use half of it. */
-  private static final int RESERVE_DIVISOR = 8;
-
-  private final Disk disk;
+  private final SharedStore store;
+  private final SharedJournal sharedJournal;
+  private final Predicate<ShardId> ownsShard;
   private final Journal journal;
   private final StoreState state;
-  private final WriteAheadLog wal;
   private final StoreServices services;
   private final Long2ObjectHashMap<ShardLog> logs = new Long2ObjectHashMap<>();
   private final List<ShardLog> durableLogs = new ArrayList<>();
   private @Nullable Listener listener;
+  private boolean hasClearedDamage;
 
-  private DiskLogStore(
-      Environment environment, FileSystem fileSystem, StorageConfig config, StoreFiles files) {
-    disk = new Disk(environment, fileSystem, config);
-    journal = new Journal(environment, disk, config, files.wal(), this::reportDurableLogs);
+  DiskLogStore(
+      Environment environment,
+      SharedStore store,
+      SharedServices shared,
+      Predicate<ShardId> ownsShard) {
+    this.store = store;
+    this.ownsShard = ownsShard;
+    sharedJournal = shared.journal();
+    StoreLoop loop = new StoreLoop(environment.loop(), shared.disk());
+    long maxIndexBytes = shared.config().maxIndexBytes() / shared.loopCount();
+    journal =
+        new Journal(loop, sharedJournal, shared.config(), maxIndexBytes, this::reportDurableLogs);
     state = journal.getState();
-    wal = journal.getWal();
-    services = StoreServices.create(environment, disk, journal, config);
+    services = StoreServices.create(environment, shared, journal);
+    sharedJournal.addJournal(journal);
+    shared
+        .disk()
+        .addFailureHandler(cause -> environment.loop().execute(() -> reportFailure(cause)));
   }
 
-  /**
-   * Creates or recovers the store, blocking the caller. Everything that it recovers is durable when
-   * it returns. The time taken depends on {@code walBytes} and the number of files, and not on the
-   * size of the logs.
-   */
+  /** Opens a store for a single loop, without a {@code minPosition}. */
   public static LogStore open(Environment environment, FileSystem fileSystem, StorageConfig config)
       throws IOException {
     return open(environment, fileSystem, config, 0);
   }
 
-  /**
-   * Also flags the store as damaged if it ends before {@code minPosition}, an earlier result of
-   * {@link #getDurablePosition}. It checks before it writes, so no restart outgrows the evidence.
-   */
+  /** Opens a store for a single loop. See {@link SharedStore#open}. */
   public static LogStore open(
       Environment environment, FileSystem fileSystem, StorageConfig config, long minPosition)
       throws IOException {
-    StoreFiles files =
-        StoreFiles.open(fileSystem, config.walBytes(), environment.loop().getRandom());
-    DiskLogStore store = new DiskLogStore(environment, fileSystem, config, files);
-    boolean isWalDamaged = files.wal().isDamaged() || store.getDurablePosition() < minPosition;
-    if (isWalDamaged) {
-      LOG.error(
-          "The write-ahead log ends at position={}, before its durable end; all logs are damaged",
-          store.getDurablePosition());
-    }
-    store.journal.recover(files.manifest(), isWalDamaged);
-    StoreFiles.deleteUnusedFiles(fileSystem, store.state.collectRecoveredPaths());
-    if (files.manifest().walBytes() != config.walBytes()) {
-      LOG.info("Resizing the write-ahead log to walBytes={}", config.walBytes());
-      store.journal.getCheckpointer().drainAtStartup();
-      store.disk.close();
-      files.wal().close();
-      return open(environment, fileSystem, config, minPosition);
-    }
-    store.state.getLogs().forEach(store::addLog);
-    store.registerGauges(environment.metrics());
-    store.disk.startMonitoring();
-    return store;
+    return SharedStore.open(
+            environment, fileSystem, config, minPosition, List.of(environment), _ -> 0)
+        .getView(0);
   }
 
   @Override
   public void setListener(Listener listener) {
     this.listener = listener;
-    disk.setFailureHandler(listener::onFailure);
   }
 
   @Override
@@ -105,13 +85,18 @@ public final class DiskLogStore implements LogStore {
     if (log != null) {
       return log;
     }
-    journal.applyChange(shardId, new CreateLog());
-    return addLog(state.getLog(shardId));
+    if (state.findLog(shardId) == null) {
+      createLog(shardId);
+    }
+    log = new DiskShardLog(state.getLog(shardId), services);
+    logs.put(shardId.toLong(), log);
+    return log;
   }
 
   @Override
   public void deleteLog(ShardId shardId) {
-    if (logs.remove(shardId.toLong()) != null) {
+    if (state.findLog(shardId) != null) {
+      logs.remove(shardId.toLong());
       journal.applyChange(shardId, new DeleteLog());
     }
   }
@@ -123,19 +108,12 @@ public final class DiskLogStore implements LogStore {
 
   @Override
   public void recordCommitLatency(long latencyNanos) {
-    journal.getLatency().recordReplicatedCommit(latencyNanos);
+    sharedJournal.getLatency().recordReplicatedCommit(latencyNanos);
   }
 
   @Override
   public WriteCapacity getWriteCapacity() {
-    long freeBytes = wal.getFreeBytes() - journal.getCheckpointer().getWithheldBytes();
-    long reserveBytes = wal.getCapacity() / RESERVE_DIVISOR;
-    if (disk.getCapacity() == WriteCapacity.NONE
-        || journal.getCheckpointer().isAwaitingSpace()
-        || freeBytes < reserveBytes / 2) {
-      return WriteCapacity.NONE;
-    }
-    return freeBytes < reserveBytes ? WriteCapacity.RESERVE_ONLY : disk.getCapacity();
+    return store.getWriteCapacity();
   }
 
   @Override
@@ -146,42 +124,44 @@ public final class DiskLogStore implements LogStore {
   @Override
   public void clearDamaged() {
     if (isDamaged()) {
-      journal.setStoreDamaged(false);
+      hasClearedDamage = true;
+      sharedJournal.clearDamaged(journal);
     }
   }
 
   @Override
   public long getDurablePosition() {
-    return wal.getDurablePosition();
+    return store.getDurablePosition();
   }
 
   @Override
   public void close() {
-    disk.close();
-    wal.close();
+    store.close();
   }
 
-  private ShardLog addLog(LogState logState) {
-    ShardLog log = new DiskShardLog(logState, services);
-    logs.put(logState.getShardId().toLong(), log);
-    return log;
+  private void createLog(ShardId shardId) {
+    checkInvariant(ownsShard.test(shardId), "shardId=%s belongs to another loop", shardId);
+    journal.applyChange(shardId, new CreateLog());
+    if (hasClearedDamage) {
+      // Recovery applies the stored flag, which stays set until the last loop has cleared it.
+      journal.applyChange(shardId, new ClearLogDamage());
+    }
   }
 
   private void reportDurableLogs(List<LogState> logStates) {
     if (listener != null) {
       durableLogs.clear();
       for (LogState logState : logStates) {
-        durableLogs.add(requireNonNull(logs.get(logState.getShardId().toLong())));
+        durableLogs.add(openLog(logState.getShardId()));
       }
       listener.onDurable(durableLogs);
     }
   }
 
-  /** The gauges read single fields without synchronization, which is precise enough. */
-  private void registerGauges(MeterRegistry metrics) {
-    Gauge.builder("onelog.storage.wal.free.bytes", wal, WriteAheadLog::getFreeBytes)
-        .register(metrics);
-    Gauge.builder("onelog.storage.writable", this, store -> store.isAcceptingWrites() ? 1 : 0)
-        .register(metrics);
+  private void reportFailure(IOException cause) {
+    if (listener == null) {
+      throw new UncheckedIOException(cause);
+    }
+    listener.onFailure(cause);
   }
 }

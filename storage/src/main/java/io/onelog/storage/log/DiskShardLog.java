@@ -18,7 +18,7 @@ import io.onelog.storage.log.LogChange.Reset;
 import io.onelog.storage.log.LogChange.TruncateAfter;
 import io.onelog.storage.segment.EntryQuery;
 import io.onelog.storage.segment.Segment;
-import io.onelog.storage.wal.WalBuffer;
+import io.onelog.storage.wal.TailCache;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -34,13 +34,13 @@ final class DiskShardLog implements ShardLog {
   private final LogState state;
   private final StoreServices services;
   private final Journal journal;
-  private final WalBuffer cache;
+  private final TailCache cache;
 
   DiskShardLog(LogState state, StoreServices services) {
     this.state = state;
     this.services = services;
     journal = services.journal();
-    cache = journal.getWal().getBuffer();
+    cache = journal.getCache();
   }
 
   @Override

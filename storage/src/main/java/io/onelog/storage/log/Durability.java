@@ -4,7 +4,7 @@ package io.onelog.storage.log;
 final class Durability {
   private long durableIndex;
   private int truncationCount;
-  private boolean inOpenFrame;
+  private long reportedPosition;
   private boolean commitPointUnwritten;
 
   long getDurableIndex() {
@@ -33,10 +33,10 @@ final class Durability {
     return true;
   }
 
-  /** Returns whether the flag changed. */
-  boolean setInOpenFrame(boolean value) {
-    boolean changed = inOpenFrame != value;
-    inOpenFrame = value;
+  /** Returns false if the log is already in the report of the sync up to {@code walPosition}. */
+  boolean markReported(long walPosition) {
+    boolean changed = reportedPosition != walPosition;
+    reportedPosition = walPosition;
     return changed;
   }
 

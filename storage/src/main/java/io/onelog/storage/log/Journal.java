@@ -1,134 +1,106 @@
 package io.onelog.storage.log;
 
-import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.storage.Entry;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.log.LogChange.SetCommitPoint;
-import io.onelog.storage.log.LogChange.SetStoreDamage;
+import io.onelog.storage.log.Manifest.LogImage;
 import io.onelog.storage.segment.SegmentFiles;
-import io.onelog.storage.wal.WalBuffer;
-import io.onelog.storage.wal.WalFile;
+import io.onelog.storage.segment.SegmentRun;
+import io.onelog.storage.wal.TailCache;
+import io.onelog.storage.wal.WalClient;
 import io.onelog.storage.wal.WriteAheadLog;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The only way to change the {@link StoreState}: each change is appended to the write-ahead log,
- * then applied, and reported once its frame is durable.
+ * The only way to change one loop's {@link StoreState}: each change is appended to the write-ahead
+ * log, then applied, and reported once it is durable.
  */
-final class Journal implements WriteAheadLog.Listener {
-  private static final byte ENTRY_RECORD = 1;
+final class Journal {
+  static final byte ENTRY_RECORD = 1;
+  static final ShardId WHOLE_STORE = new ShardId(-1, -1);
+  static final RecordCodec<LogChange> CODEC = RecordCodec.of(LogChange.class);
   private static final byte CHANGE_RECORD = 2;
-  private static final ShardId WHOLE_STORE = new ShardId(-1, -1);
-  private static final RecordCodec<LogChange> CODEC = RecordCodec.of(LogChange.class);
-
-  /**
-   * Damage to a frame looks like a tear until a later frame says that it was durable. So an idle
-   * log follows its last change with this many more syncs, of empty frames if need be.
-   */
-  private static final int SUCCESSOR_COUNT = 2;
 
   /** Under load, commit points ride every this many group commits, at no further sync. */
   private static final int SYNCS_PER_COMMIT_POINT = 16;
 
-  private record LogEnd(LogState log, long lastIndex, int truncationCount) {}
+  /** One loop's logs at a checkpoint's position. The files of {@code runs} are retained. */
+  record CheckpointPart(
+      Journal journal, boolean damaged, List<LogImage> images, List<SegmentRun> runs) {}
 
-  private record FrameEffects(long endPosition, List<LogEnd> logEnds, List<Runnable> actions) {}
+  private record LogEnd(long walEnd, LogState log, long lastIndex, int truncationCount) {}
 
-  private final Disk disk;
-  private final StorageConfig config;
+  private record DurableAction(long walEnd, Runnable action) {}
+
+  private final StoreLoop loop;
+  private final SharedJournal shared;
   private final WriteAheadLog wal;
+  private final WalClient client;
   private final StoreState state;
-  private final CommitLatency latency;
-  private final Checkpointer checkpointer;
   private final Consumer<List<LogState>> onLogsDurable;
-  private final List<LogState> openFrameLogs = new ArrayList<>();
-  private final List<Runnable> openFrameActions = new ArrayList<>();
-  private final ArrayDeque<FrameEffects> closedFrames = new ArrayDeque<>();
+  private final ArrayDeque<LogEnd> pendingEnds = new ArrayDeque<>();
+  private final ArrayDeque<DurableAction> pendingActions = new ArrayDeque<>();
   private final List<LogState> unwrittenCommitPoints = new ArrayList<>();
   private final List<LogState> durableLogs = new ArrayList<>();
-  private boolean lazySyncScheduled;
+  private @Nullable CheckpointPart earlyCheckpointPart;
   private int syncsSinceCommitPoints;
 
-  private int missingSuccessorCount;
-
   Journal(
-      Environment environment,
-      Disk disk,
+      StoreLoop loop,
+      SharedJournal shared,
       StorageConfig config,
-      WalFile walFile,
+      long maxIndexBytes,
       Consumer<List<LogState>> onLogsDurable) {
-    this.disk = disk;
-    this.config = config;
+    this.loop = loop;
+    this.shared = shared;
     this.onLogsDurable = onLogsDurable;
-    wal = new WriteAheadLog(walFile, disk.createExecutor("wal"), this);
+    wal = shared.getWal();
+    client = wal.addClient(loop, this::reportDurableChanges);
+    Disk disk = loop.getDisk();
     SegmentFiles files =
         new SegmentFiles(
-            walFile.getNextGeneration(),
-            config.maxIndexBytes(),
-            this::runWhenDurable,
-            disk::deleteFile);
+            shared.getFileIds(), maxIndexBytes, this::runWhenDurable, disk::deleteFile);
     state = new StoreState(files, config, path -> runWhenDurable(() -> disk.deleteFile(path)));
-    latency = new CommitLatency(environment, config.slowCommitThreshold());
-    checkpointer = new Checkpointer(environment, disk, config, wal, state);
   }
 
-  /** Rebuilds the state. With {@code walDamaged}, it records that durably before it returns. */
-  void recover(Manifest manifest, boolean walDamaged) throws IOException {
-    state.restoreManifest(manifest);
-    wal.replay(createReplayHandler(state));
+  /** Declares that all of the recovered state is durable. */
+  void completeRecovery() {
     for (LogState log : state.getLogs()) {
       log.getDurability().raiseTo(log.getLastIndex(), log.getDurability().getTruncationCount());
     }
-    if (walDamaged) {
-      // Alone in a one-block frame, which cannot overwrite the later frames that prove the damage.
-      setStoreDamaged(true);
-      wal.syncAtStartup();
-    }
-    missingSuccessorCount = SUCCESSOR_COUNT;
-    scheduleLazySync();
+    loop.execute(this::reportDurableChanges);
   }
 
-  /** Returns a handler that applies recovered records to {@code state}. */
-  static WalBuffer.RecordHandler createReplayHandler(StoreState state) {
-    Entry entry = new Entry();
-    return (position, kind, key, payload) -> {
-      if (kind == ENTRY_RECORD) {
-        state.getLog(ShardId.fromLong(key)).append(entry.wrap(payload, 0), position);
-      } else {
-        state.apply(ShardId.fromLong(key), CODEC.decode(payload));
-      }
-    };
+  StoreLoop getLoop() {
+    return loop;
   }
 
   StoreState getState() {
     return state;
   }
 
-  WriteAheadLog getWal() {
-    return wal;
-  }
-
-  CommitLatency getLatency() {
-    return latency;
-  }
-
-  Checkpointer getCheckpointer() {
-    return checkpointer;
+  TailCache getCache() {
+    return client;
   }
 
   void appendEntry(LogState log, Entry entry) {
-    long key = log.getShardId().toLong();
     log.append(
         entry,
-        wal.append(ENTRY_RECORD, key, entry.getBuffer(), entry.getPosition(), entry.getLength()));
-    addToOpenFrame(log);
+        writeRecord(
+            ENTRY_RECORD,
+            log.getShardId(),
+            entry.getBuffer(),
+            entry.getPosition(),
+            entry.getLength()));
+    addPendingEnd(log);
+    shared.scheduleLazySync();
   }
 
   void applyChange(ShardId shardId, LogChange change) {
@@ -136,13 +108,9 @@ final class Journal implements WriteAheadLog.Listener {
     state.apply(shardId, change);
     LogState log = state.findLog(shardId);
     if (log != null) {
-      addToOpenFrame(log);
+      addPendingEnd(log);
     }
-    scheduleLazySync();
-  }
-
-  void setStoreDamaged(boolean damaged) {
-    applyChange(WHOLE_STORE, new SetStoreDamage(damaged));
+    shared.scheduleLazySync();
   }
 
   /** Applies a commit point now, and writes the log's latest one by the next lazy sync. */
@@ -150,95 +118,61 @@ final class Journal implements WriteAheadLog.Listener {
     log.setCommitPoint(index, offset);
     if (log.getDurability().setCommitPointUnwritten(true)) {
       unwrittenCommitPoints.add(log);
-      scheduleLazySync();
+      shared.scheduleLazySync();
     }
   }
 
   /** Runs {@code action} once the change that has just been applied is durable. */
   void runWhenDurable(Runnable action) {
-    openFrameActions.add(action);
+    pendingActions.add(new DurableAction(client.getEndPosition(), action));
   }
 
   void sync() {
-    if (disk.isInService()) {
-      if (++syncsSinceCommitPoints >= SYNCS_PER_COMMIT_POINT) {
-        writeCommitPoints();
-      }
-
-      wal.sync();
-      checkpointer.startIfDue();
+    if (++syncsSinceCommitPoints >= SYNCS_PER_COMMIT_POINT) {
+      writeCommitPoints();
     }
+    shared.requestSync(loop, client.getEndPosition());
   }
 
-  @Override
-  public void onFrameClosed(long endPosition) {
-    List<LogEnd> logEnds = new ArrayList<>(openFrameLogs.size());
-    for (LogState log : openFrameLogs) {
-      log.getDurability().setInOpenFrame(false);
-      logEnds.add(new LogEnd(log, log.getLastIndex(), log.getDurability().getTruncationCount()));
-    }
-    closedFrames.add(new FrameEffects(endPosition, logEnds, List.copyOf(openFrameActions)));
-    openFrameLogs.clear();
-    openFrameActions.clear();
+  /** Also writes the commit points, and the empty frame that may be open. */
+  void syncLazily() {
+    writeCommitPoints();
+    shared.requestSync(loop, wal.getHead());
   }
 
-  @Override
-  public void onSyncStarted() {
-    latency.recordSyncStart();
+  /** Returns the state at the position of the running checkpoint. Each checkpoint asks once. */
+  CheckpointPart takeCheckpointPart() {
+    CheckpointPart part =
+        earlyCheckpointPart == null ? captureCheckpointPart() : earlyCheckpointPart;
+    earlyCheckpointPart = null;
+    return part;
   }
 
-  @Override
-  public void onDurable(long position) {
-    latency.recordSyncEnd(position);
-    missingSuccessorCount = Math.max(0, missingSuccessorCount - 1);
-    while (!closedFrames.isEmpty() && closedFrames.getFirst().endPosition <= position) {
-      FrameEffects frame = closedFrames.removeFirst();
-      if (!frame.logEnds.isEmpty()) {
-        missingSuccessorCount = SUCCESSOR_COUNT;
-      }
-      reportDurableLogs(frame.logEnds);
-      frame.actions.forEach(Runnable::run);
-    }
-    if (missingSuccessorCount > 0) {
-      scheduleLazySync();
-    }
-    checkpointer.startIfDue();
+  void trimMemory() {
+    state.getFiles().trimMemory(wal.getFirstCachedPosition());
   }
 
-  @Override
-  public void onFailure(IOException cause) {
-    disk.fail(cause);
+  private CheckpointPart captureCheckpointPart() {
+    client.joinCheckpoint();
+    SegmentFiles files = state.getFiles();
+    List<SegmentRun> runs =
+        files.takeWalRuns(wal.getBuffer(), loop.getDisk().getFileSystem().getBlockSize());
+    runs.forEach(run -> files.retain(run.file()));
+    return new CheckpointPart(this, state.isDamaged(), state.createImages(), runs);
   }
 
-  private void reportDurableLogs(List<LogEnd> logEnds) {
-    durableLogs.clear();
-    for (LogEnd end : logEnds) {
-      if (end.log.getDurability().raiseTo(end.lastIndex, end.truncationCount)) {
-        durableLogs.add(end.log);
-      }
+  private long writeRecord(byte kind, ShardId shardId, ByteBuffer source, int start, int length) {
+    long position = client.append(kind, shardId.toLong(), source, start, length);
+    if (client.hasPassedCheckpoint()) {
+      // The record is not applied yet, so the state is still that at the checkpoint's position.
+      earlyCheckpointPart = captureCheckpointPart();
     }
-    if (!durableLogs.isEmpty()) {
-      onLogsDurable.accept(durableLogs);
-    }
-  }
-
-  private void addToOpenFrame(LogState log) {
-    if (log.getDurability().setInOpenFrame(true)) {
-      openFrameLogs.add(log);
-      scheduleLazySync();
-    }
+    return position;
   }
 
   private void writeChange(ShardId shardId, LogChange change) {
     byte[] payload = CODEC.encode(change);
-    wal.append(CHANGE_RECORD, shardId.toLong(), ByteBuffer.wrap(payload), 0, payload.length);
-  }
-
-  private void scheduleLazySync() {
-    if (!lazySyncScheduled) {
-      lazySyncScheduled = true;
-      disk.schedule(config.lazySyncDelay(), this::syncLazily);
-    }
+    writeRecord(CHANGE_RECORD, shardId, ByteBuffer.wrap(payload), 0, payload.length);
   }
 
   private void writeCommitPoints() {
@@ -253,12 +187,34 @@ final class Journal implements WriteAheadLog.Listener {
     unwrittenCommitPoints.clear();
   }
 
-  private void syncLazily() {
-    lazySyncScheduled = false;
-    writeCommitPoints();
-    if (missingSuccessorCount > 0) {
-      wal.appendEmptyFrame();
+  private void addPendingEnd(LogState log) {
+    pendingEnds.add(
+        new LogEnd(
+            client.getEndPosition(),
+            log,
+            log.getLastIndex(),
+            log.getDurability().getTruncationCount()));
+  }
+
+  private void reportDurableChanges() {
+    long position = wal.getDurablePosition();
+    durableLogs.clear();
+    if (!pendingEnds.isEmpty() && pendingEnds.getFirst().walEnd <= position) {
+      shared.requireSuccessorFrames();
     }
-    sync();
+    while (!pendingEnds.isEmpty() && pendingEnds.getFirst().walEnd <= position) {
+      LogEnd end = pendingEnds.removeFirst();
+      Durability durability = end.log.getDurability();
+      if (durability.raiseTo(end.lastIndex, end.truncationCount)
+          && durability.markReported(position)) {
+        durableLogs.add(end.log);
+      }
+    }
+    if (!durableLogs.isEmpty()) {
+      onLogsDurable.accept(durableLogs);
+    }
+    while (!pendingActions.isEmpty() && pendingActions.getFirst().walEnd <= position) {
+      pendingActions.removeFirst().action.run();
+    }
   }
 }

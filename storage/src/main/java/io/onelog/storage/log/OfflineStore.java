@@ -61,9 +61,14 @@ public final class OfflineStore {
     WalFile wal = loadWal(manifest);
     durablePosition = wal == null ? 0 : wal.getRecoveredEnd();
     int generation = wal == null ? 0 : wal.getNextGeneration();
-    state = new StoreState(new SegmentFiles(generation, 0, _ -> {}, _ -> {}), config, _ -> {});
-    state.restoreManifest(manifest);
-    walBuffer = wal == null ? null : wal.replayFrames(Journal.createReplayHandler(state));
+    state =
+        new StoreState(
+            new SegmentFiles(SegmentFiles.createFileIds(generation), 0, _ -> {}, _ -> {}),
+            config,
+            _ -> {});
+    Recovery recovery = new Recovery(List.of(state), _ -> 0);
+    recovery.restoreManifest(manifest);
+    walBuffer = wal == null ? null : wal.replayFrames(recovery);
     if (state.isDamaged()) {
       storeProblems.add("the node has flagged its store as damaged, and has not repaired it yet");
     }

@@ -5,7 +5,7 @@ import io.onelog.storage.segment.EntryQuery;
 import io.onelog.storage.segment.Segment;
 import io.onelog.storage.segment.SegmentFile;
 import io.onelog.storage.segment.SpanIndex;
-import io.onelog.storage.wal.WalBuffer;
+import io.onelog.storage.wal.TailCache;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +24,11 @@ final class ReadPlanner {
 
   record ReadSpans(Segment segment, SpanIndex spans, EntryQuery query) implements Plan {}
 
-  private final WalBuffer cache;
+  private final TailCache cache;
   private final Entry entry = new Entry();
   private ByteBuffer copyBuffer = ByteBuffer.allocate(0);
 
-  ReadPlanner(WalBuffer cache) {
+  ReadPlanner(TailCache cache) {
     this.cache = cache;
   }
 
@@ -36,8 +36,8 @@ final class ReadPlanner {
     if (request.isTargetDeleted()) {
       return new NotFound();
     }
-    EntryQuery query = request.getQuery();
     while (true) {
+      EntryQuery query = request.getQuery();
       Segment segment = request.getLog().getSegments().find(query);
       if (segment == null) {
         return new NotFound();
@@ -47,8 +47,9 @@ final class ReadPlanner {
       if (plan != null) {
         return plan;
       }
-      // The greatest timestamp of a segment that has been cut is only an upper bound.
-      query = query.skipTo(segment.getLastIndex() + 1);
+      // The greatest timestamp of a segment that has been cut is only an upper bound. The request
+      // records its progress, because loading the next index may unload this one.
+      request.markSearched(segment.getLastIndex());
     }
   }
 

@@ -1,9 +1,7 @@
 package io.onelog.storage.log;
 
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
 import io.onelog.core.Environment;
-import io.onelog.core.disk.IoExecutor;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.log.ReadPlanner.CopyCached;
@@ -11,137 +9,125 @@ import io.onelog.storage.log.ReadPlanner.Damaged;
 import io.onelog.storage.log.ReadPlanner.LoadIndex;
 import io.onelog.storage.log.ReadPlanner.NotFound;
 import io.onelog.storage.log.ReadPlanner.ReadSpans;
+import io.onelog.storage.log.ReaderPool.Reader;
 import io.onelog.storage.segment.Segment;
 import io.onelog.storage.segment.SegmentFile;
 import io.onelog.storage.segment.SegmentFiles;
 import io.onelog.storage.segment.SegmentReader;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Locale;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves the reads of one {@link IoClass}. Those that need the disk take turns in arrival order,
- * which shares it fairly among callers that each have one read in flight.
+ * Serves one loop's reads of one {@link IoClass}, from memory or with a reader of the node's pool.
  */
 final class ReadQueue {
   private static final Logger LOG = LoggerFactory.getLogger(ReadQueue.class);
 
-  /** One reader's buffer is being filled while the loop consumes the other's. */
-  private static final int READER_COUNT = 2;
-
-  private record Reader(IoExecutor executor, SegmentReader segments) {}
-
-  private final Disk disk;
+  private final StoreLoop loop;
   private final SegmentFiles files;
-  private final CommitLatency latency;
   private final ReadPlanner planner;
+  private final ReaderPool pool;
   private final int indexIntervalBytes;
-  private final @Nullable ReadPacer pacer;
-  private final ArrayDeque<Reader> idleReaders = new ArrayDeque<>();
-  private final ArrayDeque<ReadRequest> waiting = new ArrayDeque<>();
-  private final Counter diskBytes;
   private final Counter damagedReads;
   private long lastDamagedFileId;
 
-  ReadQueue(
-      Environment environment, Disk disk, Journal journal, StorageConfig config, IoClass ioClass) {
-    this.disk = disk;
+  ReadQueue(Environment environment, Journal journal, StorageConfig config, ReaderPool pool) {
+    this.pool = pool;
+    loop = journal.getLoop();
     files = journal.getState().getFiles();
-    latency = journal.getLatency();
-    planner = new ReadPlanner(journal.getWal().getBuffer());
+    planner = new ReadPlanner(journal.getCache());
     indexIntervalBytes = config.indexIntervalBytes();
-    // After a failover a node leads half of what it writes, and five groups may read that from
-    // disk.
-    pacer =
-        switch (ioClass) {
-          case REDELIVERY -> null;
-          case CATCH_UP -> latency.createPacer(1);
-          case HISTORICAL -> latency.createPacer(3);
-        };
-    String name = ioClass.name().toLowerCase(Locale.ROOT);
-    for (int i = 0; i < READER_COUNT; i++) {
-      idleReaders.add(
-          new Reader(
-              disk.createExecutor(name + "-" + i),
-              new SegmentReader(disk.getFileSystem(), config.ioBufferBytes())));
-    }
-    if (pacer != null) {
-      Gauge.builder("onelog.storage.read.limit", pacer, ReadPacer::getBytesPerSecond)
-          .tag("class", name)
-          .register(environment.metrics());
-    }
-    diskBytes = environment.metrics().counter("onelog.storage.read.bytes", "class", name);
     damagedReads = environment.metrics().counter("onelog.storage.read.damaged");
   }
 
   void submit(ReadRequest request) {
-    disk.schedule(Duration.ZERO, () -> serve(request));
-  }
-
-  private void serve(ReadRequest request) {
-    switch (planner.createPlan(request)) {
-      case NotFound() -> request.getCallback().onNotFound();
-      case Damaged(long first, long last) -> reportDamage(request, first, last, "no intact entry");
-      case CopyCached plan ->
-          request.getCallback().onEntries(planner.copyCached(plan, request.getMaxBytes()));
-      case LoadIndex plan when !idleReaders.isEmpty() -> loadIndex(request, plan.segment());
-      case ReadSpans plan when !idleReaders.isEmpty() -> readSpans(request, plan);
-      default -> waiting.add(request);
-    }
-  }
-
-  private void loadIndex(ReadRequest request, Segment segment) {
-    SegmentFile file = segment.getFile();
-    Reader reader = idleReaders.removeLast();
-    int revision = request.getLog().getRevision();
-    reader.executor.submit(
-        () -> reader.segments.loadIndex(file.getPath(), file.getIndexPath(), indexIntervalBytes),
-        index -> {
-          // The request goes on at once, before another one can unload its index.
-          files.installIndex(file, index);
-          idleReaders.add(reader);
-          serve(request);
-          serveWaiting();
-        },
-        cause -> {
-          if (request.getLog().getRevision() == revision) {
-            long first = Math.max(segment.getFirstIndex(), request.getQuery().minIndex());
-            reportDamage(request, first, segment.getLastIndex(), cause.toString());
-          } else {
-            waiting.addFirst(request);
+    loop.execute(
+        () -> {
+          if (!serveFromMemory(request, planner.createPlan(request))) {
+            pool.acquireReader(loop, reader -> serve(request, reader));
           }
-          releaseReader(reader);
         });
   }
 
-  private void readSpans(ReadRequest request, ReadSpans plan) {
+  /** Returns false if {@code plan} needs the disk. */
+  private boolean serveFromMemory(ReadRequest request, ReadPlanner.Plan plan) {
+    switch (plan) {
+      case NotFound() -> request.getCallback().onNotFound();
+      case Damaged(long first, long last) -> reportDamage(request, first, last, "no intact entry");
+      case CopyCached copy ->
+          request.getCallback().onEntries(planner.copyCached(copy, request.getMaxBytes()));
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The request keeps {@code reader} until it has its answer. */
+  private void serve(ReadRequest request, Reader reader) {
+    ReadPlanner.Plan plan = planner.createPlan(request);
+    switch (plan) {
+      case LoadIndex(Segment segment) -> loadIndex(request, segment, reader);
+      case ReadSpans spans -> readSpans(request, spans, reader);
+      default -> {
+        pool.releaseReader(reader);
+        serveFromMemory(request, plan);
+      }
+    }
+  }
+
+  private void loadIndex(ReadRequest request, Segment segment, Reader reader) {
+    SegmentFile file = segment.getFile();
+    int revision = request.getLog().getRevision();
+    loop.submit(
+        reader.executor(),
+        () -> reader.segments().loadIndex(file.getPath(), file.getIndexPath(), indexIntervalBytes),
+        index -> {
+          // The request goes on at once, before another one can unload its index.
+          files.installIndex(file, index);
+          serve(request, reader);
+        },
+        cause -> {
+          if (request.getLog().getRevision() != revision) {
+            serve(request, reader);
+            return;
+          }
+          pool.releaseReader(reader);
+          long first = Math.max(segment.getFirstIndex(), request.getQuery().minIndex());
+          reportDamage(request, first, segment.getLastIndex(), cause.toString());
+        });
+  }
+
+  private void readSpans(ReadRequest request, ReadSpans plan, Reader reader) {
     SegmentFile file = plan.segment().getFile();
     files.markIndexUsed(file);
-    Reader reader = idleReaders.removeLast();
     long lastIndex = plan.segment().getLastIndex();
     int revision = request.getLog().getRevision();
     Consumer<SegmentReader.Result> onResult =
         result -> {
-          Duration pause = computePause(result);
-          if (request.getLog().getRevision() == revision) {
-            deliverResult(request, plan, result);
-          } else {
-            waiting.addFirst(request);
-          }
+          Duration pause =
+              result instanceof SegmentReader.Found found
+                  ? pool.recordRead(found.entries().remaining())
+                  : Duration.ZERO;
+          boolean isAnswered =
+              request.getLog().getRevision() == revision && deliverResult(request, plan, result);
+          Runnable nextStep =
+              isAnswered ? () -> pool.releaseReader(reader) : () -> serve(request, reader);
           if (pause.isZero()) {
-            releaseReader(reader);
+            nextStep.run();
           } else {
-            disk.schedule(pause, () -> releaseReader(reader));
+            loop.schedule(pause, nextStep);
           }
         };
-    reader.executor.submit(
+    loop.submit(
+        reader.executor(),
         () ->
-            reader.segments.readSpans(
-                file.getPath(), plan.spans(), plan.query(), lastIndex, request.getMaxBytes()),
+            reader
+                .segments()
+                .readSpans(
+                    file.getPath(), plan.spans(), plan.query(), lastIndex, request.getMaxBytes()),
         onResult,
         cause ->
             onResult.accept(
@@ -149,22 +135,11 @@ final class ReadQueue {
                     plan.spans().getFirstIndex(0), plan.spans().getLastIndex(), cause.toString())));
   }
 
-  private Duration computePause(SegmentReader.Result result) {
-    return pacer != null && result instanceof SegmentReader.Found found
-        ? latency.computePause(pacer, found.entries().remaining())
-        : Duration.ZERO;
-  }
-
-  private void deliverResult(ReadRequest request, ReadSpans plan, SegmentReader.Result result) {
+  /** Returns false if the search must go on. */
+  private boolean deliverResult(ReadRequest request, ReadSpans plan, SegmentReader.Result result) {
     switch (result) {
-      case SegmentReader.Found found -> {
-        diskBytes.increment(found.entries().remaining());
-        request.getCallback().onEntries(found.entries());
-      }
-      case SegmentReader.NoMatch(long lastIndex) -> {
-        request.markSearched(lastIndex);
-        waiting.addFirst(request);
-      }
+      case SegmentReader.Found found -> request.getCallback().onEntries(found.entries());
+      case SegmentReader.NoMatch(long lastIndex) -> request.markSearched(lastIndex);
       case SegmentReader.Damaged(long first, long last, String reason) ->
           reportDamage(
               request,
@@ -172,17 +147,7 @@ final class ReadQueue {
               Math.min(last, plan.segment().getLastIndex()),
               reason);
     }
-  }
-
-  private void releaseReader(Reader reader) {
-    idleReaders.add(reader);
-    serveWaiting();
-  }
-
-  private void serveWaiting() {
-    while (!idleReaders.isEmpty() && !waiting.isEmpty()) {
-      serve(waiting.removeFirst());
-    }
+    return !(result instanceof SegmentReader.NoMatch);
   }
 
   private void reportDamage(ReadRequest request, long firstIndex, long lastIndex, String reason) {

@@ -10,7 +10,6 @@ import io.onelog.storage.log.LogChange.SetSnapshot;
 import io.onelog.storage.segment.DataPaths;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,17 +19,19 @@ import org.slf4j.LoggerFactory;
 final class SnapshotFiles {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotFiles.class);
 
+  private final StoreLoop loop;
   private final Disk disk;
   private final FileSystem fileSystem;
   private final Journal journal;
   private final IoExecutor executor;
   private final Counter damagedCounter;
 
-  SnapshotFiles(Environment environment, Disk disk, Journal journal) {
-    this.disk = disk;
+  SnapshotFiles(Environment environment, Journal journal, IoExecutor executor) {
+    this.loop = journal.getLoop();
+    this.disk = loop.getDisk();
     this.fileSystem = disk.getFileSystem();
     this.journal = journal;
-    executor = disk.createExecutor("snapshot");
+    this.executor = executor;
     damagedCounter = environment.metrics().counter("onelog.storage.snapshot.damaged");
   }
 
@@ -42,7 +43,8 @@ final class SnapshotFiles {
           disk.deleteFile(path);
           callback.accept(false);
         };
-    executor.submit(
+    loop.submit(
+        executor,
         () -> writeFile(path, snapshot.state()),
         written -> {
           if (log.isDeleted()) {
@@ -59,11 +61,12 @@ final class SnapshotFiles {
   void readSnapshot(LogState log, Consumer<@Nullable Snapshot> callback) {
     SetSnapshot current = log.getSnapshot();
     if (current.equals(LogState.NO_SNAPSHOT)) {
-      disk.schedule(Duration.ZERO, () -> completeRead(log, current, null, callback));
+      loop.execute(() -> completeRead(log, current, null, callback));
       return;
     }
     String path = DataPaths.getSnapshotPath(log.getShardId(), current.fileId());
-    executor.submit(
+    loop.submit(
+        executor,
         () -> new Snapshot(current.index(), readFile(path)),
         snapshot -> completeRead(log, current, snapshot, callback),
         cause -> {

@@ -8,24 +8,26 @@ import io.onelog.storage.StorageConfig;
 import java.util.EnumMap;
 import java.util.Map;
 
-/** The parts of a store that all of its logs share. */
+/** The parts of a store that the logs of one loop share. */
 record StoreServices(
     StorageConfig config,
     Journal journal,
     BulkWriter bulkWriter,
     SnapshotFiles snapshots,
     Map<IoClass, ReadQueue> readQueues) {
-  static StoreServices create(
-      Environment environment, Disk disk, Journal journal, StorageConfig config) {
+  static StoreServices create(Environment environment, SharedServices shared, Journal journal) {
     Map<IoClass, ReadQueue> readQueues = new EnumMap<>(IoClass.class);
-    for (IoClass ioClass : IoClass.values()) {
-      readQueues.put(ioClass, new ReadQueue(environment, disk, journal, config, ioClass));
-    }
+    shared
+        .readerPools()
+        .forEach(
+            (ioClass, pool) ->
+                readQueues.put(
+                    ioClass, new ReadQueue(environment, journal, shared.config(), pool)));
     return new StoreServices(
-        config,
+        shared.config(),
         journal,
-        new BulkWriter(environment, disk, journal, config),
-        new SnapshotFiles(environment, disk, journal),
+        new BulkWriter(environment, journal, shared.bulkThread()),
+        new SnapshotFiles(environment, journal, shared.snapshotExecutor()),
         readQueues);
   }
 

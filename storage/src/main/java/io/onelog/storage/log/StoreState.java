@@ -19,15 +19,15 @@ import io.onelog.storage.segment.DataPaths;
 import io.onelog.storage.segment.SegmentFile;
 import io.onelog.storage.segment.SegmentFiles;
 import io.onelog.storage.segment.SegmentList;
-import io.onelog.storage.wal.WalCursor;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The state of all logs in memory: a manifest with the later {@link LogChange}s applied. */
+/** The state of one loop's logs in memory: a manifest with the later {@link LogChange}s applied. */
 final class StoreState {
   private final SegmentFiles files;
   private final StorageConfig config;
@@ -83,16 +83,17 @@ final class StoreState {
     }
   }
 
-  Manifest createManifest(WalCursor cursor, int walBytes) {
-    return new Manifest(
-        cursor, walBytes, damaged, logs.values().stream().map(LogState::createImage).toList());
+  /** Makes the logs that are created from now on intact, without a record. */
+  void clearDamaged() {
+    damaged = false;
   }
 
-  void restoreManifest(Manifest manifest) {
-    damaged = manifest.damaged();
-    for (LogImage image : manifest.logs()) {
-      createLog(image.shardId()).restoreImage(image);
-    }
+  List<LogImage> createImages() {
+    return logs.values().stream().map(LogState::createImage).toList();
+  }
+
+  void restoreImage(LogImage image) {
+    createLog(image.shardId()).restoreImage(image);
   }
 
   /**

@@ -1,6 +1,7 @@
 /**
  * The log store: it turns each change into a write-ahead log record, moves entries to segments at
- * checkpoints, serves reads and recovers after a crash. It belongs to the main loop.
+ * checkpoints, serves reads and recovers after a crash. A log belongs to its shard loop; the
+ * classes that all loops share say that they are thread-safe.
  */
 @NullMarked
 package io.onelog.storage.log;

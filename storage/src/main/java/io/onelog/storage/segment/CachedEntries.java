@@ -1,12 +1,12 @@
 package io.onelog.storage.segment;
 
 import io.onelog.storage.ShardLog;
-import io.onelog.storage.wal.WalBuffer;
+import io.onelog.storage.wal.TailCache;
 import java.util.Arrays;
 
 /**
  * The write-ahead log positions of a segment file's last entries. Nobody is told when the ring
- * overwrites an entry, so a position counts only while {@link WalBuffer#contains} it.
+ * overwrites an entry, so a position counts only while {@link TailCache#pinRecord} accepts it.
  */
 final class CachedEntries {
   static final long NO_POSITION = -1;
@@ -48,8 +48,8 @@ final class CachedEntries {
     return Arrays.copyOfRange(positions, count - entryCount, count);
   }
 
-  void removeOverwritten(WalBuffer buffer) {
-    int removed = Bisection.findFirst(count, slot -> buffer.contains(positions[slot]));
+  void removeBefore(long position) {
+    int removed = Bisection.findFirst(count, slot -> positions[slot] >= position);
     firstIndex += removed;
     count -= removed;
     if (count == 0) {

@@ -6,10 +6,10 @@ import static org.agrona.BitUtil.align;
 import io.onelog.core.ShardId;
 import io.onelog.storage.Entry;
 import io.onelog.storage.ShardLog;
+import io.onelog.storage.wal.TailCache;
 import io.onelog.storage.wal.WalBuffer;
 import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,23 +67,23 @@ public final class SegmentFile {
   }
 
   /** Points {@code target} at entry {@code entryIndex} and returns true if it is in the cache. */
-  public boolean readCached(long entryIndex, WalBuffer buffer, Entry target) {
-    if (!isCached(entryIndex, buffer)) {
+  public boolean readCached(long entryIndex, TailCache cache, Entry target) {
+    if (!isCached(entryIndex, cache)) {
       return false;
     }
-    buffer.wrapEntry(cachedEntries.getPosition(entryIndex), target);
+    cache.wrapEntry(cachedEntries.getPosition(entryIndex), target);
     return true;
   }
 
-  public boolean isCached(long entryIndex, WalBuffer buffer) {
+  public boolean isCached(long entryIndex, TailCache cache) {
     long position = cachedEntries.getPosition(entryIndex);
-    return position != CachedEntries.NO_POSITION && buffer.contains(position);
+    return position != CachedEntries.NO_POSITION && cache.pinRecord(position);
   }
 
   /** Returns the cached entry that holds {@code offset}, which must lie in this file. */
-  public long findCachedIndex(long offset, WalBuffer buffer) {
+  public long findCachedIndex(long offset, TailCache cache) {
     long entryIndex = cachedEntries.findIndex(offset);
-    return isCached(entryIndex, buffer) ? entryIndex : ShardLog.NO_INDEX;
+    return isCached(entryIndex, cache) ? entryIndex : ShardLog.NO_INDEX;
   }
 
   /** Makes the file refuse further entries. */
@@ -96,9 +96,17 @@ public final class SegmentFile {
     return takeRun(1, chunk -> entries.duplicate(), blockSize);
   }
 
-  SegmentRun takeWalRun(LongFunction<ByteBuffer> payloadReader, int blockSize) {
+  SegmentRun takeWalRun(WalBuffer buffer, int blockSize) {
     long[] positions = cachedEntries.copyLastPositions(runEntryCount);
-    return takeRun(positions.length, chunk -> payloadReader.apply(positions[chunk]), blockSize);
+    Entry entry = new Entry();
+    return takeRun(
+        positions.length,
+        chunk ->
+            buffer
+                .wrapEntry(positions[chunk], entry)
+                .getBuffer()
+                .slice(entry.getPosition(), entry.getLength()),
+        blockSize);
   }
 
   boolean canAppend(Source entrySource, long entryIndex, long maxBytes) {

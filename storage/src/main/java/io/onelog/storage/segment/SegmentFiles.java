@@ -3,22 +3,23 @@ package io.onelog.storage.segment;
 import io.onelog.core.ShardId;
 import io.onelog.storage.segment.SegmentFile.Source;
 import io.onelog.storage.wal.WalBuffer;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * All segment files of a node. It names new files, deletes those that nothing refers to, and bounds
- * the memory of their indexes.
+ * The segment files of one loop's logs. It names new files, deletes those that nothing refers to,
+ * and bounds the memory of their indexes.
  */
 public final class SegmentFiles {
+  private final LongSupplier fileIds;
   private final long maxIndexBytes;
   private final Consumer<Runnable> whenDurable;
   private final Consumer<String> deleteFile;
@@ -31,27 +32,34 @@ public final class SegmentFiles {
   private final LinkedHashMap<SegmentFile, Long> loadedIndexes = new LinkedHashMap<>();
 
   private long loadedIndexBytes;
-  private long nextFileId;
 
   /**
    * Creates an empty registry.
    *
-   * @param generation the write-ahead log's, which makes file ids unique across boots
+   * @param fileIds supplies ids that are unique across loops and boots
    * @param whenDurable runs an action once all changes so far are durable
    */
   public SegmentFiles(
-      int generation,
+      LongSupplier fileIds,
       long maxIndexBytes,
       Consumer<Runnable> whenDurable,
       Consumer<String> deleteFile) {
-    this.nextFileId = (long) generation << Integer.SIZE;
+    this.fileIds = fileIds;
     this.maxIndexBytes = maxIndexBytes;
     this.whenDurable = whenDurable;
     this.deleteFile = deleteFile;
   }
 
+  /**
+   * Returns a thread-safe source of file ids for the boot with this {@code generation} of the
+   * write-ahead log.
+   */
+  public static LongSupplier createFileIds(int generation) {
+    return new AtomicLong((long) generation << Integer.SIZE)::getAndIncrement;
+  }
+
   public long allocateFileId() {
-    return nextFileId++;
+    return fileIds.getAsLong();
   }
 
   /** Returns the files in use that earlier boots wrote. */
@@ -76,11 +84,11 @@ public final class SegmentFiles {
 
   /** Returns a run for each file with entries that only the write-ahead log holds. */
   public List<SegmentRun> takeWalRuns(WalBuffer buffer, int blockSize) {
-    LongFunction<ByteBuffer> payloadReader = buffer.createPayloadReader();
+
     List<SegmentRun> runs = new ArrayList<>();
     for (SegmentFile file : activeFiles) {
       if (file.hasUnwrittenEntries()) {
-        runs.add(file.takeWalRun(payloadReader, blockSize));
+        runs.add(file.takeWalRun(buffer, blockSize));
       }
     }
     return runs;
@@ -89,10 +97,10 @@ public final class SegmentFiles {
   /**
    * Forgets overwritten cache entries, and the indexes of closed files that have left the cache.
    */
-  public void trimMemory(WalBuffer buffer) {
+  public void trimMemory(long firstCachedPosition) {
     for (var iterator = activeFiles.iterator(); iterator.hasNext(); ) {
       SegmentFile file = iterator.next();
-      file.getCachedEntries().removeOverwritten(buffer);
+      file.getCachedEntries().removeBefore(firstCachedPosition);
       if (!file.isActive()) {
         file.setIndex(null);
         iterator.remove();

@@ -1,5 +1,5 @@
 /**
- * Segment files and their sparse indexes. The main loop owns the bookkeeping; the writer, the
+ * Segment files and their sparse indexes. A shard's loop owns the bookkeeping; the writer, the
  * reader and the index loader run on I/O executors and work on copies of it.
  */
 @NullMarked

@@ -1,14 +1,19 @@
 package io.onelog.storage.wal;
 
+import static io.onelog.core.Invariants.checkInvariant;
+
 import io.onelog.storage.Entry;
 import java.nio.ByteBuffer;
-import java.util.TreeMap;
-import java.util.function.LongFunction;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * The write-ahead log's records in memory, addressed by log position. A record lives in the ring at
  * its position modulo the capacity, and stays readable until a later lap overwrites it. A record
  * that would overwrite unreleased ones waits on the heap instead, so that an append never fails.
+ *
+ * <p>The lock of the {@link WriteAheadLog} guards all changes. Any thread may read a pinned or
+ * unreleased record without it.
  *
  * <pre>
  *  0  int32  payload length
@@ -17,11 +22,14 @@ import java.util.function.LongFunction;
  * 13         payload
  * </pre>
  */
-public final class WalBuffer {
+public final class WalBuffer implements TailCache {
   static final int RECORD_HEADER_BYTES = 13;
 
   private static final int KIND_AT = 4;
   private static final int KEY_AT = 5;
+
+  /** A record leaves the cache this fraction of a lap early, so that a pin seldom delays a sync. */
+  private static final int EVICTION_MARGIN_DIVISOR = 64;
 
   /** Receives a recovered record. The payload is borrowed. */
   @FunctionalInterface
@@ -31,47 +39,40 @@ public final class WalBuffer {
 
   private final ByteBuffer ring;
   private final int capacity;
-  private final int blockSize;
-  private final TreeMap<Long, ByteBuffer> overflow = new TreeMap<>();
+  private final ConcurrentSkipListMap<Long, ByteBuffer> overflow = new ConcurrentSkipListMap<>();
+  private volatile long firstOverflowPosition = Long.MAX_VALUE;
   private long releasedPosition;
   private long endPosition;
 
-  WalBuffer(ByteBuffer ring, int blockSize, long releasedPosition, long endPosition) {
+  WalBuffer(ByteBuffer ring, long releasedPosition, long endPosition) {
     this.ring = ring;
     this.capacity = ring.capacity();
-    this.blockSize = blockSize;
+
     this.releasedPosition = releasedPosition;
     this.endPosition = endPosition;
   }
 
-  /** Returns whether the record at {@code position} is still in memory. */
-  public boolean contains(long position) {
-    // The open frame may be padded up to a block boundary.
-    return position >= Math.min(releasedPosition, endPosition + blockSize - capacity);
+  /** Pins nothing by itself: a loop of a running store reads through its {@link WalClient}. */
+  @Override
+  public boolean pinRecord(long position) {
+    return position >= getFirstCachedPosition();
   }
 
-  /** Points {@code target} at the payload of a record that {@link #contains} is true for. */
+  @Override
   public Entry wrapEntry(long position, Entry target) {
-    ByteBuffer record = overflow.isEmpty() ? null : overflow.get(position);
-    return record == null
-        ? target.wrap(ring, getRingIndex(position) + RECORD_HEADER_BYTES)
-        : target.wrap(record, RECORD_HEADER_BYTES);
+    if (position >= firstOverflowPosition) {
+      ByteBuffer record = overflow.get(position);
+      if (record != null) {
+        return target.wrap(record, RECORD_HEADER_BYTES);
+      }
+      // The record has just moved, and this read makes its copy in the ring visible.
+      checkInvariant(position < firstOverflowPosition, "no record at position=%d", position);
+    }
+    return target.wrap(ring, getRingIndex(position) + RECORD_HEADER_BYTES);
   }
 
-  /**
-   * Returns a function from the position of any unreleased record that exists now to its payload.
-   * Other threads may use it until the record is released.
-   */
-  public LongFunction<ByteBuffer> createPayloadReader() {
-    TreeMap<Long, ByteBuffer> overflowCopy = new TreeMap<>(overflow);
-    return position -> {
-      ByteBuffer record = overflowCopy.isEmpty() ? null : overflowCopy.get(position);
-      return record == null ? slicePayload(ring, getRingIndex(position)) : slicePayload(record, 0);
-    };
-  }
-
-  ByteBuffer getRing() {
-    return ring;
+  long getFirstCachedPosition() {
+    return Math.min(releasedPosition, endPosition - capacity + capacity / EVICTION_MARGIN_DIVISOR);
   }
 
   /** Returns the position up to which the ring has room. */
@@ -92,12 +93,16 @@ public final class WalBuffer {
       target = ByteBuffer.allocate(RECORD_HEADER_BYTES + length);
       index = 0;
       overflow.put(position, target);
+      firstOverflowPosition = overflow.firstKey();
     }
     target.putInt(index, length).put(index + KIND_AT, kind).putLong(index + KEY_AT, key);
     target.put(index + RECORD_HEADER_BYTES, source, start, length);
   }
 
-  /** Lets everything before {@code position} be overwritten, and moves waiting records in. */
+  /**
+   * Lets only what lies before {@code position} be overwritten, and moves waiting records in. A pin
+   * may lower it, down to {@link #getFirstCachedPosition}.
+   */
   void release(long position) {
     releasedPosition = position;
     while (!overflow.isEmpty()) {
@@ -107,6 +112,8 @@ public final class WalBuffer {
         return;
       }
       ring.put(getRingIndex(recordPosition), record, 0, record.capacity());
+      firstOverflowPosition =
+          Objects.requireNonNullElse(overflow.higherKey(recordPosition), Long.MAX_VALUE);
       overflow.pollFirstEntry();
     }
   }

@@ -75,7 +75,7 @@ public final class WalFile {
 
   /** Passes the records of an inspected log to {@code handler}, and returns their buffer. */
   public WalBuffer replayFrames(WalBuffer.RecordHandler handler) {
-    WalBuffer buffer = new WalBuffer(ring, blockSize, start.position(), recoveredEnd);
+    WalBuffer buffer = new WalBuffer(ring, start.position(), recoveredEnd);
     takeRecoveredFrames().forEach(frame -> buffer.replayFrame(frame, handler));
     return buffer;
   }

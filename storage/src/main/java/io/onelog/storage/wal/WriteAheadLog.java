@@ -9,56 +9,78 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * Groups records into frames and makes them durable, with one write and one sync in flight. Records
  * gather in the open frame while the previous one is being synced.
+ *
+ * <p>It is thread-safe. Its lock is held for at most the copy of one record, unless the ring has
+ * overflowed, and never during I/O, a callback or the wake-up of a thread.
  */
 public final class WriteAheadLog {
   private static final long NO_FRAME = -1;
   private static final int MIN_FRAMES_PER_LAP = 8;
 
-  /** Receives the log's progress on the loop. */
-  public interface Listener {
-    /** Every record so far lies before {@code endPosition}, where a frame has just been closed. */
-    void onFrameClosed(long endPosition);
+  /** Runs the log's I/O. Any thread may call it. */
+  public interface Writer {
+    /**
+     * Runs {@code task} after the earlier ones and then, unless it failed, {@code onSuccess} on the
+     * same thread.
+     */
+    void submit(IoExecutor.Task<Long> task, Consumer<Long> onSuccess);
+  }
 
+  /** Receives the log's progress, on any thread. */
+  public interface Listener {
     void onSyncStarted();
 
     void onDurable(long position);
-
-    void onFailure(IOException cause);
   }
 
   private record ClosedFrame(long position, long previousEnd, int length) {}
 
   private final WalFile file;
   private final WalBuffer buffer;
-  private final IoExecutor executor;
+  private final Writer writer;
   private final Listener listener;
   private final int capacity;
   private final int blockSize;
   private final ArrayDeque<ClosedFrame> closedFrames = new ArrayDeque<>();
+  private final List<WalClient> clients = new ArrayList<>();
   private long openFrameStart = NO_FRAME;
   private long openFrameLimit;
   private long closedEnd;
-  private long head;
   private long requestedPosition;
-  private long durablePosition;
-  private long checkpointPosition;
   private boolean syncing;
 
-  public WriteAheadLog(WalFile file, IoExecutor executor, Listener listener) {
+  // These change under the lock, and are read without it.
+  private volatile long head;
+  private volatile long durablePosition;
+  private volatile long checkpointPosition;
+  private volatile long latestCheckpointPosition;
+
+  public WriteAheadLog(WalFile file, Writer writer, Listener listener) {
     this.file = file;
-    this.executor = executor;
+    this.writer = writer;
     this.listener = listener;
     capacity = file.getRing().capacity();
     blockSize = file.getBlockSize();
     checkpointPosition = file.getStart().position();
+    latestCheckpointPosition = checkpointPosition;
     head = file.getRecoveredEnd();
     closedEnd = head;
     durablePosition = head;
-    buffer = new WalBuffer(file.getRing(), blockSize, checkpointPosition, head);
+    buffer = new WalBuffer(file.getRing(), checkpointPosition, head);
+  }
+
+  /**
+   * Adds a loop, on which {@code onDurable} runs after each sync that includes one of its records.
+   */
+  public synchronized WalClient addClient(Executor loop, Runnable onDurable) {
+    clients.add(new WalClient(this, loop, onDurable));
+    return clients.getLast();
   }
 
   /** Passes the recovered records to {@code handler}, oldest first. */
@@ -88,13 +110,75 @@ public final class WriteAheadLog {
     return head - checkpointPosition;
   }
 
-  /** Returns the room left in the ring, which is negative while records wait on the heap. */
+  /** Returns the room left in the ring, which is negative once it has overflowed. */
   public long getFreeBytes() {
-    return buffer.getLimit() - head;
+    return Math.min(checkpointPosition, durablePosition) + capacity - head;
   }
 
-  /** Copies {@code length} bytes from {@code start} as a record, and returns its position. */
-  public long append(byte kind, long key, ByteBuffer source, int start, int length) {
+  /** Returns the position before which no record is in the tail cache. */
+  public synchronized long getFirstCachedPosition() {
+    return buffer.getFirstCachedPosition();
+  }
+
+  /** Ensures that another frame is written, whose header vouches for the durable ones before it. */
+  public synchronized void appendEmptyFrame() {
+    if (openFrameStart == NO_FRAME) {
+      openFrame(0);
+    }
+  }
+
+  /** Starts making the records before {@code position} durable, now or after the sync in flight. */
+  public void sync(long position) {
+    synchronized (this) {
+      requestedPosition = Math.max(requestedPosition, position);
+      if (syncing || requestedPosition <= durablePosition || !hasWritableFrame()) {
+        return;
+      }
+      // A failure leaves this set, so nothing is ever reported durable after one.
+      syncing = true;
+    }
+    listener.onSyncStarted();
+    writer.submit(this::writeFrames, this::completeSync);
+  }
+
+  /** Makes every record durable before it returns, without any callback. */
+  public void syncAtStartup() throws IOException {
+    durablePosition = writeFrames();
+  }
+
+  /** Closes the open frame and returns the boundary after it. */
+  public synchronized WalCursor beginCheckpoint() {
+    closeFrame();
+    latestCheckpointPosition = head;
+    return new WalCursor(file.getStart().walId(), head, file.getNextGeneration());
+  }
+
+  /** Declares that no recovery will need the records before {@code cursor}. */
+  public void completeCheckpoint(WalCursor cursor) {
+    synchronized (this) {
+      checkpointPosition = cursor.position();
+      releaseSpace();
+    }
+    resumeSync();
+  }
+
+  /** Closes the file after the sync in flight. */
+  public void close() {
+    writer.submit(
+        () -> {
+          file.close();
+          return durablePosition;
+        },
+        _ -> {});
+  }
+
+  /** Returns the position of the running checkpoint, or else that of the last one. */
+  long getLatestCheckpointPosition() {
+    return latestCheckpointPosition;
+  }
+
+  synchronized long append(
+      WalClient client, byte kind, long key, ByteBuffer source, int start, int length) {
     int recordLength = WalBuffer.RECORD_HEADER_BYTES + length;
     if (openFrameStart == NO_FRAME || head + recordLength > openFrameLimit) {
       closeFrame();
@@ -102,50 +186,26 @@ public final class WriteAheadLog {
     }
     long position = head;
     buffer.putRecord(position, kind, key, source, start, length);
-    head += recordLength;
+    client.recordAppend(position, position + recordLength);
+    head = position + recordLength;
     return position;
   }
 
-  /** Ensures that another frame is written, whose header vouches for the durable ones before it. */
-  public void appendEmptyFrame() {
-    if (openFrameStart == NO_FRAME) {
-      openFrame(0);
+  synchronized boolean pinRecord(WalClient client, long position) {
+    if (!buffer.pinRecord(position)) {
+      return false;
     }
-  }
-
-  /** Starts making every record so far durable, now or after the sync in flight. */
-  public void sync() {
-    requestedPosition = head;
-    startSync();
-  }
-
-  /** Makes every record durable before it returns, without {@link Listener#onDurable}. */
-  public void syncAtStartup() throws IOException {
-    closeFrame();
-    durablePosition = file.writeFrames(takeWritableFrames());
-  }
-
-  /** Closes the open frame and returns the boundary after it. */
-  public WalCursor beginCheckpoint() {
-    closeFrame();
-    return new WalCursor(file.getStart().walId(), head, file.getNextGeneration());
-  }
-
-  /** Declares that no recovery will need the records before {@code cursor}. */
-  public void completeCheckpoint(WalCursor cursor) {
-    checkpointPosition = cursor.position();
+    client.setPinnedPosition(position);
     releaseSpace();
+    return true;
   }
 
-  /** Closes the file after the sync in flight. */
-  public void close() {
-    executor.submit(
-        () -> {
-          file.close();
-          return true;
-        },
-        closed -> {},
-        listener::onFailure);
+  void removePin(WalClient client) {
+    synchronized (this) {
+      client.setPinnedPosition(WalClient.NO_POSITION);
+      releaseSpace();
+    }
+    resumeSync();
   }
 
   private void openFrame(int recordLength) {
@@ -156,14 +216,15 @@ public final class WriteAheadLog {
         "recordLength=%d exceeds half of walBytes=%d",
         recordLength,
         capacity);
-    long lapEnd = head - head % capacity + capacity;
-    if (head + frameLength > lapEnd) {
-      head = lapEnd;
+    long start = head;
+    long lapEnd = start - start % capacity + capacity;
+    if (start + frameLength > lapEnd) {
+      start = lapEnd;
       lapEnd += capacity;
     }
-    openFrameStart = head;
-    openFrameLimit = Math.min(lapEnd, head + capacity / MIN_FRAMES_PER_LAP);
-    head += FrameHeader.BYTES;
+    openFrameStart = start;
+    openFrameLimit = Math.min(lapEnd, start + capacity / MIN_FRAMES_PER_LAP);
+    head = start + FrameHeader.BYTES;
     buffer.extendTo(head);
   }
 
@@ -173,28 +234,29 @@ public final class WriteAheadLog {
     }
     closedFrames.add(new ClosedFrame(openFrameStart, closedEnd, (int) (head - openFrameStart)));
     openFrameStart = NO_FRAME;
-    head = align(head, blockSize);
-    closedEnd = head;
-    listener.onFrameClosed(head);
+    closedEnd = align(head, blockSize);
+    head = closedEnd;
   }
 
-  private void startSync() {
-    if (syncing || requestedPosition <= durablePosition) {
-      return;
-    }
-    if (requestedPosition > closedEnd && head <= buffer.getLimit()) {
+  private void resumeSync() {
+    sync(0);
+  }
+
+  private boolean hasWritableFrame() {
+    ClosedFrame first = closedFrames.peekFirst();
+    return (first == null ? head : first.position + first.length) <= buffer.getLimit();
+  }
+
+  /** The frame closes only now, so that it includes what was appended while the thread woke up. */
+  private long writeFrames() throws IOException {
+    List<FrameHeader> frames = takeWritableFrames();
+    return frames.isEmpty() ? durablePosition : file.writeFrames(frames);
+  }
+
+  private synchronized List<FrameHeader> takeWritableFrames() {
+    if (head <= buffer.getLimit()) {
       closeFrame();
     }
-    List<FrameHeader> frames = takeWritableFrames();
-    if (!frames.isEmpty()) {
-      // A failure leaves this set, so nothing is ever reported durable after one.
-      syncing = true;
-      listener.onSyncStarted();
-      executor.submit(() -> file.writeFrames(frames), this::completeSync, listener::onFailure);
-    }
-  }
-
-  private List<FrameHeader> takeWritableFrames() {
     List<FrameHeader> frames = new ArrayList<>(1);
     while (!closedFrames.isEmpty()) {
       ClosedFrame frame = closedFrames.getFirst();
@@ -215,14 +277,29 @@ public final class WriteAheadLog {
   }
 
   private void completeSync(long position) {
-    syncing = false;
-    durablePosition = position;
+    List<WalClient> syncedClients = new ArrayList<>();
+    synchronized (this) {
+      durablePosition = position;
+      for (WalClient client : clients) {
+        if (client.recordSync(position)) {
+          syncedClients.add(client);
+        }
+      }
+      releaseSpace();
+    }
+    syncedClients.forEach(WalClient::notifyLoop);
     listener.onDurable(position);
-    releaseSpace();
+    synchronized (this) {
+      syncing = false;
+    }
+    resumeSync();
   }
 
   private void releaseSpace() {
-    buffer.release(Math.min(checkpointPosition, durablePosition));
-    startSync();
+    long position = Math.min(checkpointPosition, durablePosition);
+    for (WalClient client : clients) {
+      position = Math.min(position, client.getPinnedPosition());
+    }
+    buffer.release(position);
   }
 }

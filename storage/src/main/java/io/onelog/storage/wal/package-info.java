@@ -1,7 +1,7 @@
 /**
  * The write-ahead log that all shards share: a circular file, and a ring buffer that mirrors it and
- * doubles as the tail cache. It belongs to the main loop and knows nothing about what its records
- * mean.
+ * doubles as the tail cache. All shard loops append to it, each through its own client. It knows
+ * nothing about what its records mean.
  */
 @NullMarked
 package io.onelog.storage.wal;

@@ -8,7 +8,9 @@ import io.onelog.testkit.SimulatedDisk;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random operations and faults against a model. {@code -Dstorage.seeds=N} runs more seeds. */
@@ -17,18 +19,18 @@ class DiskLogStorePropertyTest {
   private static final int ROUND_COUNT = 6;
   private static final int STEP_COUNT = 200;
 
-  static LongStream listSeeds() {
-    return LongStream.range(0, SEED_COUNT);
+  static Stream<Arguments> listSeeds() {
+    return combineWithLoopCounts(SEED_COUNT);
   }
 
-  static LongStream listFewSeeds() {
-    return LongStream.range(0, Math.max(1, SEED_COUNT / 20));
+  static Stream<Arguments> listFewSeeds() {
+    return combineWithLoopCounts(Math.max(1, SEED_COUNT / 20));
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void shouldMatchModelAndLeaveNoFileBehind(long seed) {
-    StoreWorkload workload = new StoreWorkload(seed);
+  void shouldMatchModelAndLeaveNoFileBehind(long seed, int maxLoopCount) {
+    StoreWorkload workload = new StoreWorkload(seed, maxLoopCount);
     workload.boot();
     workload.runSteps(ROUND_COUNT * STEP_COUNT);
     workload.checkContents();
@@ -41,10 +43,10 @@ class DiskLogStorePropertyTest {
 
   @ParameterizedTest
   @MethodSource("listFewSeeds")
-  void shouldSurvivePowerLossAtEveryDiskOperation(long seed) {
+  void shouldSurvivePowerLossAtEveryDiskOperation(long seed, int maxLoopCount) {
     boolean interrupted = true;
     for (int operationCount = 0; interrupted; operationCount++) {
-      StoreWorkload workload = new StoreWorkload(seed);
+      StoreWorkload workload = new StoreWorkload(seed, maxLoopCount);
       workload.getFixture().getDisk().losePowerAfter(operationCount);
       workload.boot();
       workload.runSteps(STEP_COUNT);
@@ -58,8 +60,8 @@ class DiskLogStorePropertyTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void shouldSurviveRepeatedCrashesSyncFailuresAndResizes(long seed) {
-    StoreWorkload workload = new StoreWorkload(seed);
+  void shouldSurviveRepeatedCrashesSyncFailuresAndResizes(long seed, int maxLoopCount) {
+    StoreWorkload workload = new StoreWorkload(seed, maxLoopCount);
     StoreFixture fixture = workload.getFixture();
     SplittableRandom random = workload.getRandom();
     for (int round = 0; round < 3 * ROUND_COUNT; round++) {
@@ -89,8 +91,8 @@ class DiskLogStorePropertyTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void shouldReportEveryFlippedBitAndMissingFileThatMatters(long seed) {
-    StoreWorkload workload = new StoreWorkload(seed);
+  void shouldReportEveryFlippedBitAndMissingFileThatMatters(long seed, int maxLoopCount) {
+    StoreWorkload workload = new StoreWorkload(seed, maxLoopCount);
     StoreFixture fixture = workload.getFixture();
     workload.boot();
     for (int round = 0; round < ROUND_COUNT; round++) {
@@ -111,8 +113,8 @@ class DiskLogStorePropertyTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void shouldLoseNothingAndRecoverWhenDiskFills(long seed) {
-    StoreWorkload workload = new StoreWorkload(seed);
+  void shouldLoseNothingAndRecoverWhenDiskFills(long seed, int maxLoopCount) {
+    StoreWorkload workload = new StoreWorkload(seed, maxLoopCount);
     StoreFixture fixture = workload.getFixture();
     SimulatedDisk disk = fixture.getDisk();
     workload.boot();
@@ -130,6 +132,12 @@ class DiskLogStorePropertyTest {
       fixture.runUntil(workload.getStore()::isAcceptingWrites);
       workload.checkContents();
     }
+  }
+
+  private static Stream<Arguments> combineWithLoopCounts(int seedCount) {
+    return LongStream.range(0, seedCount)
+        .boxed()
+        .flatMap(seed -> Stream.of(Arguments.of(seed, 0), Arguments.of(seed, 4)));
   }
 
   private static void injectDamage(StoreFixture fixture, SplittableRandom random) {

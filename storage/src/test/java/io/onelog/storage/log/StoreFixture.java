@@ -6,6 +6,7 @@ import io.onelog.storage.StorageConfig;
 import io.onelog.testkit.PowerLossError;
 import io.onelog.testkit.SimulatedDisk;
 import io.onelog.testkit.SimulatedHost;
+import io.onelog.testkit.SimulatedLoop;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** A store on a simulated host. */
 final class StoreFixture implements LogStore.Listener {
@@ -25,7 +27,8 @@ final class StoreFixture implements LogStore.Listener {
   private final Consumer<ShardLog> durabilityListener;
   private final List<IOException> failures = new ArrayList<>();
   private SimulatedProcess process;
-  private LogStore store;
+  private List<SimulatedLoop> loops = List.of();
+  private MultiLoopStore store;
 
   StoreFixture(long seed, Consumer<ShardLog> durabilityListener) {
     this.durabilityListener = durabilityListener;
@@ -33,13 +36,24 @@ final class StoreFixture implements LogStore.Listener {
     host = simulator.getHost("node");
   }
 
-  /** Starts a process, and another for as long as the power fails during recovery. */
+  /** Starts a store whose shards are on the main loop. */
   LogStore start(StorageConfig config) {
+    return start(config, 0);
+  }
+
+  /** Starts a process, and another for as long as the power fails during recovery. */
+  MultiLoopStore start(StorageConfig config, int shardLoopCount) {
     failures.clear();
     while (true) {
       process = host.startProcess();
+      loops =
+          shardLoopCount == 0
+              ? List.of(process)
+              : IntStream.range(0, shardLoopCount)
+                  .mapToObj(index -> process.createLoop("shard-" + index))
+                  .toList();
       try {
-        store = DiskLogStore.open(process.getEnvironment(), process.getFileSystem(), config);
+        store = MultiLoopStore.open(process, loops, config);
         store.setListener(this);
         return store;
       } catch (PowerLossError e) {
@@ -62,6 +76,10 @@ final class StoreFixture implements LogStore.Listener {
 
   SimulatedProcess getProcess() {
     return process;
+  }
+
+  List<SimulatedLoop> getLoops() {
+    return loops;
   }
 
   SimulatedDisk getDisk() {

@@ -12,6 +12,7 @@ import io.onelog.storage.ShardLog;
 import io.onelog.storage.Snapshot;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.TestEntry;
+import io.onelog.testkit.SimulatedLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,12 +35,19 @@ final class StoreWorkload {
   private final ReadChecker reads;
   private final Set<ShardLog> deletedLogs = new HashSet<>();
   private final Map<ShardId, Long> durableSnapshotIndexes = new HashMap<>();
+  private final int maxLoopCount;
   private StorageConfig config;
   private LogStore store;
   private int epoch = 1;
   private long lastSnapshotIndex;
 
   StoreWorkload(long seed) {
+    this(seed, 0);
+  }
+
+  /** Each boot draws up to {@code maxLoopCount} shard loops, which stall at random. */
+  StoreWorkload(long seed, int maxLoopCount) {
+    this.maxLoopCount = maxLoopCount;
     random = new SplittableRandom(seed);
     fixture = new StoreFixture(seed, model::recordDurable);
     reads = new ReadChecker(fixture, model, random);
@@ -73,7 +81,7 @@ final class StoreWorkload {
 
   /** Starts the store and checks that it has recovered to a state that the model allows. */
   void boot() {
-    store = fixture.start(config);
+    store = fixture.start(config, maxLoopCount == 0 ? 0 : 1 + random.nextInt(maxLoopCount));
     epoch++;
     reads.forgetPendingReads();
     model.matchRecovery(store);
@@ -93,7 +101,14 @@ final class StoreWorkload {
   void runSteps(int stepCount) {
     for (int step = 0; step < stepCount && isHealthy(); step++) {
       runStep();
+      if (maxLoopCount > 0 && random.nextInt(10) == 0) {
+        List<SimulatedLoop> loops = fixture.getLoops();
+        loops.get(random.nextInt(loops.size())).setStalled(random.nextInt(3) == 0);
+      }
     }
+    fixture.getLoops().stream()
+        .filter(SimulatedLoop::isStalled)
+        .forEach(loop -> loop.setStalled(false));
   }
 
   boolean isHealthy() {

@@ -1,0 +1,99 @@
+package io.onelog.storage.log;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.onelog.core.disk.IoExecutor;
+import io.onelog.storage.IoClass;
+import io.onelog.storage.StorageConfig;
+import io.onelog.storage.segment.SegmentReader;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Locale;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's reader threads and rate limit for one {@link IoClass}. Reads take turns in arrival
+ * order, which shares the disk fairly among callers that each have one read in flight, on whichever
+ * loop. It is thread-safe.
+ */
+final class ReaderPool {
+  /** One reader's buffer is being filled while a loop consumes the other's. */
+  private static final int READER_COUNT = 2;
+
+  record Reader(IoExecutor executor, SegmentReader segments) {}
+
+  private record Waiter(Executor loop, Consumer<Reader> callback) {}
+
+  private final CommitLatency latency;
+  private final @Nullable ReadPacer pacer;
+  private final Counter diskBytes;
+  private final ArrayDeque<Reader> idleReaders = new ArrayDeque<>();
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+  ReaderPool(
+      MeterRegistry metrics,
+      Disk disk,
+      CommitLatency latency,
+      StorageConfig config,
+      IoClass ioClass) {
+    this.latency = latency;
+    // After a failover a node leads half of what it writes, and five groups may read that from
+    // disk.
+    pacer =
+        switch (ioClass) {
+          case REDELIVERY -> null;
+          case CATCH_UP -> latency.createPacer(1);
+          case HISTORICAL -> latency.createPacer(3);
+        };
+    String name = ioClass.name().toLowerCase(Locale.ROOT);
+    for (int i = 0; i < READER_COUNT; i++) {
+      idleReaders.add(
+          new Reader(
+              disk.createExecutor(name + "-" + i),
+              new SegmentReader(disk.getFileSystem(), config.ioBufferBytes())));
+    }
+    if (pacer != null) {
+      Gauge.builder("onelog.storage.read.limit", pacer, ReadPacer::getBytesPerSecond)
+          .tag("class", name)
+          .register(metrics);
+    }
+    diskBytes = metrics.counter("onelog.storage.read.bytes", "class", name);
+  }
+
+  /**
+   * Passes a reader to {@code callback}: inside this call if one is idle, and otherwise later on
+   * {@code loop}.
+   */
+  void acquireReader(Executor loop, Consumer<Reader> callback) {
+    Reader reader;
+    synchronized (this) {
+      reader = idleReaders.pollLast();
+      if (reader == null) {
+        waiters.add(new Waiter(loop, callback));
+        return;
+      }
+    }
+    callback.accept(reader);
+  }
+
+  void releaseReader(Reader reader) {
+    Waiter waiter;
+    synchronized (this) {
+      if (waiters.isEmpty()) {
+        idleReaders.add(reader);
+        return;
+      }
+      waiter = waiters.removeFirst();
+    }
+    waiter.loop.execute(() -> waiter.callback.accept(reader));
+  }
+
+  /** Returns how long the reader that has read {@code byteCount} pauses before its next read. */
+  Duration recordRead(int byteCount) {
+    diskBytes.increment(byteCount);
+    return pacer == null ? Duration.ZERO : latency.computePause(pacer, byteCount);
+  }
+}

@@ -1,0 +1,49 @@
+package io.onelog.storage.log;
+
+import io.onelog.core.disk.IoExecutor;
+import io.onelog.core.loop.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** Runs the store's tasks and I/O callbacks on one loop, for as long as the disk is in service. */
+final class StoreLoop implements Executor {
+  private final EventLoop loop;
+  private final Disk disk;
+
+  StoreLoop(EventLoop loop, Disk disk) {
+    this.loop = loop;
+    this.disk = disk;
+  }
+
+  EventLoop getEventLoop() {
+    return loop;
+  }
+
+  Disk getDisk() {
+    return disk;
+  }
+
+  /** Any thread may call it. */
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(() -> disk.runIfInService(task));
+  }
+
+  void schedule(Duration delay, Runnable task) {
+    loop.schedule(delay, () -> disk.runIfInService(task));
+  }
+
+  /**
+   * Runs {@code task} on {@code executor}, which all loops may share, and its callback on this
+   * loop.
+   */
+  <T> void submit(
+      IoExecutor executor,
+      IoExecutor.Task<T> task,
+      Consumer<T> onSuccess,
+      Consumer<IOException> onFailure) {
+    executor.submit(task, this, onSuccess, onFailure);
+  }
+}
