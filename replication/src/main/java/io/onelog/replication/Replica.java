@@ -65,14 +65,18 @@ public interface Replica extends RecordSource {
   /** Returns the offset of the next appended record. */
   long getEndOffset();
 
-  /** Makes the next group commit call {@link ShardStateMachine#flush}. Repeated calls are cheap. */
+  /**
+   * Makes the next commit round call {@link ShardStateMachine#flush}. It should be called for each
+   * request, because the calls measure the node's load. Repeated calls are cheap.
+   */
   void requestFlush();
 
   /**
-   * As {@link #requestFlush}, but if this shard and many others are busy, the flush waits for up to
-   * {@link ReplicationConfig#maxFlushDeferral}, which makes fewer and larger entries.
+   * As {@link #requestFlush}, but a busy node may choose a later round, which makes fewer and
+   * larger entries. That round is at most {@code maxDelayNanos} and {@link
+   * ReplicationConfig#maxFlushDeferral} away.
    */
-  void requestDeferredFlush();
+  void requestDeferredFlush(long maxDelayNanos);
 
   /**
    * Appends one data entry and returns its index. It requires {@link #isLeader} and never fails,

@@ -5,8 +5,9 @@ import java.time.Duration;
 /**
  * The limits and timeouts of replication. No timeout affects safety.
  *
- * @param groupCommitInterval the least time between group commits; an idle node commits at once
- * @param maxFlushDeferral the greatest time between two entries of a busy stream shard
+ * @param groupCommitInterval the time between the commit rounds of a busy node; a lightly loaded
+ *     node commits at once
+ * @param maxFlushDeferral the greatest time for which a busy node defers a flush
  * @param limits the sizes of messages, windows and snapshot intervals
  * @param timeouts the durations of failure detection and maintenance
  * @param scrub the rate of the background verification of stored entries
@@ -22,12 +23,12 @@ public record ReplicationConfig(
 
   public static final ReplicationConfig DEFAULT =
       new ReplicationConfig(
-          Duration.ofMillis(1),
           Duration.ofMillis(3),
+          Duration.ofMillis(10),
           new Limits(MIB, 32 * MIB, 8 * MIB, 256, 2 * MIB, 256 * KIB, 4, 16 * MIB),
           new Timeouts(
               Duration.ofMillis(100),
-              Duration.ofMillis(10),
+              Duration.ofMillis(15),
               Duration.ofSeconds(1),
               Duration.ofSeconds(10),
               Duration.ofSeconds(3),
@@ -66,7 +67,8 @@ public record ReplicationConfig(
    * Durations.
    *
    * @param tickInterval the resolution of the timeouts below, and the interval between probes
-   * @param commitPropagationDelay how long a new commit index waits for a frame to carry it
+   * @param commitPropagationDelay a new commit index waits one to two times this long for an entry
+   *     to carry it
    * @param responseTimeout how long a peer may take to answer; also the limit of a handover, and
    *     how long a leader that cannot commit waits before it resigns
    * @param transferTimeout how long a follower may take to store a chunk, which waits behind its

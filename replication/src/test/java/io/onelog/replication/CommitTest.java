@@ -79,37 +79,6 @@ class CommitTest {
   }
 
   @Test
-  void shouldDeferFlushesOnlyOfBusyShardsAndOnlyWhileManyAreBusy() {
-    TestCluster cluster =
-        new TestCluster(
-            Options.DEFAULT.withSettings(Options.DEFAULT.settings().withShardCounts(12, 12)));
-    cluster.runFor(Duration.ofSeconds(1));
-    List<Replica> leaders =
-        cluster.getNode(0).replication().getReplicas().stream()
-            .filter(Replica::isLeader)
-            .map(Replica.class::cast)
-            .toList();
-    Replica idleLeader = leaders.getLast();
-
-    assertThat(countEntriesIn30Ms(cluster, leaders.subList(0, 1))).isGreaterThan(25);
-    assertThat(countEntriesIn30Ms(cluster, leaders.subList(0, 12))).isBetween(10L, 16L);
-
-    cluster.tryDeferrableWrite(idleLeader);
-    cluster.runFor(ReplicationConfig.DEFAULT.groupCommitInterval());
-    assertThat(idleLeader.getEndOffset()).isEqualTo(1);
-  }
-
-  /** Writes to all {@code leaders} every 0.5 ms, and returns the new entries of the first. */
-  private static long countEntriesIn30Ms(TestCluster cluster, List<Replica> leaders) {
-    long firstIndex = leaders.getFirst().getLastIndex();
-    for (int step = 0; step < 60; step++) {
-      leaders.forEach(leader -> assertThat(cluster.tryDeferrableWrite(leader)).isTrue());
-      cluster.runFor(Duration.ofNanos(500_000));
-    }
-    return leaders.getFirst().getLastIndex() - firstIndex;
-  }
-
-  @Test
   void shouldSendNothingWhileIdle() {
     TestCluster cluster = new TestCluster(Options.DEFAULT);
     cluster.writeBatches(1);

@@ -151,7 +151,7 @@ final class TestCluster {
 
   boolean tryDeferrableWrite(Replica replica) {
     return ((HashingStateMachine) replica.getStateMachine())
-        .tryWrite(nextValue++, replica::requestDeferredFlush);
+        .tryWrite(nextValue++, () -> replica.requestDeferredFlush(Long.MAX_VALUE));
   }
 
   Replica waitForWritableLeader() {

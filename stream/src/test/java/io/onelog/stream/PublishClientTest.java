@@ -178,9 +178,10 @@ class PublishClientTest {
     cluster.simulator.runFor(Duration.ofMillis(100));
     Replica leader = cluster.getReplica(cluster.waitForLeader());
 
-    // The first frame starts a group commit, so the other two share the next one.
-    first.submitPublish("a", NO_PACKET_ID, _ -> {});
-    cluster.simulator.runFor(ReplicationConfig.DEFAULT.groupCommitInterval().dividedBy(2));
+    first.publish("a", NO_PACKET_ID);
+    cluster.simulator.runFor(Duration.ofMillis(100));
+
+    // With equal network delays, both frames reach the leader in one I/O cycle.
     first.submitPublish("b", NO_PACKET_ID, _ -> {});
     second.publish("c", NO_PACKET_ID);
 

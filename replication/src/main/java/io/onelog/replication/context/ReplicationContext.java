@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.LoopCounter;
+import io.onelog.core.ShardId;
 import io.onelog.core.Stage;
 import io.onelog.core.StageSampler;
 import io.onelog.core.loop.EventLoop;
@@ -14,6 +15,7 @@ import io.onelog.replication.ReplicationConfig;
 import io.onelog.replication.ReplicationConfig.Limits;
 import io.onelog.replication.ReplicationConfig.Timeouts;
 import io.onelog.replication.UnreadRecordTotals;
+import io.onelog.replication.round.SyncScheduler;
 import io.onelog.storage.LogStore;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Lane;
@@ -23,14 +25,16 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 
-/** The collaborators, clock and counters of a node's replicas. */
+/** The collaborators, clock and counters of one loop's replicas. */
 public final class ReplicationContext {
   /** With the default chunk, a slice is 32 KiB: about 300 sessions, or a millisecond. */
   private static final int SLICES_PER_CHUNK = 64;
 
   private final EventLoop loop;
   private final SliceScheduler slices;
+  private final SharedReplicationState sharedState;
   private final ReplicationConfig config;
+  private final SyncScheduler syncScheduler;
   private final LogStore store;
   private final Messenger messenger;
   private final MetadataClient metadataClient;
@@ -48,9 +52,15 @@ public final class ReplicationContext {
       Messenger messenger,
       MetadataClient metadataClient) {
     this.loop = environment.loop();
+    this.config = config;
+    this.sharedState =
+        environment.getShared(
+            SharedReplicationState.class, () -> new SharedReplicationState(config));
+    this.syncScheduler =
+        new SyncScheduler(loop, store, sharedState.getRoundClock(), sharedState.getSyncBarrier());
     this.slices =
         new SliceScheduler(loop, Math.ceilDiv(config.limits().chunkBytes(), SLICES_PER_CHUNK));
-    this.config = config;
+
     this.unreadDeletions = new UnreadRecordTotals(loop);
     this.appendedEntries =
         LoopCounter.register(environment.metrics(), "onelog.replication.appended.entries");
@@ -72,12 +82,27 @@ public final class ReplicationContext {
     return slices;
   }
 
-  public Duration getMaxFlushDeferral() {
-    return config.maxFlushDeferral();
+  public SharedReplicationState getSharedState() {
+    return sharedState;
   }
 
-  public Duration getGroupCommitInterval() {
-    return config.groupCommitInterval();
+  public SyncScheduler getSyncScheduler() {
+    return syncScheduler;
+  }
+
+  /** Returns whether this loop runs this node's replica of {@code shardId}, if there is one. */
+  public boolean ownsShard(ShardId shardId) {
+    return messenger.ownsShard(shardId);
+  }
+
+  /** Returns the number of this node's loops that run replicas. */
+  public int getLoopCount() {
+    return Math.max(1, messenger.getShardLoopCount());
+  }
+
+  /** Returns this loop's index among those of {@link #getLoopCount}. */
+  public int getLoopIndex() {
+    return messenger.listShardEndpoints(getNodeId()).indexOf(messenger.getLocalEndpoint());
   }
 
   public Limits getLimits() {
@@ -108,8 +133,9 @@ public final class ReplicationContext {
     return metadataClient.getNodeId();
   }
 
+  /** Sends {@code message} to the loop of {@code nodeId} that owns the same shards. */
   public void send(int nodeId, Lane lane, Message message) {
-    messenger.send(Endpoint.ofNode(nodeId), lane, message);
+    messenger.send(new Endpoint(nodeId, messenger.getLocalEndpoint().instance()), lane, message);
   }
 
   /**

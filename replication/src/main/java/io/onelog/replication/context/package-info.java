@@ -1,6 +1,7 @@
 /**
- * What all replicas of a node share: its collaborators, its timeout clock and its metrics. It
- * belongs to the node's main loop.
+ * What all replicas of a loop share: its collaborators, its timeout clock and its metrics. Only
+ * {@link io.onelog.replication.context.SharedReplicationState} and its parts are shared between
+ * loops.
  */
 @NullMarked
 package io.onelog.replication.context;

@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Collects the answers of a node's followers during one I/O cycle, and sends one frame per leader
- * node. It also starts the one sync that covers everything received in that cycle.
+ * Collects the answers of a loop's followers during one I/O cycle, and sends one frame per leader
+ * node.
  */
 public final class AckSender {
   private static final class Outbox {
@@ -27,7 +27,6 @@ public final class AckSender {
   private final List<Outbox> outboxes = new ArrayList<>();
   private final Runnable flusher = this::flush;
   private boolean flushScheduled;
-  private boolean syncRequired;
 
   public AckSender(ReplicationContext context) {
     this.context = context;
@@ -51,11 +50,6 @@ public final class AckSender {
     }
   }
 
-  void requestSync() {
-    syncRequired = true;
-    scheduleFlush();
-  }
-
   private void scheduleFlush() {
     if (!flushScheduled) {
       flushScheduled = true;
@@ -65,10 +59,7 @@ public final class AckSender {
 
   private void flush() {
     flushScheduled = false;
-    if (syncRequired) {
-      syncRequired = false;
-      context.getStore().sync();
-    }
+
     sendFrames();
   }
 

@@ -57,7 +57,9 @@ public final class FollowerState {
     this.epoch = epoch;
   }
 
-  /** Handles an append whose {@code entries} have been validated. */
+  /**
+   * Handles an append whose {@code entries} have been validated. The caller schedules their sync.
+   */
   public void onAppend(Append append, ByteBuffer entries, boolean isCatchUp) {
     if (!log.hasEntry(append.previousIndex(), append.previousEpoch())) {
       rejectAppend(append);
@@ -84,7 +86,6 @@ public final class FollowerState {
         log.appendAndApply(cursor.getEntry());
       } while (cursor.advance());
       matchedIndex = log.getLastIndex();
-      ackSender.requestSync();
       completeAppend(append, false);
     }
   }

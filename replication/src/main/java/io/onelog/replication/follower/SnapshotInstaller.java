@@ -19,14 +19,13 @@ import java.util.function.LongConsumer;
 public final class SnapshotInstaller {
   private final ReplicationContext context;
   private final ReplicaLog log;
-  private final AckSender ackSender;
+
   private boolean installing;
   private boolean closed;
 
-  public SnapshotInstaller(ReplicationContext context, ReplicaLog log, AckSender ackSender) {
+  public SnapshotInstaller(ReplicationContext context, ReplicaLog log) {
     this.context = context;
     this.log = log;
-    this.ackSender = ackSender;
   }
 
   public boolean isInstalling() {
@@ -69,7 +68,7 @@ public final class SnapshotInstaller {
       storedLog.reset(origin.firstIndex(), origin.startOffset(), origin.epochHistory());
     }
     log.getDriver().loadLeaderSnapshot(snapshot);
-    ackSender.requestSync();
+    context.getStore().sync();
     context.countEvent(ReplicationEvent.SNAPSHOTS_INSTALLED);
   }
 }

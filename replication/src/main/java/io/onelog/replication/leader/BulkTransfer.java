@@ -30,7 +30,7 @@ final class BulkTransfer implements ReadCallback {
   private final Append header;
   private final boolean isSnapshot;
   private final Runnable failureHandler;
-  private boolean started;
+  private final Runnable slotWaiter;
   private boolean ended;
   private long lastIndexAtStart = Long.MAX_VALUE;
   private long lastSentIndex = ShardLog.NO_INDEX;
@@ -56,10 +56,19 @@ final class BulkTransfer implements ReadCallback {
     this.header = header;
     this.isSnapshot = isSnapshot;
     this.failureHandler = failureHandler;
+    this.slotWaiter = () -> context.getLoop().execute(this::startRead);
   }
 
   void start() {
-    started = true;
+    if (channel.getTransferSlots().acquireSlot(slotWaiter)) {
+      startRead();
+    }
+  }
+
+  private void startRead() {
+    if (ended) {
+      return;
+    }
     if (isSnapshot) {
       log.readSnapshot(this::onSnapshotRead);
     } else {
@@ -72,7 +81,7 @@ final class BulkTransfer implements ReadCallback {
   /** Releases the slot. Reads that are still in flight have no effect. */
   void end() {
     ended = true;
-    channel.endTransfer(this, started);
+    channel.getTransferSlots().releaseSlot(slotWaiter);
   }
 
   boolean isAwaitingAck() {

@@ -125,7 +125,7 @@ final class FollowerLink {
    * node's link and disk, so it would be a slow leader.
    */
   boolean isNodeCatchingUp() {
-    return channel.hasTransfers();
+    return channel.getTransferSlots().isInUse();
   }
 
   /** Forgets the progress and probes from the log's end at the next group commit. */
@@ -363,7 +363,7 @@ final class FollowerLink {
             createHeader(),
             isSnapshot,
             this::onBulkDisconnected);
-    channel.enqueueTransfer(transfer);
+    transfer.start();
   }
 
   private void beginProbing(long probedIndex) {

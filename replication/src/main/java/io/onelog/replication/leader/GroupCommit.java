@@ -1,44 +1,54 @@
 package io.onelog.replication.leader;
 
+import static io.onelog.replication.round.DeadlineTimer.NEVER;
+
 import io.onelog.core.codec.WireWriter;
-import io.onelog.core.loop.Cancellable;
-import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.core.loop.EventLoop;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.round.DeadlineTimer;
+import io.onelog.replication.round.RoundClock;
 import java.nio.ByteBuffer;
-import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Queue;
 
 /**
- * The one commit cycle of all shards that a node leads. It flushes the state machines that asked
- * for it, sends one frame to each follower node and starts one local sync, so its cost follows the
- * number of active shards only.
+ * The commit rounds of all shards that a loop leads. A request only records work and a deadline
+ * from the {@link RoundClock}. {@link #runRound} does the work, at a cost that follows the number
+ * of active shards.
  */
 public final class GroupCommit {
-  /** Deferral aims at one entry per node in this time, and so ends early if few shards are busy. */
-  private static final long DEFERRAL_NANOS_PER_ENTRY = 400_000;
-
   private final ReplicationContext context;
-  private final CoalescingTimer timer;
+  private final EventLoop loop;
+  private final RoundClock clock;
+  private final DeadlineTimer timer;
   private final List<PeerChannel> channels = new ArrayList<>();
   private final WireWriter entryWriter = new WireWriter();
   private final WireWriter frameWriter = new WireWriter();
-  private List<LeaderState> flushQueue = new ArrayList<>();
-  private List<LeaderState> spareFlushQueue = new ArrayList<>();
-  private final List<LeaderState> deferredQueue = new ArrayList<>();
-  private @Nullable Cancellable deferralTimer;
-  private long deferralEndNanos;
-  private boolean endingDeferral;
-  private boolean flushing;
-  private boolean syncRequired;
-  private boolean propagationScheduled;
+  private final FlushQueue promptFlushes;
+  private final FlushQueue deferredFlushes;
+
+  /** The leaders whose followers may not have been sent the commit index. */
+  private final Queue<LeaderState> propagatingLeaders = new ArrayDeque<>();
+
+  private long promptDeadlineNanos = NEVER;
+  private long deferredDeadlineNanos = NEVER;
+  private long propagationDeadlineNanos = NEVER;
+
+  /** The least number of rounds that any of the {@link #deferredFlushes} may wait. */
+  private long deferredRoundCount = Long.MAX_VALUE;
+
+  private boolean hasNewEntries;
 
   public GroupCommit(ReplicationContext context) {
     this.context = context;
-    this.timer =
-        new CoalescingTimer(context.getLoop(), context.getGroupCommitInterval(), this::run);
+    loop = context.getLoop();
+    clock = context.getSharedState().getRoundClock();
+    timer = new DeadlineTimer(loop, this::runRound);
+    promptFlushes = new FlushQueue(loop, LeaderState::onFlushDue);
+    deferredFlushes = new FlushQueue(loop, LeaderState::onDeferredFlushDue);
   }
 
   /** Returns the channel to {@code nodeId}, which is created on first use. */
@@ -48,7 +58,7 @@ public final class GroupCommit {
         return channel;
       }
     }
-    PeerChannel channel = new PeerChannel(context, nodeId, frameWriter, this::requestRun);
+    PeerChannel channel = new PeerChannel(context, nodeId, frameWriter, this::requestRound);
     channels.add(channel);
     return channel;
   }
@@ -58,93 +68,109 @@ public final class GroupCommit {
     return entryWriter.clear().reserve(length);
   }
 
-  void requestFlush(LeaderState leaderState) {
-    flushQueue.add(leaderState);
-    if (!endingDeferral) {
-      timer.request();
+  void requestFlush(LeaderState leader, boolean isQueued) {
+    promptFlushes.addRequest(leader, isQueued);
+    requestRound();
+  }
+
+  /** All deferred flushes share one round, which is at most {@code roundCount} rounds away. */
+  void requestDeferredFlush(LeaderState leader, boolean isQueued, long roundCount) {
+    deferredFlushes.addRequest(leader, isQueued);
+    if (roundCount < deferredRoundCount) {
+      deferredRoundCount = roundCount;
+      deferredDeadlineNanos =
+          Math.max(
+              clock.findRoundStart(deferredFlushes.getFirstRequestNanos(), roundCount),
+              findNextRoundStart());
+      timer.scheduleBy(deferredDeadlineNanos);
     }
   }
 
-  /** Returns whether a shard that was last flushed at {@code runNanos} counts as busy. */
-  boolean isRecentRun(long runNanos) {
-    return context.getLoop().getMonotonicNanos() - runNanos
-        < context.getMaxFlushDeferral().toNanos();
+  void onEntryAppended() {
+    if (!hasNewEntries) {
+      hasNewEntries = true;
+      requestRound();
+    }
   }
 
-  void requestDeferredFlush(LeaderState leaderState) {
-    deferredQueue.add(leaderState);
-    if (deferralTimer == null) {
-      long delayNanos = deferralEndNanos - context.getLoop().getMonotonicNanos();
-      if (delayNanos > 0) {
-        deferralTimer = context.getLoop().schedule(Duration.ofNanos(delayNanos), timer::request);
-      } else {
-        timer.request();
+  /** Calls {@link LeaderState#propagateCommit} periodically, until it returns true. */
+  void requestCommitPropagation(LeaderState leader) {
+    propagatingLeaders.add(leader);
+    if (propagationDeadlineNanos == NEVER) {
+      long delayNanos = context.getTimeouts().commitPropagationDelay().toNanos();
+      propagationDeadlineNanos =
+          clock.findPacedRoundStart(loop.getMonotonicNanos() + delayNanos, 1);
+      timer.scheduleBy(propagationDeadlineNanos);
+    }
+  }
+
+  private void requestRound() {
+    if (promptDeadlineNanos == NEVER) {
+      promptDeadlineNanos = findNextRoundStart();
+      timer.scheduleBy(promptDeadlineNanos);
+    }
+  }
+
+  private long findNextRoundStart() {
+    return clock.findRoundStart(loop.getMonotonicNanos(), 1);
+  }
+
+  private void runRound() {
+    long nowNanos = loop.getMonotonicNanos();
+    long roundTime = clock.getRoundTime(nowNanos);
+    boolean isPaced = clock.isPaced(nowNanos);
+    flushStateMachines(nowNanos);
+    propagateCommits(nowNanos);
+    scheduleSync(roundTime, isPaced);
+    sendFrames(roundTime, isPaced);
+    scheduleNextRound();
+  }
+
+  /** The round itself costs one token, since it may only confirm leaderships. */
+  private void flushStateMachines(long nowNanos) {
+    long tokenCount = 1 + promptFlushes.flushLeaders(nowNanos);
+    if (deferredDeadlineNanos <= nowNanos) {
+      deferredDeadlineNanos = NEVER;
+      deferredRoundCount = Long.MAX_VALUE;
+      tokenCount += deferredFlushes.flushLeaders(nowNanos);
+    }
+    clock.takeTokens(nowNanos, tokenCount);
+  }
+
+  private void propagateCommits(long nowNanos) {
+    if (propagationDeadlineNanos <= nowNanos) {
+      propagationDeadlineNanos = NEVER;
+      for (int remaining = propagatingLeaders.size(); remaining > 0; remaining--) {
+        LeaderState leader = propagatingLeaders.remove();
+        if (!leader.propagateCommit()) {
+          requestCommitPropagation(leader);
+        }
       }
     }
   }
 
-  void requestSync() {
-    syncRequired = true;
-    requestRun();
-  }
-
-  /** Ensures a run soon, so that followers learn a commit index even if no entry follows. */
-  void scheduleCommitPropagation() {
-    if (!propagationScheduled) {
-      propagationScheduled = true;
-      context.getLoop().schedule(context.getTimeouts().commitPropagationDelay(), this::propagate);
-    }
-  }
-
-  private void propagate() {
-    propagationScheduled = false;
-    if (channels.stream().anyMatch(PeerChannel::hasPendingLinks)) {
-      timer.request();
-    }
-  }
-
-  private void requestRun() {
-    if (!flushing) {
-      timer.request();
-    }
-  }
-
-  /** A deferral that would end before the next possible run ends in this one. */
-  private void endDeferralIfDue(long nowNanos) {
-    if (deferredQueue.isEmpty()
-        || nowNanos + context.getGroupCommitInterval().toNanos() < deferralEndNanos) {
-      return;
-    }
-    if (deferralTimer != null) {
-      deferralTimer.cancel();
-      deferralTimer = null;
-    }
-    deferralEndNanos =
-        nowNanos
-            + Math.min(
-                deferredQueue.size() * DEFERRAL_NANOS_PER_ENTRY,
-                context.getMaxFlushDeferral().toNanos());
-    endingDeferral = true;
-    deferredQueue.forEach(LeaderState::onDeferralEnded);
-    endingDeferral = false;
-    deferredQueue.clear();
-  }
-
-  private void run() {
-    long nowNanos = context.getLoop().getMonotonicNanos();
-    endDeferralIfDue(nowNanos);
-    List<LeaderState> leaderships = flushQueue;
-    flushQueue = spareFlushQueue;
-    spareFlushQueue = leaderships;
-    flushing = true;
-    leaderships.forEach(leaderState -> leaderState.onFlushDue(nowNanos));
-    leaderships.clear();
-    flushing = false;
-    if (syncRequired) {
-      syncRequired = false;
+  private void scheduleSync(long roundTime, boolean isPaced) {
+    if (hasNewEntries) {
+      hasNewEntries = false;
       context.countEvent(ReplicationEvent.GROUP_COMMITS);
-      context.getStore().sync();
+      context.getSyncScheduler().onLocalEntries(roundTime, isPaced);
     }
-    channels.forEach(PeerChannel::sendFrames);
+  }
+
+  /** A link that has more to send than this round takes requests the next one. */
+  private void sendFrames(long roundTime, boolean isPaced) {
+    promptDeadlineNanos = NEVER;
+    for (PeerChannel channel : channels) {
+      channel.sendFrames(roundTime, isPaced);
+    }
+  }
+
+  private void scheduleNextRound() {
+    if (!promptFlushes.isEmpty()) {
+      requestRound();
+    }
+    timer.reset();
+    timer.scheduleBy(
+        Math.min(promptDeadlineNanos, Math.min(deferredDeadlineNanos, propagationDeadlineNanos)));
   }
 }

@@ -10,6 +10,7 @@ import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.log.ReplicaLog;
 import io.onelog.replication.protocol.Ack;
+import io.onelog.replication.round.RoundClock;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
 import io.onelog.storage.ShardLog;
@@ -28,6 +29,7 @@ public final class LeaderState {
 
   private final ReplicationContext context;
   private final GroupCommit groupCommit;
+  private final RoundClock roundClock;
   private final ReplicaLog log;
   private final UnreadDeletionCounter unreadDeletions;
   private final ShardLog storedLog;
@@ -51,7 +53,11 @@ public final class LeaderState {
   private long timedIndex;
 
   private long timedSinceNanos;
-  private long lastFlushNanos;
+
+  /** The calls of {@link #propagateCommit} until the commit index is sent, or 0 if it has been. */
+  private int propagationCountdown;
+
+  private boolean propagationRequested;
   private boolean ready;
   private boolean flushRequested;
   private boolean deferredFlushRequested;
@@ -62,6 +68,7 @@ public final class LeaderState {
       ReplicationContext context, GroupCommit groupCommit, ReplicaLog log, ShardInfo shard) {
     this.context = context;
     this.groupCommit = groupCommit;
+    this.roundClock = context.getSharedState().getRoundClock();
     this.log = log;
     this.unreadDeletions = new UnreadDeletionCounter(context, log.getShardId());
     this.storedLog = log.getStoredLog();
@@ -114,18 +121,20 @@ public final class LeaderState {
   }
 
   public void requestFlush() {
-    if (ready && !flushRequested) {
+    if (ready) {
+      groupCommit.requestFlush(this, flushRequested);
       flushRequested = true;
-      groupCommit.requestFlush(this);
     }
   }
 
-  public void requestDeferredFlush() {
-    if (!groupCommit.isRecentRun(lastFlushNanos)) {
+  /** See {@link io.onelog.replication.Replica#requestDeferredFlush}. */
+  public void requestDeferredFlush(long maxDelayNanos) {
+    long roundCount = roundClock.countRoundsWithin(maxDelayNanos);
+    if (roundCount == 1) {
       requestFlush();
-    } else if (ready && !deferredFlushRequested) {
+    } else if (ready) {
+      groupCommit.requestDeferredFlush(this, deferredFlushRequested, roundCount);
       deferredFlushRequested = true;
-      groupCommit.requestDeferredFlush(this);
     }
   }
 
@@ -258,8 +267,7 @@ public final class LeaderState {
             .getStore()
             .recordCommitLatency(context.getLoop().getMonotonicNanos() - timedSinceNanos);
       }
-      links.forEach(FollowerLink::markPending);
-      groupCommit.scheduleCommitPropagation();
+      requestCommitPropagation();
       commitWaiters.completeUpTo(quorumIndex);
     }
     if (!confirmations.isEmpty()) {
@@ -323,15 +331,41 @@ public final class LeaderState {
     return inSyncSet.isMember(link) && inSyncSet.countInSyncFollowers() == 0;
   }
 
-  void onDeferralEnded() {
+  void onDeferredFlushDue() {
     deferredFlushRequested = false;
-    requestFlush();
+    flushStateMachine();
   }
 
-  void onFlushDue(long nowNanos) {
-    lastFlushNanos = nowNanos;
+  void onFlushDue() {
     flushRequested = false;
     flushStateMachine();
+  }
+
+  /**
+   * Sends a commit index that no entry has carried since before the previous call. Returns whether
+   * none is left to send.
+   */
+  boolean propagateCommit() {
+    if (propagationCountdown > 0 && --propagationCountdown == 0) {
+      markLinksPending();
+    }
+    propagationRequested = propagationCountdown > 0;
+    return !propagationRequested;
+  }
+
+  private void requestCommitPropagation() {
+    if (propagationCountdown == 0) {
+      propagationCountdown = 2;
+    }
+    if (!propagationRequested) {
+      propagationRequested = true;
+      groupCommit.requestCommitPropagation(this);
+    }
+  }
+
+  private void markLinksPending() {
+    propagationCountdown = 0;
+    links.forEach(FollowerLink::markPending);
   }
 
   /** A change of the replicas comes with a new ISR version, at which new links start to probe. */
@@ -378,8 +412,8 @@ public final class LeaderState {
       timedIndex = encodedEntry.getIndex();
       timedSinceNanos = context.getLoop().getMonotonicNanos();
     }
-    links.forEach(FollowerLink::markPending);
-    groupCommit.requestSync();
+    markLinksPending();
+    groupCommit.onEntryAppended();
     return encodedEntry.getIndex();
   }
 

@@ -3,6 +3,7 @@ package io.onelog.replication.leader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.context.TransferSlots;
 import io.onelog.replication.protocol.Append;
 import io.onelog.replication.protocol.AppendFrame;
 import io.onelog.storage.WriteCapacity;
@@ -12,9 +13,9 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * What all leaders of this node send to one follower node. The live lane has a window of bytes and
- * the bulk lane a number of slots. Both are released by durability, not by receipt, so a slow disk
- * on the follower pushes back.
+ * What all leaders of this loop send to one follower node. The live lane has this loop's share of a
+ * window of bytes, and the bulk lane slots that all loops share. Both are released by durability,
+ * not by receipt, so a slow disk on the follower pushes back.
  */
 public final class PeerChannel {
   private final ReplicationContext context;
@@ -22,9 +23,10 @@ public final class PeerChannel {
   private final WireWriter frame;
   private final Runnable sendRequester;
   private final Queue<FollowerLink> pendingLinks = new ArrayDeque<>();
-  private final Queue<BulkTransfer> waitingTransfers = new ArrayDeque<>();
+  private final TransferSlots transferSlots;
+  private final int windowBytes;
   private long inFlightBytes;
-  private int activeTransferCount;
+
   private WriteCapacity writeCapacity = WriteCapacity.NORMAL;
   private boolean blockedByWindow;
 
@@ -33,6 +35,8 @@ public final class PeerChannel {
     this.nodeId = nodeId;
     this.frame = frame;
     this.sendRequester = sendRequester;
+    this.transferSlots = context.getSharedState().getTransferSlots(nodeId);
+    this.windowBytes = Math.ceilDiv(context.getLimits().peerWindowBytes(), context.getLoopCount());
   }
 
   /** Records what the node's latest acknowledgment frame said about its disk. */
@@ -63,7 +67,7 @@ public final class PeerChannel {
 
   /** Returns whether more entries may be sent. If not, a send follows when the window opens. */
   boolean checkWindow() {
-    blockedByWindow = inFlightBytes >= context.getLimits().peerWindowBytes();
+    blockedByWindow = inFlightBytes >= windowBytes;
     return !blockedByWindow;
   }
 
@@ -79,16 +83,16 @@ public final class PeerChannel {
   }
 
   /** Visits each pending link once. A link that has more to send queues itself again. */
-  void sendFrames() {
+  void sendFrames(long roundTime, boolean isPaced) {
     frame.clear();
     for (int remaining = pendingLinks.size(); remaining > 0; remaining--) {
       pendingLinks.remove().writeAppend(frame);
       if (frame.getSize() >= context.getLimits().frameBytes()) {
-        sendFrame(Lane.LIVE);
+        sendFrame(Lane.LIVE, roundTime, isPaced);
       }
     }
     if (frame.getSize() > 0) {
-      sendFrame(Lane.LIVE);
+      sendFrame(Lane.LIVE, roundTime, isPaced);
     }
   }
 
@@ -96,39 +100,18 @@ public final class PeerChannel {
     context.countEvents(ReplicationEvent.CATCH_UP_BYTES, entries.remaining());
     int entriesPosition = header.beginAppend(frame.clear());
     Append.endAppend(frame.writeRaw(entries), entriesPosition);
-    sendFrame(Lane.BULK);
+    long nowNanos = context.getLoop().getMonotonicNanos();
+    sendFrame(Lane.BULK, context.getSharedState().getRoundClock().getRoundTime(nowNanos), false);
   }
 
-  /** Starts {@code transfer} when a slot is free. Slots rotate, so shards progress together. */
-  void enqueueTransfer(BulkTransfer transfer) {
-    waitingTransfers.add(transfer);
-    startWaitingTransfers();
+  TransferSlots getTransferSlots() {
+    return transferSlots;
   }
 
-  boolean hasTransfers() {
-    return activeTransferCount > 0;
-  }
-
-  void endTransfer(BulkTransfer transfer, boolean wasStarted) {
-    if (wasStarted) {
-      activeTransferCount--;
-      startWaitingTransfers();
-    } else {
-      waitingTransfers.remove(transfer);
-    }
-  }
-
-  private void startWaitingTransfers() {
-    while (activeTransferCount < context.getLimits().transfersPerPeer()
-        && !waitingTransfers.isEmpty()) {
-      activeTransferCount++;
-      waitingTransfers.remove().start();
-    }
-  }
-
-  private void sendFrame(Lane lane) {
+  private void sendFrame(Lane lane, long roundTime, boolean isPaced) {
     context.countEvent(ReplicationEvent.FRAMES_SENT);
-    context.send(nodeId, lane, new AppendFrame(lane == Lane.BULK, frame.getView()));
+    context.send(
+        nodeId, lane, new AppendFrame(lane == Lane.BULK, isPaced, roundTime, frame.getView()));
     frame.clear();
   }
 }

@@ -19,7 +19,8 @@ import java.util.Queue;
 
 /**
  * Reads every replica's committed entries in the background, so that damage is repaired while the
- * peers' copies are intact. The store verifies the checksums. At most one read starts per tick.
+ * peers' copies are intact. The store verifies the checksums. A node's loops take turns, so that it
+ * starts at most one read per tick.
  */
 final class LogScrubber {
   /** A shard, and its commit index when the pass began. */
@@ -29,6 +30,9 @@ final class LogScrubber {
   private final ReplicationConfig.Scrub config;
   private final ReplicaTable replicas;
   private final Queue<Target> remainingTargets = new ArrayDeque<>();
+  private final int loopIndex;
+  private long tickCount;
+  private boolean hasStarted;
   private long nextIndex;
   private long nextReadNanos;
   private boolean isBusy;
@@ -37,14 +41,20 @@ final class LogScrubber {
     this.context = context;
     this.config = config;
     this.replicas = replicas;
+    this.loopIndex = context.getLoopIndex();
   }
 
   void onTick() {
-    if (isBusy || context.getTickNanos() < nextReadNanos || replicas.getReplicas().isEmpty()) {
+    tickCount++;
+    hasStarted |= !replicas.getReplicas().isEmpty();
+    if (!hasStarted || isBusy || context.getTickNanos() < nextReadNanos) {
       return;
     }
     if (remainingTargets.isEmpty()) {
       startPass();
+    }
+    if (tickCount % context.getLoopCount() != loopIndex) {
+      return;
     }
     while (!remainingTargets.isEmpty()) {
       if (tryStartRead(remainingTargets.element())) {
@@ -53,12 +63,15 @@ final class LogScrubber {
       remainingTargets.remove();
       nextIndex = 0;
     }
-    context.countEvent(ReplicationEvent.SCRUB_PASSES);
+    if (context.getSharedState().getScrubPasses().completePass(loopIndex)) {
+      context.countEvent(ReplicationEvent.SCRUB_PASSES);
+    }
     delayNextRead(config.passDelay());
   }
 
   /** Progress is not stored. A random order keeps restarts from always omitting the same shards. */
   private void startPass() {
+    context.getSharedState().getScrubPasses().startPass(loopIndex);
     List<ShardReplica> shuffled = new ArrayList<>(replicas.getReplicas());
     Collections.shuffle(shuffled, context.getLoop().getRandom());
     for (ShardReplica replica : shuffled) {

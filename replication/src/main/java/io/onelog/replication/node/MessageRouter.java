@@ -101,9 +101,11 @@ final class MessageRouter implements PeerListener {
   private void onAppendFrame(Endpoint sender, AppendFrame frame) {
     connectedNodeIds.add(sender.nodeId());
     WireReader reader = new WireReader(frame.appends());
+    boolean hasEntries = false;
     while (reader.hasRemaining()) {
       Append append = Append.read(reader);
       ByteBuffer entries = Append.readEntries(reader);
+      hasEntries |= entries.hasRemaining();
       ShardReplica replica = findReplica(append.shardId());
       if (!EntryCursor.isValidSequence(entries, append.previousIndex() + 1)) {
         context.countEvent(ReplicationEvent.MALFORMED_MESSAGES);
@@ -111,6 +113,9 @@ final class MessageRouter implements PeerListener {
         replica.getRole().onAppend(sender.nodeId(), append, entries, frame.isCatchUp());
       }
     }
+    context
+        .getSyncScheduler()
+        .onPeerFrame(sender.nodeId(), frame.roundTime(), frame.isPaced(), hasEntries);
   }
 
   private void onAckFrame(Endpoint sender, AckFrame frame) {

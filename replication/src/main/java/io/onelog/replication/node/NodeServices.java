@@ -7,7 +7,7 @@ import io.onelog.replication.follower.AckSender;
 import io.onelog.replication.leader.GroupCommit;
 import java.util.function.IntPredicate;
 
-/** The node-wide objects that every replica uses. */
+/** The objects that all replicas of a loop use. */
 record NodeServices(
     ReplicationContext context,
     GroupCommit groupCommit,

@@ -51,7 +51,7 @@ final class ReplicaRole {
     this.context = services.context();
     this.log = log;
     this.storedLog = log.getStoredLog();
-    this.installer = new SnapshotInstaller(context, log, services.ackSender());
+    this.installer = new SnapshotInstaller(context, log);
     this.damageReporter = new DamageReporter(context, log);
     this.shard = shard;
   }

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** A node's replicas, with constant-time lookup and iteration in shard order. */
+/** A loop's replicas, with constant-time lookup and iteration in shard order. */
 final class ReplicaTable {
   private final Long2ObjectHashMap<ShardReplica> replicasByKey = new Long2ObjectHashMap<>();
   private final SortedMap<ShardId, ShardReplica> sortedReplicas = new TreeMap<>();

@@ -1,7 +1,6 @@
 package io.onelog.replication.node;
 
-import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MeterRegistry;
+import io.onelog.core.NodeGauges;
 import io.onelog.replication.RetentionHold;
 import io.onelog.replication.leader.LeaderState;
 import java.time.Duration;
@@ -12,6 +11,8 @@ import java.util.stream.Collectors;
 /** Publishes a sample of the replicas' state, which a metrics thread may read at any time. */
 final class ReplicationGauges {
   static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+
+  private static final String PREFIX = "onelog.replication.";
 
   private record Sample(
       long replicaCount,
@@ -24,14 +25,14 @@ final class ReplicationGauges {
 
   private volatile Sample sample = new Sample(0, 0, 0, 0, 0, 0, 0);
 
-  ReplicationGauges(MeterRegistry metrics) {
-    registerGauge(metrics, "replicas", Sample::replicaCount);
-    registerGauge(metrics, "leaders", Sample::leaderCount);
-    registerGauge(metrics, "leaders.unwritable", Sample::unwritableCount);
-    registerGauge(metrics, "replicas.out.of.sync", Sample::outOfSyncCount);
-    registerGauge(metrics, "catch.up.remaining.entries", Sample::lagEntries);
-    registerGauge(metrics, "catch.up.remaining.seconds", Sample::catchUpSeconds);
-    registerGauge(metrics, "retention.held.records", Sample::heldRecordCount);
+  ReplicationGauges(NodeGauges gauges) {
+    registerSum(gauges, "replicas", Sample::replicaCount);
+    registerSum(gauges, "leaders", Sample::leaderCount);
+    registerSum(gauges, "leaders.unwritable", Sample::unwritableCount);
+    registerSum(gauges, "replicas.out.of.sync", Sample::outOfSyncCount);
+    registerSum(gauges, "catch.up.remaining.entries", Sample::lagEntries);
+    gauges.registerMax(PREFIX + "catch.up.remaining.seconds", () -> sample.catchUpSeconds());
+    registerSum(gauges, "retention.held.records", Sample::heldRecordCount);
   }
 
   /** Takes a sample. The time to catch up is extrapolated from the last fall of the lag. */
@@ -61,8 +62,7 @@ final class ReplicationGauges {
                 .sum());
   }
 
-  private void registerGauge(MeterRegistry metrics, String name, ToDoubleFunction<Sample> value) {
-    Gauge.builder("onelog.replication." + name, () -> value.applyAsDouble(sample))
-        .register(metrics);
+  private void registerSum(NodeGauges gauges, String name, ToDoubleFunction<Sample> value) {
+    gauges.registerSum(PREFIX + name, () -> value.applyAsDouble(sample));
   }
 }

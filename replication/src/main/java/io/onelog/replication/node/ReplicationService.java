@@ -34,8 +34,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the replicas that the metadata assigns to this node. It holds none until this boot has
- * registered with the controller. A disk failure is thrown on the loop, which stops the node.
+ * Runs one loop's part of the replicas that the metadata assigns to this node. It holds none until
+ * this boot has registered with the controller. A disk failure is thrown on the loop, which stops
+ * the node.
  */
 public final class ReplicationService implements ReadableReplicas {
   private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(20);
@@ -69,7 +70,7 @@ public final class ReplicationService implements ReadableReplicas {
     groupCommit = new GroupCommit(context);
     ackSender = new AckSender(context);
     commitDispatcher = new CommitDispatcher(environment.loop());
-    gauges = new ReplicationGauges(environment.metrics());
+    gauges = new ReplicationGauges(environment.gauges());
     scrubber = new LogScrubber(context, config.scrub(), replicas);
     opener = new ReplicaOpener(context, this::openIfAssigned);
     router = new MessageRouter(context, replicas, opener, groupCommit);
@@ -126,14 +127,14 @@ public final class ReplicationService implements ReadableReplicas {
     commitDispatcher.addListener(listener);
   }
 
-  /** Returns the readers that hold back retention in the shards that this node leads. */
+  /** Returns the readers that hold back retention in the shards that this loop leads. */
   public List<RetentionHold> getRetentionHolds() {
     return replicas.getReplicas().stream()
         .flatMap(replica -> replica.getRole().getRetentionHolds().stream())
         .toList();
   }
 
-  /** Returns the records that this node has recently deleted before a reader had read them. */
+  /** Returns the records that this loop has recently deleted before a reader had read them. */
   public List<UnreadRecords> listUnreadDeletions() {
     return context.getUnreadDeletions().listTotals();
   }
@@ -194,7 +195,9 @@ public final class ReplicationService implements ReadableReplicas {
   }
 
   private boolean isAssigned(ShardId shardId, ShardInfo shard) {
-    return shard.replicas().contains(context.getNodeId()) && !remover.isSuspended(shardId);
+    return context.ownsShard(shardId)
+        && shard.replicas().contains(context.getNodeId())
+        && !remover.isSuspended(shardId);
   }
 
   private void updateReplica(ShardId shardId, ShardInfo shard) {

@@ -162,10 +162,10 @@ final class ShardReplica implements Replica {
   }
 
   @Override
-  public void requestDeferredFlush() {
+  public void requestDeferredFlush(long maxDelayNanos) {
     LeaderState leaderState = role.getLeadership();
     if (leaderState != null) {
-      leaderState.requestDeferredFlush();
+      leaderState.requestDeferredFlush(maxDelayNanos);
     }
   }
 

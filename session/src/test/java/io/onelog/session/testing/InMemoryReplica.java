@@ -151,7 +151,7 @@ final class InMemoryReplica implements Replica {
   }
 
   @Override
-  public void requestDeferredFlush() {
+  public void requestDeferredFlush(long maxDelayNanos) {
     requestFlush();
   }
 

@@ -47,6 +47,12 @@ final class EntryAppender {
 
   /** Returns the entry that the next flush appends. It is valid until then. */
   EntryBuffer getOpenEntry() {
+    return getOpenEntry(0);
+  }
+
+  /** As {@link #getOpenEntry()}, for a request whose flush may wait for {@code maxDelayNanos}. */
+  EntryBuffer getOpenEntry(long maxDelayNanos) {
+    replica.requestDeferredFlush(maxDelayNanos);
     // In holdover, a gateway's timestamps rest on one monotonic clock, which may be slow.
     return openEntry == null ? startEntry(context.loop().getClock().isInHoldover()) : openEntry;
   }
@@ -57,6 +63,7 @@ final class EntryAppender {
    */
   void startEntryWithAppendTime() {
     flush();
+    replica.requestFlush();
     startEntry(false);
     appendTimeMillis = computeAppendTime();
   }
@@ -76,7 +83,7 @@ final class EntryAppender {
       appendTimeMillis = computeAppendTime();
       StateChanges.writeAppendTime(appendTimeMillis, entry.changes());
     }
-    replica.requestDeferredFlush();
+
     return entry;
   }
 

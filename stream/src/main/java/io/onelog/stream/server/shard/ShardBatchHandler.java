@@ -97,10 +97,11 @@ final class ShardBatchHandler {
       operation.read(input);
       context.metrics().duplicateOperations.increment();
     }
-    orderGuard.advanceTime(context.loop().getMonotonicNanos(), appender.getOpenEntry().changes());
+    orderGuard.advanceTime(
+        context.loop().getMonotonicNanos(), appender.getOpenEntry(Long.MAX_VALUE).changes());
     // A shard batch of duplicates also writes an entry, whose commit implies that of the originals.
     do {
-      EntryBuffer entry = appender.getOpenEntry();
+      EntryBuffer entry = appender.getOpenEntry(Long.MAX_VALUE);
       for (; input.hasRemaining() && !appender.isFull(); endSequence++) {
         operation.read(input);
         executeOperation(entry, channel, endSequence);

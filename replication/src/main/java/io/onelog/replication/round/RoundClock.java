@@ -1,0 +1,91 @@
+package io.onelog.replication.round;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Decides when the commit rounds of a node's loops start. It is thread-safe.
+ *
+ * <p>A round starts at once while a token bucket allows it. Otherwise the node is <em>paced</em>,
+ * and rounds start when the <em>round time</em> is a multiple of the interval. Every frame carries
+ * its sender's round time, and a receiver that is behind advances to it. So the rounds of connected
+ * nodes start within the least network delay of each other, and one sync can serve them all. A
+ * wrong round time affects only that sharing.
+ *
+ * <p>Parameters and results whose names end in {@code Nanos} are monotonic times or durations.
+ */
+public final class RoundClock {
+  /** The bucket gains 2,500 tokens a second, so one closed-loop client never empties it. */
+  private static final long NANOS_PER_TOKEN = 400_000;
+
+  private static final long CAPACITY_NANOS = 128 * NANOS_PER_TOKEN;
+
+  /** A node stays paced for at most this long after its load has ended. */
+  private static final long MAX_DEFICIT_NANOS = 50_000_000;
+
+  private final long intervalNanos;
+  private final long maxDeferredRoundCount;
+  private final AtomicLong roundTimeOffset = new AtomicLong();
+
+  /** The time at which the bucket holds exactly zero tokens. */
+  private final AtomicLong zeroTokensNanos = new AtomicLong(-CAPACITY_NANOS);
+
+  public RoundClock(Duration interval, Duration maxDeferral) {
+    intervalNanos = Math.max(1, interval.toNanos());
+    maxDeferredRoundCount = Math.max(1, maxDeferral.toNanos() / intervalNanos);
+  }
+
+  public boolean isPaced(long nowNanos) {
+    return zeroTokensNanos.get() > nowNanos;
+  }
+
+  /** Takes {@code tokenCount} tokens, even if the bucket has fewer. */
+  public void takeTokens(long nowNanos, long tokenCount) {
+    zeroTokensNanos.updateAndGet(
+        zeroNanos ->
+            Math.min(
+                Math.max(zeroNanos, nowNanos - CAPACITY_NANOS) + tokenCount * NANOS_PER_TOKEN,
+                nowNanos + MAX_DEFICIT_NANOS));
+  }
+
+  /** Returns the number of intervals, at least 1, that a flush may wait. */
+  public long countRoundsWithin(long maxDelayNanos) {
+    return Math.clamp(maxDelayNanos / intervalNanos, 1, maxDeferredRoundCount);
+  }
+
+  /**
+   * Returns the start of the round that serves a request made at {@code requestNanos}.
+   *
+   * @param roundCount a paced node uses only the rounds whose number is a multiple of this
+   */
+  public long findRoundStart(long requestNanos, long roundCount) {
+    return Math.clamp(
+        zeroTokensNanos.get(), requestNanos, findPacedRoundStart(requestNanos, roundCount));
+  }
+
+  /** As {@link #findRoundStart}, whatever the bucket holds. */
+  public long findPacedRoundStart(long requestNanos, long roundCount) {
+    long periodNanos = roundCount * intervalNanos;
+    return requestNanos + periodNanos - Math.floorMod(getRoundTime(requestNanos), periodNanos);
+  }
+
+  public long getRoundTime(long nowNanos) {
+    return nowNanos + roundTimeOffset.get();
+  }
+
+  /** Advances the round time to {@code peerRoundTime}, if it is behind. */
+  void observeRoundTime(long nowNanos, long peerRoundTime) {
+    long offset = roundTimeOffset.get();
+    if (peerRoundTime - (nowNanos + offset) > 0) {
+      roundTimeOffset.compareAndSet(offset, peerRoundTime - nowNanos);
+    }
+  }
+
+  long getRoundNumber(long roundTime) {
+    return Math.floorDiv(roundTime, intervalNanos);
+  }
+
+  long getIntervalNanos() {
+    return intervalNanos;
+  }
+}

@@ -1,0 +1,110 @@
+package io.onelog.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
+import io.onelog.storage.StorageConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When commit rounds start, and how many entries and syncs they make. All times are simulated. */
+class CommitRoundTest {
+  private static final Duration INTERVAL = ReplicationConfig.DEFAULT.groupCommitInterval();
+  private static final int WRITES_PER_INTERVAL = 5;
+
+  private final TestCluster cluster =
+      new TestCluster(
+          new Options(
+              Options.DEFAULT.settings().withShardCounts(12, 12),
+              StorageConfig.SMALL,
+              ReplicationConfig.DEFAULT,
+              true));
+
+  @BeforeEach
+  void waitUntilIdle() {
+    cluster.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void shouldFlushEachWriteOfClosedLoopClientAtOnce() {
+    Replica leader = cluster.waitForWritableLeader();
+
+    for (int writeCount = 1; writeCount <= 1_000; writeCount++) {
+      cluster.tryDeferrableWrite(leader);
+      cluster.runFor(Duration.ofNanos(500_000));
+
+      assertThat(leader.getEndOffset()).isEqualTo(writeCount);
+      cluster.runUntil(() -> leader.getCommitOffset() == leader.getEndOffset());
+    }
+  }
+
+  @Test
+  void shouldDeferFlushesOnlyWhileManyShardsAreBusy() {
+    List<Replica> leaders = listLeaders(0);
+    long deferredRoundCount = ReplicationConfig.DEFAULT.maxFlushDeferral().dividedBy(INTERVAL);
+
+    assertThat(writeFor(60, leaders.subList(0, 1), cluster::tryDeferrableWrite)).isGreaterThan(150);
+    writeFor(10, leaders, cluster::tryDeferrableWrite);
+    assertThat(writeFor(60, leaders, cluster::tryDeferrableWrite))
+        .isEqualTo(60 / deferredRoundCount);
+  }
+
+  @Test
+  void shouldFlushPromptWriteInNextRoundOfBusyNode() {
+    List<Replica> busyLeaders = listLeaders(0).subList(0, 12);
+    Replica promptLeader = listLeaders(0).getLast();
+    writeFor(10, busyLeaders, cluster::tryDeferrableWrite);
+
+    for (int writeCount = 1; writeCount <= 10; writeCount++) {
+      cluster.tryWrite(promptLeader);
+      writeFor(1, busyLeaders, cluster::tryDeferrableWrite);
+
+      assertThat(promptLeader.getEndOffset()).isEqualTo(writeCount);
+    }
+  }
+
+  @Test
+  void shouldSyncOncePerRoundForEntriesOfAllNodes() {
+    List<Replica> leaders =
+        cluster.getShard().replicas().stream()
+            .flatMap(nodeId -> listLeaders(nodeId).stream().limit(4))
+            .toList();
+    writeFor(20, leaders, cluster::tryWrite);
+    List<Long> initialSyncCounts = List.of(countSyncs(0), countSyncs(1), countSyncs(2));
+
+    writeFor(100, leaders, cluster::tryWrite);
+
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      assertThat(countSyncs(nodeId) - initialSyncCounts.get(nodeId)).isBetween(95L, 115L);
+    }
+    cluster.verifyConvergence();
+  }
+
+  /** Writes to all {@code leaders}, and returns the number of new entries of the first. */
+  private long writeFor(int intervalCount, List<Replica> leaders, Predicate<Replica> write) {
+    long firstIndex = leaders.getFirst().getLastIndex();
+    for (int step = 0; step < intervalCount * WRITES_PER_INTERVAL; step++) {
+      assertThat(leaders).allMatch(write);
+      cluster.runFor(INTERVAL.dividedBy(WRITES_PER_INTERVAL));
+    }
+    return leaders.getFirst().getLastIndex() - firstIndex;
+  }
+
+  private List<Replica> listLeaders(int nodeId) {
+    return cluster.getNode(nodeId).replication().getReplicas().stream()
+        .filter(Replica::isLeader)
+        .toList();
+  }
+
+  private long countSyncs(int nodeId) {
+    return cluster
+        .getNode(nodeId)
+        .getEnvironment()
+        .metrics()
+        .timer("onelog.storage.commit")
+        .count();
+  }
+}
