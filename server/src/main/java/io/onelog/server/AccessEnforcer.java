@@ -3,6 +3,7 @@ package io.onelog.server;
 import io.onelog.core.codec.TypeId;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.core.loop.LoopCalls;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.NodeInfo;
@@ -41,7 +42,8 @@ public final class AccessEnforcer implements PeerListener {
   @TypeId(183)
   public record Confirmation(long requestId) implements Message {}
 
-  private record Gateway(EventLoop loop, Consumer<String> connectionCloser) {}
+  /** A loop that applies users and rules. */
+  private record Enforcer(EventLoop loop, Consumer<String> connectionCloser) {}
 
   private record Call(
       Request request,
@@ -53,7 +55,7 @@ public final class AccessEnforcer implements PeerListener {
   private final Messenger messenger;
   private final MetadataService service;
   private final MetadataClient metadata;
-  private final List<Gateway> gateways = new ArrayList<>();
+  private final List<Enforcer> enforcers = new ArrayList<>();
   private final Map<Long, Call> calls = new TreeMap<>();
 
   AccessEnforcer(EventLoop loop, Messenger messenger, MetadataService service) {
@@ -68,7 +70,12 @@ public final class AccessEnforcer implements PeerListener {
   }
 
   void addGateway(EventLoop gatewayLoop, Consumer<String> connectionCloser) {
-    gateways.add(new Gateway(gatewayLoop, connectionCloser));
+    enforcers.add(new Enforcer(gatewayLoop, connectionCloser));
+  }
+
+  /** Adds a loop that applies users and rules, and has no MQTT connections. */
+  void addLoop(EventLoop otherLoop) {
+    enforcers.add(new Enforcer(otherLoop, _ -> {}));
   }
 
   /**
@@ -137,27 +144,20 @@ public final class AccessEnforcer implements PeerListener {
     }
   }
 
+  /** Each loop runs its task after every metadata image that was forwarded before it. */
   private void handleRequest(Endpoint peer, Request request) {
     if (service.getEnforcedAccessVersion() >= request.accessVersion()) {
-      visitGateways(0, peer, request);
+      LoopCalls.awaitAll(
+          loop,
+          enforcers,
+          Enforcer::loop,
+          (enforcer, onDone) -> {
+            if (request.clientId() != null) {
+              enforcer.connectionCloser().accept(request.clientId());
+            }
+            onDone.run();
+          },
+          () -> messenger.send(peer, new Confirmation(request.requestId())));
     }
-  }
-
-  /** A gateway's loop runs this task after every metadata image that was forwarded before it. */
-  private void visitGateways(int firstIndex, Endpoint peer, Request request) {
-    if (firstIndex == gateways.size()) {
-      messenger.send(peer, new Confirmation(request.requestId()));
-      return;
-    }
-    Gateway gateway = gateways.get(firstIndex);
-    gateway
-        .loop()
-        .execute(
-            () -> {
-              if (request.clientId() != null) {
-                gateway.connectionCloser().accept(request.clientId());
-              }
-              loop.execute(() -> visitGateways(firstIndex + 1, peer, request));
-            });
   }
 }

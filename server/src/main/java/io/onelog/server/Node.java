@@ -19,6 +19,7 @@ import io.onelog.mqtt.ClientHistory;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.server.admin.QueryClient;
 import io.onelog.server.admin.QueryServer;
+import io.onelog.server.admin.RetentionMonitor;
 import io.onelog.server.admin.StorageAccess;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.session.client.CredentialClient;
@@ -27,14 +28,17 @@ import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.NetworkMessenger;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state machines on a node's main loop. Production and the simulator both assemble a node here.
+ * The state machines on a node's main loop and its shard loops. Production and the simulator both
+ * assemble a node here.
  */
 public final class Node {
   private final ClientHistory clientHistory = new ClientHistory();
@@ -48,6 +52,17 @@ public final class Node {
   private final @Nullable StorageRole storage;
   private final DeviceRelease deviceRelease;
 
+  /** Assembles a node that runs everything on its main loop. */
+  public Node(
+      NodeConfig config,
+      Environment environment,
+      Network network,
+      @Nullable FileSystem fileSystem,
+      Function<Messenger, ConsensusLog> consensusLogFactory)
+      throws IOException {
+    this(config, environment, network, _ -> environment.loop(), fileSystem, consensusLogFactory);
+  }
+
   /**
    * Recovers the data directory, which blocks, then binds the listeners and starts the roles.
    *
@@ -58,6 +73,7 @@ public final class Node {
       NodeConfig config,
       Environment environment,
       Network network,
+      LoopFactory loopFactory,
       @Nullable FileSystem fileSystem,
       Function<Messenger, ConsensusLog> consensusLogFactory)
       throws IOException {
@@ -97,10 +113,10 @@ public final class Node {
                 config,
                 environment,
                 network,
+                loopFactory,
                 requireNonNull(fileSystem),
                 messenger,
-                metadata.getIdentityManager(),
-                metadata.getClient())
+                metadata)
             : null;
     deviceRelease =
         new DeviceRelease(
@@ -108,7 +124,7 @@ public final class Node {
             metadata.getClient(),
             config.hasRole(NodeRole.GATEWAY) ? config.gatewayThreadCount() : 0);
     if (storage != null) {
-      storage.followSavedImages(metadata.getSavedView());
+      storage.getShardLoops().forEach(shards -> accessEnforcer.addLoop(shards.getLoop()));
     } else if (config.hasRole(NodeRole.CONTROLLER)) {
       UnreadRecordGuard.startOnVoter(
           environment, config.modules().session().timeouts(), messenger, metadata.getClient());
@@ -137,17 +153,11 @@ public final class Node {
     return credentials;
   }
 
-  /** Returns the node's replicas, or null if it has no storage role. */
-  public @Nullable ReplicaManager getReplicaManager() {
-    return storage == null ? null : storage.getReplicaManager();
-  }
-
-  /**
-   * Returns whether the node has registered, its voter is current, every shard has a live leader,
-   * and those led here accept writes.
-   */
-  public boolean isReady() {
-    return hasCurrentMetadata() && findUnavailableShards().isEmpty();
+  /** Returns the replicas of each shard loop. Each element is confined to its loop. */
+  public List<ReplicaManager> listReplicaManagers() {
+    return storage == null
+        ? List.of()
+        : storage.getShardLoops().stream().<ReplicaManager>map(ShardLoop::replication).toList();
   }
 
   /** Returns whether the node has registered, reaches the controller, and its voter is current. */
@@ -159,16 +169,28 @@ public final class Node {
   }
 
   /**
+   * Asks the shard loops, and gives {@code callback} the result of {@link
+   * #selectUnavailableShards}.
+   */
+  public void findUnavailableShards(Consumer<Set<ShardId>> callback) {
+    if (storage == null) {
+      callback.accept(selectUnavailableShards(_ -> false));
+    } else {
+      storage.findWritableShards(
+          writable -> callback.accept(selectUnavailableShards(writable::contains)));
+    }
+  }
+
+  /**
    * Returns a new set of the shards that have no live leader, or are led here and refuse writes.
    */
-  public Set<ShardId> findUnavailableShards() {
+  public Set<ShardId> selectUnavailableShards(Predicate<ShardId> isWritable) {
     ClusterMetadata cluster = metadata.getClient().getMetadata();
     Set<ShardId> unavailable = new TreeSet<>();
     cluster.forEachShard(
         (shardId, shard) -> {
           if (!cluster.isAlive(shard.leaderId())
-              || (shard.leaderId() == config.nodeId()
-                  && !requireNonNull(storage).isAvailableForWrites(shardId))) {
+              || (shard.leaderId() == config.nodeId() && !isWritable.test(shardId))) {
             unavailable.add(shardId);
           }
         });
@@ -215,7 +237,8 @@ public final class Node {
   /** Starts answering the HTTP API's queries, and returns the client that sends them. */
   QueryClient startQueries() {
     StorageAccess access = storage == null ? null : storage.getAccess();
-    new QueryServer(environment, metadata, clock, access, config.dataDirectory())
+    RetentionMonitor retention = storage == null ? null : storage.getRetentionMonitor();
+    new QueryServer(environment, metadata, clock, access, retention, config.dataDirectory())
         .register(messenger);
 
     return new QueryClient(environment, messenger);

@@ -3,123 +3,157 @@ package io.onelog.server;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.disk.FileSystem;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.core.loop.LoopCalls;
 import io.onelog.core.net.Network;
-import io.onelog.kafka.KafkaCompressor;
-import io.onelog.kafka.KafkaDecompressor;
 import io.onelog.kafka.KafkaService;
-import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.identity.IdentityManager;
-import io.onelog.replication.Replica;
-import io.onelog.replication.ReplicaManager;
-import io.onelog.replication.node.ReplicationService;
+import io.onelog.metadata.service.MetadataService;
 import io.onelog.server.admin.RetentionMonitor;
+import io.onelog.server.admin.ShardLoopAccess;
 import io.onelog.server.admin.StorageAccess;
 import io.onelog.server.config.ModuleConfigs;
 import io.onelog.server.config.NodeConfig;
-import io.onelog.session.server.SessionService;
 import io.onelog.session.server.source.UnreadRecordGuard;
 import io.onelog.storage.LogStore;
 import io.onelog.storage.log.DiskLogStore;
-import io.onelog.stream.record.Decompressor;
-import io.onelog.stream.server.StreamService;
-import io.onelog.transport.Messenger;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.NetworkMessenger;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** The log store, the replicas, their state machines and the Kafka front end of one node. */
+/**
+ * The log store, the shard loops and the Kafka front end of one node. Confined to the main loop.
+ */
 final class StorageRole {
-  private final ReplicationService replication;
+  private final EventLoop mainLoop;
+  private final List<ShardLoop> shardLoops = new ArrayList<>();
+  private final ReadableView readableView;
   private final KafkaService kafka;
   private final StorageAccess access;
+  private final RetentionMonitor retentionMonitor;
 
   StorageRole(
       NodeConfig config,
       Environment environment,
       Network network,
+      LoopFactory loopFactory,
       FileSystem fileSystem,
-      Messenger messenger,
-      IdentityManager identity,
-      MetadataClient metadata)
+      NetworkMessenger messenger,
+      MetadataService metadata)
       throws IOException {
     ModuleConfigs modules = config.modules();
-    LogStore logStore =
+    mainLoop = environment.loop();
+    readableView = new ReadableView(mainLoop, metadata.getClient());
+    List<Environment> environments =
+        createEnvironments(environment, loopFactory, messenger.getShardLoopCount());
+    IdentityManager identity = metadata.getIdentityManager();
+    LogStore store =
         DiskLogStore.open(
             environment,
             fileSystem,
             modules.storage(),
             identity.getDurableIdentity().evidence().walPosition());
-    identity.setWalPositionSupplier(logStore::getDurablePosition);
-    replication =
-        new ReplicationService(environment, modules.replication(), logStore, messenger, metadata);
-    Decompressor decompressor = new KafkaDecompressor();
-    StreamService streams =
-        new StreamService(
-            environment,
-            modules.stream(),
-            messenger,
-            metadata,
-            replication,
-            decompressor,
-            new KafkaCompressor());
-    SessionService sessions =
-        new SessionService(
-            environment,
-            modules.session(),
-            messenger,
-            metadata,
-            replication,
-            streams::createFenceClient,
-            decompressor);
+    identity.setWalPositionSupplier(store::getDurablePosition);
+    UnreadRecordGuard guard =
+        new UnreadRecordGuard(
+            environment, modules.session().timeouts(), messenger, metadata.getClient());
+    List<Endpoint> endpoints = messenger.listShardEndpoints(config.nodeId());
+    for (int index = 0; index < endpoints.size(); index++) {
+      Endpoint endpoint = endpoints.get(index);
+      Environment loopEnvironment = environments.get(index);
+      EventLoop loop = loopEnvironment.loop();
+      ShardLoop shardLoop =
+          ShardLoop.start(
+              loopEnvironment,
+              modules,
+              store,
+              endpoint.isMain()
+                  ? messenger
+                  : messenger.attachEndpoint(loopEnvironment, endpoint.instance()),
+              endpoint.isMain() ? metadata.getClient() : metadata.createLoopClient(loop),
+              guard.createLoopGuard(loop));
+      shardLoop
+          .replication()
+          .followSavedImages(MutableMetadataView.follow(metadata.getSavedView(), loop));
+      readableView.addLoopView(shardLoop.replication().getReadableView());
+      shardLoops.add(shardLoop);
+    }
+    access =
+        new StorageAccess(
+            mainLoop,
+            shardLoops.stream()
+                .map(
+                    shards ->
+                        new ShardLoopAccess(
+                            shards.getLoop(), shards.replication(), shards.streams()))
+                .toList(),
+            messenger::getShardLoopIndex);
+    retentionMonitor =
+        new RetentionMonitor(
+            environment, metadata.getClient(), access, modules.storage().minFreeBytes());
     kafka =
         new KafkaService(
             environment,
             modules.kafka(),
             messenger,
-            metadata,
-            replication,
-            streams,
+            metadata.getClient(),
+            shardLoops.getFirst().replication(),
+            shardLoops.getFirst().streams(),
             config.security().authenticatesKafka()
-                ? UserAuthenticators.create(environment.loop(), replication.getReadableView())
+                ? UserAuthenticators.create(mainLoop, getReadableView())
                 : null);
-    access =
-        new StorageAccess(
-            replication,
-            streams,
-            new RetentionMonitor(
-                environment, metadata, replication, modules.storage().minFreeBytes()));
-    replication.start(
-        (replica, stream) ->
-            stream.isInternal()
-                ? sessions.createStateMachine(replica)
-                : streams.createStateMachine(replica, stream),
-        new UnreadRecordGuard(environment, modules.session().timeouts(), messenger, metadata));
     identity.addDivergenceListener(kafka::close);
     kafka.listen(network, config.kafka().bind());
   }
 
-  void followSavedImages(MetadataView savedView) {
-    replication.followSavedImages(savedView);
+  private static List<Environment> createEnvironments(
+      Environment main, LoopFactory loopFactory, int shardLoopCount) {
+    return shardLoopCount == 0
+        ? List.of(main)
+        : IntStream.rangeClosed(1, shardLoopCount)
+            .mapToObj(number -> main.withLoop(loopFactory.createLoop("shard-" + number)))
+            .toList();
+  }
+
+  List<ShardLoop> getShardLoops() {
+    return shardLoops;
   }
 
   MetadataView getReadableView() {
-    return replication.getReadableView();
-  }
-
-  ReplicaManager getReplicaManager() {
-    return replication;
+    return readableView.getView();
   }
 
   StorageAccess getAccess() {
     return access;
   }
 
-  boolean isAvailableForWrites(ShardId shardId) {
-    Replica replica = replication.getReplica(shardId);
-    return replica != null && replica.isAvailableForWrites();
+  RetentionMonitor getRetentionMonitor() {
+    return retentionMonitor;
+  }
+
+  void findWritableShards(Consumer<Set<ShardId>> callback) {
+    LoopCalls.<ShardLoop, List<ShardId>>collectResults(
+        mainLoop,
+        shardLoops,
+        ShardLoop::getLoop,
+        (shards, onResult) -> onResult.accept(shards.listWritableShards()),
+        lists -> callback.accept(lists.stream().flatMap(List::stream).collect(Collectors.toSet())));
   }
 
   void drain(Runnable onDone) {
-    replication.handOverLeaderships(
+    LoopCalls.awaitAll(
+        mainLoop,
+        shardLoops,
+        ShardLoop::getLoop,
+        (shards, onHandedOver) -> shards.replication().handOverLeaderships(onHandedOver),
         () -> {
           kafka.close();
           onDone.run();

@@ -9,11 +9,10 @@ import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.replication.Replica;
-import io.onelog.replication.ReplicaManager;
 import io.onelog.replication.RetentionHold;
 import io.onelog.replication.UnreadRecordTotals;
 import io.onelog.replication.UnreadRecords;
+import io.onelog.server.admin.QueryResult.ReplicaReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,7 +50,7 @@ final class GroupLagMonitor {
 
   private final EventLoop loop;
   private final MetadataClient metadata;
-  private final ReplicaManager replicas;
+
   private final SeriesGauge lagGauge;
   private final SeriesGauge idleGauge;
   private final Counter removedRecords;
@@ -60,10 +59,10 @@ final class GroupLagMonitor {
   private List<UnreadRecords> idleGroups = List.of();
   private boolean isSampling;
 
-  GroupLagMonitor(Environment environment, MetadataClient metadata, ReplicaManager replicas) {
+  GroupLagMonitor(Environment environment, MetadataClient metadata) {
     this.loop = environment.loop();
     this.metadata = metadata;
-    this.replicas = replicas;
+
     lagGauge = new SeriesGauge(environment, "onelog.group.lag.records", "group");
     idleGauge = new SeriesGauge(environment, "onelog.group.idle.lag.records", "group");
     removedRecords = environment.metrics().counter("onelog.group.removed.unread.records");
@@ -79,19 +78,16 @@ final class GroupLagMonitor {
   }
 
   /** Starts a sample, which may take several loop cycles, unless one is running. */
-  void takeSample() {
+  void takeSample(List<ReplicaReport> replicas) {
     if (!isSampling) {
       isSampling = true;
-      new BudgetedJob(loop, new Sample()::runStep).runSteps();
+      new BudgetedJob(loop, new Sample(replicas)::runStep).runSteps();
     }
   }
 
   /** One pass over the groups of the previous sample, and then over the current ones. */
   private final class Sample {
-    private final Map<Integer, List<Replica>> leadersByStream =
-        replicas.getReplicas().stream()
-            .filter(Replica::isLeader)
-            .collect(Collectors.groupingBy(replica -> replica.getShardId().streamId()));
+    private final Map<Integer, List<ReplicaReport>> leadersByStream;
     private final long nowNanos = loop.getMonotonicNanos();
     private final GroupDirectory directory = metadata.getGroups();
     private final Iterator<Map.Entry<Key, Progress>> previous = progressByKey.entrySet().iterator();
@@ -100,6 +96,13 @@ final class GroupLagMonitor {
     private final Map<SeriesGauge.Series, Long> lags = new HashMap<>();
     private final Map<SeriesGauge.Series, Long> idleLags = new HashMap<>();
     private final List<UnreadRecords> idle = new ArrayList<>();
+
+    Sample(List<ReplicaReport> replicas) {
+      leadersByStream =
+          replicas.stream()
+              .filter(ReplicaReport::isLeader)
+              .collect(Collectors.groupingBy(replica -> replica.shardId().streamId()));
+    }
 
     boolean runStep() {
       if (previous.hasNext()) {
@@ -123,7 +126,7 @@ final class GroupLagMonitor {
 
     private void addGroup(GroupInfo group) {
       for (StreamInfo stream : group.listStreams(metadata.getMetadata())) {
-        List<Replica> leaders = leadersByStream.get(stream.id());
+        List<ReplicaReport> leaders = leadersByStream.get(stream.id());
         if (leaders == null) {
           continue;
         }
@@ -144,13 +147,12 @@ final class GroupLagMonitor {
   }
 
   private static Progress measureProgress(
-      GroupInfo group, List<Replica> leaders, @Nullable Progress previous, long nowNanos) {
+      GroupInfo group, List<ReplicaReport> leaders, @Nullable Progress previous, long nowNanos) {
     long lag = 0;
     long offsetSum = 0;
-    for (Replica leader : leaders) {
-      long offset = group.getFirstUnreadOffset(leader.getShardId());
-      long startOffset = leader.getStateMachine().extendRecords(leader).getLogStartOffset();
-      lag += Math.max(0, leader.getCommitOffset() - Math.max(offset, startOffset));
+    for (ReplicaReport leader : leaders) {
+      long offset = group.getFirstUnreadOffset(leader.shardId());
+      lag += Math.max(0, leader.commitOffset() - Math.max(offset, leader.startOffset()));
       offsetSum += offset;
     }
     return new Progress(

@@ -1,5 +1,7 @@
 package io.onelog.server.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.RecordCodec;
@@ -14,7 +16,6 @@ import io.onelog.metadata.service.MetadataService;
 import io.onelog.replication.Replica;
 import io.onelog.session.server.shard.SessionAdministration;
 import io.onelog.session.server.shard.SessionShard;
-import io.onelog.storage.SegmentSummary;
 import io.onelog.stream.server.shard.ProduceResult;
 import io.onelog.transport.Messenger;
 import java.nio.ByteBuffer;
@@ -32,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 public final class QueryServer {
   private static final int GROUP_PAGE_BYTES = 128 << 10;
   private static final int MAX_ANSWER_BYTES = Messenger.MAX_MESSAGE_BYTES / 2;
+
+  /** Reports wait for as long as a shard loop is stuck. */
+  private static final int MAX_WAITING_REPORTS = 4096;
+
   private static final RecordCodec<QueryResult> CODEC = RecordCodec.of(QueryResult.class);
   private static final QueryResult NOT_LEADER =
       new QueryResult.Unavailable("the shard's leader is changing");
@@ -40,24 +45,27 @@ public final class QueryServer {
   private final MetadataService metadata;
   private final ClockSynchronizer clock;
   private final @Nullable StorageAccess storage;
+  private final @Nullable RetentionMonitor retention;
   private final LoadSampler loadSampler;
   private final List<Consumer<QueryResult>> reportCallbacks = new ArrayList<>();
 
   /**
    * Creates the server.
    *
-   * @param storage null on a node without the storage role
+   * @param storage null on a node without the storage role, as is {@code retention}
    */
   public QueryServer(
       Environment environment,
       MetadataService metadata,
       ClockSynchronizer clock,
       @Nullable StorageAccess storage,
+      @Nullable RetentionMonitor retention,
       @Nullable Path dataDirectory) {
     this.loop = environment.loop();
     this.metadata = metadata;
     this.clock = clock;
     this.storage = storage;
+    this.retention = retention;
     this.loadSampler = new LoadSampler(environment.metrics(), dataDirectory);
   }
 
@@ -94,17 +102,22 @@ public final class QueryServer {
 
   private void answerStorageQuery(
       StorageAccess storage, Query query, Consumer<QueryResult> callback) {
+    Consumer<QueryResult> loopCallback = result -> loop.execute(() -> callback.accept(result));
     switch (query) {
       case Query.ListGroups list -> callback.accept(listGroups(list));
-      case Query.ApplySessionAction action -> applySessionAction(storage, action, callback);
-      case Query.RemoveRetained remove -> new RetainedRemoval().start(storage, remove, callback);
-      case Query.AppendBatch append -> appendBatch(storage, append, callback);
+      case Query.ApplySessionAction action ->
+          storage.executeOnOwner(
+              action.shardId(), owner -> applySessionAction(owner, action, loopCallback));
+      case Query.RemoveRetained remove -> RetainedRemoval.removeMessages(storage, remove, callback);
+      case Query.AppendBatch append ->
+          storage.executeOnOwner(
+              append.shardId(), owner -> appendBatch(owner, append, loopCallback));
       case Query.ReadRecords read -> {
         StreamInfo stream = metadata.getClient().getMetadata().getStream(read.streamId());
         if (stream == null || stream.isInternal()) {
           callback.accept(new QueryResult.Unavailable("the leader does not know the stream"));
         } else {
-          new RecordScan(loop, storage, stream, read, callback).readNextShard();
+          new RecordScan(storage, stream, read, loopCallback).readNextShard();
         }
       }
       case Query.ReportNode _ -> throw new IllegalArgumentException("query=" + query);
@@ -113,47 +126,43 @@ public final class QueryServer {
 
   /** Queries that arrive while a sample is being taken share it, which bounds the threads. */
   private void requestReport(Consumer<QueryResult> callback) {
+    if (reportCallbacks.size() >= MAX_WAITING_REPORTS) {
+      callback.accept(new QueryResult.Unavailable("too many reports are in progress"));
+      return;
+    }
     reportCallbacks.add(callback);
     if (reportCallbacks.size() == 1) {
       Thread.startVirtualThread(
           () -> {
             LoadSample load = loadSampler.takeSample();
-            loop.execute(() -> sendReport(load));
+            loop.execute(() -> sampleStorage(load));
           });
     }
   }
 
-  private void sendReport(LoadSample load) {
+  private void sampleStorage(LoadSample load) {
+    if (storage == null) {
+      sendReport(List.of(), RetentionReport.EMPTY, load);
+    } else {
+      storage.takeSample(
+          sample ->
+              sendReport(sample.replicas(), requireNonNull(retention).createReport(sample), load));
+    }
+  }
+
+  private void sendReport(
+      List<QueryResult.ReplicaReport> replicas, RetentionReport retentionReport, LoadSample load) {
     QueryResult report =
         new QueryResult.NodeReport(
             metadata.getClient().isControllerReachable(),
             metadata.isVoterLagging(),
             metadata.getClient().getDiskStatus(),
             clock.getReport(),
-            storage == null
-                ? List.of()
-                : storage.replicas().getReplicas().stream()
-                    .map(QueryServer::describeReplica)
-                    .toList(),
-            storage == null ? RetentionReport.EMPTY : storage.retention().createReport(),
+            replicas,
+            retentionReport,
             load);
     reportCallbacks.forEach(callback -> callback.accept(report));
     reportCallbacks.clear();
-  }
-
-  private static QueryResult.ReplicaReport describeReplica(Replica replica) {
-    List<SegmentSummary> segments = replica.getSegments();
-    return new QueryResult.ReplicaReport(
-        replica.getShardId(),
-        replica.isLeader(),
-        replica.isAvailableForWrites(),
-        replica.getLeaderEpoch(),
-        replica.getStateMachine().extendRecords(replica).getLogStartOffset(),
-        replica.getCommitOffset(),
-        replica.getEndOffset(),
-        segments.isEmpty() ? replica.getLastIndex() + 1 : segments.getFirst().firstIndex(),
-        replica.getLastIndex(),
-        segments.stream().mapToLong(SegmentSummary::sizeBytes).sum());
   }
 
   private QueryResult listGroups(Query.ListGroups query) {
@@ -203,8 +212,8 @@ public final class QueryServer {
   }
 
   private static void applySessionAction(
-      StorageAccess storage, Query.ApplySessionAction query, Consumer<QueryResult> callback) {
-    Replica replica = storage.findLeader(query.shardId());
+      ShardLoopAccess owner, Query.ApplySessionAction query, Consumer<QueryResult> callback) {
+    Replica replica = owner.findLeader(query.shardId());
     SessionAdministration sessions =
         replica != null && replica.getStateMachine() instanceof SessionShard shard
             ? shard.getAdministration()
@@ -221,12 +230,12 @@ public final class QueryServer {
   }
 
   private static void appendBatch(
-      StorageAccess storage, Query.AppendBatch query, Consumer<QueryResult> callback) {
-    if (storage.findLeader(query.shardId()) == null) {
+      ShardLoopAccess owner, Query.AppendBatch query, Consumer<QueryResult> callback) {
+    if (owner.findLeader(query.shardId()) == null) {
       callback.accept(NOT_LEADER);
       return;
     }
-    storage
+    owner
         .producer()
         .produce(
             query.shardId(),

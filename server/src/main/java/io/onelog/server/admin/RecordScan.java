@@ -3,7 +3,6 @@ package io.onelog.server.admin;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
-import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.KafkaDecompressor;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
@@ -27,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves one {@link Query.ReadRecords}, shard after shard, until a budget is spent. It starts at a
- * random shard, so that repeated queries starve none.
+ * random shard, so that repeated queries starve none. It moves to the loop of each shard in turn,
+ * and calls its callback on any of them.
  */
 final class RecordScan implements ReadListener {
   /** Bounds both the bytes read and the bytes returned, each but for its last item. */
@@ -40,7 +40,6 @@ final class RecordScan implements ReadListener {
   private static final int MAX_RECORD_BYTES = 2 << 20;
   private static final int MAX_HEADER_COUNT = 1024;
 
-  private final EventLoop loop;
   private final StorageAccess storage;
   private final StreamInfo stream;
   private final Query.ReadRecords query;
@@ -61,50 +60,54 @@ final class RecordScan implements ReadListener {
   private boolean isStoppedEarly;
 
   RecordScan(
-      EventLoop loop,
       StorageAccess storage,
       StreamInfo stream,
       Query.ReadRecords query,
       Consumer<QueryResult> callback) {
-    this.loop = loop;
+
     this.storage = storage;
     this.stream = stream;
     this.query = query;
     this.callback = callback;
     List<Integer> shardIndexes = new ArrayList<>(query.offsets().keySet());
-    Collections.shuffle(shardIndexes, loop.getRandom());
+    Collections.shuffle(shardIndexes, storage.mainLoop().getRandom());
     remainingShards = shardIndexes.iterator();
   }
 
   void readNextShard() {
-    while (remainingShards.hasNext()) {
+    if (remainingShards.hasNext()) {
       shardIndex = remainingShards.next();
-      Replica replica = storage.findLeader(new ShardId(stream.id(), shardIndex));
-      if (replica == null) {
-        callback.accept(
-            new QueryResult.Unavailable("the leader of shard " + shardIndex + " is changing"));
-        return;
-      }
-      RecordSource source = replica.getStateMachine().extendRecords(replica);
-      long requested = requireNonNull(query.offsets().get(shardIndex));
-      commitOffset = source.getCommitOffset();
-      nextOffset =
-          Math.max(
-              source.getLogStartOffset(), requested < 0 ? commitOffset + 1 + requested : requested);
-      isStoppedEarly = false;
-      if (nextOffset < commitOffset && readBytes < MAX_BYTES && !isResultFull()) {
-        int maxBytes = (int) (MAX_BYTES - readBytes);
-        long endOffset = source.readCachedRecords(nextOffset, maxBytes, this);
-        if (endOffset == RecordSource.CACHE_MISS) {
-          source.readRecords(nextOffset, maxBytes, IoClass.HISTORICAL, this);
-          return;
-        }
-        finishShard(endOffset);
-      } else {
-        finishShard(nextOffset);
-      }
+      storage.executeOnOwner(new ShardId(stream.id(), shardIndex), this::readShard);
+    } else {
+      callback.accept(new QueryResult.Records(records, nextOffsets, isAtEnd));
     }
-    callback.accept(new QueryResult.Records(records, nextOffsets, isAtEnd));
+  }
+
+  private void readShard(ShardLoopAccess owner) {
+    Replica replica = owner.findLeader(new ShardId(stream.id(), shardIndex));
+    if (replica == null) {
+      callback.accept(
+          new QueryResult.Unavailable("the leader of shard " + shardIndex + " is changing"));
+      return;
+    }
+    RecordSource source = replica.getStateMachine().extendRecords(replica);
+    long requested = requireNonNull(query.offsets().get(shardIndex));
+    commitOffset = source.getCommitOffset();
+    nextOffset =
+        Math.max(
+            source.getLogStartOffset(), requested < 0 ? commitOffset + 1 + requested : requested);
+    isStoppedEarly = false;
+    if (nextOffset < commitOffset && readBytes < MAX_BYTES && !isResultFull()) {
+      int maxBytes = (int) (MAX_BYTES - readBytes);
+      long endOffset = source.readCachedRecords(nextOffset, maxBytes, this);
+      if (endOffset == RecordSource.CACHE_MISS) {
+        source.readRecords(nextOffset, maxBytes, IoClass.HISTORICAL, this);
+      } else {
+        onReadCompleted(endOffset);
+      }
+    } else {
+      onReadCompleted(nextOffset);
+    }
   }
 
   @Override
@@ -123,10 +126,13 @@ final class RecordScan implements ReadListener {
     return true;
   }
 
+  /** In a compacted shard {@code endOffset} may lie beyond the last visited record. */
   @Override
   public void onReadCompleted(long endOffset) {
-    finishShard(endOffset);
-    loop.execute(this::readNextShard);
+    long resumeOffset = isStoppedEarly ? nextOffset : Math.max(nextOffset, endOffset);
+    nextOffsets.put(shardIndex, resumeOffset);
+    isAtEnd &= resumeOffset >= commitOffset;
+    readNextShard();
   }
 
   @Override
@@ -134,13 +140,6 @@ final class RecordScan implements ReadListener {
     callback.accept(
         new QueryResult.Unavailable(
             "cannot read offset %d of shard %d at present".formatted(nextOffset, shardIndex)));
-  }
-
-  /** In a compacted shard {@code endOffset} may lie beyond the last visited record. */
-  private void finishShard(long endOffset) {
-    long resumeOffset = isStoppedEarly ? nextOffset : Math.max(nextOffset, endOffset);
-    nextOffsets.put(shardIndex, resumeOffset);
-    isAtEnd &= resumeOffset >= commitOffset;
   }
 
   private boolean isResultFull() {

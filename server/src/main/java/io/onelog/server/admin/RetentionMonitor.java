@@ -5,11 +5,8 @@ import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.replication.Replica;
 import io.onelog.replication.RetentionHold;
 import io.onelog.replication.UnreadRecords;
-import io.onelog.replication.node.ReplicationService;
-import io.onelog.storage.SegmentSummary;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,37 +28,35 @@ public final class RetentionMonitor {
   private static final int MAX_REPORTED_COUNT = 1_000;
 
   private final MetadataClient metadata;
-  private final ReplicationService replication;
+  private final StorageAccess storage;
   private final long minFreeBytes;
   private final GroupLagMonitor groups;
   private final SeriesGauge heldRecords;
   private final SeriesGauge heldBytes;
   private Map<ShardId, Long> replicaSizes = Map.of();
   private int rateSampleCount;
+  private boolean isSampling;
   private volatile double writtenBytesPerSecond;
 
   /** Creates the monitor and starts its timer. */
   public RetentionMonitor(
-      Environment environment,
-      MetadataClient metadata,
-      ReplicationService replication,
-      long minFreeBytes) {
+      Environment environment, MetadataClient metadata, StorageAccess storage, long minFreeBytes) {
     this.metadata = metadata;
-    this.replication = replication;
+    this.storage = storage;
     this.minFreeBytes = minFreeBytes;
-    groups = new GroupLagMonitor(environment, metadata, replication);
+    groups = new GroupLagMonitor(environment, metadata);
     heldRecords = new SeriesGauge(environment, "onelog.retention.holder.records", "holder");
     heldBytes = new SeriesGauge(environment, "onelog.retention.holder.bytes", "holder");
     Gauge.builder("onelog.retention.written.bytes.per.second", () -> writtenBytesPerSecond)
         .register(environment.metrics());
-    environment.loop().schedulePeriodic(SAMPLE_INTERVAL, this::takeSample);
+    environment.loop().schedulePeriodic(SAMPLE_INTERVAL, this::requestSample);
   }
 
-  public RetentionReport createReport() {
+  RetentionReport createReport(StorageSample sample) {
     return new RetentionReport(
-        selectLargest(replication.getRetentionHolds(), RetentionHold::heldBytes),
+        selectLargest(sample.holds(), RetentionHold::heldBytes),
         selectLargest(groups.listIdleGroups(), UnreadRecords::recordCount),
-        replication.listUnreadDeletions(),
+        sample.deletions(),
         groups.listRemovedGroups(),
         (long) Math.ceil(writtenBytesPerSecond),
         minFreeBytes);
@@ -74,16 +69,25 @@ public final class RetentionMonitor {
         .toList();
   }
 
-  private void takeSample() {
-    groups.takeSample();
-    heldRecords.setValues(sumHolds(RetentionHold::getHeldRecordCount));
-    heldBytes.setValues(sumHolds(RetentionHold::heldBytes));
-    sampleWriteRate();
+  private void requestSample() {
+    if (!isSampling) {
+      isSampling = true;
+      storage.takeSample(this::onSample);
+    }
   }
 
-  private Map<SeriesGauge.Series, Long> sumHolds(ToLongFunction<RetentionHold> value) {
+  private void onSample(StorageSample sample) {
+    isSampling = false;
+    groups.takeSample(sample.replicas());
+    heldRecords.setValues(sumHolds(sample, RetentionHold::getHeldRecordCount));
+    heldBytes.setValues(sumHolds(sample, RetentionHold::heldBytes));
+    sampleWriteRate(sample);
+  }
+
+  private Map<SeriesGauge.Series, Long> sumHolds(
+      StorageSample sample, ToLongFunction<RetentionHold> value) {
     Map<SeriesGauge.Series, Long> sums = new HashMap<>();
-    for (RetentionHold hold : replication.getRetentionHolds()) {
+    for (RetentionHold hold : sample.holds()) {
       StreamInfo stream = metadata.getMetadata().getStream(hold.shardId().streamId());
       if (stream != null) {
         sums.merge(
@@ -95,14 +99,14 @@ public final class RetentionMonitor {
     return sums;
   }
 
-  private void sampleWriteRate() {
+  private void sampleWriteRate(StorageSample sample) {
     Map<ShardId, Long> sizes = new HashMap<>();
     long addedBytes = 0;
-    for (Replica replica : replication.getReplicas()) {
-      long sizeBytes = replica.getSegments().stream().mapToLong(SegmentSummary::sizeBytes).sum();
-      sizes.put(replica.getShardId(), sizeBytes);
+    for (QueryResult.ReplicaReport replica : sample.replicas()) {
+      long sizeBytes = replica.sizeBytes();
+      sizes.put(replica.shardId(), sizeBytes);
       addedBytes +=
-          Math.max(0, sizeBytes - replicaSizes.getOrDefault(replica.getShardId(), sizeBytes));
+          Math.max(0, sizeBytes - replicaSizes.getOrDefault(replica.shardId(), sizeBytes));
     }
     replicaSizes = sizes;
     rateSampleCount = Math.min(rateSampleCount + 1, RATE_SAMPLE_COUNT);

@@ -1,17 +1,32 @@
 package io.onelog.server.admin;
 
 import io.onelog.core.ShardId;
-import io.onelog.replication.Replica;
-import io.onelog.replication.ReplicaManager;
-import io.onelog.stream.server.BatchProducer;
-import org.jspecify.annotations.Nullable;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.core.loop.LoopCalls;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
-/** The parts of a node's storage role that queries use. Confined to the main loop. */
+/** Reaches a node's {@code shardLoops} from its {@code mainLoop}. Thread-safe. */
 public record StorageAccess(
-    ReplicaManager replicas, BatchProducer producer, RetentionMonitor retention) {
-  /** Returns this node's replica of {@code shardId} if it is a ready leader, otherwise null. */
-  @Nullable Replica findLeader(ShardId shardId) {
-    Replica replica = replicas.getReplica(shardId);
-    return replica != null && replica.isLeader() ? replica : null;
+    EventLoop mainLoop, List<ShardLoopAccess> shardLoops, ToIntFunction<ShardId> loopIndexOfShard) {
+  ShardLoopAccess getOwner(ShardId shardId) {
+    return shardLoops.get(loopIndexOfShard.applyAsInt(shardId));
+  }
+
+  /** Runs {@code task} on the loop that owns {@code shardId}. */
+  void executeOnOwner(ShardId shardId, Consumer<ShardLoopAccess> task) {
+    ShardLoopAccess owner = getOwner(shardId);
+    owner.loop().execute(() -> task.accept(owner));
+  }
+
+  /** Calls {@code callback} on the main loop, once every shard loop has answered. */
+  void takeSample(Consumer<StorageSample> callback) {
+    LoopCalls.<ShardLoopAccess, StorageSample>collectResults(
+        mainLoop,
+        shardLoops,
+        ShardLoopAccess::loop,
+        (shards, onSample) -> onSample.accept(shards.takeSample()),
+        samples -> callback.accept(StorageSample.mergeSamples(samples)));
   }
 }

@@ -122,7 +122,7 @@ final class ProbeRoutes {
       // Metadata that is not current proves nothing about a shard.
       if (context.mainLoop().runTask(node::hasCurrentMetadata)) {
         Set<ShardId> previous = unavailable;
-        unavailable = context.mainLoop().runTask(node::findUnavailableShards);
+        unavailable = context.mainLoop().<Set<ShardId>>awaitResult(node::findUnavailableShards);
         if (previous != null) {
           unavailable.retainAll(previous);
         }

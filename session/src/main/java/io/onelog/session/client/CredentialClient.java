@@ -10,7 +10,6 @@ import io.onelog.session.CredentialOutcome;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.ClientIdPartitioner;
 import io.onelog.session.protocol.CredentialRequest;
-import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -205,7 +204,7 @@ public final class CredentialClient {
         version = 0;
       }
       messenger.send(
-          Endpoint.ofNode(shard.leaderId()),
+          ClientIdPartitioner.getShardEndpoint(messenger, shard.leaderId(), shardIndex),
           new CredentialRequest(
               requestId, shardIndex, leaderEpoch, version, batches.element().changes()));
     }

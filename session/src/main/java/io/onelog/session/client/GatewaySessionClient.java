@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class GatewaySessionClient implements SessionClient {
   private final EventLoop loop;
   private final SessionConfig config;
+  private final Messenger messenger;
   private final MetadataView metadataView;
   private final SessionFrameBatcher<GatewayFrame.RequestBatch> batcher;
   private final CoalescingTimer flushTimer;
@@ -58,6 +59,7 @@ public final class GatewaySessionClient implements SessionClient {
       MetadataView metadataView) {
     this.loop = environment.loop();
     this.config = config;
+    this.messenger = messenger;
     this.metadataView = metadataView;
     long gatewayId = loop.getRandom().nextLong();
     batcher = new SessionFrameBatcher<>(messenger, batches -> new GatewayFrame(gatewayId, batches));
@@ -157,7 +159,9 @@ public final class GatewaySessionClient implements SessionClient {
     if (!shard.hasLeader()) {
       channel.close();
     } else if (channel.getLeader() == null || channel.getLeaderEpoch() != shard.leaderEpoch()) {
-      channel.open(Endpoint.ofNode(shard.leaderId()), shard.leaderEpoch());
+      channel.open(
+          ClientIdPartitioner.getShardEndpoint(messenger, shard.leaderId(), shardIndex),
+          shard.leaderEpoch());
     }
   }
 

@@ -145,8 +145,7 @@ public final class SimulatedCluster {
       if (node.isDestroyed() || membership.isRemoved(node.getId())) {
         continue;
       }
-      Node running = node.getNode();
-      if (running == null || node.isStopping() || !running.isReady()) {
+      if (node.isStopping() || !node.isReady()) {
         return "node " + node.getId() + " is not ready; " + describeShards();
       }
       ClusterMetadata metadata = node.getMetadata();
@@ -203,7 +202,8 @@ public final class SimulatedCluster {
   public @Nullable String findPendingEffect(Map<String, Long> memberCounts) {
     for (SimulatedNode node : getNodes(NodeRole.STORAGE)) {
       Node running = requireNonNull(node.getNode());
-      if (!requireNonNull(running.getReplicaManager()).getReplicas().stream()
+      if (!node.listReplicaManagers().stream()
+          .flatMap(replicas -> replicas.getReplicas().stream())
           .allMatch(Replica::isLeaderReachable)) {
         return "node " + node.getId() + " has no connection to a leader";
       }
@@ -256,8 +256,7 @@ public final class SimulatedCluster {
   }
 
   private void watchCommits(SimulatedNode node) {
-    ReplicaManager replicas = requireNonNull(node.getNode()).getReplicaManager();
-    if (replicas != null) {
+    for (ReplicaManager replicas : node.listReplicaManagers()) {
       Map<Replica, Long> readOffsets = new HashMap<>();
       replicas.addCommitListener(
           committed -> committed.forEach(replica -> readCommitted(node, replica, readOffsets)));

@@ -20,6 +20,7 @@ import io.onelog.server.Node;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.testkit.SimulatedHost;
+import io.onelog.testkit.SimulatedLoop;
 import io.onelog.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.io.SyncFailedException;
@@ -123,9 +124,35 @@ public final class SimulatedNode {
 
   /** Returns the running node's replica, or null. */
   public @Nullable Replica getReplica(ShardId shardId) {
+    for (ReplicaManager replicas : listReplicaManagers()) {
+      Replica replica = replicas.getReplica(shardId);
+      if (replica != null) {
+        return replica;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the replicas of each shard loop of the running node. */
+  List<ReplicaManager> listReplicaManagers() {
     Node running = getNode();
-    ReplicaManager replicas = running == null ? null : running.getReplicaManager();
-    return replicas == null ? null : replicas.getReplica(shardId);
+    return running == null ? List.of() : running.listReplicaManagers();
+  }
+
+  /**
+   * Returns whether the node has current metadata, every shard has a live leader, and those led
+   * here accept writes.
+   */
+  boolean isReady() {
+    Node running = getNode();
+    return running != null
+        && running.hasCurrentMetadata()
+        && running.selectUnavailableShards(this::isAvailableForWrites).isEmpty();
+  }
+
+  private boolean isAvailableForWrites(ShardId shardId) {
+    Replica replica = getReplica(shardId);
+    return replica != null && replica.isAvailableForWrites();
   }
 
   /** Returns the running node's image of the cluster, or an empty one. */
@@ -202,13 +229,15 @@ public final class SimulatedNode {
               config,
               environment,
               process.getNetwork(),
+              process::createLoop,
               hasDisk ? process.getFileSystem() : null,
               messenger -> consensus.createLog(process, messenger));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
     if (hasRole(NodeRole.GATEWAY)) {
-      new GatewayRole(node, 1, environment, process.getNetwork());
+      SimulatedLoop loop = hasRole(NodeRole.STORAGE) ? process.createLoop("gateway-1") : process;
+      new GatewayRole(node, 1, loop.getEnvironment(), loop.getNetwork());
     }
     startListener.accept(this);
   }

@@ -7,6 +7,8 @@ public enum Fault {
   GRACEFUL_STOP,
   PAUSE,
   BRIEF_PAUSE,
+  /** One of a node's loops runs no task for a while, and the others continue. */
+  LOOP_STALL,
   POWER_LOSS,
   POWER_LOSS_DURING_WRITE,
   POWER_LOSS_EVERYWHERE,

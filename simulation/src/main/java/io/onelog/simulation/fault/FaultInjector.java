@@ -15,6 +15,7 @@ import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.testkit.SimulatedDisk;
 import io.onelog.testkit.SimulatedHost;
+import io.onelog.testkit.SimulatedLoop;
 import io.onelog.testkit.SimulatedNetwork;
 import io.onelog.testkit.Simulator;
 import java.time.Duration;
@@ -149,6 +150,9 @@ public final class FaultInjector {
 
   /** Starts or resumes {@code node}. */
   public void runNode(SimulatedNode node) {
+    node.getProcess().getLoops().stream()
+        .filter(SimulatedLoop::isStalled)
+        .forEach(loop -> loop.setStalled(false));
     if (!node.getProcess().isAlive() && !node.isDestroyed()) {
       LOG.info("Starting {}", node);
       node.start();
@@ -175,6 +179,9 @@ public final class FaultInjector {
         simulator.schedule(
             Draws.drawDuration(random, Duration.ofMillis(10), Duration.ofSeconds(1)),
             node.getProcess()::resume);
+      }
+      case LOOP_STALL -> {
+        return stallLoop(node);
       }
       case POWER_LOSS -> host.losePower();
       case POWER_LOSS_DURING_WRITE -> disk.losePowerAfter(random.nextInt(40));
@@ -247,6 +254,15 @@ public final class FaultInjector {
       default -> operator.switchBalancing();
     }
     return node;
+  }
+
+  private SimulatedLoop stallLoop(SimulatedNode node) {
+    SimulatedLoop loop = Draws.drawElement(random, node.getProcess().getLoops());
+    loop.setStalled(true);
+    simulator.schedule(
+        Draws.drawDuration(random, Duration.ofMillis(10), Duration.ofSeconds(5)),
+        () -> loop.setStalled(false));
+    return loop;
   }
 
   private void startAddedNode(SimulatedNode node) {

@@ -10,6 +10,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.VoterSet;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.ClientIdPartitioner;
 import io.onelog.session.server.protocol.ReadIntent;
 import io.onelog.session.server.protocol.UnreadOffsetsQuery;
 import io.onelog.transport.Endpoint;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -194,10 +196,10 @@ public final class UnreadRecordGuard implements RetentionGuard {
         current.unansweredShards().stream().filter(isSelected).boxed().toList();
     sendQuery(
         createQuery(current, shardIndexes, true),
-        shardIndexes.stream()
-            .map(sessionStream.shards()::get)
-            .filter(ShardInfo::hasLeader)
-            .map(ShardInfo::leaderId));
+        index ->
+            Stream.of(sessionStream.shards().get(index))
+                .filter(ShardInfo::hasLeader)
+                .map(ShardInfo::leaderId));
   }
 
   private static UnreadOffsetsQuery createQuery(
@@ -211,15 +213,21 @@ public final class UnreadRecordGuard implements RetentionGuard {
     List<Integer> shardIndexes = current.unansweredShards().stream().boxed().toList();
     sendQuery(
         createQuery(current, shardIndexes, false),
-        shardIndexes.stream()
-            .flatMap(index -> sessionStream.shards().get(index).replicas().stream()));
+        index -> sessionStream.shards().get(index).replicas().stream());
     ReadIntent.Query query =
         new ReadIntent.Query(current.queryId(), current.voters().version(), shardIndexes);
     current.voters().getNodeIds().forEach(id -> messenger.send(Endpoint.ofNode(id), query));
   }
 
-  private void sendQuery(UnreadOffsetsQuery query, Stream<Integer> nodeIds) {
-    nodeIds.distinct().forEach(nodeId -> messenger.send(Endpoint.ofNode(nodeId), query));
+  private void sendQuery(UnreadOffsetsQuery query, IntFunction<Stream<Integer>> nodeIdsOfShard) {
+    query.sessionShardIndexes().stream()
+        .flatMap(
+            index ->
+                nodeIdsOfShard
+                    .apply(index)
+                    .map(nodeId -> ClientIdPartitioner.getShardEndpoint(messenger, nodeId, index)))
+        .distinct()
+        .forEach(endpoint -> messenger.send(endpoint, query));
   }
 
   private void handleReply(UnreadOffsetsQuery.Reply reply) {

@@ -18,20 +18,22 @@ import java.time.Duration;
 import java.util.Map;
 
 /**
- * Carries {@link ShareFrame}s between session shard leaders, as one frame per node and loop cycle.
+ * Carries {@link ShareFrame}s between session shard leaders, as one frame per peer and loop cycle.
  */
 public final class ShareTransport {
+  private final Messenger messenger;
   private final MetadataView metadataView;
   private final SessionFrameBatcher<ShareFrame.Report> reports;
   private final SessionFrameBatcher<ShareFrame.Grant> grants;
   private final CoalescingTimer timer;
 
-  /** Creates the transport, which passes what it receives to the node's current {@code leaders}. */
+  /** Creates the transport, which passes what it receives to the loop's current {@code leaders}. */
   public ShareTransport(
       EventLoop loop,
       Messenger messenger,
       MetadataView metadataView,
       Map<Integer, ShardLeader> leaders) {
+    this.messenger = messenger;
     this.metadataView = metadataView;
     reports = new SessionFrameBatcher<>(messenger, ShareFrame::new);
     grants = new SessionFrameBatcher<>(messenger, ShareFrame.Reply::new);
@@ -61,12 +63,12 @@ public final class ShareTransport {
   /** Sends {@code report}, unless the group's shard has no leader. */
   void sendReport(ShareFrame.Report report) {
     StreamInfo sessions = metadataView.getMetadata().getSessionStream();
-    ShardInfo shard =
-        sessions == null ? null : sessions.shards().get(getGroupShardIndex(report.sharedFilter()));
+    int shardIndex = getGroupShardIndex(report.sharedFilter());
+    ShardInfo shard = sessions == null ? null : sessions.shards().get(shardIndex);
     if (shard != null && shard.hasLeader()) {
       int leaseCount = report.heldLeases().size() + report.returnedLeases().size();
       reports.addItem(
-          Endpoint.ofNode(shard.leaderId()),
+          ClientIdPartitioner.getShardEndpoint(messenger, shard.leaderId(), shardIndex),
           report,
           MessageSizes.OVERHEAD_BYTES
               + report.sharedFilter().length()

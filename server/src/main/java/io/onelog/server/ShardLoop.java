@@ -1,0 +1,75 @@
+package io.onelog.server;
+
+import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.kafka.KafkaCompressor;
+import io.onelog.kafka.KafkaDecompressor;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.replication.Replica;
+import io.onelog.replication.RetentionGuard;
+import io.onelog.replication.node.ReplicationService;
+import io.onelog.server.config.ModuleConfigs;
+import io.onelog.session.server.SessionService;
+import io.onelog.storage.LogStore;
+import io.onelog.stream.record.Decompressor;
+import io.onelog.stream.server.StreamService;
+import io.onelog.transport.Messenger;
+import java.util.List;
+
+/** The replicas and state machines of the shards that one loop owns. Confined to that loop. */
+record ShardLoop(
+    Environment environment,
+    Messenger messenger,
+    MetadataClient metadata,
+    ReplicationService replication,
+    StreamService streams) {
+
+  static ShardLoop start(
+      Environment environment,
+      ModuleConfigs modules,
+      LogStore store,
+      Messenger messenger,
+      MetadataClient metadata,
+      RetentionGuard retentionGuard) {
+    ReplicationService replication =
+        new ReplicationService(environment, modules.replication(), store, messenger, metadata);
+    Decompressor decompressor = new KafkaDecompressor();
+    StreamService streams =
+        new StreamService(
+            environment,
+            modules.stream(),
+            messenger,
+            metadata,
+            replication,
+            decompressor,
+            new KafkaCompressor());
+    SessionService sessions =
+        new SessionService(
+            environment,
+            modules.session(),
+            messenger,
+            metadata,
+            replication,
+            streams::createFenceClient,
+            decompressor);
+    replication.start(
+        (replica, stream) ->
+            stream.isInternal()
+                ? sessions.createStateMachine(replica)
+                : streams.createStateMachine(replica, stream),
+        retentionGuard);
+    return new ShardLoop(environment, messenger, metadata, replication, streams);
+  }
+
+  EventLoop getLoop() {
+    return environment.loop();
+  }
+
+  List<ShardId> listWritableShards() {
+    return replication.getReplicas().stream()
+        .filter(Replica::isAvailableForWrites)
+        .map(Replica::getShardId)
+        .toList();
+  }
+}

@@ -1,0 +1,41 @@
+package io.onelog.server.admin;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.replication.Replica;
+import io.onelog.replication.node.ReplicationService;
+import io.onelog.storage.SegmentSummary;
+import io.onelog.stream.server.BatchProducer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of one shard loop that queries use. They are confined to {@code loop}. */
+public record ShardLoopAccess(EventLoop loop, ReplicationService replicas, BatchProducer producer) {
+  /** Returns the replica of {@code shardId} if it is a ready leader, otherwise null. */
+  @Nullable Replica findLeader(ShardId shardId) {
+    Replica replica = replicas.getReplica(shardId);
+    return replica != null && replica.isLeader() ? replica : null;
+  }
+
+  StorageSample takeSample() {
+    return new StorageSample(
+        replicas.getReplicas().stream().map(ShardLoopAccess::describeReplica).toList(),
+        replicas.getRetentionHolds(),
+        replicas.listUnreadDeletions());
+  }
+
+  private static QueryResult.ReplicaReport describeReplica(Replica replica) {
+    List<SegmentSummary> segments = replica.getSegments();
+    return new QueryResult.ReplicaReport(
+        replica.getShardId(),
+        replica.isLeader(),
+        replica.isAvailableForWrites(),
+        replica.getLeaderEpoch(),
+        replica.getStateMachine().extendRecords(replica).getLogStartOffset(),
+        replica.getCommitOffset(),
+        replica.getEndOffset(),
+        segments.isEmpty() ? replica.getLastIndex() + 1 : segments.getFirst().firstIndex(),
+        replica.getLastIndex(),
+        segments.stream().mapToLong(SegmentSummary::sizeBytes).sum());
+  }
+}
