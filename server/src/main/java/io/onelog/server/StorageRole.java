@@ -17,8 +17,7 @@ import io.onelog.server.admin.StorageAccess;
 import io.onelog.server.config.ModuleConfigs;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.session.server.source.UnreadRecordGuard;
-import io.onelog.storage.LogStore;
-import io.onelog.storage.log.DiskLogStore;
+import io.onelog.storage.log.SharedStore;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.NetworkMessenger;
 import java.io.IOException;
@@ -55,12 +54,14 @@ final class StorageRole {
     List<Environment> environments =
         createEnvironments(environment, loopFactory, messenger.getShardLoopCount());
     IdentityManager identity = metadata.getIdentityManager();
-    LogStore store =
-        DiskLogStore.open(
+    SharedStore store =
+        SharedStore.open(
             environment,
             fileSystem,
             modules.storage(),
-            identity.getDurableIdentity().evidence().walPosition());
+            identity.getDurableIdentity().evidence().walPosition(),
+            environments,
+            messenger::getShardLoopIndex);
     identity.setWalPositionSupplier(store::getDurablePosition);
     UnreadRecordGuard guard =
         new UnreadRecordGuard(
@@ -74,7 +75,7 @@ final class StorageRole {
           ShardLoop.start(
               loopEnvironment,
               modules,
-              store,
+              store.getView(index),
               endpoint.isMain()
                   ? messenger
                   : messenger.attachEndpoint(loopEnvironment, endpoint.instance()),
