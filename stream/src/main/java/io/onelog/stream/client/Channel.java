@@ -123,7 +123,7 @@ final class Channel {
     if (info == null || !info.hasLeader()) {
       leader = null;
     } else if (leader == null || info.leaderEpoch() != leaderEpoch) {
-      leader = Endpoint.ofNode(info.leaderId());
+      leader = dispatcher.getShardEndpoint(info.leaderId(), shard);
       leaderEpoch = info.leaderEpoch();
       rewind(ResendReason.LEADER_CHANGE);
       windowBytes = getConfig().maxShardBufferBytes();

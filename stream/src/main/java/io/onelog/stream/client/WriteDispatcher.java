@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
 import io.onelog.core.Stage;
 import io.onelog.core.StageSampler;
 import io.onelog.core.codec.WireReader;
@@ -42,6 +43,7 @@ public final class WriteDispatcher {
   private final MeterRegistry metrics;
   private final PublishConfig config;
   private final MetadataView view;
+  private final Messenger messenger;
   private final int nodeId;
   private final boolean isGateway;
   private final WriteFrameBatcher frames;
@@ -62,11 +64,12 @@ public final class WriteDispatcher {
     this.metrics = environment.metrics();
     this.config = config;
     this.view = view;
+    this.messenger = messenger;
     sendStage = new StageSampler(environment, Stage.PUBLISH_SEND);
     roundTripStage = new StageSampler(environment, Stage.PUBLISH_ROUND_TRIP);
     Endpoint endpoint = messenger.getLocalEndpoint();
     nodeId = endpoint.nodeId();
-    isGateway = !endpoint.isMain();
+    isGateway = endpoint.isGateway();
     frames = new WriteFrameBatcher(messenger, WriteRequest::new, config.frameBytes());
     sendTimer = new CoalescingTimer(loop, config.batchInterval(), this::sendQueuedChannels);
     long incarnation = view.getMetadata().getIncarnation(nodeId);
@@ -85,9 +88,7 @@ public final class WriteDispatcher {
         new PeerListener() {
           @Override
           public void onDisconnected(Endpoint peer) {
-            if (peer.isMain()) {
-              copyChannels().forEach(channel -> channel.onDisconnected(peer));
-            }
+            copyChannels().forEach(channel -> channel.onDisconnected(peer));
           }
         });
   }
@@ -115,6 +116,10 @@ public final class WriteDispatcher {
 
   EventLoop getLoop() {
     return loop;
+  }
+
+  Endpoint getShardEndpoint(int leaderId, ShardId shard) {
+    return messenger.getShardEndpoint(leaderId, shard);
   }
 
   PublishConfig getConfig() {

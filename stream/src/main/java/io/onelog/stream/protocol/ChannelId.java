@@ -18,7 +18,7 @@ import io.onelog.transport.Endpoint;
  */
 public record ChannelId(ShardId shard, long writerId, long writerEpoch) {
   public static long getEndpointWriterId(Endpoint endpoint) {
-    return ((long) endpoint.nodeId() << Short.SIZE | endpoint.instance()) << 1;
+    return ((long) endpoint.nodeId() << Short.SIZE | (endpoint.instance() & 0xFFFF)) << 1;
   }
 
   public static long getSessionShardWriterId(int sessionShardIndex) {

@@ -87,7 +87,8 @@ final class TombstoneCollector implements CommitWaiter {
       InheritanceRequest request =
           new InheritanceRequest(
               replica.getShardId(), replica.getCommitOffset(), catchAllShard, topics);
-      context.messenger().send(Endpoint.ofNode(info.leaderId()), request);
+      Endpoint leader = context.messenger().getShardEndpoint(info.leaderId(), catchAllShard);
+      context.messenger().send(leader, request);
     }
   }
 
