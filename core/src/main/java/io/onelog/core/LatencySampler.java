@@ -12,8 +12,8 @@ import java.util.stream.LongStream;
  * sampled costs one decrement. Confined to one loop; samplers of one name share their histogram.
  *
  * <p>Every n-th event is sampled, whatever its latency, and n follows the event rate of the
- * previous window. So rare events are all measured, and frequent ones about {@value
- * #SAMPLES_PER_SECOND} times a second.
+ * previous window. So rare events are all measured, and frequent ones at a fixed rate, by default
+ * {@value #SAMPLES_PER_SECOND} times a second.
  */
 public final class LatencySampler {
   static final int SAMPLES_PER_SECOND = 200;
@@ -34,6 +34,7 @@ public final class LatencySampler {
 
   private final EventLoop loop;
   private final Timer timer;
+  private final int samplesPerSecond;
   private int interval = 1;
   private int remainingEventCount = 1;
   private int windowSampleCount;
@@ -44,10 +45,12 @@ public final class LatencySampler {
         environment.loop(),
         Timer.builder(name)
             .serviceLevelObjectives(BUCKET_BOUNDS.toArray(Duration[]::new))
-            .register(environment.metrics()));
+            .register(environment.metrics()),
+        SAMPLES_PER_SECOND);
   }
 
-  LatencySampler(EventLoop loop, Timer timer) {
+  LatencySampler(EventLoop loop, Timer timer, int samplesPerSecond) {
+    this.samplesPerSecond = samplesPerSecond;
     this.loop = loop;
     this.timer = timer;
     windowStartNanos = loop.getMonotonicNanos();
@@ -74,7 +77,7 @@ public final class LatencySampler {
     if (elapsedNanos >= WINDOW_NANOS || windowSampleCount >= 2 * SAMPLES_PER_SECOND) {
       long eventsPerSecond =
           (long) windowSampleCount * interval * WINDOW_NANOS / Math.max(1, elapsedNanos);
-      interval = Math.clamp(eventsPerSecond / SAMPLES_PER_SECOND, 1, MAX_INTERVAL);
+      interval = Math.clamp(eventsPerSecond / samplesPerSecond, 1, MAX_INTERVAL);
       windowSampleCount = 0;
       windowStartNanos += elapsedNanos;
     }

@@ -29,4 +29,8 @@ public final class LoopCounter {
   public void increment() {
     count++;
   }
+
+  public void add(long amount) {
+    count += amount;
+  }
 }

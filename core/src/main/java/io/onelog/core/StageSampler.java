@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * and no clock read.
  */
 public final class StageSampler {
+  /** A sample runs cold code and costs about 10 us. See journal/56-reading-path.md. */
+  private static final int SAMPLES_PER_SECOND = 10;
+
   /** Further events are not sampled while this many samples are open. */
   private static final int CAPACITY = 64;
 
@@ -42,7 +45,8 @@ public final class StageSampler {
             Timer.builder("onelog.stage")
                 .tag("stage", stage.getLabel())
                 .serviceLevelObjectives(BUCKET_BOUNDS)
-                .register(environment.metrics()));
+                .register(environment.metrics()),
+            SAMPLES_PER_SECOND);
   }
 
   /** The event at {@code position} of {@code queue} enters the stage. */

@@ -14,6 +14,14 @@ public interface EventLoop {
    */
   long getMonotonicNanos();
 
+  /**
+   * Returns {@link #getMonotonicNanos} as of some moment of the current cycle. A loop with a real
+   * clock returns the start of the cycle, and does not read the clock.
+   */
+  default long getCycleNanos() {
+    return getMonotonicNanos();
+  }
+
   /** Returns the process's cluster time, which all of its loops share. */
   ClusterClock getClock();
 
