@@ -24,6 +24,11 @@ public final class NativeFunction {
             options);
   }
 
+  /** Returns the downcall. As a {@code static final} constant, it is called without boxing. */
+  public MethodHandle getHandle() {
+    return handle;
+  }
+
   public int call(Object... arguments) {
     try {
       return (int) handle.invokeWithArguments(arguments);

@@ -90,6 +90,7 @@ final class PacketOutput {
     }
     socket.write(header);
     socket.write(ByteBuffer.wrap(payload));
+    socket.expediteOutput();
     accountWrite(packetBytes);
     context.metrics.sentPublishes.increment();
     return true;

@@ -11,7 +11,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.ShardInfo;
-import io.onelog.transport.netty.NettyEventLoop;
+import io.onelog.transport.netty.NativeEventLoop;
 import java.nio.file.Path;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -19,16 +19,16 @@ import java.util.function.Supplier;
 /** The gauges of the process, and of the cluster as this node sees it. Each is read on a scrape. */
 final class NodeMetrics {
   private final MeterRegistry registry;
-  private final NettyEventLoop mainLoop;
+  private final NativeEventLoop mainLoop;
   private final MetadataClient client;
 
-  private NodeMetrics(MeterRegistry registry, NettyEventLoop mainLoop, MetadataClient client) {
+  private NodeMetrics(MeterRegistry registry, NativeEventLoop mainLoop, MetadataClient client) {
     this.registry = registry;
     this.mainLoop = mainLoop;
     this.client = client;
   }
 
-  static void registerGauges(MeterRegistry registry, NettyEventLoop mainLoop, Node node) {
+  static void registerGauges(MeterRegistry registry, NativeEventLoop mainLoop, Node node) {
     new JvmMemoryMetrics().bindTo(registry);
     new JvmGcMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);

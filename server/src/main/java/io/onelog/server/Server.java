@@ -25,7 +25,8 @@ import io.onelog.server.http.MainLoop;
 import io.onelog.server.http.UserHttpAuthenticator;
 import io.onelog.storage.disk.LocalFileSystem;
 import io.onelog.transport.TransportConfig;
-import io.onelog.transport.netty.NettyEventLoop;
+import io.onelog.transport.netty.LoopGroup;
+import io.onelog.transport.netty.NativeEventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,14 +44,14 @@ public final class Server implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
 
-  private record Gateway(NettyEventLoop loop, GatewayRole role) {}
+  private record Gateway(NativeEventLoop loop, GatewayRole role) {}
 
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final ClusterClock clock = ClusterClock.createForHost();
   private final List<Gateway> gateways = new ArrayList<>();
   private final ServerNetworks networks;
-  private final NettyEventLoop mainLoop;
+  private final NativeEventLoop mainLoop;
   private final Node node;
   private final HttpApi httpApi;
 
@@ -62,9 +63,15 @@ public final class Server implements AutoCloseable {
   public Server(NodeConfig config, Consumer<Throwable> failureHandler) throws IOException {
     AdministratorBootstrap bootstrap = new AdministratorBootstrap(config.security());
     networks = new ServerNetworks(config, clock, metrics);
+    TransportConfig transport = config.modules().transport();
+    LoopGroup mainGroup = new LoopGroup("main", clock, failureHandler);
+    // A gateway's bursts of system calls would delay every step of a commit on a shared thread.
+    LoopGroup gatewayGroup =
+        config.hasRole(NodeRole.STORAGE) && config.hasRole(NodeRole.GATEWAY)
+            ? new LoopGroup("gateway", clock, failureHandler)
+            : mainGroup;
     mainLoop =
-        new NettyEventLoop(
-            "main", config.modules().transport().mainPollInterval(), clock, failureHandler);
+        mainGroup.createLoop("main", transport.minPollInterval(), transport.minPollInterval());
     Environment environment = new Environment(mainLoop, metrics);
     Path dataDirectory = config.dataDirectory();
     FileSystem fileSystem =
@@ -85,26 +92,19 @@ public final class Server implements AutoCloseable {
                             config.modules().raft())));
     if (config.hasRole(NodeRole.GATEWAY)) {
       for (int instance = 1; instance <= config.gatewayThreadCount(); instance++) {
-        // Without storage the main loop is nearly idle, so the first gateway shares it.
-        boolean sharesMainLoop = instance == 1 && !config.hasRole(NodeRole.STORAGE);
-        startGateway(
-            instance,
-            sharesMainLoop
-                ? mainLoop
-                : new NettyEventLoop(
-                    "gateway-" + instance,
-                    config.modules().transport().gatewayPollInterval(),
-                    clock,
-                    failureHandler));
+        NativeEventLoop loop =
+            gatewayGroup.createLoop(
+                "gateway-" + instance,
+                transport.minPollInterval(),
+                transport.maxGatewayPollInterval());
+        startGateway(instance, loop, environment.withLoop(loop));
       }
     }
-    if (config.roles().equals(List.of(NodeRole.GATEWAY))) {
-      gateways.forEach(gateway -> scalePollInterval(gateway.loop(), config.modules().transport()));
-    }
     mainLoop.execute(() -> bootstrap.start(mainLoop, node.getMetadataService().getClient()));
-    Stream.concat(Stream.of(mainLoop), gateways.stream().map(Gateway::loop))
-        .distinct()
-        .forEach(loop -> loop.startCycleMetrics(metrics));
+    for (LoopGroup group : Stream.of(mainGroup, gatewayGroup).distinct().toList()) {
+      group.listLoops().forEach(loop -> loop.startCycleMetrics(metrics));
+      group.startBalancing(Runtime.getRuntime().availableProcessors());
+    }
     NodeMetrics.registerGauges(metrics, mainLoop, node);
     Gauge.builder("onelog.mqtt.connections", this::countConnections).register(metrics);
     httpApi = startHttpApi(config);
@@ -138,21 +138,10 @@ public final class Server implements AutoCloseable {
         : HttpAuthenticator.ANONYMOUS;
   }
 
-  private void startGateway(int instance, NettyEventLoop loop) {
+  private void startGateway(int instance, NativeEventLoop loop, Environment environment) {
     Network network = loop.call(() -> networks.createForGateway(loop));
     gateways.add(
-        new Gateway(
-            loop,
-            loop.call(
-                () -> new GatewayRole(node, instance, new Environment(loop, metrics), network))));
-  }
-
-  private void scalePollInterval(NettyEventLoop loop, TransportConfig transport) {
-    node.forwardMetadata(
-        loop,
-        image ->
-            loop.setBusyPollInterval(
-                transport.computeGatewayPollInterval(image.getLiveNodes(NodeRole.GATEWAY).size())));
+        new Gateway(loop, loop.call(() -> new GatewayRole(node, instance, environment, network))));
   }
 
   private int countConnections() {

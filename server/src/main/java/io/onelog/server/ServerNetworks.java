@@ -10,7 +10,7 @@ import io.onelog.server.config.ListenerLimits;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.server.config.TlsConfig;
 import io.onelog.server.http.HttpsSetup;
-import io.onelog.transport.netty.NettyEventLoop;
+import io.onelog.transport.netty.NativeEventLoop;
 import io.onelog.transport.netty.NettyNetwork;
 import io.onelog.transport.tls.JdkEndpoint;
 import io.onelog.transport.tls.TlsEndpoint;
@@ -64,7 +64,7 @@ final class ServerNetworks implements AutoCloseable {
   }
 
   /** Call it on {@code loop}. */
-  Network createForMainLoop(NettyEventLoop loop) {
+  Network createForMainLoop(NativeEventLoop loop) {
     ListenerLimits limits = config.limits();
     NettyNetwork network = NettyNetwork.createForMainLoop(loop, config.cluster().bind());
     network.limitIdleBuffers(config.budget().getIdleBufferBytesPerLoop());
@@ -76,7 +76,7 @@ final class ServerNetworks implements AutoCloseable {
   }
 
   /** Call it on {@code loop}. */
-  Network createForGateway(NettyEventLoop loop) {
+  Network createForGateway(NativeEventLoop loop) {
     int loopCount = config.gatewayThreadCount();
     NettyNetwork network = new NettyNetwork(loop, loopCount > 1);
     network.limitIdleBuffers(config.budget().getIdleBufferBytesPerLoop());
@@ -92,7 +92,7 @@ final class ServerNetworks implements AutoCloseable {
         : new HttpsSetup(httpEndpoint, config.limits().http().connectionsPerSecond());
   }
 
-  private Network addTls(NettyEventLoop loop, Network network) {
+  private Network addTls(NativeEventLoop loop, Network network) {
     return endpoints.isEmpty()
         ? network
         : new TlsNetwork(

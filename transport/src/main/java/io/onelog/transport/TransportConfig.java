@@ -11,9 +11,9 @@ import java.time.Duration;
  * @param maxQueuedBytes unsent bytes for one peer and lane beyond which the connection is closed
  * @param shardLoopCount the number of loops among which a storage node divides its shards, or 0 for
  *     the main loop. Nodes with different counts refuse each other.
- * @param mainPollInterval the least time between two polls of a busy main loop
- * @param gatewayPollInterval the same for a gateway's own loop
- * @param maxGatewayPollInterval the limit of {@link #computeGatewayPollInterval}
+ * @param minPollInterval the least time between two polls of a loop whose sockets are busy
+ * @param maxGatewayPollInterval the time between two polls of a busy gateway whose connections each
+ *     send rarely. It is shorter for connections that send more often.
  */
 public record TransportConfig(
     Duration pingInterval,
@@ -21,10 +21,8 @@ public record TransportConfig(
     Duration reconnectBackoff,
     int maxQueuedBytes,
     int shardLoopCount,
-    Duration mainPollInterval,
-    Duration gatewayPollInterval,
+    Duration minPollInterval,
     Duration maxGatewayPollInterval) {
-  private static final int GATEWAYS_PER_POLL_INTERVAL = 32;
 
   public static final TransportConfig DEFAULT =
       new TransportConfig(
@@ -34,7 +32,6 @@ public record TransportConfig(
           128 << 20,
           0,
           Duration.ofNanos(500_000),
-          Duration.ofMillis(2),
           Duration.ofMillis(6));
 
   public TransportConfig withShardLoopCount(int count) {
@@ -44,20 +41,7 @@ public record TransportConfig(
         reconnectBackoff,
         maxQueuedBytes,
         count,
-        mainPollInterval,
-        gatewayPollInterval,
+        minPollInterval,
         maxGatewayPollInterval);
-  }
-
-  /**
-   * Returns the poll interval of a gateway-only node in a cluster of {@code gatewayCount} gateways.
-   * Each poll sends a frame to every storage node, so the interval grows with the count, up to
-   * {@code maxGatewayPollInterval}. Beyond that limit, the frame rate of a storage node rises with
-   * the count. See journal/18-fleet-scale.md.
-   */
-  public Duration computeGatewayPollInterval(int gatewayCount) {
-    Duration scaled =
-        gatewayPollInterval.multipliedBy(Math.ceilDiv(gatewayCount, GATEWAYS_PER_POLL_INTERVAL));
-    return scaled.compareTo(maxGatewayPollInterval) < 0 ? scaled : maxGatewayPollInterval;
   }
 }

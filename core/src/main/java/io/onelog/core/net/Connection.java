@@ -13,6 +13,9 @@ public interface Connection {
    */
   void write(ByteBuffer data);
 
+  /** Sends the bytes written so far before the waiting output of the loop's other connections. */
+  default void expediteOutput() {}
+
   /** Returns the number of written bytes that the kernel has not yet accepted. */
   long getQueuedBytes();
 

@@ -5,12 +5,14 @@ import io.onelog.core.Environment;
 import io.onelog.core.HostPort;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.consensus.ConsensusLog;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.NetworkMessenger;
 import io.onelog.transport.TransportConfig;
-import io.onelog.transport.netty.NettyEventLoop;
+import io.onelog.transport.netty.LoopGroup;
+import io.onelog.transport.netty.NativeEventLoop;
 import io.onelog.transport.netty.NettyNetwork;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
@@ -45,7 +47,8 @@ final class TestVoter implements ConsensusLog.Listener {
   volatile boolean isDelayingAdmissions;
   final List<Runnable> delayedAdmissions = new CopyOnWriteArrayList<>();
 
-  private final NettyEventLoop loop;
+  private final LoopGroup group;
+  private final NativeEventLoop loop;
   private final ConsensusLog log;
   private volatile boolean isMuted;
   private int cycleEntryCount;
@@ -53,7 +56,8 @@ final class TestVoter implements ConsensusLog.Listener {
   TestVoter(
       int nodeId, List<HostPort> addresses, Path directory, ConsensusLog.Membership membership) {
     voterId = membership.voterId();
-    loop = new NettyEventLoop("voter-" + nodeId, Duration.ZERO, failures::add);
+    group = new LoopGroup("voter-" + nodeId, ClusterClock.createForHost(), failures::add);
+    loop = group.createLoop("main");
     log =
         loop.call(
             () -> {
@@ -158,7 +162,7 @@ final class TestVoter implements ConsensusLog.Listener {
           log.close();
           return true;
         });
-    loop.close();
+    group.close();
   }
 
   @Override

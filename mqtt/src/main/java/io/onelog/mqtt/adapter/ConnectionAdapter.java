@@ -36,6 +36,11 @@ abstract class ConnectionAdapter implements Connection, ConnectionHandler {
   }
 
   @Override
+  public void expediteOutput() {
+    socket.expediteOutput();
+  }
+
+  @Override
   public long getQueuedBytes() {
     return socket.getQueuedBytes();
   }

@@ -33,7 +33,12 @@ final class AcceptLimiter {
   private final TokenBucket rateBucket;
   private boolean isTimerScheduled;
 
-  AcceptLimiter(EventLoop loop, String listenerName, AcceptLimits limits, MeterRegistry metrics) {
+  AcceptLimiter(
+      EventLoop loop,
+      String loopName,
+      String listenerName,
+      AcceptLimits limits,
+      MeterRegistry metrics) {
     this.loop = loop;
     this.limits = limits;
     this.rateBucket = new TokenBucket(limits.connectionsPerSecond());
@@ -43,7 +48,7 @@ final class AcceptLimiter {
     descriptorCounter = createCounter(metrics, listenerName, "descriptors");
     timeoutCounter = createCounter(metrics, listenerName, "authentication_timeout");
     Gauge.builder("onelog.listener.unauthenticated", admissions::size)
-        .tags("listener", listenerName, "loop", Thread.currentThread().getName())
+        .tags("listener", listenerName, "loop", loopName)
         .register(metrics);
   }
 

@@ -42,7 +42,7 @@ final class HighDescriptors {
     if (duplicate < 0) {
       return socket;
     }
-    SocketHandle.closeSocket(socket);
+    SocketHandle.closeDescriptor(socket);
     return new Socket(duplicate);
   }
 }

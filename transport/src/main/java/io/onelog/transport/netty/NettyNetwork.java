@@ -23,14 +23,14 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The TCP sockets of one {@link NettyEventLoop}. Call it on that loop. */
+/** The TCP sockets of one {@link NativeEventLoop}. Call it on that loop. */
 public final class NettyNetwork implements Network {
   static final int BACKLOG = 65_535;
   private static final int READ_BUFFER_BYTES = 256 << 10;
   private static final int STAGING_BYTES = 1 << 20;
   private static final long MAX_IDLE_RECEIVE_BYTES = 32 << 20;
 
-  private final NettyEventLoop loop;
+  private final NativeEventLoop loop;
   private final boolean sharesPorts;
   private final @Nullable HostPort clusterAddress;
   private ReceiveBufferPool receiveBufferPool = new ReceiveBufferPool(MAX_IDLE_RECEIVE_BYTES);
@@ -42,12 +42,12 @@ public final class NettyNetwork implements Network {
    * With {@code sharesPorts}, several loops may listen on one address and the kernel spreads
    * connections over them.
    */
-  public NettyNetwork(NettyEventLoop loop, boolean sharesPorts) {
+  public NettyNetwork(NativeEventLoop loop, boolean sharesPorts) {
     this(loop, sharesPorts, null);
   }
 
   private NettyNetwork(
-      NettyEventLoop loop, boolean sharesPorts, @Nullable HostPort clusterAddress) {
+      NativeEventLoop loop, boolean sharesPorts, @Nullable HostPort clusterAddress) {
     this.clusterAddress = clusterAddress;
     this.loop = loop;
     this.sharesPorts = sharesPorts;
@@ -58,7 +58,7 @@ public final class NettyNetwork implements Network {
    * Returns the network of a node's main loop. If the process is killed, its outgoing connections
    * and its sockets on {@code clusterAddress} close before those of clients.
    */
-  public static NettyNetwork createForMainLoop(NettyEventLoop loop, HostPort clusterAddress) {
+  public static NettyNetwork createForMainLoop(NativeEventLoop loop, HostPort clusterAddress) {
     return new NettyNetwork(loop, false, clusterAddress);
   }
 
@@ -73,7 +73,7 @@ public final class NettyNetwork implements Network {
    */
   public void setLimits(
       HostPort address, String listenerName, AcceptLimits limits, MeterRegistry metrics) {
-    limiters.put(address, new AcceptLimiter(loop, listenerName, limits, metrics));
+    limiters.put(address, new AcceptLimiter(loop, loop.getName(), listenerName, limits, metrics));
   }
 
   @Override
@@ -96,7 +96,7 @@ public final class NettyNetwork implements Network {
                       closesFirst ? HighDescriptors.moveSocket(accepted) : accepted, !closesFirst)
                   .start(acceptor, limiter));
     } catch (IOException e) {
-      SocketHandle.closeSocket(socket);
+      SocketHandle.closeDescriptor(socket);
       throw new UncheckedIOException("cannot listen on " + address + ": " + e.getMessage(), e);
     }
   }

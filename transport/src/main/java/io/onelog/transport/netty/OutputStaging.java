@@ -9,8 +9,6 @@ import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
@@ -19,23 +17,35 @@ import org.agrona.collections.IntArrayList;
  * Holds what all connections of a loop write during one cycle, so that each connection makes one
  * system call and needs no buffer of its own. A connection's bytes are a linked list of fragments
  * of one shared buffer.
+ *
+ * <p>One commit can release acknowledgments for hundreds of sockets, which take milliseconds to
+ * send. They leave in slices, so that {@linkplain SocketConnection#expediteOutput expedited} output
+ * passes them.
  */
 final class OutputStaging {
   static final int NO_FRAGMENT = -1;
+  private static final int MAX_SENDS_WITHOUT_SLICING = 8;
+  private static final int MIN_SENDS_PER_SLICE = 32;
 
-  private final NettyEventLoop loop;
+  /** A slice grows with the backlog, so that sending keeps up with reading. */
+  private static final int BACKLOG_DIVISOR = 4;
+
+  private final NativeEventLoop loop;
   private final ByteBuffer buffer;
   private final ByteBuf bufferView;
   private final long bufferAddress;
   private final IovArray vector = new IovArray(Limits.IOV_MAX);
   private final IntArrayList fragmentStarts = new IntArrayList();
   private final IntArrayList nextFragments = new IntArrayList();
-  private final List<SocketConnection> writers = new ArrayList<>();
+  private final Queue<SocketConnection> writers = new ArrayDeque<>();
+  private final Queue<SocketConnection> expeditedWriters = new ArrayDeque<>();
   private final Queue<SocketConnection> flushedWriters = new ArrayDeque<>();
   private final Runnable cycleEnd = this::endCycle;
+  private final Runnable continuation = this::continueSending;
   private boolean cycleEndScheduled;
+  private boolean continuationScheduled;
 
-  OutputStaging(NettyEventLoop loop, int capacity) {
+  OutputStaging(NativeEventLoop loop, int capacity) {
     this.loop = loop;
     this.buffer = ByteBuffer.allocateDirect(capacity);
     this.bufferView = Unpooled.wrappedBuffer(buffer.duplicate());
@@ -45,7 +55,7 @@ final class OutputStaging {
   /** Returns the room that is left, after flushing every connection if there is none. */
   int makeRoom() {
     if (!buffer.hasRemaining()) {
-      flushWriters();
+      flushWriters(writers, Integer.MAX_VALUE);
     }
     return buffer.remaining();
   }
@@ -72,6 +82,12 @@ final class OutputStaging {
     fragmentStarts.addInt(start);
     nextFragments.addInt(NO_FRAGMENT);
     return fragment;
+  }
+
+  /** Sends the staged bytes of {@code writer} at the end of this cycle. */
+  void expediteWriter(SocketConnection writer) {
+    expeditedWriters.add(writer);
+    scheduleCycleEnd();
   }
 
   /**
@@ -124,23 +140,41 @@ final class OutputStaging {
   }
 
   /** Calls no handler, because it also runs inside {@link SocketConnection#write}. */
-  private void flushWriters() {
-    for (SocketConnection writer : writers) {
-      writer.sendStagedBytes();
-      if (loop.getWriteStage() != null) {
-        loop.getWriteStage().finishStage(writer, 0);
+  private void flushWriters(Queue<SocketConnection> queue, int maxCount) {
+    for (int count = Math.min(queue.size(), maxCount); count > 0; count--) {
+      SocketConnection writer = queue.remove();
+      if (writer.hasStagedBytes()) {
+        writer.sendStagedBytes();
+        if (loop.getWriteStage() != null) {
+          loop.getWriteStage().finishStage(writer, 0);
+        }
+        flushedWriters.add(writer);
       }
-      flushedWriters.add(writer);
     }
-    writers.clear();
-    fragmentStarts.clear();
-    nextFragments.clear();
-    buffer.clear();
+    if (writers.isEmpty()) {
+      fragmentStarts.clear();
+      nextFragments.clear();
+      buffer.clear();
+    }
   }
 
   private void endCycle() {
     cycleEndScheduled = false;
-    flushWriters();
+    flushWriters(expeditedWriters, Integer.MAX_VALUE);
+    sendSlice(writers.size() <= MAX_SENDS_WITHOUT_SLICING ? writers.size() : 0);
+  }
+
+  private void continueSending() {
+    continuationScheduled = false;
+    sendSlice(Math.max(MIN_SENDS_PER_SLICE, writers.size() / BACKLOG_DIVISOR));
+  }
+
+  private void sendSlice(int sendCount) {
+    flushWriters(writers, sendCount);
+    if (!writers.isEmpty() && !continuationScheduled) {
+      continuationScheduled = true;
+      loop.executeInNextCycle(continuation);
+    }
     for (int count = flushedWriters.size(); count > 0; count--) {
       flushedWriters.remove().checkDrained();
     }

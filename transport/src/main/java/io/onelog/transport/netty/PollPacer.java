@@ -3,46 +3,67 @@ package io.onelog.transport.netty;
 import java.time.Duration;
 
 /**
- * Decides how long a busy loop sleeps before it polls again.
+ * Decides whether a loop is woken by its sockets, or polls them on a timer.
  *
- * <p>A loop that blocks in the kernel is woken by every packet, and a wake-up costs both sides more
- * than a reading does. A loop that sleeps on a timer is woken by nothing, and then handles all that
- * has arrived. That adds up to one interval of latency per hop, so it is done only while events are
- * frequent enough to share a wake-up. See journal/17-steady-state-cpu.md.
+ * <p>A wake-up costs both sides more than a reading does, so a loop uses the timer while events are
+ * frequent enough to share one. The interval is a small fraction of a socket's mean time between
+ * events. Clients that wait for each reply therefore lose almost none of their rate, and the
+ * interval shrinks as the load rises. Polls fall on multiples of the interval, so that the loops of
+ * a process poll together. See journal/51-virtual-loops.md.
  */
 final class PollPacer {
-  private static final int INTERVALS_PER_WINDOW = 64;
-  private static final int MIN_EVENTS_PER_INTERVAL = 2;
+  private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int MIN_EVENTS_PER_POLL = 2;
+  private static final int MIN_POLLS_PER_SOCKET_EVENT = 32;
 
+  private final long minIntervalNanos;
+  private final long maxIntervalNanos;
   private long intervalNanos;
-  private long pollStartNanos;
+  private long nextPollNanos;
   private long windowStartNanos;
   private long windowEventCount;
-  private boolean busy;
 
-  /** A zero {@code interval} disables pacing. */
-  PollPacer(Duration interval) {
-    setInterval(interval);
+  /** A zero {@code maxInterval} disables the timer. */
+  PollPacer(Duration minInterval, Duration maxInterval) {
+    maxIntervalNanos = maxInterval.toNanos();
+    minIntervalNanos = Math.min(minInterval.toNanos(), maxIntervalNanos);
   }
 
-  void setInterval(Duration interval) {
-    intervalNanos = interval.toNanos();
+  boolean isPollingOnTimer() {
+    return intervalNanos > 0;
   }
 
-  /** Returns the time to sleep before the next poll; zero or less for none. */
-  long getDelayNanos(long nowNanos) {
-    return busy ? pollStartNanos + intervalNanos - nowNanos : 0;
+  /** Returns whether events already wait so long that other loops' work may precede them. */
+  boolean isDelayTolerant() {
+    return intervalNanos > minIntervalNanos;
   }
 
-  /** Records a poll that began at {@code startNanos} and handled {@code eventCount} events. */
-  void recordPoll(long startNanos, int eventCount) {
-    pollStartNanos = startNanos;
+  /** Requires {@link #isPollingOnTimer}. */
+  long getNextPollNanos() {
+    return nextPollNanos;
+  }
+
+  void recordPoll(long nowNanos, int eventCount, int socketCount) {
     windowEventCount += eventCount;
-    long elapsedNanos = startNanos - windowStartNanos;
-    if (elapsedNanos >= INTERVALS_PER_WINDOW * intervalNanos) {
-      busy = windowEventCount * intervalNanos > MIN_EVENTS_PER_INTERVAL * elapsedNanos;
-      windowStartNanos = startNanos;
+    long elapsedNanos = nowNanos - windowStartNanos;
+    if (elapsedNanos >= WINDOW_NANOS) {
+      intervalNanos =
+          computeIntervalNanos(elapsedNanos / Math.max(1, windowEventCount), socketCount);
+      windowStartNanos = nowNanos;
       windowEventCount = 0;
     }
+    if (isPollingOnTimer()) {
+      nextPollNanos = nowNanos - nowNanos % intervalNanos + intervalNanos;
+    }
+  }
+
+  private long computeIntervalNanos(long nanosPerEvent, int socketCount) {
+    double limitNanos = (double) nanosPerEvent * socketCount / MIN_POLLS_PER_SOCKET_EVENT;
+    long nanos = maxIntervalNanos;
+    while (nanos > limitNanos) {
+      nanos /= 2;
+    }
+    nanos = Math.max(nanos, minIntervalNanos);
+    return nanos > MIN_EVENTS_PER_POLL * nanosPerEvent ? nanos : 0;
   }
 }

@@ -2,7 +2,6 @@ package io.onelog.transport.netty;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.Socket;
 import io.onelog.core.HostPort;
 import io.onelog.core.loop.Cancellable;
@@ -41,10 +40,11 @@ final class SocketConnection extends SocketHandle implements Connection {
   private boolean readEnabled = true;
   private boolean closing;
   private boolean outputFailed;
+  private boolean expedited;
 
   /** {@code readBuffer} and {@code staging} are shared by the connections of {@code loop}. */
   SocketConnection(
-      NettyEventLoop loop,
+      NativeEventLoop loop,
       Socket socket,
       ByteBuffer readBuffer,
       OutputStaging staging,
@@ -85,12 +85,28 @@ final class SocketConnection extends SocketHandle implements Connection {
         lastFragment = staging.append(this, lastFragment, data, index, length);
         firstFragment = stagedBytes == 0 ? lastFragment : firstFragment;
         stagedBytes += length;
+        if (!clientSocket) {
+          expediteOutput();
+        }
       }
       index += length;
     }
   }
 
+  @Override
+  public void expediteOutput() {
+    if (hasStagedBytes() && !expedited) {
+      expedited = true;
+      staging.expediteWriter(this);
+    }
+  }
+
+  boolean hasStagedBytes() {
+    return stagedBytes > 0;
+  }
+
   void sendStagedBytes() {
+    expedited = false;
     try {
       if (socket.isOpen()) {
         staging.send(socket, firstFragment, this::addOverflow);
@@ -107,7 +123,7 @@ final class SocketConnection extends SocketHandle implements Connection {
    * stays readable, so its socket is closed only at the end of that input.
    */
   private void failOutput() {
-    if (closing || !isClientSocket()) {
+    if (closing || !clientSocket) {
       abort();
       return;
     }
@@ -171,21 +187,14 @@ final class SocketConnection extends SocketHandle implements Connection {
   }
 
   @Override
-  boolean isClientSocket() {
-    return clientSocket;
-  }
-
-  @Override
-  void onReady(EpollIoOps operations) {
-    boolean readable = operations.contains(EpollIoOps.EPOLLIN);
-    boolean writable = operations.contains(EpollIoOps.EPOLLOUT);
+  void onReady(boolean readable, boolean writable) {
     try {
       if (writable && overflow != null) {
         sendOverflow(overflow);
       }
       if (readable) {
         readInput();
-      } else if (!writable && (readEnabled || !isClientSocket())) {
+      } else if (!writable && (readEnabled || !clientSocket)) {
         abort();
       }
     } catch (IOException | NotYetConnectedException _) {

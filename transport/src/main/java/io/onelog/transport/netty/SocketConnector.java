@@ -1,6 +1,5 @@
 package io.onelog.transport.netty;
 
-import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.Errors;
 import io.netty.channel.unix.Socket;
 import io.onelog.core.loop.Cancellable;
@@ -18,7 +17,7 @@ final class SocketConnector extends SocketHandle {
   private final Cancellable timeout;
 
   SocketConnector(
-      NettyEventLoop loop,
+      NativeEventLoop loop,
       Socket socket,
       Consumer<Socket> onConnected,
       Consumer<IOException> onFailure) {
@@ -39,7 +38,7 @@ final class SocketConnector extends SocketHandle {
   }
 
   @Override
-  void onReady(EpollIoOps operations) {
+  void onReady(boolean readable, boolean writable) {
     try {
       if (socket.finishConnect()) {
         timeout.cancel();
@@ -53,17 +52,12 @@ final class SocketConnector extends SocketHandle {
 
   /** Netty reports several errors as {@link ConnectException}; only a refusal may stay one. */
   private void fail(IOException cause) {
-    close();
+    timeout.cancel();
+    closeHandle();
     onFailure.accept(
         String.valueOf(cause.getMessage())
                 .contains("error(" + Errors.ERROR_ECONNREFUSED_NEGATIVE + ")")
             ? cause
             : new IOException(cause.getMessage(), cause));
-  }
-
-  @Override
-  public void close() {
-    timeout.cancel();
-    closeHandle();
   }
 }

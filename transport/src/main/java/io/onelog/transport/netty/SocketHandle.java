@@ -1,10 +1,6 @@
 package io.onelog.transport.netty;
 
-import io.netty.channel.IoEvent;
-import io.netty.channel.IoRegistration;
-import io.netty.channel.epoll.EpollIoEvent;
-import io.netty.channel.epoll.EpollIoHandle;
-import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.epoll.Native;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
@@ -13,31 +9,31 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A non-blocking socket and its level-triggered registration with a loop. */
-abstract class SocketHandle implements EpollIoHandle {
+abstract class SocketHandle {
   private static final Logger LOGGER = LoggerFactory.getLogger(SocketHandle.class);
+  private static final int UNREGISTERED = 0;
 
-  final NettyEventLoop loop;
+  final NativeEventLoop loop;
   final Socket socket;
-  private @Nullable IoRegistration registration;
-  private int interest;
+  private int interest = UNREGISTERED;
 
-  SocketHandle(NettyEventLoop loop, Socket socket) {
+  SocketHandle(NativeEventLoop loop, Socket socket) {
     this.loop = loop;
     this.socket = socket;
   }
 
-  static void closeSocket(@Nullable Socket socket) {
+  static void closeDescriptor(@Nullable FileDescriptor descriptor) {
     try {
-      if (socket != null) {
-        socket.close();
+      if (descriptor != null) {
+        descriptor.close();
       }
     } catch (IOException e) {
-      LOGGER.debug("Closing {} failed; the descriptor is released regardless", socket, e);
+      LOGGER.debug("Closing {} failed; the descriptor is released regardless", descriptor, e);
     }
   }
 
-  /** Called when the socket is ready for {@code operations}, or has failed or been reset. */
-  abstract void onReady(EpollIoOps operations);
+  /** Called when the socket is ready. If it is neither, it has failed or been reset. */
+  abstract void onReady(boolean readable, boolean writable);
 
   /**
    * Sets the operations to wait for. Errors are reported in any case, but only once while there is
@@ -45,58 +41,36 @@ abstract class SocketHandle implements EpollIoHandle {
    */
   final void setInterest(boolean read, boolean write) {
     int requested =
-        EpollIoOps.EPOLLERR.value()
-            | (read ? EpollIoOps.EPOLLIN.value() : 0)
-            | (write ? EpollIoOps.EPOLLOUT.value() : 0)
-            | (read || write ? 0 : EpollIoOps.EPOLLET.value());
+        Native.EPOLLERR
+            | (read ? Native.EPOLLIN : 0)
+            | (write ? Native.EPOLLOUT : 0)
+            | (read || write ? 0 : Native.EPOLLET);
     if (requested != interest && socket.isOpen()) {
       interest = requested;
-      if (registration == null) {
-        registration = loop.registerHandle(this);
-      }
-      registration.submit(EpollIoOps.valueOf(requested));
+      loop.getPoller().setInterest(this, requested);
     }
   }
 
   /** Ends the registration and leaves the socket open. */
   final void unregister() {
-    if (registration != null) {
-      registration.cancel();
+    if (interest != UNREGISTERED) {
+      interest = UNREGISTERED;
+      loop.getPoller().removeSocket(this);
     }
   }
 
   final void closeHandle() {
     unregister();
-    closeSocket(socket);
+    closeDescriptor(socket);
   }
 
-  @Override
-  public abstract void close();
-
-  @Override
-  public final FileDescriptor fd() {
-    return socket;
-  }
-
-  @Override
-  public final void handle(IoRegistration source, IoEvent event) {
-    EpollIoOps operations = ((EpollIoEvent) event).ops();
-    if (isClientSocket()) {
-      loop.getClientSocketScheduler().handleEvent(this, operations);
-    } else {
-      dispatchEvent(operations);
+  final void dispatchEvent(int eventMask) {
+    if (interest == UNREGISTERED) {
+      return;
     }
-  }
-
-  /** Returns whether the socket's events may wait for a later cycle. */
-  boolean isClientSocket() {
-    return false;
-  }
-
-  final void dispatchEvent(EpollIoOps operations) {
-    loop.startTask();
+    loop.getWorkBudget().reset();
     try {
-      onReady(operations);
+      onReady((eventMask & Native.EPOLLIN) != 0, (eventMask & Native.EPOLLOUT) != 0);
     } catch (Throwable failure) {
       loop.reportFailure(failure);
     }

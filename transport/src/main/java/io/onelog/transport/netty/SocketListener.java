@@ -1,6 +1,5 @@
 package io.onelog.transport.netty;
 
-import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.Socket;
 import io.onelog.core.net.Listener;
 import java.io.IOException;
@@ -19,20 +18,20 @@ final class SocketListener extends SocketHandle implements Listener {
   private final Consumer<Socket> onAccepted;
   private final byte[] peerAddress = new byte[ENCODED_ADDRESS_BYTES];
 
-  SocketListener(NettyEventLoop loop, Socket socket, Consumer<Socket> onAccepted) {
+  SocketListener(NativeEventLoop loop, Socket socket, Consumer<Socket> onAccepted) {
     super(loop, socket);
     this.onAccepted = onAccepted;
     setInterest(true, false);
   }
 
   @Override
-  void onReady(EpollIoOps operations) {
+  void onReady(boolean readable, boolean writable) {
     acceptSockets(MAX_ACCEPTS_PER_CYCLE, onAccepted);
   }
 
   @Override
   public void discardBacklog() {
-    acceptSockets(NettyNetwork.BACKLOG, SocketHandle::closeSocket);
+    acceptSockets(NettyNetwork.BACKLOG, SocketHandle::closeDescriptor);
   }
 
   private void acceptSockets(int maxCount, Consumer<Socket> consumer) {

@@ -30,6 +30,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
   private boolean isReadEnabled = true;
   private boolean isInputEnded;
   private boolean isClosing;
+  private boolean isExpedited;
 
   TlsConnection(TlsNetwork network, Connection socket) {
     this.network = network;
@@ -135,6 +136,11 @@ final class TlsConnection implements Connection, ConnectionHandler {
     earlyOutput.writeRaw(data);
   }
 
+  @Override
+  public void expediteOutput() {
+    isExpedited = true;
+  }
+
   void sendPlaintext(ByteBuffer plaintext) {
     if (isClosing) {
       return;
@@ -142,6 +148,10 @@ final class TlsConnection implements Connection, ConnectionHandler {
     ByteBuffer records = network.buffers.outputRecords.clear();
     if (requireNonNull(session).encryptRecords(plaintext, records)) {
       socket.write(records.flip());
+      if (isExpedited) {
+        isExpedited = false;
+        socket.expediteOutput();
+      }
     } else {
       network.recordErrorCounter.increment();
       abort();

@@ -53,7 +53,7 @@ class AcceptLimiterTest {
 
   private AcceptLimiter createLimiter(int rate, int maxUnauthenticated, int maxPerAddress) {
     AcceptLimits limits = new AcceptLimits(rate, maxUnauthenticated, maxPerAddress, TIMEOUT);
-    return new AcceptLimiter(environment.loop(), "test", limits, environment.metrics());
+    return new AcceptLimiter(environment.loop(), "main", "test", limits, environment.metrics());
   }
 
   private static long countAdmitted(AcceptLimiter limiter, String host, int attemptCount) {

@@ -8,6 +8,7 @@ import io.onelog.core.HostPort;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.Listener;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.transport.AcceptLimits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,7 +39,9 @@ class NettyNetworkTest {
   private static final int TIMEOUT_SECONDS = 30;
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-  private final NettyEventLoop loop = new NettyEventLoop("test", Duration.ZERO, failures::add);
+  private final LoopGroup group =
+      new LoopGroup("test", ClusterClock.createForHost(), failures::add);
+  private final NativeEventLoop loop = group.createLoop("test");
   private final NettyNetwork network = new NettyNetwork(loop, false);
   private HostPort address;
 
@@ -51,7 +54,7 @@ class NettyNetworkTest {
 
   @AfterEach
   void closeLoop() {
-    loop.close();
+    group.close();
     assertThat(failures).isEmpty();
   }
 

@@ -4,33 +4,49 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PollPacerTest {
-  private static final long INTERVAL_NANOS = 1_000_000;
+  private static final long STEP_NANOS = Duration.ofMillis(120).toNanos();
 
-  private long nowNanos;
+  private final PollPacer pacer = new PollPacer(Duration.ofNanos(500_000), Duration.ofMillis(6));
 
-  private void pollRepeatedly(PollPacer pacer, int eventsPerPoll) {
-    for (int index = 0; index < 200; index++) {
-      nowNanos += INTERVAL_NANOS;
-      pacer.recordPoll(nowNanos, eventsPerPoll);
-    }
+  @ParameterizedTest
+  @CsvSource({
+    "18000, 2400, 6000", // a fleet's gateway
+    "3000, 10000, 6000",
+    "3000, 40000, 1500", // the same connections at four times the rate
+    "10, 20000, 500", // a few busy connections
+  })
+  void shouldPollAtAFractionOfTheTimeBetweenASocketsEvents(
+      int socketCount, int eventsPerSecond, long expectedMicros) {
+    pacer.recordPoll(STEP_NANOS, eventsPerSecond * 120 / 1000, socketCount);
+
+    assertThat(pacer.isPollingOnTimer()).isTrue();
+    assertThat(pacer.getNextPollNanos()).isEqualTo(STEP_NANOS + expectedMicros * 1000);
   }
 
   @Test
-  void shouldSleepForRestOfIntervalOnlyWhileEventsAreFrequent() {
-    PollPacer pacer = new PollPacer(Duration.ofNanos(INTERVAL_NANOS));
-    pollRepeatedly(pacer, 10);
-    assertThat(pacer.getDelayNanos(nowNanos + 300_000)).isEqualTo(700_000);
-    assertThat(pacer.getDelayNanos(nowNanos + INTERVAL_NANOS)).isZero();
-    pollRepeatedly(pacer, 1);
-    assertThat(pacer.getDelayNanos(nowNanos)).isZero();
+  void shouldNotDelayAFewClientsThatWaitForEachReply() {
+    pacer.recordPoll(STEP_NANOS, 360, 4);
+
+    assertThat(pacer.isPollingOnTimer()).isFalse();
   }
 
   @Test
-  void shouldNeverSleepWithZeroInterval() {
-    PollPacer pacer = new PollPacer(Duration.ZERO);
-    pollRepeatedly(pacer, 1000);
-    assertThat(pacer.getDelayNanos(nowNanos)).isZero();
+  void shouldStopTheTimerWhenEventsBecomeRare() {
+    pacer.recordPoll(STEP_NANOS, 1000, 18_000);
+    pacer.recordPoll(2 * STEP_NANOS, 20, 18_000);
+
+    assertThat(pacer.isPollingOnTimer()).isFalse();
+  }
+
+  @Test
+  void shouldNeverUseTheTimerWithZeroInterval() {
+    PollPacer disabled = new PollPacer(Duration.ZERO, Duration.ZERO);
+    disabled.recordPoll(STEP_NANOS, 100_000, 18_000);
+
+    assertThat(disabled.isPollingOnTimer()).isFalse();
   }
 }

@@ -6,12 +6,12 @@ import io.onelog.core.HostPort;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.InputState;
+import io.onelog.core.time.ClusterClock;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -23,8 +23,10 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(30)
 class SocketInputTest implements ConnectionHandler {
   private final CompletableFuture<Integer> receivedBytesAtClose = new CompletableFuture<>();
-  private final NettyEventLoop loop =
-      new NettyEventLoop("test", Duration.ZERO, receivedBytesAtClose::completeExceptionally);
+  private final LoopGroup group =
+      new LoopGroup(
+          "test", ClusterClock.createForHost(), receivedBytesAtClose::completeExceptionally);
+  private final NativeEventLoop loop = group.createLoop("test");
   private Socket client;
   private Connection connection;
   private int receivedBytes;
@@ -53,7 +55,7 @@ class SocketInputTest implements ConnectionHandler {
   @AfterEach
   void closeLoop() throws IOException {
     client.close();
-    loop.close();
+    group.close();
   }
 
   @Override

@@ -13,7 +13,8 @@ import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.PeerIdentity.Kind;
 import io.onelog.core.time.Calibration;
 import io.onelog.core.time.ClusterClock;
-import io.onelog.transport.netty.NettyEventLoop;
+import io.onelog.transport.netty.LoopGroup;
+import io.onelog.transport.netty.NativeEventLoop;
 import io.onelog.transport.netty.NettyNetwork;
 import io.onelog.transport.tls.CertificateAuthority.Validity;
 import io.onelog.transport.tls.TlsSettings.ClientCertificates;
@@ -46,7 +47,9 @@ final class TlsFixture implements AutoCloseable {
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final Path directory;
-  final NettyEventLoop loop = new NettyEventLoop("test", Duration.ZERO, failures::add);
+  private final LoopGroup group =
+      new LoopGroup("test", ClusterClock.createForHost(), failures::add);
+  final NativeEventLoop loop = group.createLoop("test");
   final MeterRegistry metrics = new SimpleMeterRegistry();
   final Environment environment = new Environment(loop, metrics);
 
@@ -179,7 +182,7 @@ final class TlsFixture implements AutoCloseable {
 
   @Override
   public void close() {
-    loop.close();
+    group.close();
     assertThat(failures).isEmpty();
   }
 }
