@@ -146,6 +146,7 @@ final class BulkWriter {
       } else {
         reject(write.callback);
       }
+      write.run.file().completeBulkRun();
       files.release(write.run.file());
     }
     journal.sync();

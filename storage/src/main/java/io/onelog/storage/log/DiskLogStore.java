@@ -139,6 +139,10 @@ public final class DiskLogStore implements LogStore {
     store.close();
   }
 
+  long computeIndexBytes() {
+    return state.getFiles().computeIndexBytes();
+  }
+
   private void createLog(ShardId shardId) {
     checkInvariant(ownsShard.test(shardId), "shardId=%s belongs to another loop", shardId);
     journal.applyChange(shardId, new CreateLog());

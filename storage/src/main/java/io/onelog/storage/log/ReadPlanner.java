@@ -73,17 +73,43 @@ final class ReadPlanner {
 
   /** Returns null if nothing in {@code segment} matches. */
   private @Nullable Plan searchSegment(Segment segment, EntryQuery query, int maxBytes) {
-    SpanIndex index = segment.getFile().getIndex();
+    SegmentFile file = segment.getFile();
+    SpanIndex live = file.getLiveIndex();
+    if (live == null) {
+      return searchLoadedIndex(segment, segment.getLastIndex(), query, maxBytes);
+    }
+    int span = live.findSpan(query);
+    if (span == live.getSpanCount()) {
+      return null;
+    }
+    return live.getLastIndex(span) > file.getLastEvictedIndex()
+        ? searchSpan(segment, live, span, query, maxBytes)
+        : searchLoadedIndex(
+            segment, Math.min(segment.getLastIndex(), file.getLastEvictedIndex()), query, maxBytes);
+  }
+
+  /** Searches the entries up to {@code lastIndex} in the loaded index, and then the later ones. */
+  private @Nullable Plan searchLoadedIndex(
+      Segment segment, long lastIndex, EntryQuery query, int maxBytes) {
+    SpanIndex index = segment.getFile().getLoadedIndex();
     if (index == null) {
       return new LoadIndex(segment);
     }
     int span = index.findSpan(query);
-    if (span == index.getSpanCount()) {
-      long firstUnindexed = Math.max(query.minIndex(), index.getLastIndex() + 1);
-      return firstUnindexed > segment.getLastIndex()
-          ? null
-          : new Damaged(firstUnindexed, segment.getLastIndex());
+    if (span < index.getSpanCount()) {
+      return searchSpan(segment, index, span, query, maxBytes);
     }
+    long firstUnindexed = Math.max(query.minIndex(), index.getLastIndex() + 1);
+    if (firstUnindexed <= lastIndex) {
+      return new Damaged(firstUnindexed, lastIndex);
+    }
+    return firstUnindexed > segment.getLastIndex()
+        ? null
+        : searchSegment(segment, query.skipTo(firstUnindexed), maxBytes);
+  }
+
+  private @Nullable Plan searchSpan(
+      Segment segment, SpanIndex index, int span, EntryQuery query, int maxBytes) {
     long firstCandidate = Math.max(query.minIndex(), index.getFirstIndex(span));
     if (firstCandidate > segment.getLastIndex()) {
       return null;

@@ -80,13 +80,14 @@ final class ReadQueue {
 
   private void loadIndex(ReadRequest request, Segment segment, Reader reader) {
     SegmentFile file = segment.getFile();
+    long lastEvictedIndex = file.getLastEvictedIndex();
     int revision = request.getLog().getRevision();
     loop.submit(
         reader.executor(),
         () -> reader.segments().loadIndex(file.getPath(), file.getIndexPath(), indexIntervalBytes),
         index -> {
           // The request goes on at once, before another one can unload its index.
-          files.installIndex(file, index);
+          files.installIndex(file, index, lastEvictedIndex);
           serve(request, reader);
         },
         cause -> {

@@ -13,6 +13,7 @@ final class CachedEntries {
 
   private static final long[] EMPTY = new long[0];
   private static final int INITIAL_CAPACITY = 8;
+  private static final int SHRINK_DIVISOR = 4;
 
   private long[] positions = EMPTY;
   private long[] baseOffsets = EMPTY;
@@ -21,6 +22,10 @@ final class CachedEntries {
 
   boolean isEmpty() {
     return count == 0;
+  }
+
+  long getFirstIndex() {
+    return firstIndex;
   }
 
   void add(long index, long baseOffset, long position) {
@@ -52,9 +57,9 @@ final class CachedEntries {
     int removed = Bisection.findFirst(count, slot -> positions[slot] >= position);
     firstIndex += removed;
     count -= removed;
-    if (count == 0) {
-      positions = EMPTY;
-      baseOffsets = EMPTY;
+    if (count < positions.length / SHRINK_DIVISOR) {
+      positions = Arrays.copyOfRange(positions, removed, removed + 2 * count);
+      baseOffsets = Arrays.copyOfRange(baseOffsets, removed, removed + 2 * count);
     } else if (removed > 0) {
       System.arraycopy(positions, removed, positions, 0, count);
       System.arraycopy(baseOffsets, removed, baseOffsets, 0, count);

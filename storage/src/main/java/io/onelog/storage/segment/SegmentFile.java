@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * belong to the log is up to the {@link Segment}s that refer to it.
  *
  * <p>An entry gets its file position when it is added. It is written later, as part of a run.
+ *
+ * <p>An active file keeps only its recent spans in memory, in its live index. The earlier ones are
+ * loaded from disk when a read needs them, like all spans of an inactive file.
  */
 public final class SegmentFile {
   /** Index records are written in batches. Loading an index scans the entries that it lacks. */
@@ -34,19 +37,25 @@ public final class SegmentFile {
   private final long id;
   private final CachedEntries cachedEntries = new CachedEntries();
   private @Nullable Source source;
-  private @Nullable SpanIndex index;
+  private @Nullable SpanIndex liveIndex;
+  private @Nullable SpanIndex loadedIndex;
+  private long lastEvictedIndex;
   private int referenceCount;
   private long runStart;
   private int runEntryCount;
+  private int pendingBulkRunCount;
   private long endPosition;
   private int writtenSpanCount;
+
+  /** Span 0 of the live index has this record number in the index file. */
+  private int firstLiveSpan;
 
   /** Describes a new file that takes entries from {@code source}, or with null an existing one. */
   SegmentFile(ShardId shardId, long id, @Nullable Source source) {
     this.shardId = shardId;
     this.id = id;
     this.source = source;
-    this.index = source == null ? null : new SpanIndex();
+    this.liveIndex = source == null ? null : new SpanIndex();
   }
 
   public long getId() {
@@ -61,9 +70,25 @@ public final class SegmentFile {
     return DataPaths.getIndexPath(shardId, id);
   }
 
-  /** Returns the index, or null if it must first be loaded. */
-  public @Nullable SpanIndex getIndex() {
-    return index;
+  /**
+   * Returns the spans of an active file, or null. One span stands for all entries up to {@link
+   * #getLastEvictedIndex}; it can be searched, but not read.
+   */
+  public @Nullable SpanIndex getLiveIndex() {
+    return liveIndex;
+  }
+
+  /**
+   * Returns the spans of all intact entries up to {@link #getLastEvictedIndex} at least, or null if
+   * they must first be loaded.
+   */
+  public @Nullable SpanIndex getLoadedIndex() {
+    return loadedIndex;
+  }
+
+  /** Returns the last entry whose span has left the live index, or 0. */
+  public long getLastEvictedIndex() {
+    return lastEvictedIndex;
   }
 
   /** Points {@code target} at entry {@code entryIndex} and returns true if it is in the cache. */
@@ -93,7 +118,13 @@ public final class SegmentFile {
 
   /** Returns the added entries as a run whose contents are {@code entries}. */
   public SegmentRun takeBulkRun(ByteBuffer entries, int blockSize) {
+    pendingBulkRunCount++;
     return takeRun(1, chunk -> entries.duplicate(), blockSize);
+  }
+
+  /** Declares that the write of a run from {@link #takeBulkRun} has ended. */
+  public void completeBulkRun() {
+    pendingBulkRunCount--;
   }
 
   SegmentRun takeWalRun(WalBuffer buffer, int blockSize) {
@@ -112,11 +143,11 @@ public final class SegmentFile {
   boolean canAppend(Source entrySource, long entryIndex, long maxBytes) {
     return source == entrySource
         && endPosition < maxBytes
-        && requireNonNull(index).getLastIndex() == entryIndex - 1;
+        && requireNonNull(liveIndex).getLastIndex() == entryIndex - 1;
   }
 
   void addEntry(Entry entry, int indexIntervalBytes) {
-    requireNonNull(index).addEntry(endPosition, entry, indexIntervalBytes);
+    requireNonNull(liveIndex).addEntry(endPosition, entry, indexIntervalBytes);
     endPosition += entry.getLength();
     runEntryCount++;
   }
@@ -129,13 +160,34 @@ public final class SegmentFile {
     return runEntryCount > 0;
   }
 
-  /** Returns whether the index is the only record of something, and so must stay in memory. */
+  /** Returns whether the live index is the only record of something, and so must stay in memory. */
   boolean isActive() {
-    return source != null || !cachedEntries.isEmpty();
+    return source != null || !cachedEntries.isEmpty() || pendingBulkRunCount > 0;
   }
 
-  void setIndex(@Nullable SpanIndex index) {
-    this.index = index;
+  void setLoadedIndex(@Nullable SpanIndex index) {
+    loadedIndex = index;
+  }
+
+  /**
+   * Evicts the spans that the index file holds, up to {@code lastStoredIndex}, which must be on
+   * disk.
+   */
+  void evictSpans(long lastStoredIndex) {
+    SpanIndex spans = requireNonNull(liveIndex);
+    int count =
+        Bisection.findFirst(
+            writtenSpanCount - firstLiveSpan, span -> spans.getLastIndex(span) > lastStoredIndex);
+    if (count > 1) {
+      spans.mergeFirstSpans(count);
+      firstLiveSpan += count - 1;
+      lastEvictedIndex = spans.getLastIndex(0);
+    }
+  }
+
+  void evictAllSpans() {
+    lastEvictedIndex = requireNonNull(liveIndex).getLastIndex();
+    liveIndex = null;
   }
 
   int addReferences(int count) {
@@ -144,11 +196,12 @@ public final class SegmentFile {
   }
 
   private SegmentRun takeRun(int chunkCount, IntFunction<ByteBuffer> chunks, int blockSize) {
-    SpanIndex spans = requireNonNull(index);
+    SpanIndex spans = requireNonNull(liveIndex);
     spans.closeSpan();
     int firstSpan = writtenSpanCount;
-    if (source == null || spans.getSpanCount() - firstSpan >= SPANS_PER_INDEX_WRITE) {
-      writtenSpanCount = spans.getSpanCount();
+    int spanCount = firstLiveSpan + spans.getSpanCount();
+    if (source == null || spanCount - firstSpan >= SPANS_PER_INDEX_WRITE) {
+      writtenSpanCount = spanCount;
     }
     SegmentRun run =
         new SegmentRun(
@@ -158,7 +211,7 @@ public final class SegmentFile {
             chunkCount,
             chunks,
             firstSpan,
-            spans.copySpans(firstSpan, writtenSpanCount));
+            spans.copySpans(firstSpan - firstLiveSpan, writtenSpanCount - firstLiveSpan));
     endPosition = align(endPosition, blockSize);
     runStart = endPosition;
     runEntryCount = 0;

@@ -1,5 +1,7 @@
 package io.onelog.storage.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.ShardId;
 import io.onelog.storage.segment.SegmentFile.Source;
 import io.onelog.storage.wal.WalBuffer;
@@ -94,38 +96,66 @@ public final class SegmentFiles {
     return runs;
   }
 
-  /**
-   * Forgets overwritten cache entries, and the indexes of closed files that have left the cache.
-   */
+  /** Forgets the entries and spans that have left the tail cache. */
   public void trimMemory(long firstCachedPosition) {
     for (var iterator = activeFiles.iterator(); iterator.hasNext(); ) {
       SegmentFile file = iterator.next();
       file.getCachedEntries().removeBefore(firstCachedPosition);
-      if (!file.isActive()) {
-        file.setIndex(null);
+      if (file.isActive()) {
+        evictSpans(file, file.getCachedEntries().getFirstIndex() - 1);
+      } else {
+        file.evictAllSpans();
+        unloadIndex(file);
         iterator.remove();
       }
     }
   }
 
-  /** Gives {@code file} an index from disk, and unloads the least recently used ones. */
-  public void installIndex(SegmentFile file, SpanIndex index) {
-    if (file.getIndex() != null || !filesById.containsKey(file.getId())) {
+  /**
+   * Gives {@code file} an index from disk, and unloads the least recently used ones.
+   *
+   * @param lastEvictedIndex the file's, when the load began
+   */
+  public void installIndex(SegmentFile file, SpanIndex index, long lastEvictedIndex) {
+    if (file.getLoadedIndex() != null
+        || isOutdated(file, index, lastEvictedIndex)
+        || !filesById.containsKey(file.getId())) {
       return;
     }
     while (!loadedIndexes.isEmpty() && loadedIndexBytes + index.getMemoryBytes() > maxIndexBytes) {
       Map.Entry<SegmentFile, Long> oldest = loadedIndexes.firstEntry();
       unloadIndex(oldest.getKey());
     }
-    file.setIndex(index);
+    file.setLoadedIndex(index);
     loadedIndexes.put(file, index.getMemoryBytes());
     loadedIndexBytes += index.getMemoryBytes();
+  }
+
+  /** Returns the memory of all live and loaded indexes. */
+  public long computeIndexBytes() {
+    return loadedIndexBytes
+        + activeFiles.stream()
+            .mapToLong(file -> requireNonNull(file.getLiveIndex()).getMemoryBytes())
+            .sum();
   }
 
   public void markIndexUsed(SegmentFile file) {
     Long memoryBytes = loadedIndexes.get(file);
     if (memoryBytes != null) {
       loadedIndexes.putLast(file, memoryBytes);
+    }
+  }
+
+  /**
+   * Shrinks the live index of {@code file}, whose entries up to {@code lastStoredIndex} are on
+   * disk.
+   */
+  void evictSpans(SegmentFile file, long lastStoredIndex) {
+    long lastEvictedIndex = file.getLastEvictedIndex();
+    file.evictSpans(lastStoredIndex);
+    SpanIndex index = file.getLoadedIndex();
+    if (index != null && isOutdated(file, index, lastEvictedIndex)) {
+      unloadIndex(file);
     }
   }
 
@@ -146,11 +176,19 @@ public final class SegmentFiles {
     return filesById.computeIfAbsent(id, (long unknownId) -> new SegmentFile(shardId, id, null));
   }
 
+  /**
+   * An index that ends early means damage, unless more spans were evicted since {@code
+   * lastEvictedIndex}.
+   */
+  private static boolean isOutdated(SegmentFile file, SpanIndex index, long lastEvictedIndex) {
+    return file.getLastEvictedIndex() > Math.max(lastEvictedIndex, index.getLastIndex());
+  }
+
   private void unloadIndex(SegmentFile file) {
     Long memoryBytes = loadedIndexes.remove(file);
     if (memoryBytes != null) {
       loadedIndexBytes -= memoryBytes;
-      file.setIndex(null);
+      file.setLoadedIndex(null);
     }
   }
 }

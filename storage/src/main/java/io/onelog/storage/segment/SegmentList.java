@@ -120,6 +120,9 @@ public final class SegmentList {
     } else {
       insert(slot, file, summary);
     }
+    if (file.getLiveIndex() != null) {
+      files.evictSpans(file, summary.lastIndex());
+    }
   }
 
   /**

@@ -99,7 +99,7 @@ public final class SegmentReader {
         if (!scanEntry(file, fileSize, position, index.getLastIndex())) {
           position = align(position, blockSize);
           if (!scanEntry(file, fileSize, position, index.getLastIndex())) {
-            return index;
+            return index.copySpans(0, index.getSpanCount());
           }
         }
         index.addEntry(position, entry, intervalBytes);

@@ -98,6 +98,21 @@ public final class SpanIndex {
     return copy;
   }
 
+  /**
+   * Replaces the first {@code count} spans with one that has their bounds, and frees their memory.
+   */
+  void mergeFirstSpans(int count) {
+    int base = (count - 1) * FIELD_COUNT;
+    for (int span = 0; span < count; span++) {
+      fields[base + MAX_TIMESTAMP] =
+          Math.max(fields[base + MAX_TIMESTAMP], getField(span, MAX_TIMESTAMP));
+    }
+    fields[base + START] = getStart(0);
+    fields[base + FIRST_INDEX] = getFirstIndex(0);
+    fields = Arrays.copyOfRange(fields, base, spanCount * FIELD_COUNT);
+    spanCount -= count - 1;
+  }
+
   long getMemoryBytes() {
     return (long) fields.length * Long.BYTES;
   }

@@ -70,7 +70,8 @@ final class StoreWorkload {
   void changeConfig() {
     config =
         StorageConfig.SMALL.withSizes(
-            (16 << random.nextInt(3)) * KIB, (2L << random.nextInt(5)) * KIB);
+            (16 << random.nextInt(3)) * KIB,
+            (2L << random.nextInt(maxLoopCount == 0 ? 5 : 9)) * KIB);
   }
 
   /** Lets reads report damage and snapshots be missing from now on. */
