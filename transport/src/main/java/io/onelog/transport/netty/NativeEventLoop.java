@@ -33,6 +33,7 @@ public final class NativeEventLoop implements EventLoop {
   private final WorkBudget workBudget = new WorkBudget(WorkBudget.DEFAULT_LIMIT);
   private final ContinuationQueue continuations = new ContinuationQueue(workBudget);
   private final Runnable continuationRunner = continuations::runTasks;
+  private final Runnable timerRunner = this::runTimers;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final TimerQueue timers = new TimerQueue();
   private final SocketPoller poller = new SocketPoller();
@@ -43,6 +44,7 @@ public final class NativeEventLoop implements EventLoop {
   private volatile LoopThread thread;
   private volatile LoopThread assignedThread;
   private @Nullable StageSampler writeStage;
+  private long cycleNanos = readMonotonicNanos();
 
   NativeEventLoop(String name, LoopGroup group, LoopThread thread, PollPacer pacer) {
     this.name = name;
@@ -86,6 +88,11 @@ public final class NativeEventLoop implements EventLoop {
   @Override
   public long getMonotonicNanos() {
     return readMonotonicNanos();
+  }
+
+  @Override
+  public long getCycleNanos() {
+    return cycleNanos;
   }
 
   @Override
@@ -144,18 +151,18 @@ public final class NativeEventLoop implements EventLoop {
     if (!isPollDue && tasks.isEmpty() && !timers.hasDueTask(nowNanos)) {
       return;
     }
-    long startNanos = readMonotonicNanos();
+    cycleNanos = readMonotonicNanos();
     if (isPollDue) {
-      pacer.recordPoll(startNanos, poller.pollEvents(), poller.getSocketCount());
+      pacer.recordPoll(cycleNanos, poller.pollEvents(), poller.getSocketCount());
       if (!pacer.isDelayTolerant()) {
         poller.handleEvents();
       }
     }
     // A due timer follows the earlier tasks, whose messages may make it obsolete.
-    if (timers.hasDueTask(startNanos)) {
-      tasks.add(() -> runTimers(startNanos));
+    if (timers.hasDueTask(cycleNanos)) {
+      tasks.add(timerRunner);
     }
-    finishCycle(startNanos);
+    finishCycle();
   }
 
   boolean hasPendingEvents() {
@@ -168,12 +175,12 @@ public final class NativeEventLoop implements EventLoop {
 
   /** Runs one slice of the pending socket events and one of the continuations. */
   void runBacklogCycle() {
-    long startNanos = readMonotonicNanos();
+    cycleNanos = readMonotonicNanos();
     if (poller.hasPendingEvents()) {
       poller.handleEvents();
     }
     runGuarded(continuationRunner);
-    finishCycle(startNanos);
+    finishCycle();
   }
 
   String getName() {
@@ -219,24 +226,24 @@ public final class NativeEventLoop implements EventLoop {
     return pacer.isPollingOnTimer() ? pacer.getNextPollNanos() : Long.MAX_VALUE;
   }
 
-  private void runTimers(long nowNanos) {
-    for (Runnable task = timers.pollDueTask(nowNanos);
+  private void runTimers() {
+    for (Runnable task = timers.pollDueTask(cycleNanos);
         task != null;
-        task = timers.pollDueTask(nowNanos)) {
+        task = timers.pollDueTask(cycleNanos)) {
       runGuarded(task);
     }
   }
 
-  private void finishCycle(long startNanos) {
+  private void finishCycle() {
     int taskCount = 0;
     for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
       runGuarded(task);
       if (++taskCount % TASKS_PER_CLOCK_READ == 0
-          && readMonotonicNanos() - startNanos > MAX_TASK_NANOS_PER_CYCLE) {
+          && readMonotonicNanos() - cycleNanos > MAX_TASK_NANOS_PER_CYCLE) {
         break;
       }
     }
-    cycleTimer.recordCycle(readMonotonicNanos() - startNanos);
+    cycleTimer.recordCycle(readMonotonicNanos() - cycleNanos);
   }
 
   private void runGuarded(Runnable task) {
