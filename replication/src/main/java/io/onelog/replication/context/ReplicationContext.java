@@ -44,6 +44,7 @@ public final class ReplicationContext {
   private final LoopCounter appendedEntries;
   private final StageSampler syncStage;
   private long tickNanos;
+  private long linkStateVersion;
 
   public ReplicationContext(
       Environment environment,
@@ -146,7 +147,17 @@ public final class ReplicationContext {
     return tickNanos;
   }
 
+  /** Returns a number that changes whenever a follower may have ceased to be in sync. */
+  public long getLinkStateVersion() {
+    return linkStateVersion;
+  }
+
+  public void advanceLinkStateVersion() {
+    linkStateVersion++;
+  }
+
   public void advanceTick() {
+    advanceLinkStateVersion();
     tickNanos += getTimeouts().tickInterval().toNanos();
   }
 

@@ -57,18 +57,16 @@ public final class FollowerState {
     this.epoch = epoch;
   }
 
-  /**
-   * Handles an append whose {@code entries} have been validated. The caller schedules their sync.
-   */
-  public void onAppend(Append append, ByteBuffer entries, boolean isCatchUp) {
+  /** Handles an append whose entries have been validated. The caller schedules their sync. */
+  public void onAppend(Append append, EntryCursor cursor, boolean isCatchUp) {
     if (!log.hasEntry(append.previousIndex(), append.previousEpoch())) {
       rejectAppend(append);
       return;
     }
     matchedIndex = Math.max(matchedIndex, append.previousIndex());
-    EntryCursor cursor = new EntryCursor(entries);
+    boolean hasEntries = cursor.hasNext();
     if (!skipKnownEntries(cursor)) {
-      completeAppend(append, append.isProbe() || entries.hasRemaining());
+      completeAppend(append, append.isProbe() || hasEntries);
       return;
     }
     long firstIndex = cursor.getEntry().getIndex();
@@ -79,7 +77,7 @@ public final class FollowerState {
     if (firstIndex <= log.getLastIndex()) {
       log.truncateAfter(firstIndex - 1, cursor.getEntry().getBaseOffset());
     }
-    if (isCatchUp && entries.remaining() >= context.getLimits().bulkWriteBytes()) {
+    if (isCatchUp && cursor.sliceRemaining().remaining() >= context.getLimits().bulkWriteBytes()) {
       beginBulkWrite(append, cursor.sliceRemaining());
     } else {
       do {

@@ -243,8 +243,7 @@ final class FollowerLink {
   }
 
   void close() {
-    releaseResources();
-    mode = Mode.CLOSED;
+    enterMode(Mode.CLOSED);
   }
 
   private void writeEntries(WireWriter frame) {
@@ -328,8 +327,7 @@ final class FollowerLink {
         beginProbing(log.getLastIndex());
       }
     } else if (lagEntries == 0 || (isNearEnd && log.readCached(nextIndex, cachedEntry))) {
-      releaseResources();
-      mode = Mode.STREAMING;
+      enterMode(Mode.STREAMING);
       lagTracker.restartTracking();
       lagTracker.recordProgress(durableIndex, log.getLastIndex());
       requestAppend();
@@ -348,8 +346,7 @@ final class FollowerLink {
   }
 
   private void beginTransfer(boolean isSnapshot) {
-    releaseResources();
-    mode = Mode.TRANSFERRING;
+    enterMode(Mode.TRANSFERRING);
     if (isSnapshot) {
       minimumRound = leaderState.beginRound();
       nextIndex = log.getFirstIndex();
@@ -367,8 +364,7 @@ final class FollowerLink {
   }
 
   private void beginProbing(long probedIndex) {
-    releaseResources();
-    mode = Mode.PROBING;
+    enterMode(Mode.PROBING);
     probingSlowly = false;
     nextIndex = probedIndex + 1;
     durableIndex = 0;
@@ -404,7 +400,10 @@ final class FollowerLink {
     channel.releaseWindow(inFlightAppends.pollLong());
   }
 
-  private void releaseResources() {
+  /** Also releases the window and the transfer slot of the previous mode. */
+  private void enterMode(Mode newMode) {
+    mode = newMode;
+    context.advanceLinkStateVersion();
     while (!inFlightAppends.isEmpty()) {
       releaseAppend();
     }

@@ -86,6 +86,10 @@ public final class GroupCommit {
     }
   }
 
+  boolean hasNewEntries() {
+    return hasNewEntries;
+  }
+
   void onEntryAppended() {
     if (!hasNewEntries) {
       hasNewEntries = true;

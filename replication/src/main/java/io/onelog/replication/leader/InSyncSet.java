@@ -36,6 +36,7 @@ final class InSyncSet {
   private List<FollowerLink> members;
   private List<FollowerLink> intactMembers;
   private @Nullable List<FollowerLink> intendedMembers;
+  private boolean areAllLinksIntact;
   private boolean submitting;
   private long submittedAtNanos = -1;
 
@@ -47,6 +48,7 @@ final class InSyncSet {
     this.shard = shard;
     this.members = selectMembers(shard);
     this.intactMembers = selectIntactMembers(shard);
+    this.areAllLinksIntact = intactMembers.equals(links);
   }
 
   ShardInfo getShard() {
@@ -101,6 +103,7 @@ final class InSyncSet {
     }
     members = selectMembers(newShard);
     intactMembers = selectIntactMembers(newShard);
+    areAllLinksIntact = intactMembers.equals(links);
     intendedMembers = null;
     openProposals.clear();
     // The change may be a damage report, or the return of a replica that has deleted its log.
@@ -114,14 +117,15 @@ final class InSyncSet {
 
   /** Proposes a change at once, not at the next tick, if {@code link}'s progress allows one. */
   void onProgress(FollowerLink link) {
-    if (intendedMembers != null || (!intactMembers.contains(link) && isBlocked())) {
+    if (intendedMembers != null
+        || (!areAllLinksIntact && !intactMembers.contains(link) && isBlocked())) {
       proposeChange();
     }
   }
 
   /** Proposes the set that matches the followers' progress, if it is not the recorded one. */
   void proposeChange() {
-    if (submitting) {
+    if (submitting || isSettled()) {
       return;
     }
     List<FollowerLink> desired = selectDesiredMembers();
@@ -142,6 +146,19 @@ final class InSyncSet {
         submitProposal(desired, shard.damaged().stream().filter(desiredIds::contains).toList());
       }
     }
+  }
+
+  /** Returns whether every follower is a healthy member and no change is in progress. */
+  private boolean isSettled() {
+    boolean isSettled =
+        areAllLinksIntact
+            && intendedMembers == null
+            && openProposals.isEmpty()
+            && shard.move() == null;
+    for (int i = 0; isSettled && i < links.size(); i++) {
+      isSettled = links.get(i).isResponsive() && !links.get(i).isLagging();
+    }
+    return isSettled;
   }
 
   private boolean isAllIntact() {

@@ -48,6 +48,7 @@ public final class LeaderState {
 
   private long uncommittedBytes;
   private long round;
+  private long inSyncLinkStateVersion = -1;
 
   /** The uncommitted entry whose latency is being measured, or 0. */
   private long timedIndex;
@@ -94,10 +95,7 @@ public final class LeaderState {
   }
 
   public boolean isAvailableForWrites() {
-    return ready
-        && !leaderTransfer.isHandingOver()
-        && inSyncSet.countInSyncFollowers() > 0
-        && hasDiskSpace();
+    return ready && !leaderTransfer.isHandingOver() && hasInSyncFollower() && hasDiskSpace();
   }
 
   /** See {@link io.onelog.replication.Replica#isAvailableForRemovals}. */
@@ -106,6 +104,15 @@ public final class LeaderState {
         && !leaderTransfer.isHandingOver()
         && uncommittedBytes < 2L * context.getLimits().uncommittedBytes()
         && hasResponsiveMember();
+  }
+
+  /** Every request asks this, so a true result is cached instead of reading the links again. */
+  private boolean hasInSyncFollower() {
+    long version = context.getLinkStateVersion();
+    if (inSyncLinkStateVersion != version && inSyncSet.countInSyncFollowers() > 0) {
+      inSyncLinkStateVersion = version;
+    }
+    return inSyncLinkStateVersion == version;
   }
 
   boolean hasResponsiveMember() {
@@ -209,6 +216,7 @@ public final class LeaderState {
   public void onShardChanged(ShardInfo shard) {
     updateLinks(shard);
     inSyncSet.update(shard);
+    context.advanceLinkStateVersion();
     for (FollowerLink link : links) {
       link.observeIncarnation(context.getMetadata().getIncarnation(link.getNodeId()));
     }
@@ -248,27 +256,14 @@ public final class LeaderState {
     context.countEvents(ReplicationEvent.CONFIRMATION_FAILURES, failedCount);
   }
 
-  /** Commits what a quorum holds. Entries of earlier epochs commit only with the epoch start. */
-  public void advanceCommit() {
+  public void onDurable() {
     context.getSyncStage().finishStage(this, storedLog.getDurableIndex());
-    long quorumIndex =
-        inSyncSet.findQuorumValue(storedLog.getDurableIndex(), FollowerLink::getDurableIndex);
-    long releasedIndex = Math.max(log.getCommitIndex(), epochStartIndex - 1);
-    if (quorumIndex > releasedIndex) {
-      long endOffset = 0;
-      for (; releasedIndex < quorumIndex; releasedIndex++) {
-        endOffset = uncommittedEntries.pollLong();
-        uncommittedBytes -= uncommittedEntries.pollLong();
-      }
-      log.commit(quorumIndex, endOffset);
-      if (timedIndex != 0 && timedIndex <= quorumIndex) {
-        timedIndex = 0;
-        context
-            .getStore()
-            .recordCommitLatency(context.getLoop().getMonotonicNanos() - timedSinceNanos);
-      }
-      requestCommitPropagation();
-      commitWaiters.completeUpTo(quorumIndex);
+    advanceCommit();
+  }
+
+  private void advanceCommit() {
+    if (uncommittedBytes > 0) {
+      commitQuorumIndex();
     }
     if (!confirmations.isEmpty()) {
       confirmations.completeUpTo(inSyncSet.findQuorumValue(round, FollowerLink::getConfirmedRound));
@@ -281,6 +276,30 @@ public final class LeaderState {
       writeRefused = false;
       stateMachine.onWritable();
     }
+  }
+
+  /** Commits what a quorum holds. Entries of earlier epochs commit only with the epoch start. */
+  private void commitQuorumIndex() {
+    long quorumIndex =
+        inSyncSet.findQuorumValue(storedLog.getDurableIndex(), FollowerLink::getDurableIndex);
+    long releasedIndex = Math.max(log.getCommitIndex(), epochStartIndex - 1);
+    if (quorumIndex <= releasedIndex) {
+      return;
+    }
+    long endOffset = 0;
+    for (; releasedIndex < quorumIndex; releasedIndex++) {
+      endOffset = uncommittedEntries.pollLong();
+      uncommittedBytes -= uncommittedEntries.pollLong();
+    }
+    log.commit(quorumIndex, endOffset);
+    if (timedIndex != 0 && timedIndex <= quorumIndex) {
+      timedIndex = 0;
+      context
+          .getStore()
+          .recordCommitLatency(context.getLoop().getMonotonicNanos() - timedSinceNanos);
+    }
+    requestCommitPropagation();
+    commitWaiters.completeUpTo(quorumIndex);
   }
 
   /** Becomes ready if the epoch start is committed and the state machine has reached it. */
@@ -408,7 +427,8 @@ public final class LeaderState {
     uncommittedBytes += encodedEntry.getLength();
     context.getAppendedEntries().increment();
     context.getSyncStage().startStage(this, encodedEntry.getIndex());
-    if (timedIndex == 0 && ready) {
+    // The entries of a round commit together, so only the first is timed.
+    if (timedIndex == 0 && ready && !groupCommit.hasNewEntries()) {
       timedIndex = encodedEntry.getIndex();
       timedSinceNanos = context.getLoop().getMonotonicNanos();
     }

@@ -103,7 +103,12 @@ final class LeaderTransfer {
   }
 
   private boolean isIsolated() {
-    return links.stream().noneMatch(FollowerLink::isResponsive);
+    for (int i = 0; i < links.size(); i++) {
+      if (links.get(i).isResponsive()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether this disk is full or stalled while enough others could replace it. */

@@ -41,7 +41,10 @@ public final class PeerChannel {
 
   /** Records what the node's latest acknowledgment frame said about its disk. */
   public void setWriteCapacity(WriteCapacity writeCapacity) {
-    this.writeCapacity = writeCapacity;
+    if (writeCapacity != this.writeCapacity) {
+      this.writeCapacity = writeCapacity;
+      context.advanceLinkStateVersion();
+    }
   }
 
   WriteCapacity getWriteCapacity() {

@@ -5,8 +5,9 @@ import java.nio.ByteBuffer;
 
 /** Iterates over entries that lie back to back in a buffer, whose position it does not change. */
 public final class EntryCursor {
-  private final ByteBuffer entries;
+
   private final Entry entry = new Entry();
+  private ByteBuffer entries;
   private int nextPosition;
 
   public EntryCursor(ByteBuffer entries) {
@@ -16,20 +17,29 @@ public final class EntryCursor {
 
   /** Returns whether {@code entries} holds only whole entries, numbered from {@code firstIndex}. */
   public static boolean isValidSequence(ByteBuffer entries, long firstIndex) {
-    EntryCursor cursor = new EntryCursor(entries);
-    for (long index = firstIndex; cursor.nextPosition < entries.limit(); index++) {
-      if (!Entry.isValid(entries, cursor.nextPosition)
-          || !cursor.advance()
-          || cursor.entry.getIndex() != index) {
+    return new EntryCursor(entries).resetIfValid(entries, firstIndex);
+  }
+
+  /** As {@link #isValidSequence}. After a true result, this cursor is before the first entry. */
+  public boolean resetIfValid(ByteBuffer newEntries, long firstIndex) {
+    entries = newEntries;
+    nextPosition = entries.position();
+    for (long index = firstIndex; hasNext(); index++) {
+      if (!Entry.isValid(entries, nextPosition) || !advance() || entry.getIndex() != index) {
         return false;
       }
     }
+    nextPosition = entries.position();
     return true;
+  }
+
+  public boolean hasNext() {
+    return nextPosition < entries.limit();
   }
 
   /** Moves to the next entry, or returns false and stays on the last one. */
   public boolean advance() {
-    if (nextPosition >= entries.limit()) {
+    if (!hasNext()) {
       return false;
     }
     nextPosition += entry.wrap(entries, nextPosition).getLength();

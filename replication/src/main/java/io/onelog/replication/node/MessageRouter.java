@@ -30,6 +30,7 @@ final class MessageRouter implements PeerListener {
   private final ReplicaOpener opener;
   private final GroupCommit groupCommit;
   private final IntHashSet connectedNodeIds = new IntHashSet();
+  private final EntryCursor entryCursor = new EntryCursor(ByteBuffer.allocate(0));
 
   MessageRouter(
       ReplicationContext context,
@@ -107,10 +108,10 @@ final class MessageRouter implements PeerListener {
       ByteBuffer entries = Append.readEntries(reader);
       hasEntries |= entries.hasRemaining();
       ShardReplica replica = findReplica(append.shardId());
-      if (!EntryCursor.isValidSequence(entries, append.previousIndex() + 1)) {
+      if (!entryCursor.resetIfValid(entries, append.previousIndex() + 1)) {
         context.countEvent(ReplicationEvent.MALFORMED_MESSAGES);
       } else if (replica != null) {
-        replica.getRole().onAppend(sender.nodeId(), append, entries, frame.isCatchUp());
+        replica.getRole().onAppend(sender.nodeId(), append, entryCursor, frame.isCatchUp());
       }
     }
     context

@@ -12,13 +12,13 @@ import io.onelog.replication.follower.SnapshotInstaller;
 import io.onelog.replication.leader.DelayedOffset;
 import io.onelog.replication.leader.LeaderState;
 import io.onelog.replication.leader.RetentionEnforcer;
+import io.onelog.replication.log.EntryCursor;
 import io.onelog.replication.log.ReplicaLog;
 import io.onelog.replication.log.SnapshotWriter;
 import io.onelog.replication.protocol.Ack;
 import io.onelog.replication.protocol.Append;
 import io.onelog.replication.protocol.SnapshotChunk;
 import io.onelog.storage.ShardLog;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +111,7 @@ final class ReplicaRole {
     }
   }
 
-  void onAppend(int senderId, Append append, ByteBuffer entries, boolean isCatchUp) {
+  void onAppend(int senderId, Append append, EntryCursor entries, boolean isCatchUp) {
     FollowerState following = acceptLeader(senderId, append.epoch());
     if (following != null && damageReporter.isSnapshotRequired()) {
       following.requestSnapshot(append);
@@ -136,7 +136,7 @@ final class ReplicaRole {
 
   void onDurable() {
     if (leaderState != null) {
-      leaderState.advanceCommit();
+      leaderState.onDurable();
     } else if (followerState != null) {
       followerState.onDurable();
     } else {
