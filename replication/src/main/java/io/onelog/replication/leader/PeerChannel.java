@@ -60,6 +60,10 @@ public final class PeerChannel {
     pendingLinks.add(link);
   }
 
+  boolean hasUnacknowledgedEntries() {
+    return inFlightBytes > 0;
+  }
+
   boolean hasPendingLinks() {
     return !pendingLinks.isEmpty();
   }
