@@ -60,10 +60,6 @@ public final class PeerChannel {
     pendingLinks.add(link);
   }
 
-  boolean hasUnacknowledgedEntries() {
-    return inFlightBytes > 0;
-  }
-
   boolean hasPendingLinks() {
     return !pendingLinks.isEmpty();
   }
