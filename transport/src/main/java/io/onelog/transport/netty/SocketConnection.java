@@ -187,13 +187,18 @@ final class SocketConnection extends SocketHandle implements Connection {
   }
 
   @Override
-  void onReady(boolean readable, boolean writable) {
+  boolean isEdgeTriggered() {
+    return true;
+  }
+
+  @Override
+  void onReady(boolean readable, boolean writable, boolean exceptional) {
     try {
       if (writable && overflow != null) {
         sendOverflow(overflow);
       }
       if (readable) {
-        readInput();
+        readInput(exceptional);
       } else if (!writable && (readEnabled || !clientSocket)) {
         abort();
       }
@@ -215,7 +220,7 @@ final class SocketConnection extends SocketHandle implements Connection {
     }
   }
 
-  private void readInput() throws IOException {
+  private void readInput(boolean exceptional) throws IOException {
     for (int count = 0;
         count < MAX_READS_PER_CYCLE && (readEnabled || closing) && socket.isOpen();
         count++) {
@@ -226,8 +231,14 @@ final class SocketConnection extends SocketHandle implements Connection {
         receiveBuffer.deliver(readBuffer.clear().limit(length), requireNonNull(handler));
       }
       if (length < readBuffer.capacity()) {
+        if (exceptional && length > 0) {
+          break;
+        }
         return;
       }
+    }
+    if (readEnabled || closing) {
+      rearmEvents();
     }
   }
 

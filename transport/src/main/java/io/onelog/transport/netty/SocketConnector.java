@@ -38,7 +38,7 @@ final class SocketConnector extends SocketHandle {
   }
 
   @Override
-  void onReady(boolean readable, boolean writable) {
+  void onReady(boolean readable, boolean writable, boolean exceptional) {
     try {
       if (socket.finishConnect()) {
         timeout.cancel();

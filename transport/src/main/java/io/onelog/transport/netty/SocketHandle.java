@@ -8,10 +8,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A non-blocking socket and its level-triggered registration with a loop. */
+/** A non-blocking socket and its registration with a loop. */
 abstract class SocketHandle {
   private static final Logger LOGGER = LoggerFactory.getLogger(SocketHandle.class);
   private static final int UNREGISTERED = 0;
+  private static final int EPOLLPRI = 0x2;
 
   final NativeEventLoop loop;
   final Socket socket;
@@ -32,8 +33,21 @@ abstract class SocketHandle {
     }
   }
 
-  /** Called when the socket is ready. If it is neither, it has failed or been reset. */
-  abstract void onReady(boolean readable, boolean writable);
+  /**
+   * Called when the socket is ready. If it is neither {@code readable} nor {@code writable}, it has
+   * failed or been reset.
+   *
+   * @param exceptional whether the input holds a FIN, an error or urgent data, at which a read stops
+   */
+  abstract void onReady(boolean readable, boolean writable, boolean exceptional);
+
+  /**
+   * Returns whether input may be reported only once, which saves the kernel a second poll of the
+   * socket. If so, {@link #onReady} must read all of it or call {@link #rearmEvents}.
+   */
+  boolean isEdgeTriggered() {
+    return false;
+  }
 
   /**
    * Sets the operations to wait for. Errors are reported in any case, but only once while there is
@@ -42,12 +56,19 @@ abstract class SocketHandle {
   final void setInterest(boolean read, boolean write) {
     int requested =
         Native.EPOLLERR
-            | (read ? Native.EPOLLIN : 0)
+            | (read ? Native.EPOLLIN | Native.EPOLLRDHUP | EPOLLPRI : 0)
             | (write ? Native.EPOLLOUT : 0)
-            | (read || write ? 0 : Native.EPOLLET);
+            | (write || (read && !isEdgeTriggered()) ? 0 : Native.EPOLLET);
     if (requested != interest && socket.isOpen()) {
       interest = requested;
       loop.getPoller().setInterest(this, requested);
+    }
+  }
+
+  /** Makes the next poll report the socket if it is still ready. */
+  final void rearmEvents() {
+    if (interest != UNREGISTERED) {
+      loop.getPoller().setInterest(this, interest);
     }
   }
 
@@ -70,7 +91,7 @@ abstract class SocketHandle {
     }
     loop.getWorkBudget().reset();
     try {
-      onReady((eventMask & Native.EPOLLIN) != 0, (eventMask & Native.EPOLLOUT) != 0);
+      onReady((eventMask & Native.EPOLLIN) != 0, (eventMask & Native.EPOLLOUT) != 0, (eventMask & ~(Native.EPOLLIN | Native.EPOLLOUT)) != 0);
     } catch (Throwable failure) {
       loop.reportFailure(failure);
     }

@@ -25,7 +25,7 @@ final class SocketListener extends SocketHandle implements Listener {
   }
 
   @Override
-  void onReady(boolean readable, boolean writable) {
+  void onReady(boolean readable, boolean writable, boolean exceptional) {
     acceptSockets(MAX_ACCEPTS_PER_CYCLE, onAccepted);
   }
 

@@ -14,7 +14,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sockets of one loop, in a level-triggered epoll instance. It handles all events of a poll, in
+ * The sockets of one loop, in an epoll instance. It handles all events of a poll, in
  * slices, before it polls again, so no socket starves.
  *
  * <pre>
