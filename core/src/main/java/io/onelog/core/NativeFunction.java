@@ -13,15 +13,18 @@ public final class NativeFunction {
   private final String name;
   private final MethodHandle handle;
 
-  @SuppressWarnings("restricted") // The launcher enables native access.
   public NativeFunction(String name, List<MemoryLayout> parameters, Linker.Option... options) {
     this.name = name;
+    MemoryLayout[] layouts = parameters.toArray(MemoryLayout[]::new);
+    handle = createHandle(name, FunctionDescriptor.of(JAVA_INT, layouts), options);
+  }
+
+  /** Returns the downcall of a function with any result type. */
+  @SuppressWarnings("restricted") // The launcher enables native access.
+  public static MethodHandle createHandle(
+      String name, FunctionDescriptor signature, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
-    handle =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow(name),
-            FunctionDescriptor.of(JAVA_INT, parameters.toArray(MemoryLayout[]::new)),
-            options);
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
   }
 
   /** Returns the downcall. As a {@code static final} constant, it is called without boxing. */

@@ -8,10 +8,12 @@ import io.netty.channel.unix.Limits;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.NotYetConnectedException;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds what all connections of a loop write during one cycle, so that each connection makes one
@@ -26,6 +28,7 @@ final class OutputStaging {
   static final int NO_FRAGMENT = -1;
   private static final int MAX_SENDS_WITHOUT_SLICING = 8;
   private static final int MIN_SENDS_PER_SLICE = 32;
+  private static final int MIN_SENDS_PER_BATCH = 4;
 
   /** A slice grows with the backlog, so that sending keeps up with reading. */
   private static final int BACKLOG_DIVISOR = 4;
@@ -42,6 +45,8 @@ final class OutputStaging {
   private final Queue<SocketConnection> flushedWriters = new ArrayDeque<>();
   private final Runnable cycleEnd = this::endCycle;
   private final Runnable continuation = this::continueSending;
+  private final ObjIntConsumer<SocketConnection> batchResultHandler = this::handleBatchResult;
+  private @Nullable SendBatch sendBatch;
   private boolean cycleEndScheduled;
   private boolean continuationScheduled;
 
@@ -50,6 +55,10 @@ final class OutputStaging {
     this.buffer = ByteBuffer.allocateDirect(capacity);
     this.bufferView = Unpooled.wrappedBuffer(buffer.duplicate());
     this.bufferAddress = Buffer.memoryAddress(buffer);
+  }
+
+  void setSendBatch(SendBatch batch) {
+    sendBatch = batch;
   }
 
   /** Returns the room that is left, after flushing every connection if there is none. */
@@ -90,27 +99,57 @@ final class OutputStaging {
     scheduleCycleEnd();
   }
 
+  /** Sends the staged bytes of {@code writer}, or adds them to {@code batch}. */
+  private void sendFragments(SocketConnection writer, @Nullable SendBatch batch) {
+    int fragment = writer.getFirstFragment();
+    int start = fragmentStarts.getInt(fragment);
+    Socket socket = writer.socket;
+    try {
+      if (!socket.isOpen()) {
+        finishSend(writer, writer.getStagedBytes());
+      } else if (nextFragments.getInt(fragment) != NO_FRAGMENT) {
+        finishSend(writer, sendVector(socket, fragment));
+      } else if (batch == null) {
+        finishSend(writer, socket.sendAddress(bufferAddress, start, getEnd(fragment)));
+      } else {
+        batch.addSend(writer, bufferAddress + start, writer.getStagedBytes());
+      }
+    } catch (IOException | NotYetConnectedException _) {
+      writer.failOutput();
+      finishSend(writer, writer.getStagedBytes());
+    }
+  }
+
+  /** A failed send is repeated without the ring, which tells a full socket from a broken one. */
+  private void handleBatchResult(SocketConnection writer, int sentBytes) {
+    if (sentBytes > 0) {
+      finishSend(writer, sentBytes);
+    } else {
+      sendFragments(writer, null);
+    }
+  }
+
   /**
-   * Sends the list that starts at {@code firstFragment}, and gives {@code overflow} what the kernel
-   * does not take.
+   * Moves the staged bytes after the first {@code consumedBytes} to the writer's overflow queue.
    */
-  void send(Socket socket, int firstFragment, Consumer<ByteBuffer> overflow) throws IOException {
-    long sentBytes =
-        nextFragments.getInt(firstFragment) == NO_FRAGMENT
-            ? socket.sendAddress(
-                bufferAddress, fragmentStarts.getInt(firstFragment), getEnd(firstFragment))
-            : sendVector(socket, firstFragment);
-    for (int fragment = firstFragment;
+  private void finishSend(SocketConnection writer, long consumedBytes) {
+    long skippedBytes = consumedBytes;
+    for (int fragment = writer.getFirstFragment();
         fragment != NO_FRAGMENT;
         fragment = nextFragments.getInt(fragment)) {
       int end = getEnd(fragment);
       int length = end - fragmentStarts.getInt(fragment);
-      int unsentBytes = Math.clamp(length - sentBytes, 0, length);
+      int unsentBytes = Math.clamp(length - skippedBytes, 0, length);
       if (unsentBytes > 0) {
-        overflow.accept(buffer.slice(end - unsentBytes, unsentBytes));
+        writer.addOverflow(buffer.slice(end - unsentBytes, unsentBytes));
       }
-      sentBytes -= length;
+      skippedBytes -= length;
     }
+    writer.clearStagedBytes();
+    if (loop.getWriteStage() != null) {
+      loop.getWriteStage().finishStage(writer, 0);
+    }
+    flushedWriters.add(writer);
   }
 
   private long sendVector(Socket socket, int firstFragment) throws IOException {
@@ -141,14 +180,15 @@ final class OutputStaging {
 
   /** Calls no handler, because it also runs inside {@link SocketConnection#write}. */
   private void flushWriters(Queue<SocketConnection> queue, int maxCount) {
-    for (int count = Math.min(queue.size(), maxCount); count > 0; count--) {
+    int count = Math.min(queue.size(), maxCount);
+    SendBatch batch = count >= MIN_SENDS_PER_BATCH ? sendBatch : null;
+    while (count-- > 0) {
       SocketConnection writer = queue.remove();
-      if (writer.hasStagedBytes()) {
-        writer.sendStagedBytes();
-        if (loop.getWriteStage() != null) {
-          loop.getWriteStage().finishStage(writer, 0);
-        }
-        flushedWriters.add(writer);
+      if (writer.sealStagedBytes()) {
+        sendFragments(writer, batch);
+      }
+      if (batch != null && (count == 0 || batch.isFull())) {
+        batch.submitSends(batchResultHandler);
       }
     }
     if (writers.isEmpty()) {

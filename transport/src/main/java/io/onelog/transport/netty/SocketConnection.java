@@ -95,26 +95,32 @@ final class SocketConnection extends SocketHandle implements Connection {
 
   @Override
   public void expediteOutput() {
-    if (hasStagedBytes() && !expedited) {
+    if (stagedBytes > 0 && !expedited) {
       expedited = true;
       staging.expediteWriter(this);
     }
   }
 
-  boolean hasStagedBytes() {
-    return stagedBytes > 0;
+  int getFirstFragment() {
+    return firstFragment;
   }
 
-  void sendStagedBytes() {
-    expedited = false;
-    try {
-      if (socket.isOpen()) {
-        staging.send(socket, firstFragment, this::addOverflow);
-      }
-    } catch (IOException | NotYetConnectedException _) {
-      failOutput();
-    }
+  int getStagedBytes() {
+    return stagedBytes;
+  }
+
+  /**
+   * Ends the list of staged fragments, and returns false if there is no open list. An expedited
+   * connection can be queued twice, but its bytes must enter a batch once.
+   */
+  boolean sealStagedBytes() {
+    boolean wasOpen = lastFragment != NO_FRAGMENT;
     lastFragment = NO_FRAGMENT;
+    return wasOpen;
+  }
+
+  void clearStagedBytes() {
+    expedited = false;
     stagedBytes = 0;
   }
 
@@ -122,7 +128,7 @@ final class SocketConnection extends SocketHandle implements Connection {
    * A client that writes and closes at once answers any reply with a reset. What it wrote before
    * stays readable, so its socket is closed only at the end of that input.
    */
-  private void failOutput() {
+  void failOutput() {
     if (closing || !clientSocket) {
       abort();
       return;
@@ -139,7 +145,7 @@ final class SocketConnection extends SocketHandle implements Connection {
     }
   }
 
-  private void addOverflow(ByteBuffer unsent) {
+  void addOverflow(ByteBuffer unsent) {
     if (overflow == null) {
       overflow = new OverflowQueue();
     }

@@ -37,7 +37,8 @@ abstract class SocketHandle {
    * Called when the socket is ready. If it is neither {@code readable} nor {@code writable}, it has
    * failed or been reset.
    *
-   * @param exceptional whether the input holds a FIN, an error or urgent data, at which a read stops
+   * @param exceptional whether the input holds a FIN, an error or urgent data, at which a read
+   *     stops
    */
   abstract void onReady(boolean readable, boolean writable, boolean exceptional);
 
@@ -91,7 +92,10 @@ abstract class SocketHandle {
     }
     loop.getWorkBudget().reset();
     try {
-      onReady((eventMask & Native.EPOLLIN) != 0, (eventMask & Native.EPOLLOUT) != 0, (eventMask & ~(Native.EPOLLIN | Native.EPOLLOUT)) != 0);
+      onReady(
+          (eventMask & Native.EPOLLIN) != 0,
+          (eventMask & Native.EPOLLOUT) != 0,
+          (eventMask & ~(Native.EPOLLIN | Native.EPOLLOUT)) != 0);
     } catch (Throwable failure) {
       loop.reportFailure(failure);
     }

@@ -9,13 +9,14 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sockets of one loop, in an epoll instance. It handles all events of a poll, in
- * slices, before it polls again, so no socket starves.
+ * The sockets of one loop, in an epoll instance. It handles all events of a poll, in slices, before
+ * it polls again, so no socket starves.
  *
  * <pre>
  * struct epoll_event: uint32 events, 4 bytes of padding except on x86-64, int32 descriptor, 4 bytes
@@ -36,6 +37,7 @@ final class SocketPoller implements AutoCloseable {
   /** Resolved at the poll, because a descriptor may be reused before its event is handled. */
   private final @Nullable SocketHandle[] readyHandles = new SocketHandle[MAX_EVENT_COUNT];
 
+  private final List<Runnable> closeActions = new ArrayList<>();
   private int eventCount;
   private int nextEventIndex;
 
@@ -110,9 +112,15 @@ final class SocketPoller implements AutoCloseable {
     }
   }
 
+  /** Runs {@code action} when the loop ends, after its sockets are closed. */
+  void addCloseAction(Runnable action) {
+    closeActions.add(action);
+  }
+
   @Override
   public void close() {
     List.copyOf(handlesByDescriptor.values()).forEach(SocketHandle::closeHandle);
     SocketHandle.closeDescriptor(epoll);
+    closeActions.forEach(Runnable::run);
   }
 }
