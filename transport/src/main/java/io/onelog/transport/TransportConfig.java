@@ -14,6 +14,8 @@ import java.time.Duration;
  * @param minPollInterval the least time between two polls of a loop whose sockets are busy
  * @param maxGatewayPollInterval the time between two polls of a busy gateway whose connections each
  *     send rarely. It is shorter for connections that send more often.
+ * @param ioUringEnabled whether gateways batch their sends with io_uring where the kernel allows
+ *     it. Disable it under a seccomp filter that kills a process for trying.
  */
 public record TransportConfig(
     Duration pingInterval,
@@ -22,7 +24,8 @@ public record TransportConfig(
     int maxQueuedBytes,
     int shardLoopCount,
     Duration minPollInterval,
-    Duration maxGatewayPollInterval) {
+    Duration maxGatewayPollInterval,
+    boolean ioUringEnabled) {
 
   public static final TransportConfig DEFAULT =
       new TransportConfig(
@@ -32,7 +35,8 @@ public record TransportConfig(
           128 << 20,
           0,
           Duration.ofNanos(500_000),
-          Duration.ofMillis(6));
+          Duration.ofMillis(6),
+          true);
 
   public TransportConfig withShardLoopCount(int count) {
     return new TransportConfig(
@@ -42,6 +46,7 @@ public record TransportConfig(
         maxQueuedBytes,
         count,
         minPollInterval,
-        maxGatewayPollInterval);
+        maxGatewayPollInterval,
+        ioUringEnabled);
   }
 }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.epoll.LinuxSocket;
 import io.onelog.core.HostPort;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.Listener;
+import io.onelog.core.net.ReceiveBuffer;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.transport.AcceptLimits;
 import java.io.IOException;
@@ -291,6 +293,34 @@ class NettyNetworkTest {
           });
       assertThat(Arrays.mismatch(first.getInputStream().readAllBytes(), expected)).isEqualTo(-1);
       assertThat(Arrays.mismatch(second.getInputStream().readAllBytes(), expected)).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void shouldKeepReadingInputThatExceedsTheLimitOfOneCycle() throws Exception {
+    CountDownLatch unreadBytes = new CountDownLatch(1000);
+    ConnectionHandler handler =
+        createHandler(
+            data -> {
+              data.get();
+              unreadBytes.countDown();
+            },
+            () -> {});
+
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      LinuxSocket socket = LinuxSocket.newSocketStream(false);
+      socket.connect(server.getLocalSocketAddress());
+      try (Socket peer = server.accept()) {
+        peer.getOutputStream().write(new byte[1000]);
+        ByteBuffer readBuffer = ByteBuffer.allocateDirect(1);
+        OutputStaging staging = new OutputStaging(loop, 1);
+        loop.execute(
+            () ->
+                new SocketConnection(loop, socket, readBuffer, staging, new ReceiveBuffer(), true)
+                    .start(_ -> handler, null));
+
+        assertThat(unreadBytes.await(TIMEOUT_SECONDS, TimeUnit.SECONDS)).isTrue();
+      }
     }
   }
 
