@@ -4,96 +4,129 @@ import io.onelog.core.Environment;
 import io.onelog.core.HostPort;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
-import io.onelog.core.net.Listener;
 import io.onelog.core.net.Network;
 import io.onelog.kafka.access.AclRefusalHandler;
 import io.onelog.kafka.access.Guards;
+import io.onelog.kafka.access.QuotaTracker;
 import io.onelog.kafka.admin.AlterConfigsHandler;
 import io.onelog.kafka.admin.ConfigHandler;
 import io.onelog.kafka.admin.DeleteRecordsHandler;
 import io.onelog.kafka.admin.TopicHandler;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.MetadataHandler;
+import io.onelog.kafka.cluster.ShardLoops;
 import io.onelog.kafka.cluster.ShardResolver;
+import io.onelog.kafka.cluster.TopicDirectory;
 import io.onelog.kafka.fetch.FetchHandler;
 import io.onelog.kafka.fetch.LeaderEpochHandler;
 import io.onelog.kafka.fetch.ListOffsetsHandler;
 import io.onelog.kafka.group.GroupCoordinator;
 import io.onelog.kafka.group.LogEndQueries;
-import io.onelog.kafka.produce.ProduceHandler;
+import io.onelog.kafka.produce.ProduceService;
 import io.onelog.kafka.produce.ProducerIdHandler;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ConnectionAcceptor;
 import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.MainLoopApis;
+import io.onelog.kafka.protocol.NodeConnections;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.MutableMetadataView;
 import io.onelog.replication.ReadableReplicas;
 import io.onelog.security.Authorizer;
 import io.onelog.security.UserAuthenticator;
 import io.onelog.stream.server.BatchProducer;
 import io.onelog.transport.Messenger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the Kafka protocol on one storage node. */
+/**
+ * Serves the Kafka protocol on one storage node. I/O loops own the connections and serve Produce
+ * and Fetch, the main loop serves all other APIs, and only shard loops touch replicas. Any of these
+ * may be the same loop.
+ */
 public final class KafkaService {
+  /** The components of one shard loop, all confined to it. */
+  public record ShardLoop(
+      Environment environment,
+      Messenger messenger,
+      MetadataClient metadata,
+      ReadableReplicas replicas,
+      BatchProducer producer) {
+    private ProduceService.Target createTarget(ClusterView mainView) {
+      ClusterView cluster =
+          mainView.createLoopView(
+              environment.loop(), messenger, metadata, replicas.getReadableView());
+      return new ProduceService.Target(new ShardResolver(environment, cluster, replicas), producer);
+    }
+  }
+
   private final int nodeId;
+  private final KafkaConfig config;
   private final MetadataView view;
-  private final ConnectionAcceptor acceptor;
+  private final Guards guards;
+  private final QuotaTracker quotas;
+  private final MainLoopApis mainLoopApis;
+  private final NodeConnections connections;
+  private final ProduceService produceService;
+  private final FetchHandler fetchHandler;
   private final Cancellable timeoutCheck;
-  private @Nullable Listener listener;
-  private boolean closed;
+  private final List<KafkaListener> listeners = new ArrayList<>();
 
   /**
-   * Creates the service.
+   * Creates the service on the main loop.
    *
-   * @param authenticator null if every client is anonymous
+   * @param view the main loop's counterpart of {@link ReadableReplicas#getReadableView}
+   * @param shardLoops in the order of {@link Messenger#getShardLoopIndex}
+   * @param validationWorkers runs at most one task at a time for each I/O loop
    */
   public KafkaService(
       Environment environment,
       KafkaConfig config,
       Messenger messenger,
       MetadataClient metadata,
-      ReadableReplicas replicas,
-      BatchProducer producer,
-      @Nullable UserAuthenticator authenticator) {
+      MetadataView view,
+      List<ShardLoop> shardLoops,
+      Executor validationWorkers) {
     this.nodeId = metadata.getNodeId();
-    this.view = replicas.getReadableView();
+    this.config = config;
+    this.view = view;
     EventLoop loop = environment.loop();
     ClusterView cluster =
         new ClusterView(loop, messenger, metadata, view, config.isolationTimeout());
-    ShardResolver shards = new ShardResolver(cluster, replicas);
+    List<EventLoop> loops = shardLoops.stream().map(owner -> owner.environment().loop()).toList();
+    ShardLoops<ProduceService.Target> targets =
+        new ShardLoops<>(loops, shardLoops, messenger::getShardLoopIndex)
+            .mapComponents(owner -> owner.createTarget(cluster));
+    ShardLoops<ShardResolver> shards = targets.mapComponents(ProduceService.Target::shards);
     ErrorCounter errors = new ErrorCounter(environment.metrics());
     GroupCoordinator coordinator = new GroupCoordinator(environment, config.groups(), cluster);
+    guards = new Guards(errors);
+    quotas = new QuotaTracker(loop, metadata);
+    connections = new NodeConnections(environment, config.connections());
+    produceService = new ProduceService(config.produce(), targets, validationWorkers, errors);
+    fetchHandler = new FetchHandler(config.fetch(), shards, errors);
 
     ApiRegistry registry = new ApiRegistry();
     new MetadataHandler(cluster, shards, loop, config.topics()).registerApis(registry);
     new ProducerIdHandler(config.produce(), cluster, errors, loop).registerApis(registry);
-    new ProduceHandler(environment, config.produce(), cluster, shards, producer, errors)
-        .registerApis(registry);
-    new FetchHandler(environment, config.fetch(), cluster, shards, replicas, errors)
-        .registerApis(registry);
-    new ListOffsetsHandler(loop, cluster, shards, new KafkaDecompressor(), errors)
-        .registerApis(registry);
-    new LeaderEpochHandler(cluster, shards, errors).registerApis(registry);
+    new ListOffsetsHandler(loop, cluster, shards, errors).registerApis(registry);
+    new LeaderEpochHandler(loop, cluster, shards, errors).registerApis(registry);
     new TopicHandler(cluster, config.topics(), errors).registerApis(registry);
     new ConfigHandler(cluster, errors).registerApis(registry);
     new AlterConfigsHandler(cluster, errors).registerApis(registry);
     new DeleteRecordsHandler(loop, cluster, shards, errors).registerApis(registry);
     coordinator.registerApis(
-        registry, new LogEndQueries(loop, messenger, metadata, replicas), errors);
+        registry, new LogEndQueries(loop, messenger, metadata, shards), errors);
     new AclRefusalHandler(errors).registerApis(registry);
-    new Guards(errors).registerGuards(registry, loop, cluster, config.topics());
+    guards.registerGuards(registry, quotas, cluster, config.topics());
+    mainLoopApis = new MainLoopApis(loop, registry, metadata, new Authorizer(view));
 
-    acceptor =
-        new ConnectionAcceptor(
-            environment,
-            config.connections(),
-            registry,
-            metadata,
-            new Authorizer(view),
-            authenticator);
     timeoutCheck =
         loop.schedulePeriodic(
             config.timeoutCheckInterval(),
@@ -104,32 +137,41 @@ public final class KafkaService {
   }
 
   /**
-   * Listens on {@code address} while this node has metadata to serve reads by. Otherwise it has
+   * Adds the I/O loop of {@code environment} and {@code network}, during the node's assembly. It
+   * listens on {@code address} while this node has metadata to serve reads by. Otherwise it has
    * nothing to tell clients, and a refused connection sends them to another node at once.
+   *
+   * @param authenticatorFactory gets the I/O loop's view; null if every client is anonymous
    */
-  public void listen(Network network, HostPort address) {
-    Consumer<ClusterMetadata> updateListener =
-        image -> {
-          boolean isServing = !closed && image.getNode(nodeId) != null;
-          if (listener == null && isServing) {
-            listener = network.listen(address, acceptor::acceptConnection);
-          } else if (listener != null && !isServing) {
-            listener.close();
-            listener = null;
-            acceptor.closeConnections();
-          }
-        };
-    view.addListener(updateListener);
-    updateListener.accept(view.getMetadata());
+  public void listen(
+      Environment environment,
+      Network network,
+      HostPort address,
+      @Nullable Function<MetadataView, UserAuthenticator> authenticatorFactory) {
+    MetadataView loopView = MutableMetadataView.follow(view, environment.loop());
+    TopicDirectory directory = new TopicDirectory(loopView);
+    ApiRegistry registry = new ApiRegistry(mainLoopApis);
+    produceService.registerApis(environment, directory, registry);
+    fetchHandler.registerApis(environment, directory, registry);
+    guards.registerGuards(registry, quotas, directory, config.topics());
+    ConnectionAcceptor acceptor =
+        new ConnectionAcceptor(
+            environment,
+            connections,
+            registry,
+            mainLoopApis,
+            new Authorizer(loopView),
+            authenticatorFactory == null ? null : authenticatorFactory.apply(loopView));
+    KafkaListener listener = new KafkaListener(environment.loop(), acceptor, network, address);
+    listeners.add(listener);
+    Consumer<ClusterMetadata> updater = image -> listener.setServing(image.getNode(nodeId) != null);
+    loopView.addListener(updater);
+    updater.accept(loopView.getMetadata());
   }
 
   /** Stops listening and closes every connection. */
   public void close() {
-    closed = true;
     timeoutCheck.cancel();
-    if (listener != null) {
-      listener.close();
-    }
-    acceptor.close();
+    listeners.forEach(KafkaListener::close);
   }
 }

@@ -1,7 +1,6 @@
 /**
  * The Kafka protocol front end of a storage node, and the only module that uses kafka-clients, as a
  * wire codec. {@link io.onelog.kafka.KafkaService} assembles one handler per request family.
- * Everything runs on the node's main loop.
  */
 @NullMarked
 package io.onelog.kafka;

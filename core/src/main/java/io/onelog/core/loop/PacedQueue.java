@@ -13,6 +13,7 @@ public final class PacedQueue {
   private final SequencedSet<Runnable> tasks = new LinkedHashSet<>();
   private long pauseEndNanos;
   private boolean isActive;
+  private boolean isSuspended;
 
   public PacedQueue(EventLoop loop) {
     this.loop = loop;
@@ -34,9 +35,19 @@ public final class PacedQueue {
     activate();
   }
 
+  /** Starts a pause that lasts until {@link #resume}. */
+  public void suspend() {
+    isSuspended = true;
+  }
+
+  public void resume() {
+    isSuspended = false;
+    activate();
+  }
+
   /** Returns whether a task waits or has just run, or a pause lasts. It reads no clock. */
   public boolean isActive() {
-    return isActive;
+    return isActive || isSuspended;
   }
 
   private void activate() {
@@ -50,7 +61,7 @@ public final class PacedQueue {
     long remainingNanos = pauseEndNanos - loop.getMonotonicNanos();
     if (remainingNanos > 0) {
       loop.schedule(Duration.ofNanos(remainingNanos), this::runNextTask);
-    } else if (tasks.isEmpty()) {
+    } else if (tasks.isEmpty() || isSuspended) {
       isActive = false;
     } else {
       tasks.removeFirst().run();

@@ -9,7 +9,7 @@ import static io.onelog.metadata.access.AccessOperation.MANAGE;
 import static io.onelog.metadata.access.AccessOperation.READ;
 import static java.util.Objects.requireNonNullElse;
 
-import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.cluster.TopicDirectory;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
@@ -49,11 +49,11 @@ final class GroupGuards {
   private static final int FIRST_VERSION_WITH_KEY_LIST = 4;
 
   private final Guards guards;
-  private final ClusterView cluster;
+  private final TopicDirectory directory;
 
-  GroupGuards(Guards guards, ClusterView cluster) {
+  GroupGuards(Guards guards, TopicDirectory directory) {
     this.guards = guards;
-    this.cluster = cluster;
+    this.directory = directory;
   }
 
   void registerGuards(ApiRegistry registry) {
@@ -189,7 +189,7 @@ final class GroupGuards {
   }
 
   private boolean isHidden(KafkaRequest request, Uuid topicId) {
-    StreamInfo stream = cluster.findStream(topicId);
+    StreamInfo stream = directory.findStream(topicId);
     return stream != null && !isStreamAllowed(request, DESCRIBE, stream.name());
   }
 

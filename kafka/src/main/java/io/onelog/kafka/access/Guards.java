@@ -8,9 +8,8 @@ import static org.apache.kafka.common.protocol.Errors.CLUSTER_AUTHORIZATION_FAIL
 import static org.apache.kafka.common.protocol.Errors.GROUP_AUTHORIZATION_FAILED;
 import static org.apache.kafka.common.protocol.Errors.TOPIC_AUTHORIZATION_FAILED;
 
-import io.onelog.core.loop.EventLoop;
-import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.TopicDefaults;
+import io.onelog.kafka.cluster.TopicDirectory;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
@@ -31,11 +30,11 @@ public final class Guards {
   }
 
   public void registerGuards(
-      ApiRegistry registry, EventLoop loop, ClusterView cluster, TopicDefaults defaults) {
-    new RecordGuards(this, cluster, new QuotaTracker(loop, cluster)).registerGuards(registry);
-    new TopicGuards(this, cluster, defaults).registerGuards(registry);
+      ApiRegistry registry, QuotaTracker quotas, TopicDirectory directory, TopicDefaults defaults) {
+    new RecordGuards(this, directory, quotas).registerGuards(registry);
+    new TopicGuards(this, directory, defaults).registerGuards(registry);
     new ConfigGuards(this).registerGuards(registry);
-    new GroupGuards(this, cluster).registerGuards(registry);
+    new GroupGuards(this, directory).registerGuards(registry);
     new OffsetGuards(this).registerGuards(registry);
   }
 

@@ -1,8 +1,8 @@
 package io.onelog.kafka.access;
 
 import io.onelog.core.loop.EventLoop;
-import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.KafkaRequest;
+import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.access.User;
 import java.time.Duration;
 import java.util.HashMap;
@@ -11,9 +11,9 @@ import java.util.Map;
 /**
  * Holds each user to its {@link User.Quota} on this node. Bytes are charged after the fact, and the
  * connection that exceeded the quota starts no request until its rate is within it. Nothing is
- * refused.
+ * refused. The I/O loops share one tracker.
  */
-final class QuotaTracker {
+public final class QuotaTracker {
   private static final double NANOS_PER_SECOND = 1e9;
 
   /** How much unused quota an idle user may save. */
@@ -22,13 +22,11 @@ final class QuotaTracker {
   /** Bounds the delay after a huge request, which would otherwise outlast a raised quota. */
   private static final Duration MAX_DELAY = Duration.ofMinutes(1);
 
-  private final EventLoop loop;
   private final Map<String, Long> writesChargedUntilNanos = new HashMap<>();
   private final Map<String, Long> readsChargedUntilNanos = new HashMap<>();
 
-  QuotaTracker(EventLoop loop, ClusterView cluster) {
-    this.loop = loop;
-    cluster.getClient().addListener(_ -> removeIdleUsers());
+  public QuotaTracker(EventLoop mainLoop, MetadataView view) {
+    view.addListener(_ -> removeIdleUsers(mainLoop.getMonotonicNanos()));
   }
 
   static User.Quota getQuota(KafkaRequest request) {
@@ -54,12 +52,9 @@ final class QuotaTracker {
       return 0;
     }
     String name = request.getPermissions().getPrincipal().name();
-    long nowNanos = loop.getMonotonicNanos();
-    long earliestNanos = nowNanos - BURST.toNanos();
-    long startNanos = Math.max(earliestNanos, chargedUntilNanos.getOrDefault(name, earliestNanos));
     long costNanos = (long) (bytes * NANOS_PER_SECOND / bytesPerSecond);
-    long delayNanos = Math.min(startNanos - nowNanos + costNanos, MAX_DELAY.toNanos());
-    chargedUntilNanos.put(name, nowNanos + delayNanos);
+    long delayNanos =
+        extendCharge(chargedUntilNanos, name, costNanos, request.getLoop().getMonotonicNanos());
     if (delayNanos <= 0) {
       return 0;
     }
@@ -68,9 +63,18 @@ final class QuotaTracker {
     return (int) delay.toMillis();
   }
 
+  private synchronized long extendCharge(
+      Map<String, Long> chargedUntilNanos, String name, long costNanos, long nowNanos) {
+    long earliestNanos = nowNanos - BURST.toNanos();
+    long startNanos = Math.max(earliestNanos, chargedUntilNanos.getOrDefault(name, earliestNanos));
+    long delayNanos = Math.min(startNanos - nowNanos + costNanos, MAX_DELAY.toNanos());
+    chargedUntilNanos.put(name, nowNanos + delayNanos);
+    return delayNanos;
+  }
+
   /** Each change of users causes a new image, so deleted users do not accumulate. */
-  private void removeIdleUsers() {
-    long earliestNanos = loop.getMonotonicNanos() - BURST.toNanos();
+  private synchronized void removeIdleUsers(long nowNanos) {
+    long earliestNanos = nowNanos - BURST.toNanos();
     writesChargedUntilNanos.values().removeIf(nanos -> nanos < earliestNanos);
     readsChargedUntilNanos.values().removeIf(nanos -> nanos < earliestNanos);
   }

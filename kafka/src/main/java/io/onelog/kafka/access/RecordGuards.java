@@ -7,7 +7,7 @@ import static io.onelog.metadata.access.AccessOperation.MANAGE;
 import static io.onelog.metadata.access.AccessOperation.READ;
 import static io.onelog.metadata.access.AccessOperation.WRITE;
 
-import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.cluster.TopicDirectory;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.KafkaCloseReason;
 import io.onelog.kafka.protocol.KafkaRequest;
@@ -47,12 +47,12 @@ final class RecordGuards {
   private static final int FIRST_FETCH_VERSION_WITH_TOPIC_IDS = 13;
 
   private final Guards guards;
-  private final ClusterView cluster;
+  private final TopicDirectory directory;
   private final QuotaTracker quotas;
 
-  RecordGuards(Guards guards, ClusterView cluster, QuotaTracker quotas) {
+  RecordGuards(Guards guards, TopicDirectory directory, QuotaTracker quotas) {
     this.guards = guards;
-    this.cluster = cluster;
+    this.directory = directory;
     this.quotas = quotas;
   }
 
@@ -158,7 +158,7 @@ final class RecordGuards {
     if (request.getVersion() < FIRST_FETCH_VERSION_WITH_TOPIC_IDS) {
       return isStreamAllowed(request, READ, name);
     }
-    StreamInfo stream = cluster.findStream(topicId);
+    StreamInfo stream = directory.findStream(topicId);
     return stream == null || isStreamAllowed(request, READ, stream.name());
   }
 

@@ -8,8 +8,8 @@ import static io.onelog.metadata.access.AccessOperation.DESCRIBE;
 import static io.onelog.metadata.access.AccessOperation.MANAGE;
 
 import io.onelog.kafka.admin.TopicHandler;
-import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.TopicDefaults;
+import io.onelog.kafka.cluster.TopicDirectory;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
@@ -44,12 +44,12 @@ final class TopicGuards {
   private static final int FIRST_METADATA_VERSION_WITH_NULL_NAMES = 12;
 
   private final Guards guards;
-  private final ClusterView cluster;
+  private final TopicDirectory directory;
   private final TopicDefaults defaults;
 
-  TopicGuards(Guards guards, ClusterView cluster, TopicDefaults defaults) {
+  TopicGuards(Guards guards, TopicDirectory directory, TopicDefaults defaults) {
     this.guards = guards;
-    this.cluster = cluster;
+    this.directory = directory;
     this.defaults = defaults;
   }
 
@@ -93,7 +93,7 @@ final class TopicGuards {
   private boolean canQuery(
       KafkaRequest request, MetadataRequestData body, MetadataRequestTopic topic) {
     String name = topic.name();
-    StreamInfo streamById = cluster.findStream(topic.topicId());
+    StreamInfo streamById = directory.findStream(topic.topicId());
     if (streamById != null && !isStreamAllowed(request, DESCRIBE, streamById.name())) {
       return false;
     }
@@ -102,7 +102,9 @@ final class TopicGuards {
       return true;
     }
     boolean createsTopic =
-        defaults.autoCreate() && body.allowAutoTopicCreation() && cluster.findStream(name) == null;
+        defaults.autoCreate()
+            && body.allowAutoTopicCreation()
+            && directory.findStream(name) == null;
     return isStreamAllowed(request, createsTopic ? MANAGE : DESCRIBE, name);
   }
 
@@ -195,7 +197,7 @@ final class TopicGuards {
     if (topic.name() != null) {
       return isStreamAllowed(request, MANAGE, topic.name());
     }
-    StreamInfo stream = cluster.findStream(topic.topicId());
+    StreamInfo stream = directory.findStream(topic.topicId());
     return stream == null
         ? request.getPermissions().isAllowed(MANAGE, Resource.STREAM)
         : isStreamAllowed(request, MANAGE, stream.name());

@@ -1,7 +1,7 @@
 /**
- * The authorization of every Kafka API, and users' throughput quotas. A guard runs on the main loop
- * before the API's handler, so handlers see only what the client may do. An API without a guard is
- * open to administrators only.
+ * The authorization of every Kafka API, and users' throughput quotas. A guard runs before the API's
+ * handler, so handlers see only what the client may do. An API without a guard is open to
+ * administrators only.
  */
 @NullMarked
 package io.onelog.kafka.access;

@@ -2,10 +2,13 @@ package io.onelog.kafka.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.ShardAccess;
+import io.onelog.kafka.cluster.ShardLoops;
 import io.onelog.kafka.cluster.ShardResolver;
+import io.onelog.kafka.cluster.ShardTasks;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
@@ -32,11 +35,11 @@ public final class DeleteRecordsHandler {
 
   private final EventLoop loop;
   private final ClusterView cluster;
-  private final ShardResolver shards;
+  private final ShardLoops<ShardResolver> shards;
   private final ErrorCounter errors;
 
   public DeleteRecordsHandler(
-      EventLoop loop, ClusterView cluster, ShardResolver shards, ErrorCounter errors) {
+      EventLoop loop, ClusterView cluster, ShardLoops<ShardResolver> shards, ErrorCounter errors) {
     this.loop = loop;
     this.cluster = cluster;
     this.shards = shards;
@@ -50,11 +53,12 @@ public final class DeleteRecordsHandler {
 
   private void handleDeleteRecords(KafkaRequest request, DeleteRecordsRequestData body) {
     DeleteRecordsResponseData response = new DeleteRecordsResponseData();
-    CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
+    ShardTasks<ShardResolver> tasks = new ShardTasks<>(shards);
+    Duration timeout = body.timeoutMs() > 0 ? Duration.ofMillis(body.timeoutMs()) : DEFAULT_TIMEOUT;
     for (DeleteRecordsTopic topic : body.topics()) {
       DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
       response.topics().add(topicResult);
-      StreamInfo stream = cluster.findStream(topic.name());
+
       for (DeleteRecordsPartition query : topic.partitions()) {
         DeleteRecordsPartitionResult result =
             new DeleteRecordsPartitionResult()
@@ -62,22 +66,41 @@ public final class DeleteRecordsHandler {
                 .setLowWatermark(-1)
                 .setErrorCode(Errors.REQUEST_TIMED_OUT.code());
         topicResult.partitions().add(result);
-        switch (shards.resolveShard(stream, query.partitionIndex(), ShardResolver.NO_EPOCH)) {
-          case ShardAccess.Denied denied -> result.setErrorCode(errors.recordError(denied.error()));
-          case ShardAccess.Granted granted when granted.isFallbackLeader() ->
-              result.setErrorCode(errors.recordError(Errors.NOT_LEADER_OR_FOLLOWER));
-          case ShardAccess.Granted granted
-              when requireNonNull(stream).config().cleanup().isCompacted()
-                  || granted.getRecords() instanceof CompactedRecords ->
-              result.setErrorCode(errors.recordError(Errors.POLICY_VIOLATION));
-
-          case ShardAccess.Granted granted ->
-              deleteRecords(granted.replica(), query.offset(), result, completion);
+        ShardId shardId = cluster.findShardId(topic.name(), query.partitionIndex());
+        if (shardId == null) {
+          result.setErrorCode(errors.recordError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
+          continue;
         }
+        tasks.addTask(
+            shardId,
+            (resolver, onDone) -> {
+              CompletionCounter completion = new CompletionCounter(onDone);
+              startDeletion(resolver, shardId, query.offset(), result, completion);
+              completion.seal(resolver.getEnvironment().loop(), timeout);
+            });
       }
     }
-    completion.seal(
-        loop, body.timeoutMs() > 0 ? Duration.ofMillis(body.timeoutMs()) : DEFAULT_TIMEOUT);
+    tasks.runTasks(loop, () -> request.respond(response));
+  }
+
+  private void startDeletion(
+      ShardResolver resolver,
+      ShardId shardId,
+      long offset,
+      DeleteRecordsPartitionResult result,
+      CompletionCounter completion) {
+    StreamInfo stream = resolver.getCluster().getMetadata().getStream(shardId.streamId());
+    switch (resolver.resolveShard(shardId, ShardResolver.NO_EPOCH)) {
+      case ShardAccess.Denied denied -> result.setErrorCode(errors.recordError(denied.error()));
+      case ShardAccess.Granted granted when granted.isFallbackLeader() ->
+          result.setErrorCode(errors.recordError(Errors.NOT_LEADER_OR_FOLLOWER));
+      case ShardAccess.Granted granted
+          when requireNonNull(stream).config().cleanup().isCompacted()
+              || granted.getRecords() instanceof CompactedRecords ->
+          result.setErrorCode(errors.recordError(Errors.POLICY_VIOLATION));
+      case ShardAccess.Granted granted ->
+          deleteRecords(granted.replica(), offset, result, completion);
+    }
   }
 
   private void deleteRecords(
@@ -94,6 +117,9 @@ public final class DeleteRecordsHandler {
     replica.advanceLogStart(
         offset,
         committed -> {
+          if (completion.isDone()) {
+            return; // After the timeout, the result belongs to the main loop.
+          }
           result
               .setErrorCode(
                   errors.recordError(committed ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER))

@@ -1,8 +1,6 @@
 package io.onelog.kafka.cluster;
 
-import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
-import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeInfo;
@@ -11,21 +9,23 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
-/** Tells which nodes are brokers, and whether this node has lost contact with the controller. */
-public final class ClusterView {
+/**
+ * Tells which nodes are brokers, and whether this node has lost contact with the controller. The
+ * main loop and each shard loop have an instance.
+ */
+public final class ClusterView extends TopicDirectory {
   private final EventLoop loop;
   private final Messenger messenger;
   private final MetadataClient client;
-  private final MetadataView readableView;
+
   private final long isolationTimeoutNanos;
-  private long lastContactNanos;
+  private final AtomicLong lastContactNanos;
 
   /**
    * Creates a view whose owner calls {@link #checkControllerContact} periodically.
@@ -39,12 +39,38 @@ public final class ClusterView {
       MetadataClient client,
       MetadataView readableView,
       Duration isolationTimeout) {
-    this.readableView = readableView;
+    this(
+        loop,
+        messenger,
+        client,
+        readableView,
+        isolationTimeout.toNanos(),
+        new AtomicLong(loop.getMonotonicNanos()));
+  }
+
+  private ClusterView(
+      EventLoop loop,
+      Messenger messenger,
+      MetadataClient client,
+      MetadataView readableView,
+      long isolationTimeoutNanos,
+      AtomicLong lastContactNanos) {
+    super(readableView);
     this.loop = loop;
     this.messenger = messenger;
     this.client = client;
-    this.isolationTimeoutNanos = isolationTimeout.toNanos();
-    this.lastContactNanos = loop.getMonotonicNanos();
+    this.isolationTimeoutNanos = isolationTimeoutNanos;
+    this.lastContactNanos = lastContactNanos;
+  }
+
+  /** Creates the view of another loop, which relies on this view's checks of the controller. */
+  public ClusterView createLoopView(
+      EventLoop otherLoop,
+      Messenger loopMessenger,
+      MetadataClient loopClient,
+      MetadataView loopView) {
+    return new ClusterView(
+        otherLoop, loopMessenger, loopClient, loopView, isolationTimeoutNanos, lastContactNanos);
   }
 
   public static Uuid getTopicId(StreamInfo stream) {
@@ -54,10 +80,6 @@ public final class ClusterView {
 
   public MetadataClient getClient() {
     return client;
-  }
-
-  public ClusterMetadata getMetadata() {
-    return readableView.getMetadata();
   }
 
   public int getNodeId() {
@@ -71,7 +93,7 @@ public final class ClusterView {
 
   public void checkControllerContact() {
     if (client.isControllerReachable()) {
-      lastContactNanos = loop.getMonotonicNanos();
+      lastContactNanos.set(loop.getMonotonicNanos());
     } else {
       // isStopped needs connection attempts, and heartbeats cause them only for voters.
       getMetadata().getNodes().stream()
@@ -92,7 +114,7 @@ public final class ClusterView {
   public boolean isIsolated() {
     return !client.isControllerReachable()
         && (!isRegistered()
-            || loop.getMonotonicNanos() - lastContactNanos >= isolationTimeoutNanos);
+            || loop.getMonotonicNanos() - lastContactNanos.get() >= isolationTimeoutNanos);
   }
 
   /** Returns the live storage nodes, or all of them while this node cannot tell which are live. */
@@ -123,33 +145,5 @@ public final class ClusterView {
   public @Nullable Broker findBroker(int nodeId) {
     NodeInfo node = getMetadata().getNode(nodeId);
     return node == null ? null : Broker.fromNode(node);
-  }
-
-  public @Nullable StreamInfo findStream(String topicName) {
-    return getMetadata().getStreamByName(topicName);
-  }
-
-  public @Nullable StreamInfo findStream(Uuid topicId) {
-    return getMetadata()
-        .getStreamByUuid(
-            new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()));
-  }
-
-  /** Returns the shard behind a partition, or null if it does not exist. */
-  public @Nullable ShardId findShardId(String topicName, int partitionIndex) {
-    StreamInfo stream = findStream(topicName);
-    return stream == null || partitionIndex < 0 || partitionIndex >= stream.getShardCount()
-        ? null
-        : new ShardId(stream.id(), partitionIndex);
-  }
-
-  /**
-   * Returns whether any of {@code shardIds} belongs to a deleted stream. A stale image resolves a
-   * topic name to such a stream, and the controller skips its shards without an error. The image
-   * that accompanies the command's result includes the deletion.
-   */
-  public boolean containsDeletedShard(Collection<ShardId> shardIds) {
-    ClusterMetadata metadata = getMetadata();
-    return shardIds.stream().anyMatch(shardId -> metadata.isStreamDeleted(shardId.streamId()));
   }
 }

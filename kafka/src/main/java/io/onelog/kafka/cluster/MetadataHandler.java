@@ -32,16 +32,24 @@ public final class MetadataHandler {
   private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
 
   private final ClusterView cluster;
-  private final ShardResolver shards;
-  private final ElectionWaiters electionWaiters;
+  private final ShardLoops<ShardResolver> shards;
+  private final ShardLoops<ElectionWaiters> electionWaiters;
+  private final EventLoop loop;
   private final TopicDefaults defaults;
 
   public MetadataHandler(
-      ClusterView cluster, ShardResolver shards, EventLoop loop, TopicDefaults defaults) {
+      ClusterView cluster,
+      ShardLoops<ShardResolver> shards,
+      EventLoop loop,
+      TopicDefaults defaults) {
     this.defaults = defaults;
     this.cluster = cluster;
     this.shards = shards;
-    this.electionWaiters = new ElectionWaiters(loop, shards::isElectionPending);
+    this.loop = loop;
+    this.electionWaiters =
+        shards.mapComponents(
+            resolver ->
+                new ElectionWaiters(resolver.getEnvironment().loop(), resolver::isElectionPending));
   }
 
   public void registerApis(ApiRegistry registry) {
@@ -54,7 +62,10 @@ public final class MetadataHandler {
 
     CompletionCounter completion =
         new CompletionCounter(
-            () -> electionWaiters.runAfterElections(() -> sendMetadata(request, body)));
+            () ->
+                new ShardTasks<>(electionWaiters)
+                    .addTaskForEachLoop(ElectionWaiters::runAfterElections)
+                    .runTasks(loop, () -> sendMetadata(request, body)));
     if (defaults.autoCreate()
         && body.allowAutoTopicCreation()
         && body.topics() != null
@@ -126,8 +137,11 @@ public final class MetadataHandler {
         }
       }
     }
-    streamsById.values().forEach(stream -> response.topics().add(describeTopic(stream, aliasId)));
-    request.respond(response);
+    ShardTasks<ShardResolver> tasks = new ShardTasks<>(shards);
+    streamsById
+        .values()
+        .forEach(stream -> response.topics().add(describeTopic(stream, aliasId, tasks)));
+    tasks.runTasks(loop, () -> request.respond(response));
   }
 
   private MetadataResponseTopic describeUnknownTopic(
@@ -143,8 +157,13 @@ public final class MetadataHandler {
         .setErrorCode((cluster.isIsolated() ? Errors.LEADER_NOT_AVAILABLE : unknown).code());
   }
 
-  /** Describes {@code stream}, naming {@code aliasId} wherever this node is the leader. */
-  private MetadataResponseTopic describeTopic(StreamInfo stream, int aliasId) {
+  /**
+   * Describes {@code stream}. Its leaders are set by {@code tasks}, with {@code aliasId} in place
+   * of this node.
+   */
+  private MetadataResponseTopic describeTopic(
+      StreamInfo stream, int aliasId, ShardTasks<ShardResolver> tasks) {
+    int nodeId = cluster.getNodeId();
     ClusterMetadata metadata = cluster.getMetadata();
     MetadataResponseTopic topic =
         new MetadataResponseTopic()
@@ -152,23 +171,30 @@ public final class MetadataHandler {
             .setTopicId(ClusterView.getTopicId(stream));
     for (int index = 0; index < stream.getShardCount(); index++) {
       ShardInfo shard = stream.shards().get(index);
-      int leaderId = shards.getAdvertisedLeaderId(new ShardId(stream.id(), index), shard);
-      Errors error = leaderId == ShardInfo.NO_NODE ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE;
-      topic
-          .partitions()
-          .add(
-              new MetadataResponsePartition()
-                  .setPartitionIndex(index)
-                  .setErrorCode(error.code())
-                  .setLeaderId(leaderId == cluster.getNodeId() ? aliasId : leaderId)
-                  .setLeaderEpoch(shard.leaderEpoch())
-                  .setReplicaNodes(shard.replicas())
-                  .setIsrNodes(
-                      shard.isr().stream()
-                          .filter(id -> metadata.isAlive(id) && shard.isIntactIsrMember(id))
-                          .toList())
-                  .setOfflineReplicas(
-                      shard.replicas().stream().filter(id -> !metadata.isAlive(id)).toList()));
+      MetadataResponsePartition partition =
+          new MetadataResponsePartition()
+              .setPartitionIndex(index)
+              .setLeaderEpoch(shard.leaderEpoch())
+              .setReplicaNodes(shard.replicas())
+              .setIsrNodes(
+                  shard.isr().stream()
+                      .filter(id -> metadata.isAlive(id) && shard.isIntactIsrMember(id))
+                      .toList())
+              .setOfflineReplicas(
+                  shard.replicas().stream().filter(id -> !metadata.isAlive(id)).toList());
+      topic.partitions().add(partition);
+      ShardId shardId = new ShardId(stream.id(), index);
+      tasks.addTask(
+          shardId,
+          (resolver, onDone) -> {
+            int leaderId = resolver.getAdvertisedLeaderId(shardId, shard);
+            Errors error =
+                leaderId == ShardInfo.NO_NODE ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE;
+            partition
+                .setErrorCode(error.code())
+                .setLeaderId(leaderId == nodeId ? aliasId : leaderId);
+            onDone.run();
+          });
     }
     return topic;
   }

@@ -1,5 +1,6 @@
 package io.onelog.kafka.cluster;
 
+import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.kafka.cluster.ShardAccess.Denied;
 import io.onelog.kafka.cluster.ShardAccess.Granted;
@@ -12,7 +13,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which node serves a partition.
+ * Decides which node serves a partition, for the shards of one shard loop.
  *
  * <p>Normally that is the shard's ready leader. When a shard has no quorum, an intact replica is
  * the <em>fallback leader</em>: it is advertised in the last known epoch, serves the records that
@@ -22,27 +23,42 @@ public final class ShardResolver {
   /** The leader epoch of a request that asks for no epoch check. */
   public static final int NO_EPOCH = -1;
 
+  private final Environment environment;
   private final ClusterView cluster;
   private final ReadableReplicas replicas;
 
-  public ShardResolver(ClusterView cluster, ReadableReplicas replicas) {
+  public ShardResolver(Environment environment, ClusterView cluster, ReadableReplicas replicas) {
+    this.environment = environment;
     this.cluster = cluster;
     this.replicas = replicas;
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  public ClusterView getCluster() {
+    return cluster;
+  }
+
+  public ReadableReplicas getReplicas() {
+    return replicas;
   }
 
   /**
    * Grants access on the shard's ready leader or its fallback leader, if the client's epoch
    * matches.
    */
-  public ShardAccess resolveShard(@Nullable StreamInfo stream, int index, int clientEpoch) {
-    if (stream == null || index < 0 || index >= stream.getShardCount()) {
+  public ShardAccess resolveShard(ShardId shardId, int clientEpoch) {
+    StreamInfo stream = cluster.getMetadata().getStream(shardId.streamId());
+    if (stream == null || shardId.index() < 0 || shardId.index() >= stream.getShardCount()) {
       return new Denied(Errors.UNKNOWN_TOPIC_OR_PARTITION, null, false);
     }
-    ShardInfo shard = stream.shards().get(index);
+    ShardInfo shard = stream.shards().get(shardId.index());
     if (clientEpoch > shard.leaderEpoch()) {
       return new Denied(Errors.UNKNOWN_LEADER_EPOCH, null, !cluster.isIsolated());
     }
-    Replica replica = replicas.getReadableReplica(new ShardId(stream.id(), index));
+    Replica replica = replicas.getReadableReplica(shardId);
     boolean isFallbackLeader = replica != null && isFallbackLeader(shard, replica);
     if (clientEpoch >= 0 && clientEpoch < shard.leaderEpoch()) {
       return denyAccess(Errors.FENCED_LEADER_EPOCH, shard, !shard.hasLeader() && !isFallbackLeader);

@@ -1,41 +1,38 @@
 package io.onelog.kafka.fetch;
 
-import io.onelog.core.loop.EventLoop;
 import java.util.LinkedHashSet;
 
 /**
- * Bounds the fetches that hold records read from disk. A connection has one fetch at a time, so
- * admission in arrival order shares the disk equally among connections.
+ * Bounds the fetches of all I/O loops that hold records read from disk. A connection has one fetch
+ * at a time, so admission in arrival order shares the disk equally among connections.
  */
 final class ColdFetchQueue {
-  private final EventLoop loop;
   private final LinkedHashSet<FetchOperation> waiting = new LinkedHashSet<>();
   private int freePermitCount;
 
-  ColdFetchQueue(EventLoop loop, int permitCount) {
-    this.loop = loop;
+  ColdFetchQueue(int permitCount) {
     this.freePermitCount = permitCount;
   }
 
-  /** Calls {@link FetchOperation#readFromDisk} once a permit is free. */
-  void addFetch(FetchOperation fetch) {
+  /** Calls {@link FetchOperation#grantPermit} once a permit is free. */
+  synchronized void addFetch(FetchOperation fetch) {
     waiting.add(fetch);
     admitFetches();
   }
 
-  void removeFetch(FetchOperation fetch) {
+  synchronized void removeFetch(FetchOperation fetch) {
     waiting.remove(fetch);
   }
 
-  void releasePermit() {
+  synchronized void releasePermit() {
     freePermitCount++;
-    loop.execute(this::admitFetches);
+    admitFetches();
   }
 
   private void admitFetches() {
     while (freePermitCount > 0 && !waiting.isEmpty()) {
       freePermitCount--;
-      waiting.removeFirst().readFromDisk();
+      waiting.removeFirst().grantPermit();
     }
   }
 }

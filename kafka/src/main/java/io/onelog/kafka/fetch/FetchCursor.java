@@ -17,8 +17,12 @@ final class FetchCursor {
    * Returns when the read began that includes a Fetch of {@code offset} at {@code receivedNanos}.
    */
   long getStartNanos(long offset, long receivedNanos) {
-    boolean isSequential = offset == nextOffset && receivedNanos - respondedNanos < MAX_PAUSE_NANOS;
+    boolean isSequential = offset == nextOffset && !isExpired(receivedNanos);
     return isSequential ? startNanos : receivedNanos;
+  }
+
+  boolean isExpired(long nowNanos) {
+    return nowNanos - respondedNanos >= MAX_PAUSE_NANOS;
   }
 
   void advanceOffset(long offset, long recordCount, long receivedNanos, long nowNanos) {

@@ -1,12 +1,12 @@
 package io.onelog.kafka.fetch;
 
 import io.onelog.core.Environment;
-import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.cluster.ShardLoops;
 import io.onelog.kafka.cluster.ShardResolver;
+import io.onelog.kafka.cluster.TopicDirectory;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
-import io.onelog.replication.ReplicaManager;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -14,38 +14,40 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Serves Fetch without fetch sessions: every request and response names every partition. */
 public final class FetchHandler {
-  private final FetchContext context;
+  private final FetchConfig config;
+  private final ShardLoops<ShardReader> readers;
+  private final ColdFetchQueue coldFetches;
+  private final ErrorCounter errors;
 
-  public FetchHandler(
-      Environment environment,
-      FetchConfig config,
-      ClusterView cluster,
-      ShardResolver shards,
-      ReplicaManager replicas,
-      ErrorCounter errors) {
-    FetchWaiters waiters = new FetchWaiters();
-    replicas.addCommitListener(waiters::wakeCommitted);
-    // Deferred until the replicas have seen the same image.
-    cluster.getClient().addListener(_ -> environment.loop().execute(waiters::wakeAll));
-    context =
+  public FetchHandler(FetchConfig config, ShardLoops<ShardResolver> shards, ErrorCounter errors) {
+    this.config = config;
+    this.readers = shards.mapComponents(ShardReader::create);
+    this.coldFetches = new ColdFetchQueue(config.maxColdFetches());
+    this.errors = errors;
+  }
+
+  /** Serves Fetch on the I/O loop to which the arguments are confined. */
+  public void registerApis(
+      Environment environment, TopicDirectory directory, ApiRegistry registry) {
+    FetchContext context =
         new FetchContext(
             environment.loop(),
             config,
-            cluster,
-            shards,
-            new LogEndConfirmations(environment.loop()),
-            waiters,
-            new ColdFetchQueue(environment.loop(), config.maxColdFetches()),
+            directory,
+            readers,
+            coldFetches,
             errors,
             environment.metrics().counter("onelog.kafka.fetch.bytes", "source", "cache"),
             environment.metrics().counter("onelog.kafka.fetch.bytes", "source", "disk"));
+    registry.register(
+        FetchRequestData.class,
+        16,
+        ApiKeys.FETCH,
+        (request, body) -> handleFetch(context, request, body));
   }
 
-  public void registerApis(ApiRegistry registry) {
-    registry.register(FetchRequestData.class, 16, ApiKeys.FETCH, this::handleFetch);
-  }
-
-  private void handleFetch(KafkaRequest request, FetchRequestData body) {
+  private static void handleFetch(
+      FetchContext context, KafkaRequest request, FetchRequestData body) {
     if (body.sessionEpoch() > 0) {
       short errorCode = context.errors().recordError(Errors.FETCH_SESSION_ID_NOT_FOUND);
       request.respond(new FetchResponseData().setErrorCode(errorCode));

@@ -2,21 +2,18 @@ package io.onelog.kafka.fetch;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.Cancellable;
+import io.onelog.core.loop.LoopCalls;
 import io.onelog.kafka.cluster.Broker;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.fetch.PartitionRead.Status;
-import io.onelog.kafka.protocol.CompletionCounter;
-import io.onelog.kafka.protocol.KafkaConnectionState;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.replication.Replica;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Function;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
@@ -26,7 +23,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One Fetch request, from its arrival to its response.
+ * One Fetch request on its I/O loop, from its arrival to its response. It proceeds in rounds: the
+ * {@link LoopFetch} of each shard loop reads, and the request is then answered or waits.
  *
  * <p>A consumer that keeps up with a busy stream would fetch once per commit. So after a response
  * that held several records and left none behind, the connection's next fetch sleeps until the
@@ -40,8 +38,21 @@ final class FetchOperation {
   private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
   private static final int FIRST_VERSION_WITH_LEADER_HINT = 16;
 
-  /** The consecutive empty responses after which an isolated node sends a consumer elsewhere. */
-  private static final int MAX_EXHAUSTED_FETCHES = 3;
+  private static final Duration MIN_BYTES_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** No stream has this id. */
+  private static final int UNKNOWN_STREAM_ID = -1;
+
+  private enum State {
+    /** A round is in progress. */
+    READING,
+    /** The timer starts the next round. */
+    SLEEPING,
+    /** A change on a shard loop, or the timer, starts the next round. */
+    WATCHING,
+    AWAITING_PERMIT,
+    ENDED
+  }
 
   private enum Reconfirmation {
     NOT_STARTED,
@@ -53,13 +64,25 @@ final class FetchOperation {
   private final KafkaRequest request;
   private final FetchRequestData body;
   private final List<PartitionRead> reads = new ArrayList<>();
+  private final List<LoopFetch> parts = new ArrayList<>();
+
+  /** The parts that found no records in the latest round, and so watch their shards. */
+  private final List<LoopFetch> waitingParts = new ArrayList<>(0);
+
+  private final FetchHistory history;
   private final long receivedNanos;
   private final long deadlineNanos;
   private final int maxBytes;
-  private @Nullable Cancellable timer;
-  private boolean closed;
+  private State state = State.SLEEPING;
   private Reconfirmation reconfirmation = Reconfirmation.NOT_STARTED;
-  private boolean awaitsReconfirmation;
+  private @Nullable Cancellable timer;
+  private int partitionCount;
+  private int pendingPartCount;
+  private int copiedBytes;
+  private boolean isRoundReconfirmed;
+  private boolean hasChanged;
+  private boolean hasPermit;
+  private boolean isIsolated;
 
   FetchOperation(FetchContext context, KafkaRequest request, FetchRequestData body) {
     this.context = context;
@@ -73,183 +96,233 @@ final class FetchOperation {
             body.maxBytes(),
             0,
             Math.min(context.config().maxResponseBytes(), request.getResponseAllowanceBytes()));
-    boolean hasTopicIds = request.getVersion() >= FIRST_VERSION_WITH_TOPIC_IDS;
-    Errors unknownTopic = hasTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
-    KafkaConnectionState client = request.getClientState();
-    for (FetchTopic topic : body.topics()) {
-      StreamInfo stream =
-          hasTopicIds
-              ? context.cluster().findStream(topic.topicId())
-              : context.cluster().findStream(topic.topic());
-      topic
-          .partitions()
-          .forEach(
-              query ->
-                  reads.add(new PartitionRead(query, stream, unknownTopic, client, receivedNanos)));
-    }
+    this.history = request.getClientState().getAttachment(FetchHistory.class, FetchHistory::new);
   }
 
   void start() {
-    request.setCloseListener(this::cancel);
-    long earliestNanos = request.getClientState().getEarliestFetchResponseNanos();
-    if (getNowNanos() < Math.min(earliestNanos, deadlineNanos)) {
+    history.removeExpiredCursors(receivedNanos);
+    LoopFetch[] partsByLoop = new LoopFetch[context.readers().getLoopCount()];
+    body.topics().forEach(topic -> addReads(topic, partsByLoop));
+    request.setCloseListener(this::end);
+    long earliestNanos = history.getEarliestResponseNanos();
+    if (receivedNanos < Math.min(earliestNanos, deadlineNanos)) {
       setTimer(earliestNanos);
     } else {
-      evaluate();
+      startRound(maxBytes);
     }
   }
 
-  List<ShardId> getShardIds() {
-    return reads.stream().map(PartitionRead::getShardId).filter(Objects::nonNull).toList();
+  /** Called on a shard loop. */
+  int getResponseAllowanceBytes() {
+    return request.getResponseAllowanceBytes();
+  }
+
+  /** Called on the shard loop of {@code part}, which has read {@code sizeBytes}. */
+  void reportResult(LoopFetch part, int sizeBytes, boolean isNodeIsolated) {
+    context.loop().execute(() -> completePart(part, sizeBytes, isNodeIsolated));
+  }
+
+  /** Called on a shard loop after a commit or a change of the metadata. */
+  void reportChange() {
+    context.loop().execute(this::handleChange);
+  }
+
+  /** Called on any I/O loop. */
+  void grantPermit() {
+    context.loop().execute(this::readFromDisk);
+  }
+
+  private void addReads(FetchTopic topic, LoopFetch[] partsByLoop) {
+    boolean hasTopicIds = request.getVersion() >= FIRST_VERSION_WITH_TOPIC_IDS;
+    StreamInfo stream =
+        hasTopicIds
+            ? context.directory().findStream(topic.topicId())
+            : context.directory().findStream(topic.topic());
+    long acceptedNanos = request.getClientState().getAcceptedAtNanos();
+    for (FetchPartition query : topic.partitions()) {
+      int index = query.partition();
+      ShardId shardId = new ShardId(stream == null ? UNKNOWN_STREAM_ID : stream.id(), index);
+      boolean exists = stream != null && index >= 0 && index < stream.getShardCount();
+      FetchCursor cursor = exists ? history.getCursor(shardId) : new FetchCursor();
+      PartitionRead read = new PartitionRead(query, shardId, cursor, acceptedNanos, receivedNanos);
+      reads.add(read);
+      if (!exists) {
+        read.fail(
+            stream == null && hasTopicIds
+                ? Errors.UNKNOWN_TOPIC_ID
+                : Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        continue;
+      }
+      int loopIndex = context.readers().getLoopIndex(shardId);
+      if (partsByLoop[loopIndex] == null) {
+        partsByLoop[loopIndex] = new LoopFetch(context.readers().getComponent(loopIndex), this);
+        parts.add(partsByLoop[loopIndex]);
+      }
+      partsByLoop[loopIndex].getReads().add(read);
+      partitionCount++;
+    }
+  }
+
+  /** Shares {@code cachedBytes} among the shard loops in proportion to their partitions. */
+  private void startRound(int cachedBytes) {
+    cancelTimer();
+    discardRecords();
+    state = State.READING;
+    hasChanged = false;
+    isRoundReconfirmed = reconfirmation == Reconfirmation.ENDED;
+    waitingParts.clear();
+    pendingPartCount = parts.size();
+    for (LoopFetch part : parts) {
+      int shareBytes = (int) ((long) cachedBytes * part.getReads().size() / partitionCount);
+      part.getReader().loop().execute(() -> part.startRead(shareBytes));
+    }
+    if (parts.isEmpty()) {
+      evaluateRound();
+    }
+  }
+
+  private void completePart(LoopFetch part, int sizeBytes, boolean isNodeIsolated) {
+    isIsolated = isNodeIsolated;
+    if (sizeBytes == 0) {
+      waitingParts.add(part);
+    } else {
+      copiedBytes += sizeBytes;
+      request.addMemoryBytes(sizeBytes);
+      part.getReader().queuedBytes().addAndGet(-sizeBytes);
+    }
+    if (--pendingPartCount > 0) {
+      return;
+    }
+    if (state == State.ENDED) {
+      stopWaitingParts();
+    } else if (hasPermit) {
+      respond();
+    } else {
+      evaluateRound();
+    }
+    if (hasPermit) {
+      context.coldFetches().releasePermit();
+    }
   }
 
   /** Responds, starts the asynchronous work that a response needs, or goes on waiting. */
-  void evaluate() {
-    int sizeBytes = inspectPartitions();
-    if (reads.stream().anyMatch(read -> read.findUnconfirmedLeader() != null)) {
-      stopWaiting();
-      confirmLeaders(
-          PartitionRead::findUnconfirmedLeader,
-          () -> {
-            if (!closed) {
-              evaluate();
-            }
-          });
-    } else if (hasStatus(Status.BEYOND_END)) {
-      stopWaiting();
-      confirmLogEnds();
-    } else if (hasStatus(Status.COLD)) {
-      stopWaiting();
+  private void evaluateRound() {
+    boolean hasFailure = hasStatus(Status.FAILED);
+    if (hasStatus(Status.COLD)) {
+      discardRecords();
+      state = State.AWAITING_PERMIT;
       context.coldFetches().addFetch(this);
-    } else if (sizeBytes >= body.minBytes()
+    } else if (copiedBytes >= body.minBytes()
         || getNowNanos() >= deadlineNanos
-        || hasStatus(Status.FAILED)
+        || hasFailure
         || hasBacklog()) {
-      if (sizeBytes > 0 || hasStatus(Status.FAILED) || reconfirmation == Reconfirmation.ENDED) {
-        stopWaiting();
+      if (copiedBytes > 0 || hasFailure || isRoundReconfirmed) {
         respond();
       } else {
-        awaitReconfirmation();
+        startReconfirmation();
       }
-    } else if (sizeBytes > 0 && context.config().pacingInterval().isPositive()) {
+    } else if (copiedBytes > 0) {
       // Polling for min_bytes is cheaper than measuring the same entries at every commit.
-      stopWaiting();
-      setTimer(getNowNanos() + context.config().pacingInterval().toNanos());
+      discardRecords();
+      state = State.SLEEPING;
+      setTimer(getNowNanos() + MIN_BYTES_POLL_INTERVAL.toNanos());
     } else {
-      context.waiters().addFetch(this);
       setTimer(deadlineNanos);
+      watchShards();
     }
   }
 
-  /** Reads the cold partitions and responds. The caller has taken a permit for this fetch. */
-  void readFromDisk() {
-    CompletionCounter completion =
-        new CompletionCounter(
-            () -> {
-              respondIfOpen();
-              context.coldFetches().releasePermit();
-            });
-    inspectPartitions();
+  /** Records that are committed meanwhile are sent without waiting for the outcome. */
+  private void startReconfirmation() {
+    if (reconfirmation == Reconfirmation.NOT_STARTED) {
+      reconfirmation = Reconfirmation.PENDING;
+      LoopCalls.awaitAll(
+          context.loop(),
+          parts,
+          part -> part.getReader().loop(),
+          (part, onDone) -> part.reconfirmLeaders(receivedNanos, onDone),
+          () -> {
+            reconfirmation = Reconfirmation.ENDED;
+            handleChange();
+          });
+    }
+    watchShards();
+  }
+
+  private void watchShards() {
+    state = State.WATCHING;
+    if (hasChanged) {
+      startRound(maxBytes);
+    }
+  }
+
+  private void handleChange() {
+    hasChanged = true;
+    if (state == State.WATCHING) {
+      startRound(maxBytes);
+    }
+  }
+
+  /** Starts the last round, in which the first cold partitions are read from disk. */
+  private void readFromDisk() {
+    if (state == State.ENDED) {
+      context.coldFetches().releasePermit();
+      return;
+    }
+    hasPermit = true;
     int remainingBytes = maxBytes;
     int remainingReadCount = context.config().maxColdPartitions();
     for (PartitionRead read : reads) {
       if (read.getStatus() == Status.COLD) {
         int readBytes = Math.min(remainingBytes, read.getMaxBytes());
-        completion.startOperation();
-        read.readFromDisk(readBytes, completion::completeOperation);
+        read.permitDiskRead(readBytes);
         remainingBytes -= readBytes;
         if (remainingBytes == 0 || --remainingReadCount == 0) {
           break;
         }
       }
     }
-    completion.seal();
+    startRound(remainingBytes);
   }
 
-  /** Records that are committed meanwhile are sent without waiting for the outcome. */
-  private void awaitReconfirmation() {
-    context.waiters().addFetch(this);
-    awaitsReconfirmation = true;
-    if (reconfirmation == Reconfirmation.NOT_STARTED) {
-      reconfirmation = Reconfirmation.PENDING;
-      confirmLeaders(
-          read -> read.findLeaderToReconfirm(context.confirmations(), receivedNanos),
-          () -> {
-            reconfirmation = Reconfirmation.ENDED;
-            if (awaitsReconfirmation) {
-              evaluate();
-            }
-          });
-    }
+  /**
+   * Applies the request's limits, which each shard loop may have exceeded by one batch. Records
+   * that were read from disk come first, so that the read is not wasted.
+   */
+  private void trimRecords() {
+    trimRecords(false, trimRecords(true, 0));
   }
 
-  private void confirmLeaders(
-      Function<PartitionRead, @Nullable Replica> selector, Runnable onDone) {
-    CompletionCounter completion = new CompletionCounter(onDone);
+  private int trimRecords(boolean isFromDisk, int initialBytes) {
+    int sizeBytes = initialBytes;
     for (PartitionRead read : reads) {
-      Replica leader = selector.apply(read);
-      if (leader != null) {
-        completion.startOperation();
-        context.confirmations().confirmLeadership(leader, completion::completeOperation);
-      }
-    }
-    completion.seal();
-  }
-
-  private void confirmLogEnds() {
-    CompletionCounter completion = new CompletionCounter(this::respondIfOpen);
-    for (PartitionRead read : reads) {
-      if (read.getStatus() == Status.BEYOND_END) {
-        completion.startOperation();
-        read.confirmLogEnd(completion::completeOperation);
-      }
-    }
-    completion.seal();
-  }
-
-  /** Shares {@code maxBytes} among the partitions in request order, and returns the bytes used. */
-  private int inspectPartitions() {
-    int sizeBytes = 0;
-    // Records that were read from disk come first, so that the read is not wasted.
-    for (PartitionRead read : reads) {
-      if (read.isFromDisk()) {
-        read.inspectLog(context, maxBytes - sizeBytes, sizeBytes == 0);
+      if (read.isFromDisk() == isFromDisk) {
+        if (sizeBytes > 0
+            && read.sizeInBytes() > Math.min(maxBytes - sizeBytes, read.getMaxBytes())) {
+          read.discardRecords();
+        }
         sizeBytes += read.sizeInBytes();
       }
     }
-    for (PartitionRead read : reads) {
-      if (!read.isFromDisk()) {
-        read.inspectLog(context, maxBytes - sizeBytes, sizeBytes == 0);
-        sizeBytes += read.sizeInBytes();
-      }
-    }
+    (isFromDisk ? context.coldBytes() : context.cachedBytes()).increment(sizeBytes - initialBytes);
     return sizeBytes;
   }
 
-  private void respondIfOpen() {
-    if (!closed) {
-      inspectPartitions();
-      respond();
-    }
-  }
-
-  /** Must follow {@link #inspectPartitions} within one loop task. */
   private void respond() {
+    end();
+    trimRecords();
     long recordCount = 0;
     for (PartitionRead read : reads) {
       recordCount += read.getRecordCount();
-      (read.isFromDisk() ? context.coldBytes() : context.cachedBytes())
-          .increment(read.sizeInBytes());
     }
+    long nowNanos = getNowNanos();
     // A single record suggests a client that awaits each one, which pacing would only slow down.
     boolean isPaced = recordCount > 1 && !hasBacklog();
-    request
-        .getClientState()
-        .setEarliestFetchResponseNanos(
-            isPaced ? getNowNanos() + context.config().pacingInterval().toNanos() : 0);
-    redirectIfExhausted(recordCount);
-    long confirmedSinceNanos =
-        recordCount == 0 ? receivedNanos : request.getClientState().getAcceptedAtNanos();
+    history.setEarliestResponseNanos(
+        isPaced ? nowNanos + context.config().pacingInterval().toNanos() : 0);
+    if (history.countExhaustedFetch(recordCount == 0 && isIsolated)) {
+      request.getClientState().requestRedirect();
+    }
 
     FetchResponseData response = new FetchResponseData();
     Iterator<PartitionRead> remainingReads = reads.iterator();
@@ -259,23 +332,12 @@ final class FetchOperation {
       response.responses().add(topicResult);
       for (int count = topic.partitions().size(); count > 0; count--) {
         PartitionRead read = remainingReads.next();
-        PartitionData result = read.describeResult(context, confirmedSinceNanos);
+        PartitionData result = read.describeResult(context.errors(), recordCount == 0, nowNanos);
         addLeaderHint(response, result, read.getLeaderHint());
         topicResult.partitions().add(result);
       }
     }
     request.respond(response);
-  }
-
-  /** Sends away a consumer that has read all that an isolated node has, as more may exist. */
-  private void redirectIfExhausted(long recordCount) {
-    KafkaConnectionState client = request.getClientState();
-    boolean isExhausted = recordCount == 0 && context.cluster().isIsolated();
-    int exhaustedCount = isExhausted ? client.getExhaustedFetchCount() + 1 : 0;
-    client.setExhaustedFetchCount(exhaustedCount % MAX_EXHAUSTED_FETCHES);
-    if (exhaustedCount == MAX_EXHAUSTED_FETCHES) {
-      client.requestRedirect();
-    }
   }
 
   private void addLeaderHint(
@@ -298,47 +360,46 @@ final class FetchOperation {
   }
 
   private boolean hasStatus(Status status) {
-    for (PartitionRead read : reads) {
-      if (read.getStatus() == status) {
-        return true;
-      }
-    }
-    return false;
+    return PartitionRead.anyMatches(reads, read -> read.getStatus() == status);
   }
 
   private boolean hasBacklog() {
-    return reads.stream().anyMatch(PartitionRead::hasBacklog);
+    return PartitionRead.anyMatches(reads, PartitionRead::hasBacklog);
   }
 
-  /** Evaluates this fetch at {@code timeNanos} or its deadline, unless a timer is already set. */
-  private void setTimer(long timeNanos) {
-    if (timer == null) {
-      Duration delay = Duration.ofNanos(Math.min(timeNanos, deadlineNanos) - getNowNanos());
-      timer =
-          context
-              .loop()
-              .schedule(
-                  delay,
-                  () -> {
-                    timer = null;
-                    evaluate();
-                  });
+  private void discardRecords() {
+    if (copiedBytes > 0) {
+      reads.forEach(PartitionRead::discardRecords);
+      request.addMemoryBytes(-copiedBytes);
+      copiedBytes = 0;
     }
   }
 
-  private void stopWaiting() {
-    awaitsReconfirmation = false;
-    context.waiters().removeFetch(this);
+  /** Starts a round at {@code timeNanos} or at the deadline. */
+  private void setTimer(long timeNanos) {
+    long delayNanos = Math.max(0, Math.min(timeNanos, deadlineNanos) - getNowNanos());
+    timer = context.loop().schedule(Duration.ofNanos(delayNanos), () -> startRound(maxBytes));
+  }
+
+  private void cancelTimer() {
     if (timer != null) {
       timer.cancel();
       timer = null;
     }
   }
 
-  private void cancel() {
-    closed = true;
-    stopWaiting();
-    context.coldFetches().removeFetch(this);
+  private void stopWaitingParts() {
+    waitingParts.forEach(part -> part.getReader().loop().execute(part::stopWaiting));
+    waitingParts.clear();
+  }
+
+  private void end() {
+    if (state == State.AWAITING_PERMIT) {
+      context.coldFetches().removeFetch(this);
+    }
+    state = State.ENDED;
+    cancelTimer();
+    stopWaitingParts();
   }
 
   private long getNowNanos() {

@@ -10,10 +10,10 @@ import java.util.Set;
 
 /** The fetches that found no records, indexed by shard so that a commit visits only its own. */
 final class FetchWaiters {
-  private final Set<FetchOperation> fetches = new LinkedHashSet<>();
-  private final Map<ShardId, Set<FetchOperation>> fetchesByShard = new HashMap<>();
+  private final Set<LoopFetch> fetches = new LinkedHashSet<>();
+  private final Map<ShardId, Set<LoopFetch>> fetchesByShard = new HashMap<>();
 
-  void addFetch(FetchOperation fetch) {
+  void addFetch(LoopFetch fetch) {
     if (fetches.add(fetch)) {
       for (ShardId shardId : fetch.getShardIds()) {
         fetchesByShard.computeIfAbsent(shardId, _ -> new LinkedHashSet<>()).add(fetch);
@@ -21,7 +21,7 @@ final class FetchWaiters {
     }
   }
 
-  void removeFetch(FetchOperation fetch) {
+  void removeFetch(LoopFetch fetch) {
     if (fetches.remove(fetch)) {
       for (ShardId shardId : fetch.getShardIds()) {
         fetchesByShard.computeIfPresent(
@@ -30,22 +30,22 @@ final class FetchWaiters {
     }
   }
 
-  /** Evaluates each fetch of {@code replicas} once, however many of its shards have advanced. */
+  /** Wakes each fetch of {@code replicas} once, however many of its shards have advanced. */
   void wakeCommitted(List<Replica> replicas) {
     if (fetches.isEmpty()) {
       return;
     }
-    Set<FetchOperation> woken = new LinkedHashSet<>();
+    Set<LoopFetch> woken = new LinkedHashSet<>();
     for (Replica replica : replicas) {
-      Set<FetchOperation> waiting = fetchesByShard.get(replica.getShardId());
+      Set<LoopFetch> waiting = fetchesByShard.get(replica.getShardId());
       if (waiting != null) {
         woken.addAll(waiting);
       }
     }
-    woken.forEach(FetchOperation::evaluate);
+    woken.forEach(LoopFetch::wake);
   }
 
   void wakeAll() {
-    List.copyOf(fetches).forEach(FetchOperation::evaluate);
+    List.copyOf(fetches).forEach(LoopFetch::wake);
   }
 }

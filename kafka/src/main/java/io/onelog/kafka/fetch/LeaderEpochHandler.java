@@ -1,12 +1,15 @@
 package io.onelog.kafka.fetch;
 
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.ShardAccess;
+import io.onelog.kafka.cluster.ShardLoops;
 import io.onelog.kafka.cluster.ShardResolver;
+import io.onelog.kafka.cluster.ShardTasks;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
-import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
@@ -16,7 +19,6 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEnd
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serves OffsetForLeaderEpoch, with which a consumer checks its position after a leader change.
@@ -27,11 +29,14 @@ public final class LeaderEpochHandler {
   /** The end of an epoch that, as far as a fallback leader knows, has not ended. */
   private static final long OPEN_EPOCH_END = Long.MAX_VALUE;
 
+  private final EventLoop loop;
   private final ClusterView cluster;
-  private final ShardResolver shards;
+  private final ShardLoops<ShardResolver> shards;
   private final ErrorCounter errors;
 
-  public LeaderEpochHandler(ClusterView cluster, ShardResolver shards, ErrorCounter errors) {
+  public LeaderEpochHandler(
+      EventLoop loop, ClusterView cluster, ShardLoops<ShardResolver> shards, ErrorCounter errors) {
+    this.loop = loop;
     this.cluster = cluster;
     this.shards = shards;
     this.errors = errors;
@@ -48,29 +53,44 @@ public final class LeaderEpochHandler {
   private void handleOffsetForLeaderEpoch(
       KafkaRequest request, OffsetForLeaderEpochRequestData body) {
     OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
+    ShardTasks<ShardResolver> tasks = new ShardTasks<>(shards);
     for (OffsetForLeaderTopic topic : body.topics()) {
       OffsetForLeaderTopicResult result = new OffsetForLeaderTopicResult().setTopic(topic.topic());
-      StreamInfo stream = cluster.findStream(topic.topic());
-      topic.partitions().forEach(query -> result.partitions().add(findEpochEnd(stream, query)));
+      for (OffsetForLeaderPartition query : topic.partitions()) {
+        EpochEndOffset end = new EpochEndOffset().setPartition(query.partition());
+        result.partitions().add(end);
+        ShardId shardId = cluster.findShardId(topic.topic(), query.partition());
+        if (shardId == null) {
+          end.setErrorCode(errors.recordError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
+          continue;
+        }
+        tasks.addTask(
+            shardId,
+            (resolver, onDone) -> {
+              findEpochEnd(resolver.resolveShard(shardId, query.currentLeaderEpoch()), query, end);
+              onDone.run();
+            });
+      }
       response.topics().add(result);
     }
-    request.respond(response);
+    tasks.runTasks(loop, () -> request.respond(response));
   }
 
-  private EpochEndOffset findEpochEnd(@Nullable StreamInfo stream, OffsetForLeaderPartition query) {
-    EpochEndOffset result = new EpochEndOffset().setPartition(query.partition());
-    return switch (shards.resolveShard(stream, query.partition(), query.currentLeaderEpoch())) {
+  private void findEpochEnd(
+      ShardAccess access, OffsetForLeaderPartition query, EpochEndOffset result) {
+    switch (access) {
       case ShardAccess.Denied denied -> result.setErrorCode(errors.recordError(denied.error()));
       case ShardAccess.Granted(Replica replica, boolean isFallbackLeader) -> {
         Replica.EpochEnd end = replica.getEndOffsetForEpoch(query.leaderEpoch());
         if (end == null) {
-          yield result.setErrorCode(errors.recordError(Errors.UNKNOWN_LEADER_EPOCH));
+          result.setErrorCode(errors.recordError(Errors.UNKNOWN_LEADER_EPOCH));
+        } else if (isFallbackLeader && end.endOffset() >= replica.getCommitOffset()) {
+          // A fallback leader's log is authoritative only below its commit offset.
+          result.setLeaderEpoch(query.leaderEpoch()).setEndOffset(OPEN_EPOCH_END);
+        } else {
+          result.setLeaderEpoch(end.epoch()).setEndOffset(end.endOffset());
         }
-        // A fallback leader's log is authoritative only below its commit offset.
-        yield isFallbackLeader && end.endOffset() >= replica.getCommitOffset()
-            ? result.setLeaderEpoch(query.leaderEpoch()).setEndOffset(OPEN_EPOCH_END)
-            : result.setLeaderEpoch(end.epoch()).setEndOffset(end.endOffset());
       }
-    };
+    }
   }
 }

@@ -2,16 +2,16 @@ package io.onelog.kafka.fetch;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.kafka.KafkaDecompressor;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.ShardAccess;
+import io.onelog.kafka.cluster.ShardLoops;
 import io.onelog.kafka.cluster.ShardResolver;
+import io.onelog.kafka.cluster.ShardTasks;
 import io.onelog.kafka.protocol.ApiRegistry;
-import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
-import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
-import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.RecordReader;
 import java.time.Duration;
 import java.util.HashSet;
@@ -39,24 +39,25 @@ public final class ListOffsetsHandler {
   private static final Duration DELETION_POLL_INTERVAL = Duration.ofMillis(10);
   private static final int MAX_DELETION_POLL_COUNT = 100;
 
+  /** What the lookups on one shard loop share. */
+  private record LoopState(
+      EventLoop loop, ShardResolver shards, RecordReader reader, SearchQueue searches) {
+    LoopState(EventLoop loop, ShardResolver shards) {
+      this(loop, shards, new RecordReader(new KafkaDecompressor()), new SearchQueue(loop));
+    }
+  }
+
   private final EventLoop loop;
   private final ClusterView cluster;
-  private final ShardResolver shards;
-  private final RecordReader reader;
-  private final SearchQueue searches;
+  private final ShardLoops<LoopState> shardLoops;
   private final ErrorCounter errors;
 
   public ListOffsetsHandler(
-      EventLoop loop,
-      ClusterView cluster,
-      ShardResolver shards,
-      Decompressor decompressor,
-      ErrorCounter errors) {
+      EventLoop loop, ClusterView cluster, ShardLoops<ShardResolver> shards, ErrorCounter errors) {
     this.loop = loop;
     this.cluster = cluster;
-    this.shards = shards;
-    this.reader = new RecordReader(decompressor);
-    this.searches = new SearchQueue(loop);
+    this.shardLoops =
+        shards.mapComponents(resolver -> new LoopState(resolver.getEnvironment().loop(), resolver));
     this.errors = errors;
   }
 
@@ -67,38 +68,55 @@ public final class ListOffsetsHandler {
 
   private void handleListOffsets(KafkaRequest request, ListOffsetsRequestData body) {
     ListOffsetsResponseData response = new ListOffsetsResponseData();
-    CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
+    ShardTasks<LoopState> tasks = new ShardTasks<>(shardLoops);
     Set<ShardId> seenShards = new HashSet<>();
     for (ListOffsetsTopic topic : body.topics()) {
       ListOffsetsTopicResponse topicResult = new ListOffsetsTopicResponse().setName(topic.name());
       response.topics().add(topicResult);
-      StreamInfo stream = cluster.findStream(topic.name());
+
       for (ListOffsetsPartition query : topic.partitions()) {
-        Lookup lookup = new Lookup(request, query.partitionIndex(), completion);
-        topicResult.partitions().add(lookup.result);
-        switch (shards.resolveShard(stream, query.partitionIndex(), query.currentLeaderEpoch())) {
-          case ShardAccess.Denied denied -> lookup.fail(denied.error());
-          case ShardAccess.Granted granted when !seenShards.add(granted.replica().getShardId()) ->
-              lookup.fail(Errors.INVALID_REQUEST);
-          case ShardAccess.Granted granted -> lookup.start(granted, query.timestamp());
+        var result = new ListOffsetsPartitionResponse().setPartitionIndex(query.partitionIndex());
+        topicResult.partitions().add(result);
+        ShardId shardId = cluster.findShardId(topic.name(), query.partitionIndex());
+        if (shardId == null) {
+          result.setErrorCode(errors.recordError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
+        } else if (!seenShards.add(shardId)) {
+          result.setErrorCode(errors.recordError(Errors.INVALID_REQUEST));
+        } else {
+          tasks.addTask(
+              shardId,
+              (state, onDone) -> {
+                Lookup lookup = new Lookup(state, request, result, onDone);
+                switch (state.shards().resolveShard(shardId, query.currentLeaderEpoch())) {
+                  case ShardAccess.Denied denied -> lookup.fail(denied.error());
+                  case ShardAccess.Granted granted -> lookup.start(granted, query.timestamp());
+                }
+              });
         }
       }
     }
-    completion.seal();
+    tasks.runTasks(loop, () -> request.respond(response));
   }
 
-  /** The lookup in one partition. It ends with {@link #succeed} or {@link #fail}. */
+  /**
+   * The lookup in one partition, on its shard loop. It ends with {@link #succeed} or {@link #fail}.
+   */
   private final class Lookup {
     private final KafkaRequest request;
-    private final CompletionCounter completion;
+    private final LoopState state;
+    private final Runnable onDone;
     private final ListOffsetsPartitionResponse result;
     private int deletionPollCount;
 
-    Lookup(KafkaRequest request, int partitionIndex, CompletionCounter completion) {
+    Lookup(
+        LoopState state,
+        KafkaRequest request,
+        ListOffsetsPartitionResponse result,
+        Runnable onDone) {
+      this.state = state;
       this.request = request;
-      this.completion = completion;
-      this.result = new ListOffsetsPartitionResponse().setPartitionIndex(partitionIndex);
-      completion.startOperation();
+      this.result = result;
+      this.onDone = onDone;
     }
 
     void start(ShardAccess.Granted access, long timestamp) {
@@ -130,38 +148,48 @@ public final class ListOffsetsHandler {
     }
 
     private void restartAfterDeletion(ShardAccess.Granted access, long timestamp) {
-      loop.schedule(
-          DELETION_POLL_INTERVAL,
-          () -> {
-            if (++deletionPollCount < MAX_DELETION_POLL_COUNT && isStillGranted(access)) {
-              start(access, timestamp);
-            } else {
-              fail(Errors.LEADER_NOT_AVAILABLE);
-            }
-          });
+      state
+          .loop()
+          .schedule(
+              DELETION_POLL_INTERVAL,
+              () -> {
+                if (++deletionPollCount < MAX_DELETION_POLL_COUNT && isStillGranted(access)) {
+                  start(access, timestamp);
+                } else {
+                  fail(Errors.LEADER_NOT_AVAILABLE);
+                }
+              });
     }
 
     private void findRecord(
         ShardAccess.Granted access, long timestamp, Consumer<TimestampSearch.Result> callback) {
-      searches.addSearch(
-          onEnd -> {
-            if (request.isAbandoned()) {
-              onEnd.run();
-            } else if (!isStillGranted(access)) {
-              callback.accept(new TimestampSearch.Unavailable());
-              onEnd.run();
-            } else {
-              new TimestampSearch(
-                      access.getRecords(), reader, timestamp, callback.andThen(_ -> onEnd.run()))
-                  .start();
-            }
-          });
+      state
+          .searches()
+          .addSearch(
+              onEnd ->
+                  request.checkAbandoned(
+                      state.loop(),
+                      isAbandoned -> {
+                        if (isAbandoned) {
+                          onEnd.run();
+                        } else if (!isStillGranted(access)) {
+                          callback.accept(new TimestampSearch.Unavailable());
+                          onEnd.run();
+                        } else {
+                          new TimestampSearch(
+                                  access.getRecords(),
+                                  state.reader(),
+                                  timestamp,
+                                  callback.andThen(_ -> onEnd.run()))
+                              .start();
+                        }
+                      }));
     }
 
     private boolean isStillGranted(ShardAccess.Granted access) {
       ShardId shardId = access.replica().getShardId();
-      StreamInfo stream = cluster.getMetadata().getStream(shardId.streamId());
-      return access.equals(shards.resolveShard(stream, shardId.index(), ShardResolver.NO_EPOCH));
+
+      return access.equals(state.shards().resolveShard(shardId, ShardResolver.NO_EPOCH));
     }
 
     private void completeSearch(ShardAccess.Granted access, TimestampSearch.Result searchResult) {
@@ -197,12 +225,12 @@ public final class ListOffsetsHandler {
       if (request.getVersion() >= FIRST_VERSION_WITH_LEADER_EPOCH) {
         result.setLeaderEpoch(leaderEpoch);
       }
-      completion.completeOperation();
+      onDone.run();
     }
 
     void fail(Errors error) {
       result.setErrorCode(errors.recordError(error));
-      completion.completeOperation();
+      onDone.run();
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.onelog.kafka.fetch;
 
 import io.onelog.core.loop.EventLoop;
-import io.onelog.kafka.protocol.KafkaConnectionState;
 import io.onelog.replication.Replica;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -25,7 +24,6 @@ final class LogEndConfirmations {
     long confirmedNanos = Long.MIN_VALUE;
     long failedNanos = Long.MIN_VALUE;
     int pendingCount;
-    final Map<KafkaConnectionState, FetchCursor> cursors = new WeakHashMap<>();
   }
 
   private final EventLoop loop;
@@ -43,8 +41,9 @@ final class LogEndConfirmations {
     return history.failedNanos >= sinceNanos ? Outcome.FAILED : Outcome.NONE;
   }
 
-  FetchCursor getCursor(Replica replica, KafkaConnectionState client) {
-    return getHistory(replica).cursors.computeIfAbsent(client, _ -> new FetchCursor());
+  /** Returns when the latest successful confirmation began. */
+  long getConfirmedNanos(Replica replica) {
+    return getHistory(replica).confirmedNanos;
   }
 
   void confirmLeadership(Replica replica, Runnable onDone) {

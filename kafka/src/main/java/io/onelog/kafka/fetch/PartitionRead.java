@@ -7,9 +7,8 @@ import io.onelog.core.ShardId;
 import io.onelog.core.net.Connection;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.fetch.LogEndConfirmations.Outcome;
-import io.onelog.kafka.protocol.KafkaConnectionState;
+import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.StreamedRecords;
-import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.RecordSource;
@@ -19,12 +18,16 @@ import io.onelog.storage.IoClass;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** One partition of a Fetch: what the log holds for it, and the source of its response records. */
+/**
+ * One partition of a Fetch: what the log holds for it, and the source of its response records. It
+ * belongs to its shard loop while a {@link LoopFetch} reads, and otherwise to the I/O loop.
+ */
 final class PartitionRead implements StreamedRecords {
   /** The result of the latest {@link #inspectLog}. */
   enum Status {
@@ -40,12 +43,15 @@ final class PartitionRead implements StreamedRecords {
     AVAILABLE
   }
 
+  private static final int NO_DISK_READ = -1;
+
   private final FetchPartition query;
-  private final @Nullable ShardId shardId;
-  private final Errors unknownTopicError;
-  private final KafkaConnectionState client;
+  private final ShardId shardId;
+  private final FetchCursor cursor;
+  private final long acceptedNanos;
   private final long receivedNanos;
-  private final List<ByteBuffer> coldRecords = new ArrayList<>(0);
+  private final List<ByteBuffer> copiedRecords = new ArrayList<>(1);
+  private boolean isFromDisk;
   private Status status = Status.WAITING;
   private Errors error = Errors.NONE;
   private ShardAccess.@Nullable LeaderHint leaderHint;
@@ -54,30 +60,44 @@ final class PartitionRead implements StreamedRecords {
   private int maxReadBytes;
   private int sizeBytes;
   private long nextOffset;
+  private int diskBytes = NO_DISK_READ;
+  private long commitOffset;
+  private long logStartOffset;
+  private boolean isConfirmedSinceAccepted;
+  private boolean isConfirmedSinceReceived;
 
   /** Unless it is confirmed, another replica may have committed more than this one. */
   private Outcome confirmation = Outcome.FAILED;
 
   /**
-   * Creates the read of {@code query} in {@code stream}.
+   * Creates the read of {@code query}.
    *
-   * @param unknownTopicError the error if {@code stream} is null
+   * @param acceptedNanos when the connection was accepted
    * @param receivedNanos when the request arrived
    */
   PartitionRead(
       FetchPartition query,
-      @Nullable StreamInfo stream,
-      Errors unknownTopicError,
-      KafkaConnectionState client,
+      ShardId shardId,
+      FetchCursor cursor,
+      long acceptedNanos,
       long receivedNanos) {
     this.query = query;
-    this.shardId = stream == null ? null : new ShardId(stream.id(), query.partition());
-    this.unknownTopicError = unknownTopicError;
-    this.client = client;
+    this.shardId = shardId;
+    this.cursor = cursor;
+    this.acceptedNanos = acceptedNanos;
     this.receivedNanos = receivedNanos;
   }
 
-  @Nullable ShardId getShardId() {
+  static boolean anyMatches(List<PartitionRead> reads, Predicate<PartitionRead> condition) {
+    for (PartitionRead read : reads) {
+      if (condition.test(read)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  ShardId getShardId() {
     return shardId;
   }
 
@@ -90,7 +110,23 @@ final class PartitionRead implements StreamedRecords {
   }
 
   boolean isFromDisk() {
-    return !coldRecords.isEmpty();
+    return isFromDisk;
+  }
+
+  /**
+   * Lets the next inspection that finds {@link Status#COLD} read {@code maxBytes}, or one batch.
+   */
+  void permitDiskRead(int maxBytes) {
+    diskBytes = maxBytes;
+  }
+
+  boolean needsDiskRead() {
+    return status == Status.COLD && diskBytes != NO_DISK_READ;
+  }
+
+  void discardRecords() {
+    copiedRecords.clear();
+    sizeBytes = 0;
   }
 
   /** Returns the local leader if the response should wait for its first confirmation. */
@@ -114,7 +150,7 @@ final class PartitionRead implements StreamedRecords {
   /** Returns whether committed records remain after the selected ones. */
   boolean hasBacklog() {
     return (status == Status.COLD || status == Status.AVAILABLE)
-        && query.fetchOffset() + getRecordCount() < getReplica().getCommitOffset();
+        && query.fetchOffset() + getRecordCount() < commitOffset;
   }
 
   ShardAccess.@Nullable LeaderHint getLeaderHint() {
@@ -127,25 +163,17 @@ final class PartitionRead implements StreamedRecords {
    * @param isResponseEmpty whether one batch may exceed the limits, so that a consumer always makes
    *     progress
    */
-  void inspectLog(FetchContext context, int remainingBytes, boolean isResponseEmpty) {
+  void inspectLog(ShardReader reader, int remainingBytes, boolean isResponseEmpty) {
     if (isFromDisk()) {
       status = Status.AVAILABLE;
-      if (sizeBytes > Math.min(remainingBytes, getMaxBytes()) && !isResponseEmpty) {
-        coldRecords.clear();
-        sizeBytes = 0;
-      }
+
       return;
     }
-    sizeBytes = 0;
+    discardRecords();
     error = Errors.NONE;
     leaderHint = null;
     access = null;
-    if (shardId == null) {
-      fail(unknownTopicError);
-      return;
-    }
-    StreamInfo stream = context.cluster().getMetadata().getStream(shardId.streamId());
-    switch (context.shards().resolveShard(stream, shardId.index(), query.currentLeaderEpoch())) {
+    switch (reader.shards().resolveShard(shardId, query.currentLeaderEpoch())) {
       case ShardAccess.Denied denied -> {
         error = denied.error();
         leaderHint = denied.leaderHint();
@@ -153,7 +181,7 @@ final class PartitionRead implements StreamedRecords {
       }
       case ShardAccess.Granted granted -> {
         access = granted;
-        confirmation = checkConfirmation(context.confirmations(), granted);
+        confirmation = checkConfirmation(reader.confirmations(), granted);
         inspectReplica(granted.replica(), remainingBytes, isResponseEmpty);
       }
     }
@@ -173,15 +201,17 @@ final class PartitionRead implements StreamedRecords {
         });
   }
 
-  /** Settles {@link Status#COLD} by copying at most {@code maxBytes}, or one batch, from disk. */
-  void readFromDisk(int maxBytes, Runnable onDone) {
-    maxReadBytes = maxBytes;
+  /** Settles {@link Status#COLD} by copying the permitted bytes from disk. */
+  void readFromDisk(Runnable onDone) {
+    maxReadBytes = diskBytes;
+    diskBytes = NO_DISK_READ;
     ReadListener listener =
         new ReadListener() {
           @Override
           public boolean visitEntry(Entry entry) {
             ByteBuffer batches = selectBatches(entry);
-            coldRecords.add(ByteBuffer.allocate(batches.remaining()).put(batches).flip());
+            isFromDisk = true;
+            copiedRecords.add(ByteBuffer.allocate(batches.remaining()).put(batches).flip());
             return measureEntry(entry);
           }
 
@@ -196,7 +226,7 @@ final class PartitionRead implements StreamedRecords {
             onDone.run();
           }
         };
-    getRecords().readRecords(query.fetchOffset(), maxBytes, IoClass.HISTORICAL, listener);
+    getRecords().readRecords(query.fetchOffset(), maxReadBytes, IoClass.HISTORICAL, listener);
   }
 
   void fail(Errors newError) {
@@ -205,34 +235,45 @@ final class PartitionRead implements StreamedRecords {
   }
 
   /**
-   * The result has a high watermark only after a confirmation that began since {@code sinceNanos}.
+   * Copies what {@link #inspectLog} has selected in this task, so that the I/O loop needs no
+   * replica.
    */
-  PartitionData describeResult(FetchContext context, long sinceNanos) {
+  void captureResult(ShardReader reader) {
+    if (access == null) {
+      return;
+    }
+    Replica replica = access.replica();
+    commitOffset = replica.getCommitOffset();
+    logStartOffset = getRecords().getLogStartOffset();
+    long confirmedNanos =
+        confirmation == Outcome.CONFIRMED
+            ? reader.confirmations().getConfirmedNanos(replica)
+            : Long.MIN_VALUE;
+    isConfirmedSinceAccepted = confirmedNanos >= acceptedNanos;
+    isConfirmedSinceReceived = confirmedNanos >= receivedNanos;
+    if (sizeBytes > 0 && !isFromDisk) {
+      copiedRecords.add(copyCachedRecords());
+    }
+  }
+
+  /** A response without records has high watermarks only after a confirmation since its request. */
+  PartitionData describeResult(ErrorCounter errors, boolean isResponseEmpty, long nowNanos) {
     PartitionData result =
         new PartitionData()
             .setPartitionIndex(query.partition())
-            .setErrorCode(context.errors().recordError(error))
+            .setErrorCode(errors.recordError(error))
             .setHighWatermark(-1)
             .setRecords(this);
     if (access != null) {
-      context
-          .confirmations()
-          .getCursor(getReplica(), client)
-          .advanceOffset(
-              query.fetchOffset(),
-              getRecordCount(),
-              receivedNanos,
-              context.loop().getMonotonicNanos());
+      cursor.advanceOffset(query.fetchOffset(), getRecordCount(), receivedNanos, nowNanos);
     }
     if (error == Errors.NONE) {
-      boolean isConfirmed =
-          confirmation == Outcome.CONFIRMED
-              && context.confirmations().getOutcome(getReplica(), sinceNanos) == Outcome.CONFIRMED;
-      long endOffset = isConfirmed ? getReplica().getCommitOffset() : -1;
+      boolean isConfirmed = isResponseEmpty ? isConfirmedSinceReceived : isConfirmedSinceAccepted;
+      long endOffset = isConfirmed ? commitOffset : -1;
       result
           .setHighWatermark(endOffset)
           .setLastStableOffset(endOffset)
-          .setLogStartOffset(getRecords().getLogStartOffset());
+          .setLogStartOffset(logStartOffset);
     }
     return result;
   }
@@ -244,18 +285,20 @@ final class PartitionRead implements StreamedRecords {
 
   @Override
   public void writeTo(Connection connection) {
-    if (isFromDisk()) {
-      coldRecords.forEach(connection::write);
-      return;
-    }
+    copiedRecords.forEach(connection::write);
+  }
+
+  private ByteBuffer copyCachedRecords() {
+    ByteBuffer copy = ByteBuffer.allocate(sizeBytes);
     EntryVisitor writer =
         entry -> {
-          connection.write(selectBatches(entry));
+          copy.put(selectBatches(entry));
           return entry.getEndOffset() < nextOffset;
         };
     long endOffset = getRecords().readCachedRecords(query.fetchOffset(), maxReadBytes, writer);
     checkInvariant(
-        endOffset >= nextOffset, "wrote up to offset=%d but measured %d", endOffset, nextOffset);
+        endOffset >= nextOffset, "copied up to offset=%d but measured %d", endOffset, nextOffset);
+    return copy.flip();
   }
 
   private Outcome checkConfirmation(
@@ -265,10 +308,8 @@ final class PartitionRead implements StreamedRecords {
     }
     long sinceNanos =
         query.fetchOffset() < granted.replica().getCommitOffset()
-            ? client.getAcceptedAtNanos()
-            : confirmations
-                .getCursor(granted.replica(), client)
-                .getStartNanos(query.fetchOffset(), receivedNanos);
+            ? acceptedNanos
+            : cursor.getStartNanos(query.fetchOffset(), receivedNanos);
     Outcome outcome = confirmations.getOutcome(granted.replica(), sinceNanos);
     if (outcome == Outcome.FAILED) {
       confirmations.retryConfirmation(granted.replica());

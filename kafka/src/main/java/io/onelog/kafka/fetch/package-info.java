@@ -1,6 +1,6 @@
 /**
- * The read path: Fetch, ListOffsets and OffsetForLeaderEpoch. Everything runs on the node's main
- * loop, which never waits for a disk.
+ * The read path: Fetch, ListOffsets and OffsetForLeaderEpoch. Replicas are read on their shard
+ * loops, which never wait for a disk.
  */
 @NullMarked
 package io.onelog.kafka.fetch;

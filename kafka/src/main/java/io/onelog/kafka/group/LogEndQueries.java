@@ -4,10 +4,11 @@ import io.onelog.core.ShardId;
 import io.onelog.core.codec.TypeId;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.kafka.cluster.ShardLoops;
+import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.Replica;
-import io.onelog.replication.ReplicaManager;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
@@ -41,27 +42,38 @@ public final class LogEndQueries {
   private final EventLoop loop;
   private final Messenger messenger;
   private final MetadataView view;
-  private final ReplicaManager replicas;
+  private final ShardLoops<ShardResolver> shards;
   private final Map<Long, Call> calls = new HashMap<>();
 
   public LogEndQueries(
-      EventLoop loop, Messenger messenger, MetadataView view, ReplicaManager replicas) {
+      EventLoop loop, Messenger messenger, MetadataView view, ShardLoops<ShardResolver> shards) {
     this.loop = loop;
     this.messenger = messenger;
     this.view = view;
-    this.replicas = replicas;
+    this.shards = shards;
     messenger.register(Query.class, this::handleQuery);
     messenger.register(
         Response.class, (_, response) -> completeCall(response.queryId(), response.outcome()));
   }
 
-  /** Runs {@code callback} once, possibly during the call. */
+  /** Runs {@code callback} once, after the call. */
   void locateOffset(ShardId shardId, long offset, Consumer<Outcome> callback) {
-    Replica replica = replicas.getReplica(shardId);
+    queryLocalReplica(
+        shardId,
+        offset,
+        false,
+        outcome -> {
+          if (outcome == Outcome.WITHIN_LOG) {
+            callback.accept(outcome);
+          } else {
+            queryLeader(shardId, offset, callback);
+          }
+        });
+  }
+
+  private void queryLeader(ShardId shardId, long offset, Consumer<Outcome> callback) {
     int leaderId = view.getMetadata().getLeaderId(shardId);
-    if (replica != null && offset <= replica.getCommitOffset()) {
-      callback.accept(Outcome.WITHIN_LOG);
-    } else if (leaderId == ShardInfo.NO_NODE) {
+    if (leaderId == ShardInfo.NO_NODE) {
       callback.accept(Outcome.UNKNOWN);
     } else {
       long queryId = loop.getRandom().nextLong();
@@ -72,18 +84,32 @@ public final class LogEndQueries {
   }
 
   private void handleQuery(Endpoint sender, Query query) {
-    Consumer<Outcome> responder =
-        outcome -> messenger.send(sender, new Response(query.queryId(), outcome));
-    Replica replica = replicas.getReplica(query.shardId());
-    if (replica == null) {
-      responder.accept(Outcome.UNKNOWN);
-    } else if (query.offset() <= replica.getCommitOffset()) {
-      responder.accept(Outcome.WITHIN_LOG);
-    } else {
-      // A deposed leader lacks the records of its successor.
-      replica.confirmLeadership(
-          isConfirmed -> responder.accept(isConfirmed ? Outcome.BEYOND_END : Outcome.UNKNOWN));
-    }
+    queryLocalReplica(
+        query.shardId(),
+        query.offset(),
+        true,
+        outcome -> messenger.send(sender, new Response(query.queryId(), outcome)));
+  }
+
+  private void queryLocalReplica(
+      ShardId shardId, long offset, boolean confirmsLogEnd, Consumer<Outcome> callback) {
+    int loopIndex = shards.getLoopIndex(shardId);
+    Consumer<Outcome> responder = outcome -> loop.execute(() -> callback.accept(outcome));
+    Runnable query =
+        () -> {
+          Replica replica = shards.getComponent(loopIndex).getReplicas().getReplica(shardId);
+          if (replica != null && offset <= replica.getCommitOffset()) {
+            responder.accept(Outcome.WITHIN_LOG);
+          } else if (replica == null || !confirmsLogEnd) {
+            responder.accept(Outcome.UNKNOWN);
+          } else {
+            // A deposed leader lacks the records of its successor.
+            replica.confirmLeadership(
+                isConfirmed ->
+                    responder.accept(isConfirmed ? Outcome.BEYOND_END : Outcome.UNKNOWN));
+          }
+        };
+    shards.getLoop(loopIndex).execute(query);
   }
 
   private void completeCall(long queryId, Outcome outcome) {

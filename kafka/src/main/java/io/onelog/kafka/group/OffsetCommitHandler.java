@@ -115,10 +115,9 @@ final class OffsetCommitHandler {
       return;
     }
     long refusedAtVersion = cluster.getClient().getReceivedVersion();
-    loop.schedule(
-        CLOSE_TIMEOUT,
-        () -> {
-          if (request.isAbandoned()) {
+    Consumer<Boolean> completer =
+        isAbandoned -> {
+          if (isAbandoned) {
             request.closeConnection(KafkaCloseReason.SUPERSEDED_COMMIT, detail);
           } else {
             request.getClientState().setAcceptedAtVersion(refusedAtVersion);
@@ -128,7 +127,8 @@ final class OffsetCommitHandler {
                 body,
                 new CommitOrigin(origin.connectionId(), origin.memberEpoch(), Long.MAX_VALUE));
           }
-        });
+        };
+    loop.schedule(CLOSE_TIMEOUT, () -> request.checkAbandoned(loop, completer));
   }
 
   private static CommitOrigin createOrigin(KafkaRequest request, OffsetCommitRequestData body) {

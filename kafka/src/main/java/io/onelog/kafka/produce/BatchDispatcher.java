@@ -5,22 +5,21 @@ import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
-import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardResolver;
-import io.onelog.metadata.StreamInfo;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.server.BatchProducer;
 import io.onelog.stream.server.shard.ProduceCallback;
 import io.onelog.stream.server.shard.ProduceResult;
-import java.nio.ByteBuffer;
+import io.onelog.stream.server.shard.ProducedBatch;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Passes batches to their shards in arrival order.
+ * Passes batches to the shards of one shard loop in arrival order.
  *
  * <p>A refused batch costs the client its retry backoff, 100 ms by default, and makes it resend
  * every later batch too. So a batch waits here briefly while its shard is in an election or is not
@@ -30,58 +29,57 @@ final class BatchDispatcher {
   /** The memory that a waiting batch takes besides its bytes, rounded up. */
   private static final int HELD_BATCH_OVERHEAD_BYTES = 256;
 
-  private record HeldBatch(ByteBuffer batch, ProduceCallback callback, long deadlineNanos) {}
+  private record HeldBatch(ProducedBatch batch, ProduceCallback callback, long deadlineNanos) {}
 
   private final EventLoop loop;
   private final ProduceConfig config;
-  private final ClusterView cluster;
+
   private final ShardResolver shards;
   private final BatchProducer producer;
   private final Counter heldBatchCounter;
   private final CoalescingTimer retryTimer;
   private final Map<ShardId, Deque<HeldBatch>> heldBatchesByShard = new LinkedHashMap<>();
-  private long heldBytes;
+  private final AtomicLong heldBytes;
 
+  /** The dispatchers of a node share {@code heldBytes}. */
   BatchDispatcher(
-      Environment environment,
-      ProduceConfig config,
-      ClusterView cluster,
-      ShardResolver shards,
-      BatchProducer producer) {
+      ProduceConfig config, ShardResolver shards, BatchProducer producer, AtomicLong heldBytes) {
+    Environment environment = shards.getEnvironment();
     this.loop = environment.loop();
     this.config = config;
-    this.cluster = cluster;
+    this.heldBytes = heldBytes;
     this.shards = shards;
     this.producer = producer;
     this.heldBatchCounter = environment.metrics().counter("onelog.kafka.produce.held.batches");
     this.retryTimer = new CoalescingTimer(loop, config.holdRetryInterval(), this::retryHeldBatches);
   }
 
-  /** As {@link BatchProducer#produce}. */
-  void dispatchBatch(ShardId shardId, ByteBuffer batch, ProduceCallback callback) {
+  /** As {@link BatchProducer#appendValidated}. */
+  void dispatchBatch(ProducedBatch batch, ProduceCallback callback) {
+    ShardId shardId = batch.shardId();
     ShardAccess access = resolveShard(shardId);
     if (!heldBatchesByShard.containsKey(shardId) && !shouldWait(access)) {
-      appendOrRefuse(shardId, access, batch, callback);
-    } else if (heldBytes + getHeldSize(batch) > config.maxHeldBytes()) {
+      appendOrRefuse(access, batch, callback);
+    } else if (heldBytes.get() + getHeldSize(batch) > config.maxHeldBytes()) {
       callback.onComplete(
           ProduceResult.createFailure(
               ProduceError.NOT_ENOUGH_REPLICAS,
               "the batches that wait for their shards exceed maxHeldBytes="
                   + config.maxHeldBytes()));
     } else {
-      ByteBuffer copy = copyBatch(batch);
+
       long deadlineNanos = loop.getMonotonicNanos() + config.maxHoldTime().toNanos();
       heldBatchesByShard
           .computeIfAbsent(shardId, _ -> new ArrayDeque<>())
-          .addLast(new HeldBatch(copy, callback, deadlineNanos));
-      heldBytes += getHeldSize(copy);
+          .addLast(new HeldBatch(batch, callback, deadlineNanos));
+      heldBytes.addAndGet(getHeldSize(batch));
       heldBatchCounter.increment();
       retryTimer.request();
     }
   }
 
-  static ByteBuffer copyBatch(ByteBuffer batch) {
-    return ByteBuffer.allocate(batch.remaining()).put(batch.duplicate()).flip();
+  ShardResolver getShards() {
+    return shards;
   }
 
   boolean lacksQuorum(ShardId shardId) {
@@ -107,14 +105,13 @@ final class BatchDispatcher {
         return;
       }
       HeldBatch held = queue.removeFirst();
-      heldBytes -= getHeldSize(held.batch());
-      appendOrRefuse(shardId, access, held.batch(), held.callback());
+      heldBytes.addAndGet(-getHeldSize(held.batch()));
+      appendOrRefuse(access, held.batch(), held.callback());
     }
   }
 
   private ShardAccess resolveShard(ShardId shardId) {
-    StreamInfo stream = cluster.getMetadata().getStream(shardId.streamId());
-    return shards.resolveShard(stream, shardId.index(), ShardResolver.NO_EPOCH);
+    return shards.resolveShard(shardId, ShardResolver.NO_EPOCH);
   }
 
   private static boolean shouldWait(ShardAccess access) {
@@ -125,10 +122,9 @@ final class BatchDispatcher {
     };
   }
 
-  private void appendOrRefuse(
-      ShardId shardId, ShardAccess access, ByteBuffer batch, ProduceCallback callback) {
+  private void appendOrRefuse(ShardAccess access, ProducedBatch batch, ProduceCallback callback) {
     if (access instanceof ShardAccess.Granted granted && !granted.isFallbackLeader()) {
-      producer.produce(shardId, batch, callback);
+      producer.appendValidated(batch, callback);
     } else {
       // This code, unlike NOT_ENOUGH_REPLICAS, sends the client to look for a majority.
       callback.onComplete(
@@ -140,7 +136,12 @@ final class BatchDispatcher {
     }
   }
 
-  private static long getHeldSize(ByteBuffer batch) {
-    return (long) batch.remaining() + HELD_BATCH_OVERHEAD_BYTES;
+  /** A converted batch keeps its original too. */
+  private static long getHeldSize(ProducedBatch batch) {
+    int sentBytes = batch.sent().remaining();
+    int convertedBytes = batch.converted().remaining();
+    return (long) sentBytes
+        + (convertedBytes == sentBytes ? 0 : convertedBytes)
+        + HELD_BATCH_OVERHEAD_BYTES;
   }
 }

@@ -1,75 +1,151 @@
 package io.onelog.kafka.produce;
 
-import io.onelog.core.ShardId;
+import io.onelog.kafka.cluster.ShardTasks;
+import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
-import io.onelog.kafka.protocol.RequestScheduler;
-import io.onelog.stream.record.BatchCost;
-import io.onelog.stream.record.Decompressor;
-import io.onelog.stream.server.shard.ProduceCallback;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.stream.server.shard.ProducedBatch;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Dispatches the batches of one request in order, over as many of its connection's turns as they
- * need. Only the batches that have to wait are copied.
+ * Validates the batches of one request and passes them to their shard loops, in order, over as many
+ * of its connection's turns as they need. No later request starts before the last has been passed.
  */
 final class PendingBatches {
-  private record Batch(ShardId shardId, ByteBuffer bytes, ProduceCallback callback) {}
+  /** Above this {@link ProduceContext#queuedBytes}, a connection waits for the shard loops. */
+  private static final int MAX_QUEUED_BYTES = 16 << 20;
 
+  private final ProduceContext context;
   private final KafkaRequest request;
-  private final RequestScheduler scheduler;
-  private final BatchDispatcher dispatcher;
-  private final Decompressor decompressor;
-  private final Queue<Batch> waitingBatches = new ArrayDeque<>(0);
+  private final List<PartitionWrite> writes;
+  private final CompletionCounter completion;
 
-  PendingBatches(KafkaRequest request, BatchDispatcher dispatcher, Decompressor decompressor) {
+  /** The image in which the request's shards were found. */
+  private final ClusterMetadata initialImage;
+
+  private ShardTasks<BatchDispatcher> tasks;
+  private int forwardedCount;
+  private int validatedCount;
+  private int unforwardedBytes;
+  private int validatedBytes;
+  private int chargedBytes;
+
+  PendingBatches(
+      ProduceContext context,
+      KafkaRequest request,
+      List<PartitionWrite> writes,
+      CompletionCounter completion) {
+    this.context = context;
     this.request = request;
-    this.scheduler = request.getScheduler();
-    this.dispatcher = dispatcher;
-    this.decompressor = decompressor;
-  }
-
-  /** Adds a batch whose {@code bytes} are borrowed. */
-  void addBatch(ShardId shardId, ByteBuffer bytes, ProduceCallback callback) {
-    if (waitingBatches.isEmpty() && checkOrAwaitTurn(bytes)) {
-      dispatchBatch(new Batch(shardId, bytes, callback));
-    } else {
-      request.addMemoryBytes(bytes.remaining());
-      waitingBatches.add(new Batch(shardId, BatchDispatcher.copyBatch(bytes), callback));
+    this.writes = writes;
+    this.completion = completion;
+    this.initialImage = context.directory().getMetadata();
+    this.tasks = new ShardTasks<>(context.dispatchers());
+    for (PartitionWrite write : writes) {
+      unforwardedBytes += write.getBytes().remaining();
     }
   }
 
-  /** Returns whether {@code batch} may be dispatched now, and otherwise waits for a turn. */
-  private boolean checkOrAwaitTurn(ByteBuffer batch) {
-    if (scheduler.getBudget().isExhausted()) {
-      request.awaitTurn(false, this::dispatchWaitingBatches);
-      return false;
+  /** Seals the completion counter once every batch is on its way. */
+  void processBatches() {
+    while (validatedCount < writes.size() && !context.loop().getWorkBudget().isExhausted()) {
+      PartitionWrite write = writes.get(validatedCount);
+      ProducedBatch batch =
+          context
+              .validation()
+              .validateInline(getImage(write), write.getShardId(), write.getBytes());
+      if (batch == null) {
+        forwardBatches(() -> validateOnWorker(null));
+        return;
+      }
+      addValidatedBatch(batch);
     }
-    // The estimate decompresses a part of the batch, so it is made only after expensive work.
-    if (scheduler.isPacingExpensiveWork()
-        && BatchCost.reachesUnits(batch, decompressor, RequestScheduler.MIN_EXPENSIVE_UNITS)) {
-      request.awaitTurn(
-          true,
-          () -> {
-            scheduler.runMeasured(() -> dispatchBatch(waitingBatches.remove()));
-            dispatchWaitingBatches();
-          });
-      return false;
-    }
-    return true;
+    forwardBatches(
+        validatedCount == writes.size()
+            ? completion::seal
+            : () -> request.awaitTurn(false, this::processBatches));
   }
 
-  private void dispatchWaitingBatches() {
-    while (!waitingBatches.isEmpty() && checkOrAwaitTurn(waitingBatches.element().bytes())) {
-      dispatchBatch(waitingBatches.remove());
+  /** {@code turnEnd} ends the connection's expensive turn, if it has one. */
+  private void validateOnWorker(@Nullable Runnable turnEnd) {
+    Runnable suspensionEnd = request.suspendConnection();
+    PartitionWrite write = writes.get(validatedCount);
+    Consumer<@Nullable ProducedBatch> callback =
+        batch -> {
+          if (turnEnd != null) {
+            turnEnd.run();
+          }
+          if (batch == null) {
+            request.awaitTurn(
+                true, () -> validateOnWorker(request.getScheduler().extendExpensiveTurn()));
+          } else {
+            addValidatedBatch(batch);
+            processBatches();
+          }
+          suspensionEnd.run();
+        };
+    context
+        .validation()
+        .validateOnWorker(request, getImage(write), write, turnEnd != null, callback);
+  }
+
+  private void addValidatedBatch(ProducedBatch batch) {
+    PartitionWrite write = writes.get(validatedCount++);
+    int sizeBytes = batch.sent().remaining();
+    write.releaseBytes();
+    validatedBytes += sizeBytes;
+    tasks.addTask(
+        write.getShardId(),
+        (dispatcher, onDone) -> {
+          context.queuedBytes().addAndGet(-sizeBytes);
+          write.appendBatch(dispatcher, batch, request.getClientState(), onDone);
+        });
+  }
+
+  /** Runs {@code continuation} at once, or when overloaded shard loops have taken the batches. */
+  private void forwardBatches(Runnable continuation) {
+    boolean isOverloaded = context.queuedBytes().addAndGet(validatedBytes) > MAX_QUEUED_BYTES;
+    completion.startOperation();
+    tasks.runTasks(context.loop(), completion::completeOperation);
+    tasks = new ShardTasks<>(context.dispatchers());
+    if (!isOverloaded) {
+      completeForwarding(continuation);
+      return;
+    }
+    updateCharge();
+    Runnable suspensionEnd = request.suspendConnection();
+    ShardTasks<BatchDispatcher> barrier = new ShardTasks<>(context.dispatchers());
+    for (PartitionWrite write : writes.subList(forwardedCount, validatedCount)) {
+      barrier.addTask(write.getShardId(), (_, onDone) -> onDone.run());
+    }
+    barrier.runTasks(
+        context.loop(),
+        () -> {
+          completeForwarding(continuation);
+          suspensionEnd.run();
+        });
+  }
+
+  private void completeForwarding(Runnable continuation) {
+    forwardedCount = validatedCount;
+    unforwardedBytes -= validatedBytes;
+    validatedBytes = 0;
+    updateCharge();
+    continuation.run();
+  }
+
+  private void updateCharge() {
+    if (chargedBytes != unforwardedBytes) {
+      request.addMemoryBytes(unforwardedBytes - chargedBytes);
+      chargedBytes = unforwardedBytes;
     }
   }
 
-  private void dispatchBatch(Batch batch) {
-    long initialUnits = scheduler.getBudget().getUsedUnits();
-    int sentBytes = batch.bytes().remaining();
-    dispatcher.dispatchBatch(batch.shardId(), batch.bytes(), batch.callback());
-    scheduler.recordWork(scheduler.getBudget().getUsedUnits() - initialUnits, sentBytes);
+  /** Returns the latest image that holds the stream of {@code write}. */
+  private ClusterMetadata getImage(PartitionWrite write) {
+    ClusterMetadata image = context.directory().getMetadata();
+    return image.getStream(write.getShardId().streamId()) == null ? initialImage : image;
   }
 }

@@ -5,24 +5,17 @@ import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
-import io.onelog.kafka.KafkaDecompressor;
 import io.onelog.kafka.cluster.Broker;
-import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.ShardAccess;
-import io.onelog.kafka.cluster.ShardResolver;
+import io.onelog.kafka.cluster.ShardTasks;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.ErrorMessages;
 import io.onelog.kafka.protocol.KafkaCloseReason;
 import io.onelog.kafka.protocol.KafkaRequest;
-import io.onelog.metadata.ShardInfo;
-import io.onelog.stream.record.Decompressor;
-import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordError;
-import io.onelog.stream.server.BatchProducer;
 import io.onelog.stream.server.shard.ProduceResult;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,35 +33,24 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /** Serves Produce. A response follows the commit of every batch, with {@code acks=1} too. */
-public final class ProduceHandler {
+final class ProduceHandler {
   private static final int FIRST_VERSION_WITH_LEADER_HINT = 10;
   private static final int MAX_RECORD_ERRORS_PER_RESPONSE = 1_000;
   private static final Duration QUORUM_CHECK_INTERVAL = Duration.ofMillis(500);
 
   private final EventLoop loop;
-  private final ClusterView cluster;
-  private final ShardResolver shards;
-  private final BatchDispatcher dispatcher;
-  private final Decompressor decompressor = new KafkaDecompressor();
+  private final ProduceContext context;
   private final ErrorCounter errors;
   private final Counter receivedBytes;
 
-  public ProduceHandler(
-      Environment environment,
-      ProduceConfig config,
-      ClusterView cluster,
-      ShardResolver shards,
-      BatchProducer producer,
-      ErrorCounter errors) {
+  ProduceHandler(Environment environment, ProduceContext context, ErrorCounter errors) {
     this.loop = environment.loop();
-    this.cluster = cluster;
-    this.shards = shards;
-    this.dispatcher = new BatchDispatcher(environment, config, cluster, shards, producer);
+    this.context = context;
     this.errors = errors;
     this.receivedBytes = environment.metrics().counter("onelog.kafka.produce.bytes");
   }
 
-  public void registerApis(ApiRegistry registry) {
+  void registerApis(ApiRegistry registry) {
     registry.register(
         ProduceRequestData.class,
         11,
@@ -80,17 +62,17 @@ public final class ProduceHandler {
   private final class Operation {
     private final KafkaRequest request;
     private final short acks;
-    private final PendingBatches batches;
+
     private final ProduceResponseData response = new ProduceResponseData();
     private final CompletionCounter completion = new CompletionCounter(this::finish);
-    private final List<ShardId> shardIds = new ArrayList<>();
+    private final List<PartitionWrite> writes = new ArrayList<>();
     private @Nullable Cancellable timer;
     private int recordErrorCount;
+    private boolean isCheckingQuorums;
 
     Operation(KafkaRequest request, short acks) {
       this.request = request;
       this.acks = acks;
-      this.batches = new PendingBatches(request, dispatcher, decompressor);
     }
 
     void start(ProduceRequestData body) {
@@ -104,7 +86,7 @@ public final class ProduceHandler {
                   .setErrorCode(Errors.REQUEST_TIMED_OUT.code())
                   .setBaseOffset(ProduceResult.NO_OFFSET);
           topicResult.partitionResponses().add(result);
-          ShardId shardId = cluster.findShardId(topic.name(), partition.index());
+          ShardId shardId = context.directory().findShardId(topic.name(), partition.index());
           if (acks < -1 || acks > 1) {
             result.setErrorCode(Errors.INVALID_REQUIRED_ACKS.code());
           } else if (body.transactionalId() != null) {
@@ -114,13 +96,14 @@ public final class ProduceHandler {
           } else if (shardId == null) {
             result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
           } else if (partition.records() instanceof MemoryRecords records) {
-            dispatchBatch(shardId, records.buffer(), result);
+            receivedBytes.increment(records.sizeInBytes());
+            writes.add(new PartitionWrite(shardId, records.buffer(), result));
           } else {
             result.setErrorCode(Errors.INVALID_RECORD.code()).setErrorMessage("records is null");
           }
         }
       }
-      completion.seal();
+      new PendingBatches(context, request, writes, completion).processBatches();
       checkProgress(loop.getMonotonicNanos() + Duration.ofMillis(body.timeoutMs()).toNanos());
     }
 
@@ -138,33 +121,47 @@ public final class ProduceHandler {
           loop.schedule(
               Duration.ofNanos(delayNanos),
               () -> {
-                if (loop.getMonotonicNanos() >= deadlineNanos
-                    || shardIds.stream().anyMatch(dispatcher::lacksQuorum)) {
+                if (loop.getMonotonicNanos() >= deadlineNanos) {
                   completion.runAction();
+                } else {
+                  checkQuorums();
                 }
                 checkProgress(deadlineNanos);
               });
     }
 
-    private void dispatchBatch(ShardId shardId, ByteBuffer batch, PartitionProduceResponse result) {
-      receivedBytes.increment(batch.remaining());
-      shardIds.add(shardId);
-      completion.startOperation();
-      batches.addBatch(
-          shardId,
-          batch,
-          outcome -> {
-            result
-                .setErrorCode(outcome.error().getCode())
-                .setBaseOffset(outcome.baseOffset())
-                .setLogAppendTimeMs(outcome.appendTimeMillis())
-                .setErrorMessage(ErrorMessages.truncateMessage(outcome.errorMessage()));
-            addRecordErrors(outcome.recordErrors(), result);
-            if (outcome.error() == ProduceError.NOT_LEADER_OR_FOLLOWER) {
-              redirectClient(shardId, result);
-            }
-            completion.completeOperation();
-          });
+    private void checkQuorums() {
+      if (isCheckingQuorums) {
+        return;
+      }
+      isCheckingQuorums = true;
+      ShardTasks<BatchDispatcher> tasks = new ShardTasks<>(context.dispatchers());
+      for (PartitionWrite write : writes) {
+        tasks.addTask(
+            write.getShardId(),
+            (dispatcher, onDone) -> {
+              if (dispatcher.lacksQuorum(write.getShardId())) {
+                loop.execute(completion::runAction);
+              }
+              onDone.run();
+            });
+      }
+      tasks.runTasks(loop, () -> isCheckingQuorums = false);
+    }
+
+    private void describeOutcome(PartitionWrite write) {
+      PartitionWrite.Outcome outcome = write.getOutcome();
+      if (outcome != null) {
+        ProduceResult result = outcome.result();
+        write
+            .getResponse()
+            .setErrorCode(result.error().getCode())
+            .setBaseOffset(result.baseOffset())
+            .setLogAppendTimeMs(result.appendTimeMillis())
+            .setErrorMessage(ErrorMessages.truncateMessage(result.errorMessage()));
+        addRecordErrors(result.recordErrors(), write.getResponse());
+        addLeaderHint(outcome.leaderHint(), write.getResponse());
+      }
     }
 
     private void addRecordErrors(List<RecordError> recordErrors, PartitionProduceResponse result) {
@@ -180,12 +177,8 @@ public final class ProduceHandler {
       }
     }
 
-    private void redirectClient(ShardId shardId, PartitionProduceResponse result) {
-      if (cluster.isIsolated()) {
-        request.getClientState().requestRedirect();
-      }
-      ShardInfo shard = cluster.getMetadata().getShard(shardId);
-      ShardAccess.LeaderHint hint = shard == null ? null : shards.findLeaderHint(shard);
+    private void addLeaderHint(
+        ShardAccess.@Nullable LeaderHint hint, PartitionProduceResponse result) {
       if (hint == null || request.getVersion() < FIRST_VERSION_WITH_LEADER_HINT) {
         return;
       }
@@ -207,6 +200,7 @@ public final class ProduceHandler {
       if (timer != null) {
         timer.cancel();
       }
+      writes.forEach(this::describeOutcome);
       Errors lastError = Errors.NONE;
       for (TopicProduceResponse topic : response.responses()) {
         for (PartitionProduceResponse result : topic.partitionResponses()) {

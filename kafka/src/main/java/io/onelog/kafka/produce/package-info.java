@@ -1,4 +1,7 @@
-/** The write path: producer ids and Produce. Everything runs on the node's main loop. */
+/**
+ * The write path: producer ids and Produce. I/O loops validate batches, and shard loops append
+ * them.
+ */
 @NullMarked
 package io.onelog.kafka.produce;
 

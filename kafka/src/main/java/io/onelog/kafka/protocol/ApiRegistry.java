@@ -13,9 +13,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The offered APIs with their version ranges and handlers. It serves ApiVersions and SASL itself.
- */
+/** The APIs that one loop offers, with their version ranges, guards and handlers. */
 public final class ApiRegistry {
   private static final int MAX_API_VERSIONS_VERSION = 4;
 
@@ -34,7 +32,16 @@ public final class ApiRegistry {
   private final Map<Short, Api<?>> apisById = new TreeMap<>();
   private final Map<Class<?>, RequestGuard<ApiMessage>> guardsByBodyType = new HashMap<>();
 
+  private final @Nullable MainLoopApis mainLoopApis;
+
+  /** Creates the registry of the main loop. */
   public ApiRegistry() {
+    mainLoopApis = null;
+  }
+
+  /** Creates the registry of an I/O loop, which serves ApiVersions and SASL itself. */
+  public ApiRegistry(MainLoopApis mainLoopApis) {
+    this.mainLoopApis = mainLoopApis;
     register(
         ApiVersionsRequestData.class,
         MAX_API_VERSIONS_VERSION,
@@ -51,6 +58,7 @@ public final class ApiRegistry {
         ApiKeys.SASL_AUTHENTICATE,
         (request, body) -> request.getAuthentication().handleAuthenticate(request, body));
     apisById.values().forEach(api -> registerGuard(api.bodyType(), (_, _) -> {}));
+    apisById.putAll(mainLoopApis.getRegistry().apisById);
   }
 
   /** Offers the API {@code key} up to {@code maxVersion}; without a guard, to administrators. */
@@ -69,6 +77,10 @@ public final class ApiRegistry {
 
   /** The only path to a handler. */
   void dispatchRequest(Api<?> api, KafkaRequest request, ApiMessage body) {
+    if (mainLoopApis != null && mainLoopApis.getRegistry().findApi(api.key().id) != null) {
+      mainLoopApis.forwardRequest(api, request, body);
+      return;
+    }
     RequestGuard<ApiMessage> guard = guardsByBodyType.get(api.bodyType());
     if (guard != null) {
       guard.authorizeRequest(request, body);

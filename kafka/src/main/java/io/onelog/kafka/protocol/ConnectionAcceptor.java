@@ -3,10 +3,10 @@ package io.onelog.kafka.protocol;
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.loop.Cancellable;
+import io.onelog.core.loop.EventLoop;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.RateLimiter;
-import io.onelog.metadata.MetadataClient;
 import io.onelog.security.Authorizer;
 import io.onelog.security.UserAuthenticator;
 import java.time.Duration;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts client connections up to a limit, closes idle ones and counts their events. */
+/** Accepts the connections of one I/O loop, closes idle ones and counts their events. */
 public final class ConnectionAcceptor {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionAcceptor.class);
   private static final Duration MIN_LOG_INTERVAL = Duration.ofSeconds(5);
@@ -29,17 +29,17 @@ public final class ConnectionAcceptor {
   private final Environment environment;
   private final ConnectionLimits limits;
   private final ApiRegistry registry;
-  private final MetadataClient metadata;
+  private final NodeConnections nodeConnections;
+  private final MainLoopApis mainLoopApis;
   private final Authorizer authorizer;
   private final @Nullable UserAuthenticator authenticator;
   private final Set<KafkaConnection> connections = new LinkedHashSet<>();
   private final Map<ApiKeys, Counter> requestCounters = new EnumMap<>(ApiKeys.class);
   private final Cancellable idleTimer;
-  private final MemoryBudget memory;
+
   private final RequestScheduler scheduler;
   private final RateLimiter.Shared rateLimiting;
   private long earliestLogNanos;
-  private boolean memoryCheckQueued;
 
   /**
    * Creates an acceptor.
@@ -48,29 +48,26 @@ public final class ConnectionAcceptor {
    */
   public ConnectionAcceptor(
       Environment environment,
-      ConnectionLimits limits,
+      NodeConnections nodeConnections,
       ApiRegistry registry,
-      MetadataClient metadata,
+      MainLoopApis mainLoopApis,
       Authorizer authorizer,
       @Nullable UserAuthenticator authenticator) {
     this.authorizer = authorizer;
     this.authenticator = authenticator;
     authorizer.addChangeListener(() -> connections.forEach(KafkaConnection::closeIfRevoked));
     this.environment = environment;
-    this.limits = limits;
+    this.nodeConnections = nodeConnections;
+    this.limits = nodeConnections.getLimits();
     this.registry = registry;
-    this.metadata = metadata;
+    this.mainLoopApis = mainLoopApis;
     this.scheduler = new RequestScheduler(environment);
     this.rateLimiting =
         new RateLimiter.Shared(
             environment.loop(),
             limits.rate(),
             environment.metrics().counter("onelog.kafka.connections.throttled"));
-    environment.metrics().gauge("onelog.kafka.connections", connections, Set::size);
-    this.memory = new MemoryBudget(limits.maxMemoryBytes(), connections);
-    environment
-        .metrics()
-        .gauge("onelog.kafka.connections.memory.bytes", memory, MemoryBudget::getUsedBytes);
+    nodeConnections.getMemory().addAcceptor(this);
     this.idleTimer =
         environment
             .loop()
@@ -82,8 +79,9 @@ public final class ConnectionAcceptor {
   /** Returns the handler of a newly accepted {@code socket}. */
   public ConnectionHandler acceptConnection(Connection socket) {
     KafkaConnection connection = new KafkaConnection(this, socket, limits);
-    if (connections.size() < limits.maxConnections()) {
+    if (nodeConnections.tryAddConnection()) {
       connections.add(connection);
+      mainLoopApis.announceConnection(connection.getClientState());
     } else {
       connection.close(
           KafkaCloseReason.CONNECTION_LIMIT, "maxConnections=" + limits.maxConnections());
@@ -107,9 +105,7 @@ public final class ConnectionAcceptor {
 
   KafkaConnectionState createClientState() {
     return new KafkaConnectionState(
-        environment.loop().getRandom().nextLong(),
-        metadata.getReceivedVersion(),
-        environment.loop().getMonotonicNanos());
+        environment.loop().getRandom().nextLong(), environment.loop().getMonotonicNanos());
   }
 
   ClientAuthentication createAuthentication(KafkaConnection connection, Connection socket) {
@@ -127,20 +123,15 @@ public final class ConnectionAcceptor {
   }
 
   MemoryBudget getMemory() {
-    return memory;
+    return nodeConnections.getMemory();
   }
 
-  void checkMemory() {
-    if (memory.isExceeded() && !memoryCheckQueued) {
-      memoryCheckQueued = true;
-      environment
-          .loop()
-          .execute(
-              () -> {
-                memoryCheckQueued = false;
-                memory.enforceLimit();
-              });
-    }
+  EventLoop getLoop() {
+    return environment.loop();
+  }
+
+  Set<KafkaConnection> getConnections() {
+    return connections;
   }
 
   RateLimiter.Shared getRateLimiting() {
@@ -152,7 +143,9 @@ public final class ConnectionAcceptor {
   }
 
   void removeConnection(KafkaConnection connection) {
-    connections.remove(connection);
+    if (connections.remove(connection)) {
+      nodeConnections.removeConnection();
+    }
   }
 
   void recordRequest(ApiKeys key) {

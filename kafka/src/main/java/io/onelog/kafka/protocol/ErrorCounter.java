@@ -2,14 +2,14 @@ package io.onelog.kafka.protocol;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Counts the error codes that are sent to clients. */
+/** Counts the error codes that are sent to clients, on any loop. */
 public final class ErrorCounter {
   private final MeterRegistry metrics;
-  private final Map<Errors, Counter> counters = new EnumMap<>(Errors.class);
+  private final Map<Errors, Counter> counters = new ConcurrentHashMap<>();
 
   public ErrorCounter(MeterRegistry metrics) {
     this.metrics = metrics;

@@ -2,6 +2,7 @@ package io.onelog.kafka.protocol;
 
 import static io.onelog.core.Invariants.checkInvariant;
 
+import io.onelog.core.loop.EventLoop;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.InputState;
@@ -42,6 +43,7 @@ final class KafkaConnection implements ConnectionHandler {
 
   private final ConnectionAcceptor acceptor;
   private final Connection socket;
+  private final String remoteHost;
   private final ConnectionLimits limits;
   private final RateLimiter rateLimiter;
   private final RequestScheduler scheduler;
@@ -54,7 +56,8 @@ final class KafkaConnection implements ConnectionHandler {
   private long requestBytes;
   private long pipelinedFrameBytes;
   private long chargedBytes;
-  private int quotaDelayCount;
+  private long transientBytes;
+  private int suspensionCount;
 
   /** Set while the connection waits in the {@link #scheduler}. */
   private @Nullable Runnable queuedTurn;
@@ -69,6 +72,7 @@ final class KafkaConnection implements ConnectionHandler {
   KafkaConnection(ConnectionAcceptor acceptor, Connection socket, ConnectionLimits limits) {
     this.acceptor = acceptor;
     this.socket = socket;
+    this.remoteHost = socket.getRemoteAddress().host();
     this.limits = limits;
     this.scheduler = acceptor.getScheduler();
     this.authentication = acceptor.createAuthentication(this, socket);
@@ -123,7 +127,7 @@ final class KafkaConnection implements ConnectionHandler {
         startRequest(data.slice(frameStart, size));
       }
       scheduler.getBudget().charge(WORK_UNITS_PER_REQUEST);
-      if (scheduler.getBudget().isExhausted() && queuedTurn == null) {
+      if (scheduler.getBudget().isExhausted() && queuedTurn == null && suspensionCount == 0) {
         awaitTurn(false, () -> {});
       }
     }
@@ -161,6 +165,7 @@ final class KafkaConnection implements ConnectionHandler {
 
   void addRequestBytes(int addedBytes) {
     requestBytes += addedBytes;
+    updateMemory();
   }
 
   @Override
@@ -176,7 +181,11 @@ final class KafkaConnection implements ConnectionHandler {
   }
 
   String getRemoteHost() {
-    return socket.getRemoteAddress().host();
+    return remoteHost;
+  }
+
+  EventLoop getLoop() {
+    return acceptor.getLoop();
   }
 
   KafkaConnectionState getClientState() {
@@ -192,13 +201,21 @@ final class KafkaConnection implements ConnectionHandler {
   }
 
   void delayNextRequest(Duration delay) {
-    quotaDelayCount++;
-    acceptor.startQuotaDelay(
-        delay,
-        () -> {
-          quotaDelayCount--;
-          resumeIfPossible();
-        });
+    suspensionCount++;
+    acceptor.startQuotaDelay(delay, this::endSuspension);
+  }
+
+  Runnable suspendReading() {
+    suspensionCount++;
+    if (!closed) {
+      pauseReading();
+    }
+    return this::endSuspension;
+  }
+
+  private void endSuspension() {
+    suspensionCount--;
+    resumeIfPossible();
   }
 
   void closeIfRevoked() {
@@ -214,18 +231,24 @@ final class KafkaConnection implements ConnectionHandler {
 
   /** Charges the memory that this connection holds now to the node's budget. */
   void measureMemory() {
-    long bytes = closed ? 0 : receivedBytes + requestBytes + socket.getQueuedBytes();
-    if (chargedBytes == 0) {
+    if (transientBytes == 0) {
       stalledSinceNanos = acceptor.getMonotonicNanos();
     }
+    transientBytes = closed ? 0 : receivedBytes + requestBytes + socket.getQueuedBytes();
+    long bytes = closed ? 0 : transientBytes + clientState.getMemoryBytes();
     acceptor.getMemory().addUsage(bytes - chargedBytes);
     chargedBytes = bytes;
   }
 
-  /** Returns the charged bytes times the time since they were zero or a request completed. */
+  long getChargedBytes() {
+    return chargedBytes;
+  }
+
+  /** Returns the charged bytes times the time since they arose or a request completed. */
   double getStalledByteNanos() {
-    return chargedBytes
-        * (1.0 + acceptor.getMonotonicNanos() - Math.max(stalledSinceNanos, lastActivityNanos));
+    double nowNanos = 1.0 + acceptor.getMonotonicNanos();
+    return transientBytes * (nowNanos - Math.max(stalledSinceNanos, lastActivityNanos))
+        + (chargedBytes - transientBytes) * (nowNanos - lastActivityNanos);
   }
 
   void writeCompletedResponses() {
@@ -272,10 +295,10 @@ final class KafkaConnection implements ConnectionHandler {
     socket.close();
   }
 
-  /** The limit is enforced in a task of its own, because a close cancels other requests. */
+  /** The limit is enforced in later tasks, because a close cancels other requests. */
   private void updateMemory() {
     measureMemory();
-    acceptor.checkMemory();
+    acceptor.getMemory().checkLimit(getLoop());
   }
 
   private void abandonRequests() {
@@ -291,7 +314,7 @@ final class KafkaConnection implements ConnectionHandler {
 
   private boolean canStartNextRequest() {
     if (rateLimiter.checkThrottled()
-        || quotaDelayCount > 0
+        || suspensionCount > 0
         || queuedTurn != null
         || authentication.isRawFramePending()
         || socket.getQueuedBytes() > limits.maxQueuedResponseBytes()) {
@@ -348,6 +371,7 @@ final class KafkaConnection implements ConnectionHandler {
             this,
             header,
             frame.limit(),
+            WORK_UNITS_PER_REQUEST + reader.estimateWorkUnits(),
             reader.estimateObjectBytes() + (nextIsProduce ? 0 : frame.limit()));
     requestBytes += request.getMemoryBytes();
     pipelinedFrameBytes += request.getFrameBytes();

@@ -1,20 +1,29 @@
 package io.onelog.kafka.protocol;
 
 import io.onelog.metadata.CommitOrigin;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What handlers remember about a connection from one request to the next. */
 public final class KafkaConnectionState {
   private final long connectionId;
-  private long acceptedAtVersion;
   private final long acceptedAtNanos;
-  private long earliestFetchResponseNanos;
-  private int exhaustedFetchCount;
-  private boolean redirectRequested;
+  private final AtomicBoolean redirectRequested = new AtomicBoolean();
 
-  /** {@code acceptedAtVersion} is the last controller version that this node has received. */
-  KafkaConnectionState(long connectionId, long acceptedAtVersion, long acceptedAtNanos) {
+  /** The last controller version that the node had received. Confined to the main loop. */
+  private long acceptedAtVersion;
+
+  /** Confined to the connection's loop. */
+  private @Nullable Attachment attachment;
+
+  /** A handler's own state, whose memory is charged to the connection. */
+  public interface Attachment {
+    long getMemoryBytes();
+  }
+
+  KafkaConnectionState(long connectionId, long acceptedAtNanos) {
     this.connectionId = connectionId;
-    this.acceptedAtVersion = acceptedAtVersion;
     this.acceptedAtNanos = acceptedAtNanos;
   }
 
@@ -31,33 +40,25 @@ public final class KafkaConnectionState {
     return new CommitOrigin(connectionId, memberEpoch, acceptedAtVersion);
   }
 
-  /** Returns the time before which the next Fetch is not answered. */
-  public long getEarliestFetchResponseNanos() {
-    return earliestFetchResponseNanos;
+  /** Returns the connection's only attachment, which {@code factory} creates at the first call. */
+  public <T extends Attachment> T getAttachment(Class<T> type, Supplier<T> factory) {
+    if (attachment == null) {
+      attachment = factory.get();
+    }
+    return type.cast(attachment);
   }
 
-  public void setEarliestFetchResponseNanos(long nanos) {
-    earliestFetchResponseNanos = nanos;
-  }
-
-  /** Returns how many consecutive fetches found no records in a shard without a quorum. */
-  public int getExhaustedFetchCount() {
-    return exhaustedFetchCount;
-  }
-
-  public void setExhaustedFetchCount(int count) {
-    exhaustedFetchCount = count;
+  long getMemoryBytes() {
+    return attachment == null ? 0 : attachment.getMemoryBytes();
   }
 
   /** Makes the next Metadata response name other nodes for the shards that have no quorum. */
   public void requestRedirect() {
-    redirectRequested = true;
+    redirectRequested.set(true);
   }
 
   /** Returns and clears the flag of {@link #requestRedirect}. */
   public boolean takeRedirectRequest() {
-    boolean requested = redirectRequested;
-    redirectRequested = false;
-    return requested;
+    return redirectRequested.getAndSet(false);
   }
 }

@@ -4,7 +4,9 @@ import static io.onelog.core.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.onelog.core.loop.EventLoop;
 import io.onelog.core.net.Connection;
+import io.onelog.security.Authorizer;
 import io.onelog.security.Permissions;
 import io.onelog.security.Principal;
 import java.time.Duration;
@@ -14,24 +16,47 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
-/** A request that has been started and the means to complete it. */
+/**
+ * A request that has been started and the means to complete it. Its guard and handler run on the
+ * connection's loop, unless it has been moved to the main loop. The methods for scheduling and
+ * memory are for the connection's loop only.
+ */
 public final class KafkaRequest {
   private final KafkaConnection connection;
   private final RequestHeaderData header;
   private final int frameBytes;
+  private final int workUnits;
+
+  // Confined to the handler's loop.
+  private @Nullable EventLoop otherLoop;
+  private @Nullable Permissions permissions;
+  private @Nullable Consumer<ApiMessage> responseEditor;
+  private @Nullable Consumer<ApiMessage> responseListener;
+  private boolean ended;
+
+  // Confined to the connection's loop.
   private int memoryBytes;
   private @Nullable ApiMessage response;
   private @Nullable Runnable closeListener;
-  private @Nullable Consumer<ApiMessage> responseEditor;
-  private @Nullable Consumer<ApiMessage> responseListener;
   private boolean completed;
 
   KafkaRequest(
-      KafkaConnection connection, RequestHeaderData header, int frameBytes, int memoryBytes) {
+      KafkaConnection connection,
+      RequestHeaderData header,
+      int frameBytes,
+      int workUnits,
+      int memoryBytes) {
     this.frameBytes = frameBytes;
+    this.workUnits = workUnits;
     this.memoryBytes = memoryBytes;
     this.connection = connection;
     this.header = header;
+    this.permissions = connection.getAuthentication().getPermissions();
+  }
+
+  /** Returns the loop of the guard and the handler. */
+  public EventLoop getLoop() {
+    return requireNonNullElse(otherLoop, connection.getLoop());
   }
 
   public short getVersion() {
@@ -52,7 +77,7 @@ public final class KafkaRequest {
 
   /** Returns what the client may do. Only ApiVersions and SASL requests come before it is known. */
   public Permissions getPermissions() {
-    return requireNonNull(getAuthentication().getPermissions());
+    return requireNonNull(permissions);
   }
 
   /** Returns whether the listener does not authenticate, so that no rule or quota applies. */
@@ -88,25 +113,43 @@ public final class KafkaRequest {
     connection.awaitTurn(isExpensive, task);
   }
 
-  /** Charges {@code copiedBytes} to the connection until this request is completed. */
-  public void addMemoryBytes(int copiedBytes) {
-    memoryBytes += copiedBytes;
-    connection.addRequestBytes(copiedBytes);
+  /** Reads and starts none of the connection's later requests until the result has been run. */
+  public Runnable suspendConnection() {
+    return connection.suspendReading();
   }
 
-  /** Returns the size of a response that the node's memory budget can afford at present. */
+  /** Returns whether the connection has been closed. */
+  public boolean isClosed() {
+    return connection.isClosed();
+  }
+
+  /** Changes the memory that is charged to the connection until this request is completed. */
+  public void addMemoryBytes(int deltaBytes) {
+    if (!completed) {
+      memoryBytes += deltaBytes;
+      connection.addRequestBytes(deltaBytes);
+    }
+  }
+
+  /** Returns the size of a response that the node's memory budget can afford, on any loop. */
   public int getResponseAllowanceBytes() {
     return connection.getResponseAllowanceBytes();
   }
 
   /** Runs {@code listener} if the connection closes before this request is completed. */
   public void setCloseListener(Runnable listener) {
-    closeListener = listener;
+    EventLoop handlerLoop = otherLoop;
+    runOnConnectionLoop(
+        () -> {
+          closeListener = handlerLoop == null ? listener : () -> handlerLoop.execute(listener);
+          if (connection.isClosed()) {
+            notifyClosed();
+          }
+        });
   }
 
   /**
-   * Sends {@code body} after the responses to all earlier requests. Only Produce requests overlap,
-   * so any other response is written during this call and may refer to borrowed records.
+   * Sends {@code body} after the responses to all earlier requests. It must not change afterwards.
    */
   public void respond(ApiMessage body) {
     if (responseListener != null) {
@@ -115,25 +158,60 @@ public final class KafkaRequest {
     if (responseEditor != null) {
       responseEditor.accept(body);
     }
-    response = body;
-    complete();
+    completeWith(body);
   }
 
   /** Completes the request. It gets no response unless {@link #respond} supplied one. */
   public void complete() {
-    checkInvariant(!completed, "request completed twice: %s", header);
-    completed = true;
-    connection.writeCompletedResponses();
+    completeWith(null);
+  }
+
+  private void completeWith(@Nullable ApiMessage body) {
+    ended = true;
+    runOnConnectionLoop(
+        () -> {
+          checkInvariant(!completed, "request completed twice: %s", header);
+          completed = true;
+          response = body;
+          connection.writeCompletedResponses();
+        });
   }
 
   /** Closes the connection, and so discards the requests that follow this one. */
   public void closeConnection(KafkaCloseReason reason, String detail) {
-    connection.close(reason, detail);
+    ended = true;
+    runOnConnectionLoop(() -> connection.close(reason, detail));
   }
 
-  /** Returns whether the client's close of the connection has reached this host. */
-  public boolean isAbandoned() {
-    return connection.isAbandoned();
+  /**
+   * Tells {@code callback}, on {@code callerLoop}, whether the client's close has reached this
+   * host.
+   */
+  public void checkAbandoned(EventLoop callerLoop, Consumer<Boolean> callback) {
+    Runnable check =
+        () -> {
+          boolean isAbandoned = connection.isAbandoned();
+          callerLoop.execute(() -> callback.accept(isAbandoned));
+        };
+    connection.getLoop().execute(check);
+  }
+
+  /** Call it on {@code loop}, to which {@code authorizer} is confined, before the guard. */
+  void moveToLoop(EventLoop loop, Authorizer authorizer) {
+    otherLoop = loop;
+    permissions = authorizer.getPermissions(getPermissions().getPrincipal());
+  }
+
+  private void runOnConnectionLoop(Runnable task) {
+    if (otherLoop == null) {
+      task.run();
+    } else {
+      connection.getLoop().execute(task);
+    }
+  }
+
+  int getWorkUnits() {
+    return workUnits;
   }
 
   public int getFrameBytes() {
@@ -148,9 +226,9 @@ public final class KafkaRequest {
     return completed;
   }
 
-  /** Returns whether the client still waits for this request. */
+  /** Returns whether the guard has left this request to the handler. */
   boolean isPending() {
-    return !completed && !connection.isClosed();
+    return !ended;
   }
 
   ClientAuthentication getAuthentication() {

@@ -1,11 +1,17 @@
 package io.onelog.kafka.protocol;
 
-import java.util.Collections;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.core.loop.LoopCalls;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Set;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Bounds the memory of all connections: received bytes, requests in progress and unsent responses.
+ * Bounds the memory of the connections of all I/O loops: received bytes, requests in progress and
+ * unsent responses.
  *
  * <p>Nothing waits for memory, because a stalled client could then block the others. Fetch
  * responses shrink as the budget fills. Above the limit, the connections with the greatest product
@@ -15,40 +21,81 @@ final class MemoryBudget {
   /** One response may take this fraction of the free memory. */
   private static final int RESPONSE_SHARE_DIVISOR = 8;
 
-  private final long maxBytes;
-  private final Set<KafkaConnection> connections;
-  private long usedBytes;
+  private record Usage(KafkaConnection connection, long bytes, double stalledByteNanos) {}
 
-  MemoryBudget(long maxBytes, Set<KafkaConnection> connections) {
+  private final long maxBytes;
+  private final List<ConnectionAcceptor> acceptors = new CopyOnWriteArrayList<>();
+  private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicBoolean isEnforcing = new AtomicBoolean();
+
+  MemoryBudget(long maxBytes) {
     this.maxBytes = maxBytes;
-    this.connections = connections;
+  }
+
+  void addAcceptor(ConnectionAcceptor acceptor) {
+    acceptors.add(acceptor);
   }
 
   long getUsedBytes() {
-    return usedBytes;
+    return usedBytes.get();
   }
 
   int getResponseAllowanceBytes() {
-    return Math.clamp((maxBytes - usedBytes) / RESPONSE_SHARE_DIVISOR, 0, Integer.MAX_VALUE);
-  }
-
-  boolean isExceeded() {
-    return usedBytes > maxBytes;
+    return Math.clamp((maxBytes - usedBytes.get()) / RESPONSE_SHARE_DIVISOR, 0, Integer.MAX_VALUE);
   }
 
   void addUsage(long deltaBytes) {
-    usedBytes += deltaBytes;
+    if (deltaBytes != 0) {
+      usedBytes.addAndGet(deltaBytes);
+    }
   }
 
-  /** Closes connections until the usage is within the limit. */
-  void enforceLimit() {
-
-    connections.forEach(KafkaConnection::measureMemory);
-    while (isExceeded()) {
-      Collections.max(connections, Comparator.comparingDouble(KafkaConnection::getStalledByteNanos))
-          .close(
-              KafkaCloseReason.MEMORY_LIMIT,
-              "usedBytes=" + usedBytes + ", maxMemoryBytes=" + maxBytes);
+  /** If the usage exceeds the limit, closes connections in later tasks until it no longer does. */
+  void checkLimit(EventLoop callerLoop) {
+    if (usedBytes.get() > maxBytes && isEnforcing.compareAndSet(false, true)) {
+      LoopCalls.<ConnectionAcceptor, List<Usage>>collectResults(
+          callerLoop,
+          acceptors,
+          ConnectionAcceptor::getLoop,
+          (acceptor, callback) ->
+              callback.accept(
+                  acceptor.getConnections().stream().map(MemoryBudget::measureUsage).toList()),
+          usages -> closeConnections(callerLoop, selectConnections(usages)));
     }
+  }
+
+  private static Usage measureUsage(KafkaConnection connection) {
+    connection.measureMemory();
+    return new Usage(connection, connection.getChargedBytes(), connection.getStalledByteNanos());
+  }
+
+  private List<KafkaConnection> selectConnections(List<List<Usage>> usagesByLoop) {
+    List<Usage> usages = new ArrayList<>();
+    usagesByLoop.forEach(usages::addAll);
+    usages.sort(Comparator.comparingDouble(Usage::stalledByteNanos));
+    long excessBytes = usages.stream().mapToLong(Usage::bytes).sum() - maxBytes;
+    List<KafkaConnection> selected = new ArrayList<>();
+    while (excessBytes > 0) {
+      Usage usage = usages.removeLast();
+      selected.add(usage.connection());
+      excessBytes -= usage.bytes();
+    }
+    return selected;
+  }
+
+  private void closeConnections(EventLoop callerLoop, List<KafkaConnection> connections) {
+    String detail = "usedBytes=" + usedBytes + ", maxMemoryBytes=" + maxBytes;
+    LoopCalls.awaitAll(
+        callerLoop,
+        connections,
+        KafkaConnection::getLoop,
+        (connection, onDone) -> {
+          connection.close(KafkaCloseReason.MEMORY_LIMIT, detail);
+          onDone.run();
+        },
+        () -> {
+          isEnforcing.set(false);
+          checkLimit(callerLoop);
+        });
   }
 }

@@ -81,13 +81,17 @@ public final class RequestScheduler {
   }
 
   /**
-   * Runs {@code work}, and also records the time by which a slow CPU exceeds the largest charge.
+   * Grants no further expensive turn until the result has been run. That also records the time by
+   * which a slow CPU has exceeded the largest charge.
    */
-  public void runMeasured(Runnable work) {
+  public Runnable extendExpensiveTurn() {
     long startNanos = loop.getMonotonicNanos();
-    work.run();
-    long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(loop.getMonotonicNanos() - startNanos);
-    recordWork(Math.min(elapsedMicros, MAX_MEASURED_UNITS) - BatchCost.MAX_UNITS);
+    expensiveConnections.suspend();
+    return () -> {
+      long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(loop.getMonotonicNanos() - startNanos);
+      recordWork(Math.min(elapsedMicros, MAX_MEASURED_UNITS) - BatchCost.MAX_UNITS);
+      expensiveConnections.resume();
+    };
   }
 
   void awaitTurn(boolean isExpensive, Runnable task) {

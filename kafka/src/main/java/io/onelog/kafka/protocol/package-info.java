@@ -1,6 +1,6 @@
 /**
- * Framing, request ordering and the adapter to the kafka-clients message classes. Everything runs
- * on the node's main loop.
+ * Framing, request ordering and the adapter to the kafka-clients message classes. Each connection
+ * belongs to one I/O loop.
  */
 @NullMarked
 package io.onelog.kafka.protocol;

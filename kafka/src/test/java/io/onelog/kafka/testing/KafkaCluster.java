@@ -25,9 +25,11 @@ import io.onelog.stream.server.StreamService;
 import io.onelog.stream.server.StreamServiceConfig;
 import io.onelog.stream.server.compaction.CompactionConfig;
 import io.onelog.stream.server.shard.ShardConfig;
+import io.onelog.testkit.SimulatedLoop;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
@@ -40,6 +42,7 @@ public final class KafkaCluster {
   public static final int NODE_COUNT = 3;
   public static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int KAFKA_PORT = 9092;
+  private static final int IO_LOOP_COUNT = 2;
 
   /** Retention is off, because test records carry timestamps near 1970. */
   private static final Options OPTIONS =
@@ -172,22 +175,30 @@ public final class KafkaCluster {
             new KafkaDecompressor(),
             new KafkaCompressor());
     node.replication().start(streams, RetentionGuard.NONE);
-    UserAuthenticator authenticator =
-        authenticates
-            ? new UserAuthenticator(
-                environment.loop(),
-                node.metadataClient(),
-                Runnable::run,
-                environment.loop().getRandom())
-            : null;
-    new KafkaService(
+    KafkaService kafka =
+        new KafkaService(
             environment,
             config,
             node.messenger(),
             node.metadataClient(),
-            node.replication(),
-            streams,
-            authenticator)
-        .listen(node.process().getNetwork(), node.process().getHost().getAddress(KAFKA_PORT));
+            node.replication().getReadableView(),
+            List.of(
+                new KafkaService.ShardLoop(
+                    environment,
+                    node.messenger(),
+                    node.metadataClient(),
+                    node.replication(),
+                    streams)),
+            Runnable::run);
+    for (int index = 0; index < IO_LOOP_COUNT; index++) {
+      SimulatedLoop loop = node.process().createLoop("kafka-" + index);
+      kafka.listen(
+          loop.getEnvironment(),
+          loop.getNetwork(),
+          node.process().getHost().getAddress(KAFKA_PORT),
+          authenticates
+              ? view -> new UserAuthenticator(loop, view, Runnable::run, loop.getRandom())
+              : null);
+    }
   }
 }

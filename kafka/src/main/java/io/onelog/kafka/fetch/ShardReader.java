@@ -1,0 +1,26 @@
+package io.onelog.kafka.fetch;
+
+import io.onelog.core.loop.EventLoop;
+import io.onelog.kafka.cluster.ShardResolver;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * What the fetches of one shard loop share.
+ *
+ * @param queuedBytes the size of the copied records that their I/O loops have yet to take
+ */
+record ShardReader(
+    EventLoop loop,
+    ShardResolver shards,
+    LogEndConfirmations confirmations,
+    FetchWaiters waiters,
+    AtomicLong queuedBytes) {
+  static ShardReader create(ShardResolver shards) {
+    EventLoop loop = shards.getEnvironment().loop();
+    FetchWaiters waiters = new FetchWaiters();
+    shards.getReplicas().addCommitListener(waiters::wakeCommitted);
+    // Deferred until the replicas have seen the same image.
+    shards.getCluster().getClient().addListener(_ -> loop.execute(waiters::wakeAll));
+    return new ShardReader(loop, shards, new LogEndConfirmations(loop), waiters, new AtomicLong());
+  }
+}

@@ -1,0 +1,80 @@
+package io.onelog.kafka.produce;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.kafka.cluster.ShardAccess;
+import io.onelog.kafka.cluster.ShardResolver;
+import io.onelog.kafka.protocol.KafkaConnectionState;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.server.shard.ProduceResult;
+import io.onelog.stream.server.shard.ProducedBatch;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.jspecify.annotations.Nullable;
+
+/** One batch of a Produce request. Its shard loop sets the outcome, which the I/O loop reads. */
+final class PartitionWrite {
+  /** {@code leaderHint} is where the client should retry, if the shard loop knows that. */
+  record Outcome(ProduceResult result, ShardAccess.@Nullable LeaderHint leaderHint) {}
+
+  private final ShardId shardId;
+  private final PartitionProduceResponse response;
+  private @Nullable ByteBuffer bytes;
+  private volatile @Nullable Outcome outcome;
+
+  /** Copies {@code borrowedBytes}. */
+  PartitionWrite(ShardId shardId, ByteBuffer borrowedBytes, PartitionProduceResponse response) {
+    this.shardId = shardId;
+    this.response = response;
+    this.bytes = ByteBuffer.allocate(borrowedBytes.remaining()).put(borrowedBytes).flip();
+  }
+
+  ShardId getShardId() {
+    return shardId;
+  }
+
+  PartitionProduceResponse getResponse() {
+    return response;
+  }
+
+  ByteBuffer getBytes() {
+    return requireNonNull(bytes);
+  }
+
+  /** Keeps a request that waits for its commits from holding its batches. */
+  void releaseBytes() {
+    bytes = null;
+  }
+
+  @Nullable Outcome getOutcome() {
+    return outcome;
+  }
+
+  /** Runs on the shard loop. */
+  void appendBatch(
+      BatchDispatcher dispatcher,
+      ProducedBatch batch,
+      KafkaConnectionState client,
+      Runnable onDone) {
+    dispatcher.dispatchBatch(
+        batch,
+        result -> {
+          boolean isRedirected = result.error() == ProduceError.NOT_LEADER_OR_FOLLOWER;
+          outcome =
+              new Outcome(
+                  result, isRedirected ? redirectClient(dispatcher.getShards(), client) : null);
+          onDone.run();
+        });
+  }
+
+  private ShardAccess.@Nullable LeaderHint redirectClient(
+      ShardResolver shards, KafkaConnectionState client) {
+    if (shards.getCluster().isIsolated()) {
+      client.requestRedirect();
+    }
+    ShardInfo shard = shards.getCluster().getMetadata().getShard(shardId);
+    return shard == null ? null : shards.findLeaderHint(shard);
+  }
+}
