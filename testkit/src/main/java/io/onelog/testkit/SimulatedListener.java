@@ -5,26 +5,25 @@ import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.Listener;
 import java.util.LinkedHashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 
 /** A listening socket whose backlog fills while its process is paused. */
 final class SimulatedListener implements Listener {
   private final SimulatedSockets sockets;
-  private final Map<HostPort, SimulatedListener> boundListeners;
-  private final HostPort address;
+  private final List<SimulatedListener> boundListeners;
+
   private final Function<Connection, ConnectionHandler> acceptor;
   private final Set<SimulatedConnection> backlog = new LinkedHashSet<>();
 
   SimulatedListener(
       SimulatedSockets sockets,
-      Map<HostPort, SimulatedListener> boundListeners,
-      HostPort address,
+      List<SimulatedListener> boundListeners,
       Function<Connection, ConnectionHandler> acceptor) {
     this.sockets = sockets;
     this.boundListeners = boundListeners;
-    this.address = address;
+
     this.acceptor = acceptor;
   }
 
@@ -42,8 +41,12 @@ final class SimulatedListener implements Listener {
     return connection;
   }
 
+  SimulatedLoop getLoop() {
+    return sockets.getLoop();
+  }
+
   void unbind() {
-    boundListeners.remove(address, this);
+    boundListeners.remove(this);
   }
 
   @Override

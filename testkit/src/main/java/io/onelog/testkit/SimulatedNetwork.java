@@ -20,7 +20,7 @@ public final class SimulatedNetwork {
 
   private final Simulator simulator;
   private final Set<Link> blockedLinks = new HashSet<>();
-  private final Map<HostPort, SimulatedListener> listeners = new HashMap<>();
+  private final Map<HostPort, List<SimulatedListener>> listeners = new HashMap<>();
   private final List<Runnable> retransmissions = new ArrayList<>();
   private long minDelayNanos = Duration.ofNanos(50_000).toNanos();
   private long maxDelayNanos = Duration.ofNanos(300_000).toNanos();
@@ -75,8 +75,9 @@ public final class SimulatedNetwork {
     return windowBytes;
   }
 
-  Map<HostPort, SimulatedListener> getListeners() {
-    return listeners;
+  /** Returns the modifiable list of the listeners that share {@code address}. */
+  List<SimulatedListener> getListeners(HostPort address) {
+    return listeners.computeIfAbsent(address, _ -> new ArrayList<>());
   }
 
   long drawArrivalNanos() {

@@ -10,9 +10,9 @@ import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,13 +34,19 @@ final class SimulatedSockets implements Network {
   @Override
   public Listener listen(HostPort address, Function<Connection, ConnectionHandler> acceptor) {
     loop.checkCaller();
-    Map<HostPort, SimulatedListener> bound = simulator.getNetwork().getListeners();
+
     HostPort localAddress = loop.getHost().getAddress(address.port());
-    if (bound.containsKey(localAddress)) {
+    List<SimulatedListener> bound = simulator.getNetwork().getListeners(localAddress);
+    // As with SO_REUSEPORT, each loop of one process may listen on the address.
+    if (bound.stream()
+        .map(SimulatedListener::getLoop)
+        .anyMatch(
+            other ->
+                other.equals(loop) || !other.getProcessState().equals(loop.getProcessState()))) {
       throw new UncheckedIOException(new IOException("address " + localAddress + " is in use"));
     }
-    SimulatedListener listener = new SimulatedListener(this, bound, localAddress, acceptor);
-    bound.put(localAddress, listener);
+    SimulatedListener listener = new SimulatedListener(this, bound, acceptor);
+    bound.add(listener);
     listeners.add(listener);
     return listener;
   }
@@ -66,7 +72,9 @@ final class SimulatedSockets implements Network {
       Consumer<IOException> onFailure) {
     SimulatedNetwork network = simulator.getNetwork();
     String host = loop.getHost().getName();
-    SimulatedListener listener = network.getListeners().get(address);
+    List<SimulatedListener> bound = network.getListeners(address);
+    Collections.rotate(bound, 1);
+    SimulatedListener listener = bound.isEmpty() ? null : bound.getFirst();
     if (!network.isReachable(host, address.host()) || !network.isReachable(address.host(), host)) {
       loop.deliverEvent(
           CONNECT_TIMEOUT,

@@ -158,7 +158,7 @@ class ReadsAfterRestartTest {
     cluster.crashAllExcept(0);
     cluster.crashNode(0);
     cluster.restartNode(0);
-    var node = cluster.getNodes().getNode(0);
+    var node = cluster.getNodes().getShardLoop(0, shardId);
     ClusterView view =
         new ClusterView(
             node.getEnvironment().loop(),
@@ -166,9 +166,8 @@ class ReadsAfterRestartTest {
             node.metadataClient(),
             node.replication().getReadableView(),
             Duration.ZERO);
-    ShardResolver resolver = new ShardResolver(view, node.replication());
-    Supplier<ShardAccess> access =
-        () -> resolver.resolveShard(view.findStream(TOPIC), 0, ShardResolver.NO_EPOCH);
+    ShardResolver resolver = new ShardResolver(node.getEnvironment(), view, node.replication());
+    Supplier<ShardAccess> access = () -> resolver.resolveShard(shardId, ShardResolver.NO_EPOCH);
 
     // A request over the network would arrive after so short a replay.
     cluster
@@ -180,7 +179,12 @@ class ReadsAfterRestartTest {
 
   private boolean hasReadableReplica(int nodeId) {
 
-    return cluster.getNodes().getNode(nodeId).replication().getReadableReplica(shardId) != null;
+    return cluster
+            .getNodes()
+            .getShardLoop(nodeId, shardId)
+            .replication()
+            .getReadableReplica(shardId)
+        != null;
   }
 
   private WireClient restartAlone(int nodeId) {

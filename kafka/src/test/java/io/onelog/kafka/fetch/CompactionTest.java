@@ -86,7 +86,10 @@ class CompactionTest {
         .forEach(
             node ->
                 assertThat(
-                        node.replication()
+                        cluster
+                            .getNodes()
+                            .getShardLoop(node.id(), shardId)
+                            .replication()
                             .getReplica(shardId)
                             .getSegments()
                             .getFirst()
@@ -191,7 +194,7 @@ class CompactionTest {
     cluster.crashNode(nodeId);
     cluster.restartNode(nodeId);
     Supplier<Replica> replica =
-        () -> cluster.getNodes().getNode(nodeId).replication().getReplica(shardId);
+        () -> cluster.getNodes().getShardLoop(nodeId, shardId).replication().getReplica(shardId);
     cluster.getSimulator().runUntil(() -> replica.get() != null, KafkaCluster.TIMEOUT);
 
     assertThat(replica.get().isStateCurrent()).isFalse();
@@ -220,7 +223,11 @@ class CompactionTest {
         .runUntil(
             () -> {
               Replica follower =
-                  cluster.getNodes().getNode(followerId).replication().getReplica(shardId);
+                  cluster
+                      .getNodes()
+                      .getShardLoop(followerId, shardId)
+                      .replication()
+                      .getReplica(shardId);
               if (follower == null) {
                 return false;
               }

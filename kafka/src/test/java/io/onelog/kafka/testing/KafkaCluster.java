@@ -11,9 +11,11 @@ import io.onelog.kafka.KafkaService;
 import io.onelog.kafka.protocol.ConnectionLimits;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ClusterSettings;
+import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.testing.SimulatedMetadataCluster;
 import io.onelog.replication.Replica;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.testing.SimulatedReplicationCluster;
@@ -42,7 +44,13 @@ public final class KafkaCluster {
   public static final int NODE_COUNT = 3;
   public static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int KAFKA_PORT = 9092;
-  private static final int IO_LOOP_COUNT = 2;
+
+  /**
+   * With {@code -Donelog.test.shardLoopCount=0}, a node's whole front end runs on its main loop.
+   */
+  private static final int SHARD_LOOP_COUNT = Integer.getInteger("onelog.test.shardLoopCount", 3);
+
+  private static final int IO_LOOP_COUNT = SHARD_LOOP_COUNT == 0 ? 1 : 2;
 
   /** Retention is off, because test records carry timestamps near 1970. */
   private static final Options OPTIONS =
@@ -75,7 +83,10 @@ public final class KafkaCluster {
   private KafkaCluster(Options options, KafkaConfig config, boolean authenticates) {
     nodes =
         new SimulatedReplicationCluster(
-            simulator, options, node -> startServices(node, config, authenticates));
+            simulator,
+            options,
+            SHARD_LOOP_COUNT,
+            (node, shardLoops) -> startServices(node, shardLoops, config, authenticates));
     nodes.start();
     waitUntilWritable();
   }
@@ -162,7 +173,7 @@ public final class KafkaCluster {
     return leader != null && leader.isWritable();
   }
 
-  private static void startServices(StorageNode node, KafkaConfig config, boolean authenticates) {
+  private static KafkaService.ShardLoop startStreams(StorageNode node) {
     Environment environment = node.getEnvironment();
     StreamService streams =
         new StreamService(
@@ -175,29 +186,42 @@ public final class KafkaCluster {
             new KafkaDecompressor(),
             new KafkaCompressor());
     node.replication().start(streams, RetentionGuard.NONE);
+    return new KafkaService.ShardLoop(
+        environment, node.messenger(), node.metadataClient(), node.replication(), streams);
+  }
+
+  private static void startServices(
+      SimulatedMetadataCluster.Node node,
+      List<StorageNode> shardLoops,
+      KafkaConfig config,
+      boolean authenticates) {
+    MutableMetadataView view = new MutableMetadataView();
+    node.getClient().addListener(view::publish);
+    MutableMetadataView.follow(shardLoops.getLast().replication().getReadableView(), node.process())
+        .addListener(
+            image -> {
+              if (node.getClient().getIncarnation() == 0) {
+                view.publish(image);
+              }
+            });
     KafkaService kafka =
         new KafkaService(
-            environment,
+            node.getEnvironment(),
             config,
             node.messenger(),
-            node.metadataClient(),
-            node.replication().getReadableView(),
-            List.of(
-                new KafkaService.ShardLoop(
-                    environment,
-                    node.messenger(),
-                    node.metadataClient(),
-                    node.replication(),
-                    streams)),
+            node.getClient(),
+            view,
+            shardLoops.stream().map(KafkaCluster::startStreams).toList(),
             Runnable::run);
     for (int index = 0; index < IO_LOOP_COUNT; index++) {
-      SimulatedLoop loop = node.process().createLoop("kafka-" + index);
+      SimulatedLoop loop =
+          SHARD_LOOP_COUNT == 0 ? node.process() : node.process().createLoop("kafka-" + index);
       kafka.listen(
           loop.getEnvironment(),
           loop.getNetwork(),
           node.process().getHost().getAddress(KAFKA_PORT),
           authenticates
-              ? view -> new UserAuthenticator(loop, view, Runnable::run, loop.getRandom())
+              ? loopView -> new UserAuthenticator(loop, loopView, Runnable::run, loop.getRandom())
               : null);
     }
   }

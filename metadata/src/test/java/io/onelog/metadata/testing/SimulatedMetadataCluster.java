@@ -47,6 +47,7 @@ public final class SimulatedMetadataCluster {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
 
   private final Simulator simulator;
+  private TransportConfig transportConfig = TransportConfig.DEFAULT;
   private final MetadataConfig config;
   private final SimulatedConsensus consensus = new SimulatedConsensus();
   private final SortedMap<Integer, HostPort> voters = new TreeMap<>();
@@ -87,6 +88,11 @@ public final class SimulatedMetadataCluster {
     nodeInitializer = initializer;
   }
 
+  /** Applies to the nodes that start afterwards. */
+  public void setShardLoopCount(int count) {
+    transportConfig = transportConfig.withShardLoopCount(count);
+  }
+
   /** Starts every voter, and runs until all of them see the initial streams. */
   public void startVoters() {
     voters.keySet().forEach(this::startNode);
@@ -110,7 +116,7 @@ public final class SimulatedMetadataCluster {
             process.getEnvironment(),
             process.getNetwork(),
             Endpoint.ofNode(descriptor.id()),
-            TransportConfig.DEFAULT);
+            transportConfig);
     messenger.listen(address, address);
     ConsensusLog log =
         descriptor.hasRole(NodeRole.CONTROLLER) ? consensus.createLog(process, messenger) : null;

@@ -8,6 +8,8 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
@@ -18,19 +20,24 @@ import io.onelog.replication.ReplicationConfig;
 import io.onelog.replication.node.ReplicationService;
 import io.onelog.storage.LogStore;
 import io.onelog.storage.StorageConfig;
-import io.onelog.storage.log.DiskLogStore;
+import io.onelog.storage.log.SharedStore;
+import io.onelog.testkit.SimulatedLoop;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
 import io.onelog.transport.NetworkMessenger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -80,26 +87,27 @@ public final class SimulatedReplicationCluster {
     }
   }
 
-  /** One run of a storage node. */
+  /** One shard loop of one run of a storage node. By default it is the main loop. */
   public record StorageNode(
       int id,
       SimulatedProcess process,
-      NetworkMessenger messenger,
+      SimulatedLoop loop,
+      Messenger messenger,
       MetadataClient metadataClient,
       LogStore store,
       ReplicationService replication) {
     public Environment getEnvironment() {
-      return process.getEnvironment();
+      return loop.getEnvironment();
     }
   }
 
   private final Simulator simulator;
   private final Options options;
-  private final Consumer<StorageNode> initializer;
+  private final BiConsumer<SimulatedMetadataCluster.Node, List<StorageNode>> initializer;
   private final SimulatedMetadataCluster metadataCluster;
-  private final SortedMap<Integer, StorageNode> nodes = new TreeMap<>();
+  private final SortedMap<Integer, List<StorageNode>> nodes = new TreeMap<>();
   private final Set<Integer> storageNodeIds = new TreeSet<>();
-  private final Map<Integer, DelayingMetadataClient> replicationClients = new TreeMap<>();
+  private final Map<Integer, List<DelayingMetadataClient>> replicationClients = new TreeMap<>();
 
   /**
    * Creates the cluster.
@@ -109,6 +117,15 @@ public final class SimulatedReplicationCluster {
    */
   public SimulatedReplicationCluster(
       Simulator simulator, Options options, Consumer<StorageNode> initializer) {
+    this(simulator, options, 0, (_, shardLoops) -> shardLoops.forEach(initializer));
+  }
+
+  /** Creates a cluster with shard loops. {@code initializer} gets a node's main loop and those. */
+  public SimulatedReplicationCluster(
+      Simulator simulator,
+      Options options,
+      int shardLoopCount,
+      BiConsumer<SimulatedMetadataCluster.Node, List<StorageNode>> initializer) {
     this.simulator = simulator;
     this.options = options;
     this.initializer = initializer;
@@ -117,6 +134,7 @@ public final class SimulatedReplicationCluster {
             simulator,
             getVoterIds(),
             MetadataConfig.DEFAULT.withClusterSettings(options.settings()));
+    metadataCluster.setShardLoopCount(shardLoopCount);
     metadataCluster.setNodeInitializer(this::startStorage);
   }
 
@@ -157,11 +175,14 @@ public final class SimulatedReplicationCluster {
 
   /** Holds back metadata from the node's replicas, while its heartbeats continue. */
   public void delayMetadata(int nodeId) {
-    requireNonNull(replicationClients.get(nodeId)).startDelay();
+    requireNonNull(replicationClients.get(nodeId)).forEach(DelayingMetadataClient::startDelay);
   }
 
   public void deliverDelayedMetadata(int nodeId) {
-    getNode(nodeId).process().execute(requireNonNull(replicationClients.get(nodeId))::endDelay);
+    List<DelayingMetadataClient> clients = requireNonNull(replicationClients.get(nodeId));
+    for (int index = 0; index < clients.size(); index++) {
+      getShardLoops(nodeId).get(index).loop().execute(clients.get(index)::endDelay);
+    }
   }
 
   /** Returns the controller's fixture, which also starts gateways and executes commands. */
@@ -178,19 +199,32 @@ public final class SimulatedReplicationCluster {
     return requireNonNull(getMetadata().getShard(shardId));
   }
 
-  /** Returns the latest run of a storage node. */
+  /** Returns the first shard loop of the latest run of a storage node. */
   public StorageNode getNode(int nodeId) {
+    return getShardLoops(nodeId).getFirst();
+  }
+
+  public List<StorageNode> getShardLoops(int nodeId) {
     return requireNonNull(nodes.get(nodeId));
+  }
+
+  /** Returns the loop of {@code nodeId} that owns {@code shardId}. */
+  public StorageNode getShardLoop(int nodeId, ShardId shardId) {
+    return getShardLoops(nodeId).get(getNode(nodeId).messenger().getShardLoopIndex(shardId));
   }
 
   /** Returns the storage nodes that have neither crashed nor been paused, by ascending id. */
   public List<StorageNode> getRunningNodes() {
-    return nodes.values().stream().filter(SimulatedReplicationCluster::isRunning).toList();
+    return nodes.values().stream()
+        .map(List::getFirst)
+        .filter(SimulatedReplicationCluster::isRunning)
+        .toList();
   }
 
   /** Returns the replica of the recorded leader, if it is running and ready. */
   public @Nullable Replica findLeader(ShardId shardId) {
-    StorageNode node = nodes.get(getMetadata().getLeaderId(shardId));
+    int leaderId = getMetadata().getLeaderId(shardId);
+    StorageNode node = nodes.containsKey(leaderId) ? getShardLoop(leaderId, shardId) : null;
     Replica replica =
         node != null && isRunning(node) ? node.replication().getReplica(shardId) : null;
     return replica != null && replica.isLeader() ? replica : null;
@@ -222,7 +256,7 @@ public final class SimulatedReplicationCluster {
         && shard.replicas().stream()
             .allMatch(
                 nodeId -> {
-                  Replica replica = getNode(nodeId).replication().getReplica(shardId);
+                  Replica replica = getShardLoop(nodeId, shardId).replication().getReplica(shardId);
                   return shard.isIntactIsrMember(nodeId)
                       && replica != null
                       && replica.canServeReads();
@@ -233,24 +267,57 @@ public final class SimulatedReplicationCluster {
     if (!storageNodeIds.contains(node.id())) {
       return;
     }
-    LogStore store;
+    NetworkMessenger mainMessenger = node.messenger();
+    List<Endpoint> endpoints = mainMessenger.listShardEndpoints(node.id());
+    List<SimulatedLoop> loops =
+        endpoints.stream()
+            .map(
+                endpoint ->
+                    endpoint.isMain()
+                        ? node.process()
+                        : node.process().createLoop("shard" + endpoint.instance()))
+            .toList();
+    SharedStore store;
     try {
       store =
-          DiskLogStore.open(
-              node.getEnvironment(), node.process().getFileSystem(), options.storage());
+          SharedStore.open(
+              node.getEnvironment(),
+              node.process().getFileSystem(),
+              options.storage(),
+              0,
+              loops.stream().map(SimulatedLoop::getEnvironment).toList(),
+              mainMessenger::getShardLoopIndex);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    DelayingMetadataClient client = new DelayingMetadataClient(node.getClient());
-    replicationClients.put(node.id(), client);
-    ReplicationService replication =
-        new ReplicationService(
-            node.getEnvironment(), options.replication(), store, node.messenger(), client);
-    replication.followSavedImages(node.service().getSavedView());
-    StorageNode storageNode =
-        new StorageNode(
-            node.id(), node.process(), node.messenger(), node.getClient(), store, replication);
-    nodes.put(node.id(), storageNode);
-    initializer.accept(storageNode);
+    List<DelayingMetadataClient> delayingClients = new ArrayList<>();
+    List<StorageNode> shardLoops = new ArrayList<>();
+    for (int index = 0; index < loops.size(); index++) {
+      SimulatedLoop loop = loops.get(index);
+      Endpoint endpoint = endpoints.get(index);
+      Messenger messenger =
+          endpoint.isMain()
+              ? mainMessenger
+              : mainMessenger.attachEndpoint(loop.getEnvironment(), endpoint.instance());
+      MetadataClient client =
+          endpoint.isMain() ? node.getClient() : node.service().createLoopClient(loop);
+      delayingClients.add(new DelayingMetadataClient(client));
+      LogStore view = store.getView(index);
+      ReplicationService replication =
+          new ReplicationService(
+              loop.getEnvironment(),
+              options.replication(),
+              view,
+              messenger,
+              delayingClients.getLast());
+      MetadataView savedView = node.service().getSavedView();
+      replication.followSavedImages(
+          endpoint.isMain() ? savedView : MutableMetadataView.follow(savedView, loop));
+      shardLoops.add(
+          new StorageNode(node.id(), node.process(), loop, messenger, client, view, replication));
+    }
+    replicationClients.put(node.id(), delayingClients);
+    nodes.put(node.id(), shardLoops);
+    initializer.accept(node, shardLoops);
   }
 }
