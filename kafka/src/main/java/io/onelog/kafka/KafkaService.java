@@ -109,7 +109,8 @@ public final class KafkaService {
     guards = new Guards(errors);
     quotas = new QuotaTracker(loop, metadata);
     connections = new NodeConnections(environment, config.connections());
-    produceService = new ProduceService(config.produce(), targets, validationWorkers, errors);
+    produceService =
+        new ProduceService(environment, config.produce(), targets, validationWorkers, errors);
     fetchHandler = new FetchHandler(config.fetch(), shards, errors);
 
     ApiRegistry registry = new ApiRegistry();

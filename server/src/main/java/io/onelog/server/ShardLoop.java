@@ -5,6 +5,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.KafkaCompressor;
 import io.onelog.kafka.KafkaDecompressor;
+import io.onelog.kafka.KafkaService;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.replication.Replica;
 import io.onelog.replication.RetentionGuard;
@@ -64,6 +65,10 @@ record ShardLoop(
 
   EventLoop getLoop() {
     return environment.loop();
+  }
+
+  KafkaService.ShardLoop describeForKafka() {
+    return new KafkaService.ShardLoop(environment, messenger, metadata, replication, streams);
   }
 
   List<ShardId> listWritableShards() {

@@ -106,13 +106,17 @@ final class StorageRole {
             modules.kafka(),
             messenger,
             metadata.getClient(),
-            shardLoops.getFirst().replication(),
-            shardLoops.getFirst().streams(),
-            config.security().authenticatesKafka()
-                ? UserAuthenticators.create(mainLoop, getReadableView())
-                : null);
+            getReadableView(),
+            shardLoops.stream().map(ShardLoop::describeForKafka).toList(),
+            loopFactory.getWorkers());
     identity.addDivergenceListener(kafka::close);
-    kafka.listen(network, config.kafka().bind());
+    kafka.listen(
+        environment,
+        network,
+        config.kafka().bind(),
+        config.security().authenticatesKafka()
+            ? view -> UserAuthenticators.create(mainLoop, view)
+            : null);
   }
 
   private static List<Environment> createEnvironments(

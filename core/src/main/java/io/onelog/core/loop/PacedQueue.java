@@ -13,7 +13,6 @@ public final class PacedQueue {
   private final SequencedSet<Runnable> tasks = new LinkedHashSet<>();
   private long pauseEndNanos;
   private boolean isActive;
-  private boolean isSuspended;
 
   public PacedQueue(EventLoop loop) {
     this.loop = loop;
@@ -35,19 +34,9 @@ public final class PacedQueue {
     activate();
   }
 
-  /** Starts a pause that lasts until {@link #resume}. */
-  public void suspend() {
-    isSuspended = true;
-  }
-
-  public void resume() {
-    isSuspended = false;
-    activate();
-  }
-
   /** Returns whether a task waits or has just run, or a pause lasts. It reads no clock. */
   public boolean isActive() {
-    return isActive || isSuspended;
+    return isActive;
   }
 
   private void activate() {
@@ -61,7 +50,7 @@ public final class PacedQueue {
     long remainingNanos = pauseEndNanos - loop.getMonotonicNanos();
     if (remainingNanos > 0) {
       loop.schedule(Duration.ofNanos(remainingNanos), this::runNextTask);
-    } else if (tasks.isEmpty() || isSuspended) {
+    } else if (tasks.isEmpty()) {
       isActive = false;
     } else {
       tasks.removeFirst().run();

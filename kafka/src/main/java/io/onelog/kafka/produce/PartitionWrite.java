@@ -21,7 +21,7 @@ final class PartitionWrite {
 
   private final ShardId shardId;
   private final PartitionProduceResponse response;
-  private @Nullable ByteBuffer bytes;
+  private volatile @Nullable ByteBuffer bytes;
   private volatile @Nullable Outcome outcome;
 
   /** Copies {@code borrowedBytes}. */
@@ -37,6 +37,11 @@ final class PartitionWrite {
 
   PartitionProduceResponse getResponse() {
     return response;
+  }
+
+  /** Returns null after {@link #releaseBytes}. */
+  @Nullable ByteBuffer findBytes() {
+    return bytes;
   }
 
   ByteBuffer getBytes() {

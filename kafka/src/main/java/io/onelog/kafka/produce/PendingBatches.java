@@ -57,7 +57,7 @@ final class PendingBatches {
               .validation()
               .validateInline(getImage(write), write.getShardId(), write.getBytes());
       if (batch == null) {
-        forwardBatches(() -> validateOnWorker(null));
+        forwardBatches(() -> validateOnWorker(write));
         return;
       }
       addValidatedBatch(batch);
@@ -65,30 +65,24 @@ final class PendingBatches {
     forwardBatches(
         validatedCount == writes.size()
             ? completion::seal
-            : () -> request.awaitTurn(false, this::processBatches));
+            : () -> request.awaitTurn(this::processBatches));
   }
 
-  /** {@code turnEnd} ends the connection's expensive turn, if it has one. */
-  private void validateOnWorker(@Nullable Runnable turnEnd) {
+  private void validateOnWorker(PartitionWrite write) {
     Runnable suspensionEnd = request.suspendConnection();
-    PartitionWrite write = writes.get(validatedCount);
     Consumer<@Nullable ProducedBatch> callback =
         batch -> {
-          if (turnEnd != null) {
-            turnEnd.run();
-          }
-          if (batch == null) {
-            request.awaitTurn(
-                true, () -> validateOnWorker(request.getScheduler().extendExpensiveTurn()));
-          } else {
+          if (batch != null && !request.isClosed()) {
             addValidatedBatch(batch);
             processBatches();
           }
           suspensionEnd.run();
         };
+    // The queued job of a closed connection must hold no batch, as it is no longer charged.
+    request.setCloseListener(() -> writes.forEach(PartitionWrite::releaseBytes));
     context
         .validation()
-        .validateOnWorker(request, getImage(write), write, turnEnd != null, callback);
+        .validateOnWorker(new ValidationQueue.Job(getImage(write), write, callback));
   }
 
   private void addValidatedBatch(ProducedBatch batch) {

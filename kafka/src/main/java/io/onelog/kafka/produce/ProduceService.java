@@ -21,17 +21,23 @@ public final class ProduceService {
   private final ShardLoops<BatchDispatcher> dispatchers;
   private final BatchProducer validatorSource;
   private final Executor workers;
+  private final ExpensiveBatches expensiveBatches;
   private final ErrorCounter errors;
   private final AtomicLong queuedBytes = new AtomicLong();
 
   public ProduceService(
-      ProduceConfig config, ShardLoops<Target> targets, Executor workers, ErrorCounter errors) {
+      Environment main,
+      ProduceConfig config,
+      ShardLoops<Target> targets,
+      Executor workers,
+      ErrorCounter errors) {
     AtomicLong heldBytes = new AtomicLong();
     this.dispatchers =
         targets.mapComponents(
             target -> new BatchDispatcher(config, target.shards(), target.producer(), heldBytes));
     this.validatorSource = targets.getComponent(0).producer();
     this.workers = workers;
+    this.expensiveBatches = new ExpensiveBatches(main, workers, validatorSource);
     this.errors = errors;
   }
 
@@ -39,7 +45,8 @@ public final class ProduceService {
   public void registerApis(
       Environment environment, TopicDirectory directory, ApiRegistry registry) {
     EventLoop loop = environment.loop();
-    BatchValidation validation = new BatchValidation(loop, workers, validatorSource);
+    BatchValidation validation =
+        new BatchValidation(loop, workers, validatorSource, expensiveBatches);
     ProduceContext context =
         new ProduceContext(loop, directory, validation, dispatchers, queuedBytes);
     new ProduceHandler(environment, context, errors).registerApis(registry);

@@ -159,10 +159,6 @@ final class KafkaConnection implements ConnectionHandler {
     scheduler.awaitTurn(isExpensive, queuedTurn);
   }
 
-  RequestScheduler getScheduler() {
-    return scheduler;
-  }
-
   void addRequestBytes(int addedBytes) {
     requestBytes += addedBytes;
     updateMemory();

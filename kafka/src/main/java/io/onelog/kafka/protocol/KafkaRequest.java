@@ -101,16 +101,12 @@ public final class KafkaRequest {
     connection.delayNextRequest(delay);
   }
 
-  public RequestScheduler getScheduler() {
-    return connection.getScheduler();
-  }
-
   /**
    * Runs {@code task} in the connection's next turn, unless the connection is closed first. No
    * later request starts meanwhile.
    */
-  public void awaitTurn(boolean isExpensive, Runnable task) {
-    connection.awaitTurn(isExpensive, task);
+  public void awaitTurn(Runnable task) {
+    connection.awaitTurn(false, task);
   }
 
   /** Reads and starts none of the connection's later requests until the result has been run. */

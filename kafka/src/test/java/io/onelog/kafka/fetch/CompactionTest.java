@@ -259,8 +259,9 @@ class CompactionTest {
     createTopic();
     cluster
         .getNodes()
+        .getMetadataCluster()
         .getNode(0)
-        .metadataClient()
+        .getClient()
         .submit(
             new Command.CommitOffsets(
                 "slow", -1, Map.of(shardId, new CommittedOffset(500, -1, ""))),

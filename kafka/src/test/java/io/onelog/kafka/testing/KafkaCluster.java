@@ -45,12 +45,10 @@ public final class KafkaCluster {
   public static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int KAFKA_PORT = 9092;
 
-  /**
-   * With {@code -Donelog.test.shardLoopCount=0}, a node's whole front end runs on its main loop.
-   */
+  /** With 0, the main loop does the work of these loops. */
   private static final int SHARD_LOOP_COUNT = Integer.getInteger("onelog.test.shardLoopCount", 3);
 
-  private static final int IO_LOOP_COUNT = SHARD_LOOP_COUNT == 0 ? 1 : 2;
+  private static final int IO_LOOP_COUNT = Integer.getInteger("onelog.test.ioLoopCount", 2);
 
   /** Retention is off, because test records carry timestamps near 1970. */
   private static final Options OPTIONS =
@@ -213,9 +211,9 @@ public final class KafkaCluster {
             view,
             shardLoops.stream().map(KafkaCluster::startStreams).toList(),
             Runnable::run);
-    for (int index = 0; index < IO_LOOP_COUNT; index++) {
+    for (int index = 0; index < Math.max(1, IO_LOOP_COUNT); index++) {
       SimulatedLoop loop =
-          SHARD_LOOP_COUNT == 0 ? node.process() : node.process().createLoop("kafka-" + index);
+          IO_LOOP_COUNT == 0 ? node.process() : node.process().createLoop("kafka-" + index);
       kafka.listen(
           loop.getEnvironment(),
           loop.getNetwork(),
