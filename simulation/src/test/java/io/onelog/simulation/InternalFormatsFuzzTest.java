@@ -114,8 +114,8 @@ class InternalFormatsFuzzTest {
     decoders.add(bytes -> Append.readEntries(new WireReader(bytes)));
     decoders.add(
         bytes -> new io.onelog.stream.protocol.WriteOperation().read(new WireReader(bytes)));
-    decoders.add(bytes -> ShardBatch.read(new WireReader(bytes)));
-    decoders.add(bytes -> ShardBatchResult.read(new WireReader(bytes)));
+    decoders.add(bytes -> new ShardBatch().wrap(bytes).readNext());
+    decoders.add(bytes -> new ShardBatchResult().read(new WireReader(bytes)));
     decoders.add(bytes -> EntryCursor.isValidSequence(bytes, 1));
     decoders.add(bytes -> ChecksumFrame.unwrap(new WireReader(bytes).readBytes(bytes.remaining())));
     decoders.add(

@@ -22,9 +22,17 @@ final class BufferedPublishClient implements PublishClient {
   private final RecordEncoder encoder = new RecordEncoder();
   private final Counter oversizedRecords;
   private final Counter capacityWaits;
+  private final BatchingDelays delays;
+  private long timestampCycleNanos = -1;
+  private long timestampMillis;
 
   BufferedPublishClient(
-      Environment environment, PublishConfig config, MetadataView view, Writer writer) {
+      Environment environment,
+      PublishConfig config,
+      MetadataView view,
+      Writer writer,
+      BatchingDelays delays) {
+    this.delays = delays;
     this.loop = environment.loop();
     this.maxRecordBytes = config.maxRecordBytes();
     this.resolver = new TopicResolver(view);
@@ -40,7 +48,7 @@ final class BufferedPublishClient implements PublishClient {
 
   @Override
   public boolean hasCapacity(ShardId shard) {
-    Channel channel = writer.findChannel(shard);
+    Channel channel = writer.findChannel(shard.streamId(), shard.index());
     return channel == null || channel.hasCapacity();
   }
 
@@ -70,15 +78,26 @@ final class BufferedPublishClient implements PublishClient {
         publication.isRetain() ? WriteOperationType.PUBLISH_RETAINED : WriteOperationType.PUBLISH;
     WriteOperation.writeHeader(output, type, sessionId, connectionEpoch, packetId);
     WriteOperation.writeSender(output, publication, connectionEpoch);
-    int bodyStart = WriteOperation.startBody(output, loop.getClock().getTimeMillis());
+    int bodyStart = WriteOperation.startBody(output, getTimestampMillis());
     encoder.writeBody(publication, output);
     if (WriteOperation.finishBody(output, bodyStart) > maxRecordBytes) {
       output.truncate(operationStart);
       oversizedRecords.increment();
       return false;
     }
+    delays.recordGap(publication.getGapNanos());
     channel.finishOperation(listener, token);
     return true;
+  }
+
+  /** Reads the clock once per cycle. */
+  private long getTimestampMillis() {
+    long cycleNanos = loop.getCycleNanos();
+    if (cycleNanos != timestampCycleNanos) {
+      timestampCycleNanos = cycleNanos;
+      timestampMillis = loop.getClock().getTimeMillis();
+    }
+    return timestampMillis;
   }
 
   @Override

@@ -8,13 +8,15 @@ import io.onelog.core.loop.Cancellable;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.stream.protocol.ChannelId;
+import io.onelog.stream.protocol.ChannelHeader;
 import io.onelog.stream.protocol.ShardBatch;
 import io.onelog.stream.protocol.ShardBatchResult;
+import io.onelog.stream.protocol.WriteFrameBatcher;
 import io.onelog.stream.protocol.WriteOperationType;
 import io.onelog.transport.Endpoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,49 +25,53 @@ import org.jspecify.annotations.Nullable;
  * timeout the window shrinks to that one operation, and doubles with each commit, so that retries
  * do not add to an overload.
  */
-final class Channel {
+final class Channel extends OperationQueue {
   private final WriteDispatcher dispatcher;
   private final Writer writer;
-  private final ShardId shard;
-  private final OperationBuffer buffer = new OperationBuffer();
-  private final ArrayDeque<Runnable> capacityWaiters = new ArrayDeque<>(0);
+  private final int streamId;
+  private final int shardIndex;
 
-  private @Nullable Endpoint leader;
+  /** Null until the shard first has no capacity. */
+  private @Nullable Queue<Runnable> capacityWaiters;
+
+  /** Null while the shard has no leader. */
+  private WriteFrameBatcher.@Nullable Frame leaderFrame;
+
+  private boolean isMetadataStale = true;
+  private int streamShardCount;
   private int leaderEpoch;
   private long attempt;
-  private long sendSequence;
   private long lastProgressNanos;
   private int windowBytes;
-  private Duration backoff = Duration.ZERO;
+  private long backoffNanos;
   private @Nullable Cancellable backoffTimer;
   private boolean isQueuedForSend;
   private boolean isClosed;
 
-  Channel(WriteDispatcher dispatcher, Writer writer, ShardId shard) {
+  Channel(WriteDispatcher dispatcher, Writer writer, OperationStore store, ShardId shard) {
+    super(store);
     this.dispatcher = dispatcher;
     this.writer = writer;
-    this.shard = shard;
-  }
-
-  WireWriter startOperation() {
-    return buffer.startOperation();
+    this.streamId = shard.streamId();
+    this.shardIndex = shard.index();
   }
 
   /** Adds the operation that was written since {@link #startOperation}. */
   void finishOperation(PublishListener listener, int token) {
-    int previousBytes = buffer.getSizeBytes();
-    dispatcher.sendStage.startStage(this, buffer.getEndSequence());
-    buffer.finishOperation(listener, token);
-    writer.addBufferedBytes(buffer.getSizeBytes() - previousBytes);
+    dispatcher.sendStage.startStage(this, getEndSequence());
+    addOperation(listener, token);
     requestSend();
   }
 
   /** An empty channel has capacity, so a waiter is always followed by a completion. */
   boolean hasCapacity() {
-    return buffer.isEmpty() || writer.allowsGrowth(buffer.getSizeBytes());
+    return isEmpty() || writer.allowsGrowth(getSizeBytes());
   }
 
   void addCapacityWaiter(Runnable waiter) {
+    if (capacityWaiters == null) {
+      capacityWaiters = new ArrayDeque<>(1);
+    }
     capacityWaiters.add(waiter);
   }
 
@@ -79,30 +85,23 @@ final class Channel {
   /** Appends what may be sent now to the dispatcher's frames. */
   void send(ClusterMetadata metadata, long nowNanos) {
     isQueuedForSend = false;
-    if (metadata.isStreamDeleted(shard.streamId()) && !isClosed) {
-      writer.removeChannel(shard);
-      close();
-      failAll();
+    if (isMetadataStale && !isClosed) {
+      applyMetadata(metadata);
+    }
+    if (isClosed || leaderFrame == null || backoffTimer != null || isEmpty()) {
       return;
     }
-    followLeader(metadata.getShard(shard));
-    if (isClosed || leader == null || backoffTimer != null || buffer.isEmpty()) {
-      return;
-    }
-    long firstSequence = buffer.getFirstSequence();
-    if (sendSequence == firstSequence) {
+    if (getSentBytes() == 0) {
       lastProgressNanos = nowNanos;
     }
-    ChannelId id = new ChannelId(shard, writer.getId(), writer.getEpoch());
-    int limitBytes = (int) Math.min(windowBytes, computeShareBytes(metadata));
-    int runBytes = Math.min(limitBytes, getConfig().frameBytes());
-    while (sendSequence < buffer.getEndSequence()
-        && buffer.getBytesBefore(sendSequence) <= limitBytes) {
-      long end = buffer.findRunEnd(sendSequence, runBytes);
-      new ShardBatch(id, attempt, firstSequence, sendSequence, buffer.sliceRun(sendSequence, end))
-          .write(dispatcher.startShardBatch(leader));
-      sendSequence = end;
-      dispatcher.sendStage.finishStage(this, end - 1, dispatcher.roundTripStage);
+    int limitBytes = (int) Math.min(windowBytes, computeShareBytes());
+    while (hasUnsentOperation() && getSentBytes() <= limitBytes) {
+      int runBytes = measureUnsentRun(Math.min(limitBytes, getConfig().frameBytes()));
+      WireWriter output = leaderFrame.startItem();
+      ChannelHeader.writeChannel(output, streamId, shardIndex, writer.getId(), writer.getEpoch());
+      ShardBatch.writeHeader(output, attempt, getFirstSequence(), getSendSequence(), runBytes);
+      writeUnsentRun(runBytes, output);
+      dispatcher.sendStage.finishStage(this, getSendSequence() - 1, dispatcher.roundTripStage);
     }
   }
 
@@ -111,19 +110,28 @@ final class Channel {
    * busy shard can use it all, but at least an equal part, so that a stalled shard starves no
    * other.
    */
-  private long computeShareBytes(ClusterMetadata metadata) {
-    long shareBytes = dispatcher.getInFlightShareBytes();
-    StreamInfo stream = metadata.getStream(shard.streamId());
-    return Math.max(
-        shareBytes * buffer.getSizeBytes() / writer.getBufferedBytes(),
-        shareBytes / (stream == null ? 1 : stream.getShardCount()));
+  private long computeShareBytes() {
+    long shareBytes = dispatcher.inFlightLimit.getBytes();
+    return writer.getBufferedBytes() <= shareBytes
+        ? shareBytes
+        : Math.max(
+            shareBytes * getSizeBytes() / writer.getBufferedBytes(), shareBytes / streamShardCount);
   }
 
-  private void followLeader(@Nullable ShardInfo info) {
-    if (info == null || !info.hasLeader()) {
-      leader = null;
-    } else if (leader == null || info.leaderEpoch() != leaderEpoch) {
-      leader = dispatcher.getShardEndpoint(info.leaderId(), shard);
+  private void applyMetadata(ClusterMetadata metadata) {
+    isMetadataStale = false;
+    ShardId shard = new ShardId(streamId, shardIndex);
+    StreamInfo stream = metadata.getStream(streamId);
+    streamShardCount = stream == null ? 1 : stream.getShardCount();
+    ShardInfo info = metadata.getShard(shard);
+    if (metadata.isStreamDeleted(streamId)) {
+      writer.removeChannel(shard);
+      close();
+      failAll();
+    } else if (info == null || !info.hasLeader()) {
+      leaderFrame = null;
+    } else if (leaderFrame == null || info.leaderEpoch() != leaderEpoch) {
+      leaderFrame = dispatcher.getFrame(info.leaderId(), shard);
       leaderEpoch = info.leaderEpoch();
       rewind(ResendReason.LEADER_CHANGE);
       windowBytes = getConfig().maxShardBufferBytes();
@@ -132,51 +140,53 @@ final class Channel {
   }
 
   void onMetadataChanged(ClusterMetadata metadata) {
-    if (!buffer.isEmpty() || metadata.isStreamDeleted(shard.streamId())) {
+    isMetadataStale = true;
+    if (!isEmpty() || metadata.isStreamDeleted(streamId)) {
       requestSend();
     }
   }
 
-  void onCommitted(ShardBatchResult.Committed result) {
+  void onCommitted(ShardBatchResult result, long nowNanos) {
+    long endSequence = result.getEndSequence();
     checkInvariant(
-        result.endSequence() <= buffer.getEndSequence(),
-        "committed endSequence=%d exceeds submitted endSequence=%d, channel=%s",
-        result.endSequence(),
-        buffer.getEndSequence(),
-        result.channel());
-    if (result.endSequence() <= buffer.getFirstSequence()) {
+        endSequence <= getEndSequence(),
+        "committed endSequence=%d exceeds submitted endSequence=%d, %s",
+        endSequence,
+        getEndSequence(),
+        this);
+    if (endSequence <= getFirstSequence()) {
       return;
     }
-    lastProgressNanos = dispatcher.getLoop().getMonotonicNanos();
-    dispatcher.roundTripStage.finishStage(this, result.endSequence() - 1);
-    sendSequence = Math.max(sendSequence, result.endSequence());
+    lastProgressNanos = nowNanos;
+    dispatcher.roundTripStage.finishStage(this, endSequence - 1);
     windowBytes =
         Math.min(
             getConfig().maxShardBufferBytes(), Math.max(2 * windowBytes, getConfig().frameBytes()));
     resetBackoff();
-    while (!isClosed && buffer.getFirstSequence() < result.endSequence()) {
-      completeFirst(getOutcome(result, buffer.getFirstSequence()));
+    int previousSentBytes = getSentBytes();
+    while (!isClosed && getFirstSequence() < endSequence) {
+      completeFirst(getFirstOutcome(result));
     }
-    while (!capacityWaiters.isEmpty() && hasCapacity()) {
+    dispatcher.inFlightLimit.recordCommit(previousSentBytes - getSentBytes(), nowNanos);
+    while (capacityWaiters != null && !capacityWaiters.isEmpty() && hasCapacity()) {
       capacityWaiters.remove().run();
     }
-    if (sendSequence < buffer.getEndSequence()) {
+    if (hasUnsentOperation()) {
       requestSend();
     }
   }
 
-  private PublishOutcome getOutcome(ShardBatchResult.Committed result, long sequence) {
-    if (result.refused().contains(sequence)) {
-      if (result.fenced().contains(sequence)) {
+  private PublishOutcome getFirstOutcome(ShardBatchResult result) {
+    long sequence = getFirstSequence();
+    if (result.getRefused().contains(sequence)) {
+      if (result.getFenced().contains(sequence)) {
         return PublishOutcome.OWNERSHIP_EXPIRED;
       }
-      WriteOperationType type =
-          WriteOperationType.fromCode(buffer.sliceRun(sequence, sequence + 1).get());
-      return type == WriteOperationType.PROBE
+      return getFirstType() == WriteOperationType.PROBE
           ? PublishOutcome.PACKET_ID_HELD
           : PublishOutcome.RETAINED_QUOTA_EXCEEDED;
     }
-    return result.fenced().contains(sequence) ? PublishOutcome.FENCED : PublishOutcome.COMMITTED;
+    return result.getFenced().contains(sequence) ? PublishOutcome.FENCED : PublishOutcome.COMMITTED;
   }
 
   void onRefused(long refusedAttempt) {
@@ -186,18 +196,18 @@ final class Channel {
   }
 
   void onDisconnected(Endpoint peer) {
-    if (peer.equals(leader)) {
+    if (leaderFrame != null && peer.equals(leaderFrame.getPeer())) {
       retryAfterBackoff(ResendReason.DISCONNECT);
     }
   }
 
-  /** Resends after a timeout, frees an idle buffer, and returns whether to check again. */
+  /** Resends after a timeout, and returns whether to check again. */
   boolean checkProgress(long nowNanos) {
     if (nowNanos - lastProgressNanos < getConfig().resendTimeout().toNanos()) {
       return true;
     }
-    if (buffer.isEmpty()) {
-      buffer.shrink();
+    if (isEmpty()) {
+
       return false;
     }
     retryAfterBackoff(ResendReason.TIMEOUT);
@@ -210,32 +220,30 @@ final class Channel {
     cancelBackoffTimer();
   }
 
+  @Override
+  public String toString() {
+    return "shard=" + new ShardId(streamId, shardIndex) + ", writerId=" + writer.getId();
+  }
+
   private void failAll() {
-    while (!buffer.isEmpty() && !writer.isCancelled()) {
+    while (!isEmpty() && !writer.isCancelled()) {
       dispatcher.countDeletedStreamOperation();
       completeFirst(PublishOutcome.STREAM_DELETED);
     }
-    while (!capacityWaiters.isEmpty()) {
+    while (capacityWaiters != null && !capacityWaiters.isEmpty()) {
       capacityWaiters.remove().run();
     }
   }
 
-  private void completeFirst(PublishOutcome outcome) {
-    writer.addBufferedBytes(-buffer.getBytesBefore(buffer.getFirstSequence() + 1));
-    buffer.completeFirst(outcome);
-  }
-
   private void retryAfterBackoff(ResendReason reason) {
-    if (sendSequence == buffer.getFirstSequence()) {
+    if (getSentBytes() == 0) {
       return;
     }
     rewind(reason);
     windowBytes = 0;
-    backoff = backoff.isZero() ? getConfig().minRetryBackoff() : backoff.multipliedBy(2);
-    if (backoff.compareTo(getConfig().maxRetryBackoff()) > 0) {
-      backoff = getConfig().maxRetryBackoff();
-    }
-    backoffTimer = dispatcher.getLoop().schedule(backoff, this::endBackoff);
+    backoffNanos = Math.max(2 * backoffNanos, getConfig().minRetryBackoff().toNanos());
+    backoffNanos = Math.min(backoffNanos, getConfig().maxRetryBackoff().toNanos());
+    backoffTimer = dispatcher.getLoop().schedule(Duration.ofNanos(backoffNanos), this::endBackoff);
   }
 
   private void endBackoff() {
@@ -244,15 +252,15 @@ final class Channel {
   }
 
   private void rewind(ResendReason reason) {
-    if (sendSequence > buffer.getFirstSequence()) {
+    if (getSentBytes() > 0) {
       dispatcher.countResend(reason);
-      sendSequence = buffer.getFirstSequence();
+      markAllUnsent();
       attempt++;
     }
   }
 
   private void resetBackoff() {
-    backoff = Duration.ZERO;
+    backoffNanos = 0;
     cancelBackoffTimer();
   }
 

@@ -5,11 +5,8 @@ import java.time.Duration;
 /**
  * Limits of the clients of one endpoint.
  *
- * @param batchInterval the least time between two frames to a node; the first frame after an idle
- *     period is not delayed. Zero sends once per loop cycle, which a paced loop already spaces out.
- * @param largeClusterBatchInterval the same for a gateway in a cluster of more than 64 gateways.
- *     Its loop then polls for results more often than it sends. See
- *     journal/28-fleet-scale-layout.md.
+ * @param maxBatchInterval the limit of the time between two frames to an endpoint, which {@link
+ *     BatchingDelays} sets. The first frame after an idle period is not delayed.
  * @param resendTimeout how long a shard may leave operations unanswered before they are resent
  * @param minRetryBackoff the delay after a first refusal; it doubles with each further one
  * @param maxRetryBackoff the greatest delay after a refusal
@@ -18,14 +15,12 @@ import java.time.Duration;
  * @param maxShardBufferBytes the unanswered bytes at which one shard has no capacity
  * @param maxBufferBytes the unanswered bytes of all shards at which each is limited to an equal
  *     share of this value, so that a stalled shard does not block the others
- * @param inFlightBytesPerNode the unanswered bytes that all gateways together send per storage
- *     node. The rest of a burst waits in the gateways, where it delays no command.
- * @param largeClusterInFlightBytesPerNode the same in a cluster of more than 64 gateways, whose
- *     burst can fill a storage node's network link
+ * @param inFlightBytesPerNode the most unanswered bytes that all gateways together send per storage
+ *     node; see {@link InFlightLimit}
+ * @param minInFlightBytesPerNode what they may send however slowly the cluster commits
  */
 public record PublishConfig(
-    Duration batchInterval,
-    Duration largeClusterBatchInterval,
+    Duration maxBatchInterval,
     Duration resendTimeout,
     Duration minRetryBackoff,
     Duration maxRetryBackoff,
@@ -34,12 +29,10 @@ public record PublishConfig(
     int maxShardBufferBytes,
     int maxBufferBytes,
     int inFlightBytesPerNode,
-    int largeClusterInFlightBytesPerNode) {
-  private static final int LARGE_CLUSTER_GATEWAY_COUNT = 64;
+    int minInFlightBytesPerNode) {
 
   public static final PublishConfig DEFAULT =
       new PublishConfig(
-          Duration.ZERO,
           Duration.ofMillis(10),
           Duration.ofSeconds(1),
           Duration.ofMillis(2),
@@ -51,20 +44,9 @@ public record PublishConfig(
           4 << 20,
           1 << 20);
 
-  Duration getGatewayBatchInterval(int gatewayCount) {
-    return gatewayCount > LARGE_CLUSTER_GATEWAY_COUNT ? largeClusterBatchInterval : batchInterval;
-  }
-
-  int getInFlightBytesPerNode(int gatewayCount) {
-    return gatewayCount > LARGE_CLUSTER_GATEWAY_COUNT
-        ? largeClusterInFlightBytesPerNode
-        : inFlightBytesPerNode;
-  }
-
   public PublishConfig withInFlightBytesPerNode(int bytes) {
     return new PublishConfig(
-        batchInterval,
-        largeClusterBatchInterval,
+        maxBatchInterval,
         resendTimeout,
         minRetryBackoff,
         maxRetryBackoff,
@@ -78,8 +60,7 @@ public record PublishConfig(
 
   public PublishConfig withSizes(int newFrameBytes, int shardBufferBytes, int bufferBytes) {
     return new PublishConfig(
-        batchInterval,
-        largeClusterBatchInterval,
+        maxBatchInterval,
         resendTimeout,
         minRetryBackoff,
         maxRetryBackoff,
@@ -88,6 +69,6 @@ public record PublishConfig(
         shardBufferBytes,
         bufferBytes,
         inFlightBytesPerNode,
-        largeClusterInFlightBytesPerNode);
+        minInFlightBytesPerNode);
   }
 }

@@ -3,20 +3,18 @@ package io.onelog.stream.client;
 import static io.onelog.core.Invariants.checkInvariant;
 
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.Stage;
 import io.onelog.core.StageSampler;
 import io.onelog.core.codec.WireReader;
-import io.onelog.core.codec.WireWriter;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeRole;
-import io.onelog.stream.protocol.ChannelId;
+import io.onelog.stream.protocol.ChannelHeader;
 import io.onelog.stream.protocol.ShardBatchResult;
 import io.onelog.stream.protocol.WriteFrameBatcher;
 import io.onelog.stream.protocol.WriteRequest;
@@ -24,20 +22,25 @@ import io.onelog.stream.protocol.WriteResponse;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Connects all writers of one endpoint to the network. It sends one frame per storage node per
+ * Connects all writers of one endpoint to the network. It sends one frame per leading endpoint per
  * batch interval, routes results to their channels, and runs one timer while any channel is active.
  */
 public final class WriteDispatcher {
   final StageSampler sendStage;
   final StageSampler roundTripStage;
+  final InFlightLimit inFlightLimit = new InFlightLimit();
+  private final BatchingDelays delays = new BatchingDelays();
+  private final ShardBatchResult result = new ShardBatchResult();
 
   private final EventLoop loop;
   private final MeterRegistry metrics;
@@ -45,7 +48,7 @@ public final class WriteDispatcher {
   private final MetadataView view;
   private final Messenger messenger;
   private final int nodeId;
-  private final boolean isGateway;
+
   private final WriteFrameBatcher frames;
   private final CoalescingTimer sendTimer;
   private final Long2ObjectHashMap<Writer> writers = new Long2ObjectHashMap<>();
@@ -54,7 +57,7 @@ public final class WriteDispatcher {
   private final PublishClient publishClient;
   private final Function<Writer, PublishClient> publishClientFactory;
   private final Counter deletedStreamOperations;
-  private long inFlightShareBytes;
+
   private boolean isProgressCheckScheduled;
 
   /** An endpoint may have only one dispatcher per boot, because its sequences start at 0. */
@@ -69,18 +72,23 @@ public final class WriteDispatcher {
     roundTripStage = new StageSampler(environment, Stage.PUBLISH_ROUND_TRIP);
     Endpoint endpoint = messenger.getLocalEndpoint();
     nodeId = endpoint.nodeId();
-    isGateway = endpoint.isGateway();
-    frames = new WriteFrameBatcher(messenger, WriteRequest::new, config.frameBytes());
-    sendTimer = new CoalescingTimer(loop, config.batchInterval(), this::sendQueuedChannels);
+
+    frames =
+        new WriteFrameBatcher(
+            messenger,
+            items -> new WriteRequest(items, delays.getFlushDelayNanos()),
+            config.frameBytes());
+    sendTimer = new CoalescingTimer(loop, Duration.ZERO, this::sendQueuedChannels);
     long incarnation = view.getMetadata().getIncarnation(nodeId);
-    publishWriter = new Writer(this, ChannelId.getEndpointWriterId(endpoint), incarnation);
+    publishWriter = new Writer(this, ChannelHeader.getEndpointWriterId(endpoint), incarnation);
     writers.put(publishWriter.getId(), publishWriter);
-    publishClientFactory = writer -> new BufferedPublishClient(environment, config, view, writer);
+    publishClientFactory =
+        writer -> new BufferedPublishClient(environment, config, view, writer, delays);
     publishClient = publishClientFactory.apply(publishWriter);
     deletedStreamOperations = metrics.counter("onelog.stream.client.dropped.stream.deleted");
-    Gauge.builder("onelog.stream.client.buffered.bytes", publishWriter, Writer::getBufferedBytes)
-        .tag("thread", Integer.toString(endpoint.instance()))
-        .register(metrics);
+    environment
+        .gauges()
+        .registerSum("onelog.stream.client.buffered.bytes", publishWriter::getBufferedBytes);
     adaptToClusterSize(view.getMetadata());
     view.addListener(this::onMetadataChanged);
     messenger.register(WriteResponse.class, (_, response) -> onResponse(response));
@@ -99,7 +107,7 @@ public final class WriteDispatcher {
 
   /** Returns the client of a new leader epoch of a session shard, and cancels the previous one. */
   public FenceClient createFenceClient(int sessionShardIndex, int leaderEpoch) {
-    long writerId = ChannelId.getSessionShardWriterId(sessionShardIndex);
+    long writerId = ChannelHeader.getSessionShardWriterId(sessionShardIndex);
     Writer writer = new Writer(this, writerId, leaderEpoch);
     Writer previous = writers.put(writerId, writer);
     if (previous != null) {
@@ -118,26 +126,17 @@ public final class WriteDispatcher {
     return loop;
   }
 
-  Endpoint getShardEndpoint(int leaderId, ShardId shard) {
-    return messenger.getShardEndpoint(leaderId, shard);
+  WriteFrameBatcher.Frame getFrame(int leaderId, ShardId shard) {
+    return frames.getFrame(messenger.getShardEndpoint(leaderId, shard));
   }
 
   PublishConfig getConfig() {
     return config;
   }
 
-  /** Returns this endpoint's share of {@link PublishConfig#inFlightBytesPerNode} on all nodes. */
-  long getInFlightShareBytes() {
-    return inFlightShareBytes;
-  }
-
   void enqueueForSend(Channel channel) {
     sendQueue.add(channel);
     sendTimer.request();
-  }
-
-  WireWriter startShardBatch(Endpoint leader) {
-    return frames.startItem(leader);
   }
 
   void countResend(ResendReason reason) {
@@ -151,12 +150,14 @@ public final class WriteDispatcher {
 
   private void sendQueuedChannels() {
     ClusterMetadata metadata = view.getMetadata();
-    long nowNanos = loop.getMonotonicNanos();
+    long nowNanos = loop.getCycleNanos();
     // Channels that a listener enqueues meanwhile wait for the next run.
     for (int count = sendQueue.size(); count > 0; count--) {
       sendQueue.remove().send(metadata, nowNanos);
     }
     frames.sendAll();
+    sendTimer.setMinInterval(
+        Duration.ofNanos(delays.getSendIntervalNanos(config.maxBatchInterval().toNanos())));
     scheduleProgressCheck();
   }
 
@@ -170,9 +171,15 @@ public final class WriteDispatcher {
   private void checkProgress() {
     isProgressCheckScheduled = false;
     long nowNanos = loop.getMonotonicNanos();
-    for (Channel channel : copyChannels()) {
-      if (channel.checkProgress(nowNanos)) {
+    for (Writer writer : writers.values()) {
+      boolean isActive = false;
+      for (Channel channel : writer.copyChannels()) {
+        isActive |= channel.checkProgress(nowNanos);
+      }
+      if (isActive) {
         scheduleProgressCheck();
+      } else {
+        writer.shrinkIfEmpty();
       }
     }
   }
@@ -180,10 +187,9 @@ public final class WriteDispatcher {
   private void adaptToClusterSize(ClusterMetadata metadata) {
     long storageCount = Math.max(1, metadata.getLiveNodes(NodeRole.STORAGE).size());
     int gatewayCount = Math.max(1, metadata.getLiveNodes(NodeRole.GATEWAY).size());
-    inFlightShareBytes = config.getInFlightBytesPerNode(gatewayCount) * storageCount / gatewayCount;
-    if (isGateway) {
-      sendTimer.setMinInterval(config.getGatewayBatchInterval(gatewayCount));
-    }
+    inFlightLimit.setBounds(
+        config.minInFlightBytesPerNode() * storageCount / gatewayCount,
+        config.inFlightBytesPerNode() * storageCount / gatewayCount);
   }
 
   private void onMetadataChanged(ClusterMetadata metadata) {
@@ -194,19 +200,24 @@ public final class WriteDispatcher {
 
   private void onResponse(WriteResponse response) {
     WireReader input = new WireReader(response.results());
+    long nowNanos = loop.getCycleNanos();
     while (input.hasRemaining()) {
-      ShardBatchResult result = ShardBatchResult.read(input);
-      ChannelId id = result.channel();
-      Writer writer = writers.get(id.writerId());
-      boolean isCurrent = writer != null && writer.getEpoch() == id.writerEpoch();
-      Channel channel = isCurrent ? writer.findChannel(id.shard()) : null;
-      if (channel != null) {
-        switch (result) {
-          case ShardBatchResult.Committed committed -> channel.onCommitted(committed);
-          case ShardBatchResult.Refused refused -> channel.onRefused(refused.attempt());
-        }
+      result.read(input);
+      Channel channel = findChannel(result);
+      if (channel != null && result.isCommitted()) {
+        channel.onCommitted(result, nowNanos);
+      } else if (channel != null) {
+        channel.onRefused(result.getAttempt());
       }
     }
+  }
+
+  private @Nullable Channel findChannel(ChannelHeader header) {
+    long writerId = header.getWriterId();
+    Writer writer = writerId == publishWriter.getId() ? publishWriter : writers.get(writerId);
+    return writer != null && writer.getEpoch() == header.getWriterEpoch()
+        ? writer.findChannel(header.getStreamId(), header.getShardIndex())
+        : null;
   }
 
   private List<Channel> copyChannels() {

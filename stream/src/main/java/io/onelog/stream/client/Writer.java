@@ -1,9 +1,8 @@
 package io.onelog.stream.client;
 
 import io.onelog.core.ShardId;
-import java.util.ArrayList;
+import io.onelog.core.ShardMap;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One epoch of an idempotent writer: its channels, one per shard, and their shared byte limit. */
@@ -13,9 +12,11 @@ final class Writer {
 
   private final WriteDispatcher dispatcher;
   private final long id;
-  private final Long2ObjectHashMap<Channel> channels = new Long2ObjectHashMap<>();
+  private final ShardMap<Channel> channels = new ShardMap<>();
+  private OperationStore store = new OperationStore();
+  private int channelCount;
   private long epoch;
-  private long bufferedBytes;
+
   private boolean isCancelled;
 
   Writer(WriteDispatcher dispatcher, long id, long epoch) {
@@ -40,40 +41,42 @@ final class Writer {
   }
 
   Channel getOrCreateChannel(ShardId shard) {
-    Channel channel = findChannel(shard);
+    Channel channel = findChannel(shard.streamId(), shard.index());
     if (channel == null) {
-      channel = new Channel(dispatcher, this, shard);
-      channels.put(shard.toLong(), channel);
+      channel = new Channel(dispatcher, this, store, shard);
+      channels.put(shard, channel);
+      channelCount++;
     }
     return channel;
   }
 
-  @Nullable Channel findChannel(ShardId shard) {
-    return channels.get(shard.toLong());
+  @Nullable Channel findChannel(int streamId, int shardIndex) {
+    return channels.get(streamId, shardIndex);
   }
 
   void removeChannel(ShardId shard) {
-    channels.remove(shard.toLong());
+    channels.remove(shard);
+    channelCount--;
   }
 
   List<Channel> copyChannels() {
-    return new ArrayList<>(channels.values());
+    return channels.copyValues();
   }
 
   long getBufferedBytes() {
-    return bufferedBytes;
+    return store.getSizeBytes();
   }
 
-  void addBufferedBytes(int deltaBytes) {
-    bufferedBytes += deltaBytes;
+  void shrinkIfEmpty() {
+    store.shrinkIfEmpty();
   }
 
   /** Returns whether a channel that holds {@code channelBytes} may take another publish. */
   boolean allowsGrowth(int channelBytes) {
     PublishConfig config = dispatcher.getConfig();
     return channelBytes < config.maxShardBufferBytes()
-        && (bufferedBytes < config.maxBufferBytes()
-            || (long) channelBytes * channels.size() < config.maxBufferBytes());
+        && (getBufferedBytes() < config.maxBufferBytes()
+            || (long) channelBytes * channelCount < config.maxBufferBytes());
   }
 
   boolean isCancelled() {
@@ -82,7 +85,8 @@ final class Writer {
 
   void cancel() {
     isCancelled = true;
-    channels.values().forEach(Channel::close);
+    copyChannels().forEach(Channel::close);
     channels.clear();
+    store = new OperationStore();
   }
 }

@@ -21,6 +21,7 @@ public final class Publication {
   private boolean retain;
   private long clientKey = NO_CLIENT;
   private long ownershipEpoch;
+  private long gapNanos;
   private MessageProperties properties = MessageProperties.NONE;
 
   /** Sets a valid MQTT topic name, at the absolute index {@code offset}. */
@@ -62,6 +63,12 @@ public final class Publication {
     return this;
   }
 
+  /** Sets the time since the previous publish of the same connection, which paces the batching. */
+  public Publication setGapNanos(long gapNanos) {
+    this.gapNanos = gapNanos;
+    return this;
+  }
+
   /** Sets every value except the sender from {@code message}. */
   public Publication setMessage(MqttMessage message) {
     topic.wrap(message.topic().getBytes(UTF_8));
@@ -83,6 +90,10 @@ public final class Publication {
 
   public long getOwnershipEpoch() {
     return ownershipEpoch;
+  }
+
+  public long getGapNanos() {
+    return gapNanos;
   }
 
   public int getQos() {

@@ -15,8 +15,8 @@ public final class RecordEncoder {
 
   /** Appends the key, value and headers of a {@code publication} that has been resolved. */
   public void writeBody(Publication publication, WireWriter target) {
-    headers.clear();
-    headerCount = 0;
+    publication.getKey().writeFieldTo(target);
+    publication.getPayload().writeFieldTo(target);
     if (!publication.getSubtopic().isNull()) {
       publication.getSubtopic().writeFieldTo(startHeader(MqttHeader.TOPIC));
     }
@@ -27,9 +27,12 @@ public final class RecordEncoder {
       addDigit(MqttHeader.RETAIN, 1);
     }
     addProperties(publication.getProperties());
-    publication.getKey().writeFieldTo(target);
-    publication.getPayload().writeFieldTo(target);
-    target.writeVarint(headerCount).writeRaw(headers.reserve(0), 0, headers.getSize());
+    target.writeVarint(headerCount);
+    if (headerCount > 0) {
+      target.writeRaw(headers.reserve(0), 0, headers.getSize());
+      headers.clear();
+      headerCount = 0;
+    }
   }
 
   private void addProperties(MessageProperties properties) {

@@ -44,7 +44,7 @@ public final class SequenceList {
   }
 
   public boolean contains(long sequence) {
-    return Arrays.binarySearch(sequences, sequence) >= 0;
+    return !isEmpty() && Arrays.binarySearch(sequences, sequence) >= 0;
   }
 
   /** Returns this list followed by the ascending {@code later} sequences. */

@@ -4,49 +4,74 @@ import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 
 /**
- * A shard leader's answer on one channel.
+ * A reusable view of a shard leader's answer on one channel, and its encoder.
  *
  * <pre>
- * ChannelId, int8 isCommitted
+ * ChannelHeader, int8 isCommitted
  * committed: unsigned varint endSequence, sequence list fenced, sequence list refused
  * refused:   unsigned varint attempt
  * </pre>
  */
-public sealed interface ShardBatchResult {
-  ChannelId channel();
-
-  void write(WireWriter output);
-
-  static ShardBatchResult read(WireReader input) {
-    ChannelId channel = ChannelId.read(input);
-    return input.readBoolean()
-        ? new Committed(
-            channel, input.readUnsignedVarint(), SequenceList.read(input), SequenceList.read(input))
-        : new Refused(channel, input.readUnsignedVarint());
-  }
+public final class ShardBatchResult extends ChannelHeader {
+  private boolean isCommitted;
+  private long attempt;
+  private long endSequence;
+  private SequenceList fenced = SequenceList.EMPTY;
+  private SequenceList refused = SequenceList.EMPTY;
 
   /**
-   * Every operation below {@code endSequence} is decided for good. It is cumulative, so a lost
-   * result is repaired by the next.
+   * Writes that every operation below {@code endSequence} is decided for good. The result is
+   * cumulative, so a lost one is repaired by the next.
    *
    * @param fenced includes every fenced operation whose outcome the writer may not know yet
    * @param refused likewise, the retained publishes above the quota, and the probes of held packet
    *     ids. A publish that is in both lists had an expired ownership.
    */
-  record Committed(ChannelId channel, long endSequence, SequenceList fenced, SequenceList refused)
-      implements ShardBatchResult {
-    @Override
-    public void write(WireWriter output) {
-      fenced.write(channel.write(output).writeBoolean(true).writeUnsignedVarint(endSequence));
-      refused.write(output);
+  public static void writeCommitted(
+      WireWriter output,
+      ChannelHeader channel,
+      long endSequence,
+      SequenceList fenced,
+      SequenceList refused) {
+    fenced.write(channel.copyChannel(output).writeBoolean(true).writeUnsignedVarint(endSequence));
+    refused.write(output);
+  }
+
+  /** Writes the result of a {@code batch} that was not accepted, or whose outcome is unknown. */
+  public static void writeRefusal(WireWriter output, ShardBatch batch) {
+    batch.copyChannel(output).writeBoolean(false).writeUnsignedVarint(batch.getAttempt());
+  }
+
+  /** Views the next result of {@code input} and advances past it. */
+  public void read(WireReader input) {
+    readChannel(input);
+    isCommitted = input.readBoolean();
+    if (isCommitted) {
+      endSequence = input.readUnsignedVarint();
+      fenced = SequenceList.read(input);
+      refused = SequenceList.read(input);
+    } else {
+      attempt = input.readUnsignedVarint();
     }
   }
 
-  /** A shard batch of {@code attempt} was not accepted, or its outcome is unknown. */
-  record Refused(ChannelId channel, long attempt) implements ShardBatchResult {
-    @Override
-    public void write(WireWriter output) {
-      channel.write(output).writeBoolean(false).writeUnsignedVarint(attempt);
-    }
+  public boolean isCommitted() {
+    return isCommitted;
+  }
+
+  public long getAttempt() {
+    return attempt;
+  }
+
+  public long getEndSequence() {
+    return endSequence;
+  }
+
+  public SequenceList getFenced() {
+    return fenced;
+  }
+
+  public SequenceList getRefused() {
+    return refused;
   }
 }

@@ -1,7 +1,5 @@
 package io.onelog.stream.protocol;
 
-import static java.util.Objects.requireNonNull;
-
 import io.onelog.core.codec.WireWriter;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Message;
@@ -18,8 +16,37 @@ public final class WriteFrameBatcher {
   private final Messenger messenger;
   private final Function<ByteBuffer, Message> messageFactory;
   private final int frameBytes;
-  private final Map<Endpoint, WireWriter> frames = new HashMap<>();
-  private final List<Endpoint> pendingPeers = new ArrayList<>();
+  private final Map<Endpoint, Frame> frames = new HashMap<>();
+  private final List<Frame> pendingFrames = new ArrayList<>();
+
+  /** The next message to one peer. */
+  public final class Frame {
+    private final Endpoint peer;
+    private final WireWriter items = new WireWriter();
+
+    private Frame(Endpoint peer) {
+      this.peer = peer;
+    }
+
+    public Endpoint getPeer() {
+      return peer;
+    }
+
+    /** Returns the buffer to which the caller must append one item. */
+    public WireWriter startItem() {
+      if (items.getSize() == 0) {
+        pendingFrames.add(this);
+      } else if (items.getSize() >= frameBytes) {
+        sendItems();
+      }
+      return items;
+    }
+
+    private void sendItems() {
+      messenger.send(peer, messageFactory.apply(items.getView()));
+      items.clear();
+    }
+  }
 
   /** A frame is sent early once it holds {@code frameBytes}. */
   public WriteFrameBatcher(
@@ -29,26 +56,13 @@ public final class WriteFrameBatcher {
     this.frameBytes = frameBytes;
   }
 
-  /** Returns the buffer to which the caller must append one item for {@code peer}. */
-  public WireWriter startItem(Endpoint peer) {
-    WireWriter frame = frames.computeIfAbsent(peer, _ -> new WireWriter());
-    if (frame.getSize() == 0) {
-      pendingPeers.add(peer);
-    } else if (frame.getSize() >= frameBytes) {
-      sendFrame(peer, frame);
-    }
-    return frame;
+  /** Returns the frame of {@code peer}, which the caller may keep. */
+  public Frame getFrame(Endpoint peer) {
+    return frames.computeIfAbsent(peer, Frame::new);
   }
 
   public void sendAll() {
-    for (Endpoint peer : pendingPeers) {
-      sendFrame(peer, requireNonNull(frames.get(peer)));
-    }
-    pendingPeers.clear();
-  }
-
-  private void sendFrame(Endpoint peer, WireWriter frame) {
-    messenger.send(peer, messageFactory.apply(frame.getView()));
-    frame.clear();
+    pendingFrames.forEach(Frame::sendItems);
+    pendingFrames.clear();
   }
 }

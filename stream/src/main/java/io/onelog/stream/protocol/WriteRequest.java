@@ -5,9 +5,10 @@ import io.onelog.transport.Message;
 import java.nio.ByteBuffer;
 
 /**
- * Operations for the shards that one node leads. A new layout takes a new type id.
+ * Operations for the shards that one endpoint leads. A new layout takes a new type id.
  *
  * @param shardBatches a {@link ShardBatch} header and its {@link WriteOperation}s, repeated
+ * @param maxDelayNanos how long the leader may wait to merge the operations with later ones
  */
 @TypeId(300)
-public record WriteRequest(ByteBuffer shardBatches) implements Message {}
+public record WriteRequest(ByteBuffer shardBatches, long maxDelayNanos) implements Message {}

@@ -18,8 +18,11 @@ public final class Slice {
   private boolean isNull = true;
 
   /** Views {@code length} bytes of {@code buffer} from the absolute index {@code offset}. */
+  @SuppressWarnings("ReferenceEquality") // Storing a reference costs a barrier of the collector.
   public Slice wrap(ByteBuffer buffer, int offset, int length) {
-    this.buffer = buffer;
+    if (this.buffer != buffer) {
+      this.buffer = buffer;
+    }
     this.offset = offset;
     this.length = length;
     isNull = false;

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state that keeps each client id's connections in order within one shard.
@@ -32,18 +33,21 @@ final class ClientFences {
   private static final class Generation {
     final Long2LongHashMap minEpochsByClientKey = new Long2LongHashMap(NO_FENCE);
 
-    /** The floor that replaces the fences of this generation, or 0 if it has none. */
+    /** The floor that replaces the fences of this generation. */
     long floorEpoch;
   }
 
   private static final class SessionShardFences {
     long floorEpoch;
-    Generation older = new Generation();
-    Generation newer = new Generation();
+
+    // Null while empty, so that a publish does not read them.
+    @Nullable Generation older;
+    @Nullable Generation newer;
 
     long getMinEpoch(long clientKey) {
       return Math.max(
-          older.minEpochsByClientKey.get(clientKey), newer.minEpochsByClientKey.get(clientKey));
+          older == null ? NO_FENCE : older.minEpochsByClientKey.get(clientKey),
+          newer == null ? NO_FENCE : newer.minEpochsByClientKey.get(clientKey));
     }
   }
 
@@ -80,11 +84,13 @@ final class ClientFences {
    * collected, the floor of their session shard is at least {@code floorEpoch}.
    */
   void raiseFence(long clientKey, long minEpoch, long floorEpoch) {
-    Generation newer =
+    SessionShardFences fences =
         fencesBySessionShard.computeIfAbsent(
-                ConnectionEpochs.getSessionShardIndex(floorEpoch),
-                (int _) -> new SessionShardFences())
-            .newer;
+            ConnectionEpochs.getSessionShardIndex(floorEpoch), (int _) -> new SessionShardFences());
+    if (fences.newer == null) {
+      fences.newer = new Generation();
+    }
+    Generation newer = fences.newer;
     newer.floorEpoch = Math.max(newer.floorEpoch, floorEpoch);
     if (minEpoch > newer.minEpochsByClientKey.get(clientKey)
         && newer.minEpochsByClientKey.put(clientKey, minEpoch) == NO_FENCE) {
@@ -94,9 +100,10 @@ final class ClientFences {
 
   void collectGeneration() {
     for (SessionShardFences fences : fencesBySessionShard.values()) {
-      fences.floorEpoch = Math.max(fences.floorEpoch, fences.older.floorEpoch);
+      fences.floorEpoch =
+          Math.max(fences.floorEpoch, fences.older == null ? 0 : fences.older.floorEpoch);
       fences.older = fences.newer;
-      fences.newer = new Generation();
+      fences.newer = null;
     }
     olderFenceCount = newerFenceCount;
     newerFenceCount = 0;
@@ -136,7 +143,10 @@ final class ClientFences {
   }
 
   private static void addGeneration(
-      SnapshotEncoder snapshot, Generation generation, WireWriter log) {
+      SnapshotEncoder snapshot, @Nullable Generation generation, WireWriter log) {
+    if (generation == null) {
+      return;
+    }
     long floorEpoch = generation.floorEpoch;
     long[] clientKeys = new long[generation.minEpochsByClientKey.size()];
     long[] minEpochs = new long[clientKeys.length];

@@ -118,7 +118,7 @@ final class EntryAppender {
     awaitCommit(waiter);
   }
 
-  private long getLastAcceptedIndex() {
+  long getLastAcceptedIndex() {
     return replica.getLastIndex() + (openEntry == null ? 0 : 1);
   }
 

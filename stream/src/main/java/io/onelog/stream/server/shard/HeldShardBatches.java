@@ -21,27 +21,20 @@ final class HeldShardBatches {
   /** The memory that a held shard batch takes besides its operations, rounded up. */
   private static final int SHARD_BATCH_OVERHEAD_BYTES = 256;
 
-  private record HeldShardBatch(Endpoint sender, ShardBatch shardBatch) {}
+  private record HeldShardBatch(Endpoint sender, ByteBuffer shardBatch) {}
 
   private final SortedMap<ShardId, List<HeldShardBatch>> shardBatchesByShard = new TreeMap<>();
   private int heldBytes;
 
   /** Stores a copy of {@code shardBatch}, or returns false if there is no capacity for it. */
-  boolean tryHoldShardBatch(Endpoint sender, ShardBatch shardBatch) {
-    if (heldBytes + getHeldSize(shardBatch) > MAX_HELD_BYTES) {
+  boolean tryHoldShardBatch(ShardId shard, Endpoint sender, ShardBatch shardBatch) {
+    ByteBuffer copy = shardBatch.copyBytes();
+    if (heldBytes + getHeldSize(copy) > MAX_HELD_BYTES) {
       return false;
     }
-    heldBytes += getHeldSize(shardBatch);
-    ByteBuffer operations = shardBatch.operations();
-    ShardBatch copy =
-        new ShardBatch(
-            shardBatch.channel(),
-            shardBatch.attempt(),
-            shardBatch.completedSequence(),
-            shardBatch.firstSequence(),
-            ByteBuffer.allocate(operations.remaining()).put(operations.duplicate()).flip());
+    heldBytes += getHeldSize(copy);
     shardBatchesByShard
-        .computeIfAbsent(shardBatch.channel().shard(), _ -> new ArrayList<>())
+        .computeIfAbsent(shard, _ -> new ArrayList<>())
         .add(new HeldShardBatch(sender, copy));
     return true;
   }
@@ -53,7 +46,7 @@ final class HeldShardBatches {
   /**
    * Removes the shard batches of {@code shard} and passes them to {@code handler} in arrival order.
    */
-  void releaseShardBatches(ShardId shard, BiConsumer<Endpoint, ShardBatch> handler) {
+  void releaseShardBatches(ShardId shard, BiConsumer<Endpoint, ByteBuffer> handler) {
     List<HeldShardBatch> shardBatches = shardBatchesByShard.remove(shard);
     if (shardBatches != null) {
       for (HeldShardBatch held : shardBatches) {
@@ -63,7 +56,7 @@ final class HeldShardBatches {
     }
   }
 
-  private static int getHeldSize(ShardBatch shardBatch) {
-    return shardBatch.operations().remaining() + SHARD_BATCH_OVERHEAD_BYTES;
+  private static int getHeldSize(ByteBuffer shardBatch) {
+    return shardBatch.capacity() + SHARD_BATCH_OVERHEAD_BYTES;
   }
 }

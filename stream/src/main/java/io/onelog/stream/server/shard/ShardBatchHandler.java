@@ -1,13 +1,11 @@
 package io.onelog.stream.server.shard;
 
-import io.onelog.core.codec.WireReader;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
-import io.onelog.stream.protocol.ChannelId;
+import io.onelog.stream.protocol.ChannelHeader;
 import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.protocol.ShardBatch;
-import io.onelog.stream.protocol.ShardBatchResult;
-import io.onelog.stream.protocol.WriteFrameBatcher;
+import io.onelog.stream.protocol.WriteFrameBatcher.Frame;
 import io.onelog.stream.protocol.WriteOperation;
 import io.onelog.stream.protocol.WriteOperationType;
 import io.onelog.stream.record.BatchWriter;
@@ -15,7 +13,6 @@ import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.retained.RetainedQuota;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
 import io.onelog.stream.server.shard.ShardMetrics.ShardBatchRefusal;
-import io.onelog.transport.Endpoint;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -30,22 +27,11 @@ final class ShardBatchHandler {
   private final RetainedQuota retainedQuota;
   private final StateBudget.Account packetIds;
   private final ConnectionOrderGuard orderGuard;
-  private final WriteOperation operation = new WriteOperation();
+  private final PendingResults pendingResults = new PendingResults();
+
+  // Empty between shard batches.
   private final LongArrayList newlyFenced = new LongArrayList();
   private final LongArrayList newlyRefused = new LongArrayList();
-
-  private record Reply(
-      WriteFrameBatcher responses, Endpoint sender, ShardBatchResult.Committed result)
-      implements CommitWaiter {
-    @Override
-    public void onCommitted() {
-      result.write(responses.startItem(sender));
-    }
-
-    /** The writer resends when it learns of the next leader. */
-    @Override
-    public void onAborted() {}
-  }
 
   ShardBatchHandler(
       StreamShardContext context,
@@ -68,67 +54,74 @@ final class ShardBatchHandler {
                     accounts.clientFences(), state.getClientFences(), ageNanos));
   }
 
-  void handleShardBatch(Endpoint sender, ShardBatch shardBatch) {
-    ChannelId channel = shardBatch.channel();
-    WriterState writer = state.findWriter(channel.writerId());
-    if (writer == null || writer.epoch() < channel.writerEpoch()) {
-      writer = new WriterState(channel.writerEpoch(), 0, SequenceList.EMPTY, SequenceList.EMPTY);
-    }
-    if (writer.epoch() > channel.writerEpoch()) {
-      context.refuseShardBatch(sender, shardBatch, ShardBatchRefusal.STALE_WRITER);
-    } else if (shardBatch.firstSequence() > writer.endSequence()) {
-      context.refuseShardBatch(sender, shardBatch, ShardBatchRefusal.SEQUENCE_GAP);
+  /** Executes {@code batch}, or refuses it. Its result goes to {@code response}. */
+  void handleShardBatch(Frame response, ShardBatch batch, long maxDelayNanos) {
+    WriterTable writers = state.getWriters();
+    int row = writers.findRow(batch.getWriterId());
+    boolean isNewEpoch =
+        row == LongRowTable.NO_ROW || writers.getEpoch(row) < batch.getWriterEpoch();
+    long endSequence = isNewEpoch ? 0 : writers.getEndSequence(row);
+    if (!isNewEpoch && writers.getEpoch(row) > batch.getWriterEpoch()) {
+      context.refuseShardBatch(response, batch, ShardBatchRefusal.STALE_WRITER);
+    } else if (batch.getFirstSequence() > endSequence) {
+      context.refuseShardBatch(response, batch, ShardBatchRefusal.SEQUENCE_GAP);
     } else if (!replica.isWritable()) {
-      context.refuseShardBatch(sender, shardBatch, ShardBatchRefusal.NOT_WRITABLE);
+      context.refuseShardBatch(response, batch, ShardBatchRefusal.NOT_WRITABLE);
     } else {
-      executeShardBatch(sender, shardBatch, writer);
+      SequenceList fenced = isNewEpoch ? SequenceList.EMPTY : writers.getFenced(row);
+      SequenceList refused = isNewEpoch ? SequenceList.EMPTY : writers.getRefused(row);
+      executeShardBatch(response, batch, maxDelayNanos, endSequence, fenced, refused);
     }
   }
 
+  void onCommit(long commitIndex) {
+    pendingResults.onCommit(commitIndex);
+  }
+
   private void executeShardBatch(
-      Endpoint sender, ShardBatch shardBatch, WriterState initialWriter) {
-    ChannelId channel = shardBatch.channel();
-    WireReader input = new WireReader(shardBatch.operations());
-    long sequence = shardBatch.firstSequence();
-    long endSequence = initialWriter.endSequence();
-    SequenceList fenced = initialWriter.fenced().withoutBefore(shardBatch.completedSequence());
-    SequenceList refused = initialWriter.refused().withoutBefore(shardBatch.completedSequence());
-    for (; input.hasRemaining() && sequence < endSequence; sequence++) {
-      operation.read(input);
+      Frame response,
+      ShardBatch batch,
+      long maxDelayNanos,
+      long firstNewSequence,
+      SequenceList knownFenced,
+      SequenceList knownRefused) {
+    for (long sequence = batch.getFirstSequence();
+        sequence < firstNewSequence && batch.hasOperation();
+        sequence++) {
+      batch.readOperation();
       context.metrics().duplicateOperations.increment();
     }
-    orderGuard.advanceTime(
-        context.loop().getMonotonicNanos(), appender.getOpenEntry(Long.MAX_VALUE).changes());
+    long endSequence = firstNewSequence;
+    SequenceList fenced = knownFenced.withoutBefore(batch.getCompletedSequence());
+    SequenceList refused = knownRefused.withoutBefore(batch.getCompletedSequence());
     // A shard batch of duplicates also writes an entry, whose commit implies that of the originals.
     do {
-      EntryBuffer entry = appender.getOpenEntry(Long.MAX_VALUE);
-      for (; input.hasRemaining() && !appender.isFull(); endSequence++) {
-        operation.read(input);
-        executeOperation(entry, channel, endSequence);
+      EntryBuffer entry = appender.getOpenEntry(maxDelayNanos);
+      orderGuard.advanceTime(context.loop().getCycleNanos(), entry.changes());
+      boolean areAllAccepted = true;
+      for (; batch.hasOperation() && !appender.isFull(); endSequence++) {
+        areAllAccepted &= executeOperation(batch.readOperation(), entry, batch, endSequence);
       }
-      fenced = drainSequences(newlyFenced, fenced);
-      refused = drainSequences(newlyRefused, refused);
+      if (!areAllAccepted) {
+        fenced = drainSequences(newlyFenced, fenced);
+        refused = drainSequences(newlyRefused, refused);
+      }
       state
           .getMutator()
           .putWriter(
-              channel.writerId(),
-              channel.writerEpoch(),
+              batch.getWriterId(),
+              batch.getWriterEpoch(),
               endSequence,
               fenced,
               refused,
               entry.changes());
-      appender.awaitCommit(
-          new Reply(
-              context.responses(),
-              sender,
-              new ShardBatchResult.Committed(channel, endSequence, fenced, refused)),
-          context.metrics().publishAppendStage);
+      long entryIndex = appender.getLastAcceptedIndex();
+      context.metrics().publishAppendStage.startStage(appender, entryIndex);
+      pendingResults.addResult(entryIndex, response, batch, endSequence, fenced, refused);
       if (appender.isFull()) {
         appender.flush();
       }
-    } while (input.hasRemaining());
-    // Otherwise each idle shard would keep the whole frame of its last publish alive.
-    operation.getBody().setNull();
+    } while (batch.hasOperation());
   }
 
   private static SequenceList drainSequences(LongArrayList added, SequenceList known) {
@@ -141,33 +134,37 @@ final class ShardBatchHandler {
     return joined;
   }
 
-  private void executeOperation(EntryBuffer entry, ChannelId channel, long sequence) {
+  /** Returns false if it has added {@code sequence} to the newly fenced or refused ones. */
+  private boolean executeOperation(
+      WriteOperation operation, EntryBuffer entry, ChannelHeader channel, long sequence) {
     long sessionId = operation.getSessionId();
     WriteOperationType type = operation.getType();
     if (type != WriteOperationType.OPEN_SESSION
         && type != WriteOperationType.CLOSE_SESSION
-        && !(passFence(entry)
-            && passClientFence(entry, channel, sequence)
-            && admitPacketId(entry, sequence))) {
+        && !(passFence(operation, entry)
+            && passClientFence(operation, entry, channel, sequence)
+            && admitPacketId(operation, entry, sequence))) {
       context.metrics().fencedOperations.increment();
       newlyFenced.addLong(sequence);
-      return;
+      return false;
     }
     switch (type) {
-      case PUBLISH -> appendUnlessHeld(entry);
+      case PUBLISH -> appendUnlessHeld(operation, entry);
       case PUBLISH_RETAINED -> {
-        if (isPacketIdHeld() || reserveRetainedSpace(entry, channel)) {
+        if (isPacketIdHeld(operation) || reserveRetainedSpace(operation, entry, channel)) {
           appender.markRetainedRecord();
-          appendUnlessHeld(entry);
+          appendUnlessHeld(operation, entry);
         } else {
           context.metrics().refusedRetainedMessages.increment();
           newlyRefused.addLong(sequence);
+          return false;
         }
       }
       case PROBE -> {
-        if (isPacketIdHeld()) {
+        if (isPacketIdHeld(operation)) {
           context.metrics().duplicatePacketIds.increment();
           newlyRefused.addLong(sequence);
+          return false;
         }
       }
       case RELEASE ->
@@ -178,14 +175,15 @@ final class ShardBatchHandler {
               .raiseSessionEpoch(sessionId, operation.getConnectionEpoch(), entry.changes());
       case CLOSE_SESSION -> state.getMutator().closeSession(sessionId, entry.changes());
     }
+    return true;
   }
 
-  private boolean isPacketIdHeld() {
-    SessionFence session = state.getSessions().findSession(operation.getSessionId());
-    return session != null && session.isPacketIdHeld(operation.getPacketId());
+  private boolean isPacketIdHeld(WriteOperation operation) {
+    return state.getSessions().isPacketIdHeld(operation.getSessionId(), operation.getPacketId());
   }
 
-  private boolean reserveRetainedSpace(EntryBuffer entry, ChannelId channel) {
+  private boolean reserveRetainedSpace(
+      WriteOperation operation, EntryBuffer entry, ChannelHeader channel) {
     BatchWriter batch = context.scratchBatch();
     batch.reset(0, 0);
     batch.appendRecord(operation.getTimestamp(), operation.getBody());
@@ -205,20 +203,21 @@ final class ShardBatchHandler {
   }
 
   /** Returns whether the operation's connection may write, and raises the fence to its epoch. */
-  private boolean passFence(EntryBuffer entry) {
-    SessionFence session = state.getSessions().findSession(operation.getSessionId());
-    if (session == null) {
+  private boolean passFence(WriteOperation operation, EntryBuffer entry) {
+    long fenceEpoch = state.getSessions().getConnectionEpoch(operation.getSessionId());
+    if (fenceEpoch == SessionFenceTable.NOT_OPEN) {
       return operation.getType().isPublish() && operation.getPacketId() == 0;
     }
     long epoch = operation.getConnectionEpoch();
-    if (epoch > session.getConnectionEpoch()) {
+    if (epoch > fenceEpoch) {
       state.getMutator().raiseSessionEpoch(operation.getSessionId(), epoch, entry.changes());
     }
-    return epoch == session.getConnectionEpoch();
+    return epoch >= fenceEpoch;
   }
 
   /** Returns whether the operation keeps the order of its client id's connections. */
-  private boolean passClientFence(EntryBuffer entry, ChannelId channel, long sequence) {
+  private boolean passClientFence(
+      WriteOperation operation, EntryBuffer entry, ChannelHeader channel, long sequence) {
     if (!operation.getType().isPublish()) {
       return true;
     }
@@ -241,14 +240,11 @@ final class ShardBatchHandler {
    * it fences the connection, so that no later publish overtakes this one before the device resends
    * it.
    */
-  private boolean admitPacketId(EntryBuffer entry, long sequence) {
+  private boolean admitPacketId(WriteOperation operation, EntryBuffer entry, long sequence) {
     if (operation.getPacketId() == 0
         || !operation.getType().isPublish()
+        || state.getSessions().hasSlotFor(operation.getSessionId(), operation.getPacketId())
         || packetIds.hasSharedOrReservedRoom(1)) {
-      return true;
-    }
-    SessionFence session = state.getSessions().findSession(operation.getSessionId());
-    if (session == null || session.hasSlotFor(operation.getPacketId())) {
       return true;
     }
     packetIds.countRefusal();
@@ -262,7 +258,7 @@ final class ShardBatchHandler {
     return false;
   }
 
-  private void appendUnlessHeld(EntryBuffer entry) {
+  private void appendUnlessHeld(WriteOperation operation, EntryBuffer entry) {
     int packetId = operation.getPacketId();
     if (packetId == 0
         || state.getMutator().holdPacketId(operation.getSessionId(), packetId, entry.changes())) {

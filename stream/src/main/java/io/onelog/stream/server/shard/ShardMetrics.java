@@ -3,6 +3,7 @@ package io.onelog.stream.server.shard;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.Environment;
+import io.onelog.core.LoopCounter;
 import io.onelog.core.Stage;
 import io.onelog.core.StageSampler;
 import io.onelog.stream.record.ProduceError;
@@ -10,8 +11,8 @@ import java.util.Locale;
 
 /** The counters and samplers that all stream shards of a node share. */
 final class ShardMetrics {
-  final Counter receivedFrames;
-  final Counter appendedEntries;
+  final LoopCounter receivedFrames;
+  final LoopCounter appendedEntries;
   final Counter appendedRecords;
   final Counter duplicateOperations;
   final Counter duplicatePacketIds;
@@ -42,8 +43,8 @@ final class ShardMetrics {
     produceCommitStage = new StageSampler(environment, Stage.PRODUCE_COMMIT);
     refusedRetainedMessages = registry.counter("onelog.stream.refused.retained");
     unretainedWills = registry.counter("onelog.stream.unretained.wills");
-    receivedFrames = registry.counter("onelog.stream.received.frames");
-    appendedEntries = registry.counter("onelog.stream.appended.entries");
+    receivedFrames = LoopCounter.register(registry, "onelog.stream.received.frames");
+    appendedEntries = LoopCounter.register(registry, "onelog.stream.appended.entries");
     appendedRecords = registry.counter("onelog.stream.appended.records");
     duplicateOperations = registry.counter("onelog.stream.duplicates", "kind", "operation");
     duplicatePacketIds = registry.counter("onelog.stream.duplicates", "kind", "packet_id");

@@ -2,7 +2,7 @@ package io.onelog.stream.server.shard;
 
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
-import io.onelog.core.codec.WireReader;
+import io.onelog.core.ShardMap;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
@@ -44,6 +44,8 @@ public final class ShardServer {
   private final int nodeId;
   private final ReplicaManager replicas;
   private final HeldShardBatches heldShardBatches = new HeldShardBatches();
+  private final ShardMap<ShardBatchHandler> handlersOfLedShards = new ShardMap<>();
+  private final ShardBatch requestCursor = new ShardBatch();
 
   public ShardServer(
       Environment environment,
@@ -94,7 +96,16 @@ public final class ShardServer {
         context,
         replica,
         stream,
-        () -> heldShardBatches.releaseShardBatches(replica.getShardId(), this::handleShardBatch));
+        leadership -> onLeadershipChanged(replica.getShardId(), leadership));
+  }
+
+  private void onLeadershipChanged(ShardId shard, @Nullable Leadership leadership) {
+    if (leadership == null) {
+      handlersOfLedShards.remove(shard);
+    } else {
+      handlersOfLedShards.put(shard, leadership.shardBatches());
+      releaseShardBatches(shard);
+    }
   }
 
   /** Appends one batch from a Kafka producer. {@code batch} is borrowed. */
@@ -149,21 +160,30 @@ public final class ShardServer {
 
   private void onRequest(Endpoint sender, WriteRequest request) {
     context.metrics().receivedFrames.increment();
-    WireReader input = new WireReader(request.shardBatches());
-    while (input.hasRemaining()) {
-      handleShardBatch(sender, ShardBatch.read(input));
-    }
+    handleShardBatches(sender, requestCursor.wrap(request.shardBatches()), request.maxDelayNanos());
+    requestCursor.releaseInput();
     context.responses().sendAll();
   }
 
-  private void handleShardBatch(Endpoint sender, ShardBatch shardBatch) {
-    ShardId shard = shardBatch.channel().shard();
-    Leadership leadership = findLeadership(shard);
-    if (leadership != null) {
-      leadership.shardBatches().handleShardBatch(sender, shardBatch);
-    } else if (!mayBecomeLeader(shard) || !heldShardBatches.tryHoldShardBatch(sender, shardBatch)) {
-      context.refuseShardBatch(sender, shardBatch, ShardBatchRefusal.NOT_LEADER);
+  private void handleShardBatches(Endpoint sender, ShardBatch cursor, long maxDelayNanos) {
+    WriteFrameBatcher.Frame response = context.responses().getFrame(sender);
+    while (cursor.readNext()) {
+      ShardBatchHandler handler =
+          handlersOfLedShards.get(cursor.getStreamId(), cursor.getShardIndex());
+      if (handler != null) {
+        handler.handleShardBatch(response, cursor, maxDelayNanos);
+        continue;
+      }
+      ShardId shard = new ShardId(cursor.getStreamId(), cursor.getShardIndex());
+      if (!mayBecomeLeader(shard) || !heldShardBatches.tryHoldShardBatch(shard, sender, cursor)) {
+        context.refuseShardBatch(response, cursor, ShardBatchRefusal.NOT_LEADER);
+      }
     }
+  }
+
+  private void releaseShardBatches(ShardId shard) {
+    heldShardBatches.releaseShardBatches(
+        shard, (sender, bytes) -> handleShardBatches(sender, new ShardBatch().wrap(bytes), 0));
   }
 
   /** A deposed leader may lack a message, so it does not answer, and the sender retries. */
@@ -208,7 +228,7 @@ public final class ShardServer {
   private void releaseObsoleteShardBatches() {
     for (ShardId shard : heldShardBatches.copyShardIds()) {
       if (!mayBecomeLeader(shard)) {
-        heldShardBatches.releaseShardBatches(shard, this::handleShardBatch);
+        releaseShardBatches(shard);
       }
     }
     context.responses().sendAll();

@@ -3,14 +3,12 @@ package io.onelog.stream.server.shard;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.SlicedTask;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /** Writes the items of a snapshot in slices. The items must not change once they are added. */
 final class SnapshotEncoder implements SlicedTask {
@@ -28,13 +26,6 @@ final class SnapshotEncoder implements SlicedTask {
   SnapshotEncoder(WireWriter output, boolean sortsKeys) {
     this.output = output;
     this.sortsKeys = sortsKeys;
-  }
-
-  static long[] copyKeys(Long2ObjectHashMap<?> map) {
-    long[] keys = new long[map.size()];
-    var iterator = map.keySet().iterator();
-    Arrays.setAll(keys, _ -> iterator.nextLong());
-    return keys;
   }
 
   void addItem(Runnable writeItem) {

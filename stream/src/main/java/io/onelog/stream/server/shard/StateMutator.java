@@ -26,7 +26,6 @@ final class StateMutator {
     this.state = state;
   }
 
-  /** Takes the components of a {@link WriterState}, which the decoder creates. */
   void putWriter(
       long writerId,
       long epoch,
@@ -45,7 +44,7 @@ final class StateMutator {
   }
 
   void closeSession(long sessionId, WireWriter log) {
-    if (state.getSessions().findSession(sessionId) != null) {
+    if (state.getSessions().getConnectionEpoch(sessionId) != SessionFenceTable.NOT_OPEN) {
       logAndApply(
           StateChanges.startChange(StateChanges.SESSION_CLOSED, sessionId, scratch.clear()), log);
     }

@@ -29,7 +29,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
   private final Replica replica;
   private final TopicTemplate template;
 
-  private final Runnable leadershipListener;
+  private final Consumer<@Nullable Leadership> leadershipListener;
 
   private final ShardBudgets.Accounts accounts;
   private StreamConfig config;
@@ -59,9 +59,12 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
     }
   }
 
-  /** {@code leadershipListener} runs each time that the replica has become a ready leader. */
+  /** {@code leadershipListener} gets each leadership when it is ready, and null when it ends. */
   StreamShard(
-      StreamShardContext context, Replica replica, StreamInfo stream, Runnable leadershipListener) {
+      StreamShardContext context,
+      Replica replica,
+      StreamInfo stream,
+      Consumer<@Nullable Leadership> leadershipListener) {
     this.leadershipListener = leadershipListener;
     this.context = context;
     this.replica = replica;
@@ -76,7 +79,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
   }
 
   void updateRetainedTransfers() {
-    if (template.isCatchAll() && leadership != null && replica.isWritable()) {
+    if (leadership != null && template.isCatchAll() && replica.isWritable()) {
       leadership.retainedTransfers().logStreamChanges(context.view().getMetadata());
     }
   }
@@ -176,7 +179,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
     leadership.tombstoneCollector().startCollectionIfDue();
     leadership.retainedExpirer().scheduleCheckIfNeeded();
     updateRetainedTransfers();
-    leadershipListener.run();
+    leadershipListener.accept(leadership);
   }
 
   @Override
@@ -184,6 +187,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
     Leadership lost = leadership;
     leadership = null;
     if (lost != null) {
+      leadershipListener.accept(null);
       lost.tombstoneCollector().endCollection();
       lost.retainedExpirer().close();
       lost.appender().abortWaiters();
@@ -194,9 +198,10 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
   public void onCommit(long commitIndex) {
     commitRetainedChanges();
     if (leadership != null) {
+      leadership.shardBatches().onCommit(commitIndex);
       leadership.appender().onCommit(commitIndex);
     }
-    if (leadership != null) {
+    if (leadership != null && state.usesRetainedTable()) {
       leadership.tombstoneCollector().startCollectionIfDue();
       leadership.retainedExpirer().scheduleCheckIfNeeded();
     }
@@ -244,10 +249,16 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
 
   @Override
   public void close() {
+    if (leadership != null) {
+      leadershipListener.accept(null);
+    }
     accounts.close();
   }
 
   private void updateAccounts() {
+    if (!state.takeSizeChange()) {
+      return;
+    }
     RetainedTable table = state.getRetainedTable();
     accounts
         .retainedMessages()
@@ -279,11 +290,13 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
   }
 
   private void commitRetainedChanges() {
-    int unretainedCount = state.getRetainedTable().commitChanges(replica.getCommitOffset());
-    if (leadership != null) {
-      leadership.retainedQuota().releaseCommitted(replica.getCommitOffset());
-      if (unretainedCount > 0) {
-        context.metrics().unretainedWills.increment(unretainedCount);
+    if (state.usesRetainedTable()) {
+      int unretainedCount = state.getRetainedTable().commitChanges(replica.getCommitOffset());
+      if (leadership != null) {
+        leadership.retainedQuota().releaseCommitted(replica.getCommitOffset());
+        if (unretainedCount > 0) {
+          context.metrics().unretainedWills.increment(unretainedCount);
+        }
       }
     }
     updateAccounts();

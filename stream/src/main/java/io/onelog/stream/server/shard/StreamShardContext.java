@@ -13,7 +13,6 @@ import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.compaction.Compactor;
 import io.onelog.stream.server.shard.ShardMetrics.ShardBatchRefusal;
-import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +33,10 @@ record StreamShardContext(
     Compactor compactor,
     ShardBudgets budgets) {
 
-  void refuseShardBatch(Endpoint sender, ShardBatch shardBatch, ShardBatchRefusal reason) {
+  void refuseShardBatch(
+      WriteFrameBatcher.Frame response, ShardBatch shardBatch, ShardBatchRefusal reason) {
     metrics.countRefusal(reason);
-    new ShardBatchResult.Refused(shardBatch.channel(), shardBatch.attempt())
-        .write(responses.startItem(sender));
+    ShardBatchResult.writeRefusal(response.startItem(), shardBatch);
   }
 
   void refuseBatch(ProduceCallback callback, ProduceError error, @Nullable String message) {

@@ -12,10 +12,8 @@ import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
 import io.onelog.stream.server.retained.RetainedTable;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamShardState {
 
-  private final Long2ObjectHashMap<WriterState> writers = new Long2ObjectHashMap<>();
+  private final WriterTable writers = new WriterTable();
   private final SessionFenceTable sessions = new SessionFenceTable();
   private final ClientFences clientFences = new ClientFences();
   private final ProducerTable producers = new ProducerTable();
@@ -34,6 +32,8 @@ final class StreamShardState {
   private final AppendTimes appendTimes = new AppendTimes();
   private final StateMutator mutator = new StateMutator(this);
   private CompactedChunkIndex chunkIndex = CompactedChunkIndex.EMPTY;
+  private boolean usesRetainedTable;
+  private boolean hasSizeChange = true;
 
   /**
    * The last StateChanges.APPEND_RANGE, which gives the append time of its entry's retained
@@ -108,8 +108,21 @@ final class StreamShardState {
     retainedPolicy = null;
   }
 
-  @Nullable WriterState findWriter(long writerId) {
-    return writers.get(writerId);
+  /** Returns the writers, for queries only. */
+  WriterTable getWriters() {
+    return writers;
+  }
+
+  /** Returns false until a change concerns retained messages, which most shards never have. */
+  boolean usesRetainedTable() {
+    return usesRetainedTable;
+  }
+
+  /** Returns whether the size that a budget counts may have changed since the last call. */
+  boolean takeSizeChange() {
+    boolean mayHaveChanged = hasSizeChange || usesRetainedTable;
+    hasSizeChange = false;
+    return mayHaveChanged;
   }
 
   /** Returns the producers, for queries only. */
@@ -152,18 +165,32 @@ final class StreamShardState {
     long id = input.readUnsignedVarint();
     switch (type) {
       case StateChanges.WRITER, StateChanges.WRITER_REFUSALS ->
-          writers.put(
+          writers.putWriter(
               id,
-              new WriterState(
-                  input.readUnsignedVarint(),
-                  input.readUnsignedVarint(),
-                  SequenceList.read(input),
-                  type == StateChanges.WRITER ? SequenceList.EMPTY : SequenceList.read(input)));
+              input.readUnsignedVarint(),
+              input.readUnsignedVarint(),
+              SequenceList.read(input),
+              type == StateChanges.WRITER ? SequenceList.EMPTY : SequenceList.read(input));
+      case StateChanges.ID_HELD, StateChanges.ID_RELEASED -> {
+        long previousBytes = sessions.getPacketIdBytes();
+        if (type == StateChanges.ID_HELD) {
+          sessions.addPacketId(id, readPacketId(input));
+        } else {
+          sessions.removePacketId(id, readPacketId(input));
+        }
+        hasSizeChange |= sessions.getPacketIdBytes() != previousBytes;
+      }
+      default -> applyOtherChange(type, id, input);
+    }
+  }
+
+  /** Applies a change that an ordinary reading does not cause. */
+  private void applyOtherChange(byte type, long id, WireReader input) {
+    hasSizeChange = true;
+    switch (type) {
       case StateChanges.SESSION_EPOCH -> sessions.raiseEpoch(id, input.readUnsignedVarint());
       case StateChanges.SESSION_CLOSED -> sessions.removeSession(id);
-      case StateChanges.ID_HELD -> sessions.addPacketId(id, readPacketId(input));
-      case StateChanges.ID_RELEASED -> sessions.removePacketId(id, readPacketId(input));
-      case StateChanges.UNRETAINED_WILL -> unretainedOffsets.add(id);
+
       case StateChanges.PRODUCER_BATCH, StateChanges.PRODUCER_TIMESTAMPED_BATCH ->
           producers.addBatch(
               new ProducerTable.Batch(
@@ -186,6 +213,21 @@ final class StreamShardState {
       case StateChanges.FENCES_COLLECTED -> clientFences.collectGeneration();
       case StateChanges.PRODUCER_ADOPTED -> producers.adoptProducer(id);
       case StateChanges.PRODUCER_EXPIRED -> producers.expireProducer(id);
+
+      case StateChanges.APPEND_TIME -> {}
+      case StateChanges.APPEND_RANGE ->
+          applyAppendRange(StateChanges.APPEND_RANGE_CODEC.read(input), id);
+      case StateChanges.RETENTION_RANGE ->
+          appendTimes.addRange(StateChanges.APPEND_RANGE_CODEC.read(input), id);
+      case StateChanges.CHUNK -> input.skip((int) id);
+      case StateChanges.CHUNK_INDEX -> chunkIndex = CompactedChunkIndex.CODEC.read(input);
+      default -> applyRetainedChange(type, id, input);
+    }
+  }
+
+  private void applyRetainedChange(byte type, long id, WireReader input) {
+    usesRetainedTable = true;
+    switch (type) {
       case StateChanges.RETAINED_RECORDS -> {
         firstRetainedOffset = id;
         retainedPolicy =
@@ -199,13 +241,7 @@ final class StreamShardState {
       case StateChanges.RETAINED_CHANGE ->
           retained.applyChange(RetainedTable.Change.CODEC.read(input));
       case StateChanges.RETAINED_TABLE -> retained.readSnapshot(input);
-      case StateChanges.APPEND_TIME -> {}
-      case StateChanges.APPEND_RANGE ->
-          applyAppendRange(StateChanges.APPEND_RANGE_CODEC.read(input), id);
-      case StateChanges.RETENTION_RANGE ->
-          appendTimes.addRange(StateChanges.APPEND_RANGE_CODEC.read(input), id);
-      case StateChanges.CHUNK -> input.skip((int) id);
-      case StateChanges.CHUNK_INDEX -> chunkIndex = CompactedChunkIndex.CODEC.read(input);
+      case StateChanges.UNRETAINED_WILL -> unretainedOffsets.add(id);
       default -> throw new DecodeException("shard state change type=" + type + " is unknown");
     }
   }
@@ -226,11 +262,7 @@ final class StreamShardState {
 
   private SlicedTask beginSnapshot(WireWriter log, boolean sortsKeys) {
     log.writeByte(StateChanges.FORMAT_VERSION);
-    for (long writerId : Arrays.stream(SnapshotEncoder.copyKeys(writers)).sorted().toArray()) {
-      WriterState writer = Objects.requireNonNull(writers.get(writerId));
-      StateChanges.writeWriter(
-          writerId, writer.epoch(), writer.endSequence(), writer.fenced(), writer.refused(), log);
-    }
+    writers.writeSnapshot(log);
     if (producers.getMaxExpiredProducerId() >= 0) {
       StateChanges.startChange(
           StateChanges.PRODUCER_EXPIRED, producers.getMaxExpiredProducerId(), log);

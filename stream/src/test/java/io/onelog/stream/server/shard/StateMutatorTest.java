@@ -43,7 +43,7 @@ class StateMutatorTest {
 
     follower.apply(log.getView());
 
-    assertThat(state.findWriter(1).fenced().contains(999)).isTrue();
+    assertThat(state.getWriters().getFenced(state.getWriters().findRow(1)).contains(999)).isTrue();
     assertThat(state.getSessions().isPacketIdHeld(SESSION_ID, 9)).isTrue();
     assertThat(follower.takeSnapshot()).isEqualTo(state.takeSnapshot());
   }

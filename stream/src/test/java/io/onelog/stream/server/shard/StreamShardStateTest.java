@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -120,17 +121,23 @@ class StreamShardStateTest {
   @Test
   void shouldHoldPacketIdsLikeSet() {
     SplittableRandom random = new SplittableRandom(1);
-    SessionFence session = new SessionFence();
+    SessionFenceTable sessions = new SessionFenceTable();
+    sessions.raiseEpoch(1, 1);
     Set<Integer> expected = new HashSet<>();
     for (int i = 0; i < 2000; i++) {
       int packetId = random.nextInt(65_531, 65_536);
       if (random.nextBoolean()) {
-        assertThat(session.holdPacketId(packetId)).isEqualTo(expected.add(packetId));
+        sessions.addPacketId(1, packetId);
+        expected.add(packetId);
       } else {
-        assertThat(session.releasePacketId(packetId)).isEqualTo(expected.remove(packetId));
+        sessions.removePacketId(1, packetId);
+        expected.remove(packetId);
       }
-      assertThat(session.getSortedPacketIds())
-          .containsExactly(expected.stream().mapToInt(id -> id).sorted().toArray());
+      assertThat(IntStream.range(65_531, 65_536).filter(id -> sessions.isPacketIdHeld(1, id)))
+          .containsExactlyInAnyOrderElementsOf(expected);
+      if (expected.isEmpty()) {
+        assertThat(sessions.getPacketIdBytes()).isZero();
+      }
     }
   }
 
@@ -218,7 +225,7 @@ class StreamShardStateTest {
   private void changeRandomly(StreamShardState leader, SplittableRandom random) {
     long id = random.nextInt(1, 5);
     int number = random.nextInt(1, 5);
-    boolean isOpen = leader.getSessions().findSession(id) != null;
+    boolean isOpen = leader.getSessions().getConnectionEpoch(id) != SessionFenceTable.NOT_OPEN;
     switch (random.nextInt(isOpen ? 12 : 5)) {
       case 0 -> {
         SequenceList fenced = SequenceList.EMPTY.withAppended(new long[] {number, 300});

@@ -1,0 +1,128 @@
+package io.onelog.stream.client;
+
+import static io.onelog.stream.client.OperationStore.NO_SLOT;
+
+import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.protocol.WriteOperationType;
+
+/**
+ * The numbered operations of one channel that have no outcome yet: first the sent ones, then the
+ * unsent ones. It is a linked list of slots in an {@link OperationStore}. {@link Channel} extends
+ * it because a second object would be a second cache miss per reading.
+ */
+class OperationQueue {
+  private final OperationStore store;
+  private int firstSlot = NO_SLOT;
+  private int unsentSlot = NO_SLOT;
+  private int lastSlot = NO_SLOT;
+  private long firstSequence;
+  private int sentCount;
+  private int operationCount;
+  private int sentBytes;
+  private int sizeBytes;
+
+  OperationQueue(OperationStore store) {
+    this.store = store;
+  }
+
+  /** Returns the output for the next operation, which {@link #addOperation} adds. */
+  final WireWriter startOperation() {
+    return store.startOperation();
+  }
+
+  final void addOperation(PublishListener listener, int token) {
+    lastSlot = store.finishOperation(isEmpty() ? NO_SLOT : lastSlot, listener, token);
+    if (isEmpty()) {
+      firstSlot = lastSlot;
+    }
+    if (!hasUnsentOperation()) {
+      unsentSlot = lastSlot;
+    }
+    operationCount++;
+    sizeBytes += store.getLength(lastSlot);
+  }
+
+  /**
+   * Removes the oldest operation, sent or not, then calls its listener, which may add operations.
+   */
+  final void completeFirst(PublishOutcome outcome) {
+    int slot = firstSlot;
+    firstSlot = store.getNextSlot(slot);
+    firstSequence++;
+    operationCount--;
+    sizeBytes -= store.getLength(slot);
+    if (sentCount == 0) {
+      unsentSlot = firstSlot;
+    } else {
+      sentCount--;
+      sentBytes -= store.getLength(slot);
+    }
+    store.completeOperation(slot, outcome);
+  }
+
+  /** Returns the size of the most unsent operations within {@code maxBytes}; at least one. */
+  final int measureUnsentRun(int maxBytes) {
+    if (sizeBytes - sentBytes <= maxBytes) {
+      return sizeBytes - sentBytes;
+    }
+    int runBytes = 0;
+    int slot = unsentSlot;
+    do {
+      runBytes += store.getLength(slot);
+      slot = store.getNextSlot(slot);
+    } while (slot != NO_SLOT && runBytes + store.getLength(slot) <= maxBytes);
+    return runBytes;
+  }
+
+  /**
+   * Appends the run that {@link #measureUnsentRun} found to {@code output}, and marks it as sent.
+   */
+  final void writeUnsentRun(int runBytes, WireWriter output) {
+    int endBytes = sentBytes + runBytes;
+    while (sentBytes < endBytes) {
+      store.copyOperation(unsentSlot, output);
+      sentCount++;
+      sentBytes += store.getLength(unsentSlot);
+      unsentSlot = store.getNextSlot(unsentSlot);
+    }
+  }
+
+  final void markAllUnsent() {
+    unsentSlot = firstSlot;
+    sentCount = 0;
+    sentBytes = 0;
+  }
+
+  final boolean isEmpty() {
+    return operationCount == 0;
+  }
+
+  final boolean hasUnsentOperation() {
+    return sentCount < operationCount;
+  }
+
+  final WriteOperationType getFirstType() {
+    return WriteOperationType.fromCode(store.getFirstByte(firstSlot));
+  }
+
+  final long getFirstSequence() {
+    return firstSequence;
+  }
+
+  /** Returns the sequence of the first unsent operation. */
+  final long getSendSequence() {
+    return firstSequence + sentCount;
+  }
+
+  final long getEndSequence() {
+    return firstSequence + operationCount;
+  }
+
+  final int getSentBytes() {
+    return sentBytes;
+  }
+
+  final int getSizeBytes() {
+    return sizeBytes;
+  }
+}

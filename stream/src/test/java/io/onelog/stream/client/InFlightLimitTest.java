@@ -1,0 +1,30 @@
+package io.onelog.stream.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class InFlightLimitTest {
+  private final InFlightLimit limit = new InFlightLimit();
+  private long nowNanos;
+
+  @Test
+  void shouldGrowWithShortRoundTripsAndShrinkWithLongOnes() {
+    limit.setBounds(1000, 4000);
+    assertThat(limit.getBytes()).isEqualTo(1000);
+
+    commitFullWindows(Duration.ofMillis(20));
+    assertThat(limit.getBytes()).isEqualTo(4000);
+
+    commitFullWindows(Duration.ofMillis(80));
+    assertThat(limit.getBytes()).isEqualTo(1000);
+  }
+
+  private void commitFullWindows(Duration roundTrip) {
+    for (int count = 0; count < 10; count++) {
+      nowNanos += roundTrip.toNanos();
+      limit.recordCommit((int) limit.getBytes(), nowNanos);
+    }
+  }
+}
