@@ -20,9 +20,13 @@ final class AcknowledgmentQueue {
   private static final PacketType[] TYPES = PacketType.values();
   private static final ReasonCode[] REASONS = ReasonCode.values();
   private static final long ONE_COMMIT = 1L << 32;
-  private static final int INITIAL_CAPACITY = 2;
+  private static final int MIN_CAPACITY = 2;
+  private static final long[] NO_ENTRIES = new long[0];
 
-  private long[] entries = new long[INITIAL_CAPACITY];
+  /** Outside the ring, so that a device with one publish in flight has no array. */
+  private long head;
+
+  private long[] entries = NO_ENTRIES;
   private int headToken;
   private int size;
 
@@ -37,35 +41,34 @@ final class AcknowledgmentQueue {
 
   /** Adds an acknowledgment that is ready after {@code commitCount} calls of {@link #complete}. */
   void add(PacketType type, int packetId, ReasonCode reason, int commitCount) {
-    if (size == entries.length) {
+    if (size > entries.length) {
       growRing();
     }
-    entries[toIndex(getNextToken())] =
-        commitCount * ONE_COMMIT | (long) reason.ordinal() << 24 | type.ordinal() << 16 | packetId;
+    setEntry(
+        getNextToken(),
+        commitCount * ONE_COMMIT | (long) reason.ordinal() << 24 | type.ordinal() << 16 | packetId);
     size++;
   }
 
   /** Records one of the commits for which the acknowledgment {@code token} waits. */
   void complete(int token) {
     checkInvariant(
-        Integer.compareUnsigned(token - headToken, size) < 0
-            && entries[toIndex(token)] >= ONE_COMMIT,
+        Integer.compareUnsigned(token - headToken, size) < 0 && getEntry(token) >= ONE_COMMIT,
         "token=%d waits for no commit, headToken=%d",
         token,
         headToken);
-    entries[toIndex(token)] -= ONE_COMMIT;
+    setEntry(token, getEntry(token) - ONE_COMMIT);
   }
 
   /** Makes the acknowledgment {@code token} negative. */
   void setReason(int token, ReasonCode reason) {
-    int index = toIndex(token);
-    entries[index] = (entries[index] & ~(0xFFL << 24)) | (long) reason.ordinal() << 24;
+    setEntry(token, (getEntry(token) & ~(0xFFL << 24)) | (long) reason.ordinal() << 24);
   }
 
   /** Gives the head's reason to the acknowledgments of its duplicates. */
   void copyHeadReasonToDuplicates() {
     for (int i = 1; i < size; i++) {
-      if (((entries[toIndex(headToken + i)] ^ getHead()) & 0xFF_FFFF) == 0) {
+      if (((getEntry(headToken + i) ^ head) & 0xFF_FFFF) == 0) {
         setReason(headToken + i, getHeadReason());
       }
     }
@@ -76,11 +79,11 @@ final class AcknowledgmentQueue {
   }
 
   boolean isHeadReady() {
-    return size > 0 && getHead() < ONE_COMMIT;
+    return size > 0 && head < ONE_COMMIT;
   }
 
   PacketType getType(int token) {
-    return TYPES[(int) (entries[toIndex(token)] >>> 16) & 0xFF];
+    return TYPES[(int) (getEntry(token) >>> 16) & 0xFF];
   }
 
   PacketType getHeadType() {
@@ -88,20 +91,30 @@ final class AcknowledgmentQueue {
   }
 
   ReasonCode getHeadReason() {
-    return REASONS[(int) (getHead() >>> 24) & 0xFF];
+    return REASONS[(int) (head >>> 24) & 0xFF];
   }
 
   int getHeadPacketId() {
-    return (int) getHead() & 0xFFFF;
+    return (int) head & 0xFFFF;
   }
 
   void removeHead() {
     headToken++;
-    size--;
+    if (--size > 0) {
+      head = entries[toIndex(headToken)];
+    }
   }
 
-  private long getHead() {
-    return entries[toIndex(headToken)];
+  private long getEntry(int token) {
+    return token == headToken ? head : entries[toIndex(token)];
+  }
+
+  private void setEntry(int token, long entry) {
+    if (token == headToken) {
+      head = entry;
+    } else {
+      entries[toIndex(token)] = entry;
+    }
   }
 
   private int toIndex(int token) {
@@ -109,8 +122,8 @@ final class AcknowledgmentQueue {
   }
 
   private void growRing() {
-    long[] grown = new long[entries.length * 2];
-    for (int i = 0; i < size; i++) {
+    long[] grown = new long[Math.max(MIN_CAPACITY, entries.length * 2)];
+    for (int i = 1; i < size; i++) {
       grown[(headToken + i) & (grown.length - 1)] = entries[toIndex(headToken + i)];
     }
     entries = grown;

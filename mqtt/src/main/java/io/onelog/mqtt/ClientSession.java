@@ -83,20 +83,10 @@ final class ClientSession implements SessionListener {
     };
   }
 
-  /**
-   * Handles a packet that follows CONNACK.
-   *
-   * @return false if it must be offered again after {@link MqttConnection#resume}
-   */
-  boolean tryHandle(PacketType type, ByteBuffer packet, int packetBytes) {
+  /** Handles a packet that follows CONNACK, other than PUBLISH and PUBREL. */
+  void handlePacket(PacketType type, ByteBuffer packet, int packetBytes) {
     ProtocolVersion version = output.getVersion();
     switch (type) {
-      case PUBLISH -> {
-        return Objects.requireNonNull(publisher).tryPublish(packet, packetBytes);
-      }
-      case PUBREL -> {
-        return Objects.requireNonNull(publisher).tryRelease(decodePacketId(packet, packetBytes));
-      }
       case PUBACK -> handle.acknowledge(decodeReceipt(packet, packetBytes));
       case PUBREC -> {
         int packetId = decodeReceipt(packet, packetBytes);
@@ -120,7 +110,6 @@ final class ClientSession implements SessionListener {
           disconnect(context.controlDecoder.decodeDisconnect(version, packet, packetBytes));
       default -> throw createProtocolError(type + " is not expected from a connected client");
     }
-    return true;
   }
 
   /** Returns since when an acknowledgment has been waiting, or {@code nowNanos} if none is. */
@@ -172,7 +161,7 @@ final class ClientSession implements SessionListener {
     if (!session.sessionPresent()) {
       context.admission.chargeNewSession();
     }
-    connection.onEstablished();
+    connection.onEstablished(publisher);
   }
 
   @Override

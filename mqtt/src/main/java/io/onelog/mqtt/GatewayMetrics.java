@@ -20,7 +20,7 @@ final class GatewayMetrics {
   final Counter throttledConnections;
   final Counter pacedConnects;
   final Counter pacedPublishes;
-  final Counter receivedPublishes;
+
   final Counter refusedPublishes;
   final Counter sentPublishes;
   final Counter deferredPackets;
@@ -36,8 +36,11 @@ final class GatewayMetrics {
   final StageSampler acknowledgeStage;
 
   private final MeterRegistry registry;
+  private final Counter receivedPublishes;
   private final Map<CloseCause, Counter> closedConnections = new EnumMap<>(CloseCause.class);
   private final Map<ReasonCode, Counter> invalidPackets = new EnumMap<>(ReasonCode.class);
+
+  private int unreportedPublishCount;
 
   GatewayMetrics(Environment environment) {
     registry = environment.metrics();
@@ -57,6 +60,16 @@ final class GatewayMetrics {
     unauthorizedPublishes = registry.counter(PREFIX + "publishes.unauthorized");
     unauthorizedFilters = registry.counter(PREFIX + "filters.unauthorized");
     pauses = registry.counter(PREFIX + "pauses");
+  }
+
+  /** Counts without an atomic instruction. {@link #reportPublishes} makes the count visible. */
+  void countReceivedPublish() {
+    unreportedPublishCount++;
+  }
+
+  void reportPublishes() {
+    receivedPublishes.increment(unreportedPublishCount);
+    unreportedPublishCount = 0;
   }
 
   void countClosedConnection(CloseCause cause) {

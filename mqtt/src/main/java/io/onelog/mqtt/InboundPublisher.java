@@ -2,6 +2,7 @@ package io.onelog.mqtt;
 
 import static io.onelog.mqtt.codec.ReasonCode.SUCCESS;
 import static io.onelog.stream.client.PublishClient.NO_PACKET_ID;
+import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
 import io.onelog.mqtt.codec.PacketType;
@@ -19,7 +20,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +50,7 @@ final class InboundPublisher implements PublishListener {
   private final MqttConnection connection;
   private final PacketOutput output;
   private final SessionHandle session;
-  private final PublishWindow window;
+
   private final long sessionId;
   private final long connectionEpoch;
   private final long clientKey;
@@ -60,16 +60,16 @@ final class InboundPublisher implements PublishListener {
   /** The shards in which the durable session may hold packet ids, sorted. */
   private ShardId[] usedShards;
 
-  /** The shard of each QoS 2 packet id of this connection that awaits PUBREL. */
-  private @Nullable Int2ObjectHashMap<ShardId> heldPacketIds;
+  /** Null until the first QoS 2 publish. */
+  private @Nullable HeldPacketIds heldPacketIds;
 
   /** Set while a resent PUBLISH is the packet that waits. */
   private @Nullable ResendProbe resendProbe;
 
   private @Nullable TopicAliases topicAliases;
 
-  /** Null until the first QoS 0 publish. */
-  private @Nullable PublishListener qos0Listener;
+  /** Null until the first publish that takes a slot. */
+  private @Nullable PublishWindow window;
 
   private int pendingQos0Count;
 
@@ -86,6 +86,8 @@ final class InboundPublisher implements PublishListener {
 
   /** When the oldest pending acknowledgment became the oldest. */
   private long waitStartNanos;
+
+  private long lastPublishNanos;
 
   InboundPublisher(
       GatewayContext context,
@@ -104,7 +106,7 @@ final class InboundPublisher implements PublishListener {
     this.isDurable = info.sessionPresent() || info.expirySeconds() > 0;
     this.usedShards = info.usedShards().toArray(NO_SHARDS);
     Arrays.sort(usedShards);
-    this.window = new PublishWindow(context, connection);
+    this.lastPublishNanos = context.loop.getCycleNanos();
   }
 
   /** Returns since when an acknowledgment has been waiting, or {@code nowNanos} if none is. */
@@ -118,7 +120,8 @@ final class InboundPublisher implements PublishListener {
    */
   boolean finishExchanges() {
     isFinishing = true;
-    return acknowledgments.getSize() == 0 && (heldPacketIds == null || heldPacketIds.isEmpty());
+    return acknowledgments.getSize() == 0
+        && (heldPacketIds == null || heldPacketIds.getSize() == 0);
   }
 
   /** Returns whether a fence could now refuse a message that a healthy cluster would commit. */
@@ -151,7 +154,7 @@ final class InboundPublisher implements PublishListener {
     if (isFinishing && qos > 0) {
       return true;
     }
-    boolean isDuplicate = qos == 2 && heldPacketIds != null && heldPacketIds.containsKey(packetId);
+    boolean isDuplicate = qos == 2 && heldPacketIds != null && heldPacketIds.contains(packetId);
     if (qos > 0 && !isDuplicate) {
       checkReceiveMaximum();
     }
@@ -171,7 +174,7 @@ final class InboundPublisher implements PublishListener {
     if (!connection.canPublish(shard.streamId(), publication.getTopic())) {
       return tryRefuseUnauthorized(qos, packetId);
     }
-    if (qos == 2 && isDurable && Arrays.binarySearch(usedShards, shard) < 0) {
+    if (qos == 2 && isDurable && !isShardUsed(shard)) {
       return trySkipOrUseShard(shard);
     }
     if (!context.capacityWaiters.checkOrAwaitCapacity(shard, connection)) {
@@ -182,6 +185,11 @@ final class InboundPublisher implements PublishListener {
     }
     append(shard, publication, packetId);
     return true;
+  }
+
+  private boolean isShardUsed(ShardId shard) {
+    return (heldPacketIds != null && heldPacketIds.wasRecentlyAdded(shard))
+        || Arrays.binarySearch(usedShards, shard) >= 0;
   }
 
   private boolean checkOrAwaitPredecessors() {
@@ -233,12 +241,14 @@ final class InboundPublisher implements PublishListener {
 
   private void holdPacketId(int packetId, ShardId shard) {
     if (heldPacketIds == null) {
-      heldPacketIds = new Int2ObjectHashMap<>();
+      heldPacketIds = new HeldPacketIds();
     }
-    heldPacketIds.put(packetId, shard);
+    heldPacketIds.add(packetId, shard);
   }
 
-  boolean tryRelease(int packetId) {
+  boolean tryRelease(ByteBuffer packet, int packetBytes) {
+    int packetId =
+        context.controlDecoder.decodeAcknowledgment(output.getVersion(), packet, packetBytes);
     if (!checkOrAwaitPredecessors() || !tryReserveAcknowledgment()) {
       return false;
     }
@@ -280,7 +290,9 @@ final class InboundPublisher implements PublishListener {
         isWaitingForWindow = false;
         connection.resume();
       }
-      connection.updateFlowControl();
+      if (output.isCongested()) {
+        connection.updateFlowControl();
+      }
     }
   }
 
@@ -301,7 +313,8 @@ final class InboundPublisher implements PublishListener {
   }
 
   private void checkReceiveMaximum() {
-    int unfinishedCount = pendingPubAckCount + (heldPacketIds == null ? 0 : heldPacketIds.size());
+    int unfinishedCount =
+        pendingPubAckCount + (heldPacketIds == null ? 0 : heldPacketIds.getSize());
     int receiveMaximum = context.config.client().receiveMaximum();
     if (unfinishedCount >= receiveMaximum && isVersion5()) {
       throw new ProtocolViolationException(
@@ -313,6 +326,12 @@ final class InboundPublisher implements PublishListener {
   private boolean checkWindows(int qos, int packetBytes) {
     if (qos > 0 && !tryReserveAcknowledgment()) {
       return false;
+    }
+    if (window == null) {
+      if (PublishWindow.countSlots(qos, packetBytes) == 0) {
+        return true;
+      }
+      window = new PublishWindow(context, connection, this::completeQos0Publish);
     }
     return window.checkOrAwaitSlots(qos, packetBytes)
         && (hasLostSession || window.checkOrAwaitPacing());
@@ -329,6 +348,9 @@ final class InboundPublisher implements PublishListener {
 
   private void append(ShardId shard, Publication publication, int packetId) {
     int qos = publication.getQos();
+    long nowNanos = context.loop.getCycleNanos();
+    publication.setGapNanos(nowNanos - lastPublishNanos);
+    lastPublishNanos = nowNanos;
     boolean isAppended =
         !publication.getProperties().hasTooManyUserProperties()
             && context.publishClient.publish(
@@ -337,14 +359,18 @@ final class InboundPublisher implements PublishListener {
                 sessionId,
                 connectionEpoch,
                 qos == 2 && isDurable ? packetId : NO_PACKET_ID,
-                qos == 0 ? getQos0Listener() : window.wrapListener(this),
-                qos == 0 ? window.getCurrentSlotCount() : acknowledgments.getNextToken());
+                qos == 0 ? requireNonNull(window).getQos0Listener() : createListener(),
+                qos == 0
+                    ? requireNonNull(window).getCurrentSlotCount()
+                    : acknowledgments.getNextToken());
     if (!isAppended) {
       refuseOversizedRecord(qos, packetId);
       return;
     }
-    context.metrics.receivedPublishes.increment();
-    window.acquireSlots(qos);
+    context.metrics.countReceivedPublish();
+    if (window != null) {
+      window.acquireSlots();
+    }
     if (qos == 0) {
       pendingQos0Count++;
     } else {
@@ -358,15 +384,25 @@ final class InboundPublisher implements PublishListener {
     }
   }
 
-  private PublishListener getQos0Listener() {
-    if (qos0Listener == null) {
-      qos0Listener =
-          (slotCount, outcome) -> {
-            completeQos0Publish(outcome);
-            window.releaseSlots(slotCount);
-          };
-    }
-    return qos0Listener;
+  /** Returns the listener of a QoS 1 or 2 publish; this object unless it is large or sampled. */
+  private PublishListener createListener() {
+    PublishListener listener =
+        context.metrics.acknowledgmentLatency.selectEvent() ? createSamplingListener() : this;
+    return window == null ? listener : window.wrapListener(listener);
+  }
+
+  private PublishListener createSamplingListener() {
+    long startNanos = context.loop.getMonotonicNanos();
+    boolean isOrdinary = window == null || window.isOrdinary();
+    return (token, outcome) -> {
+      long nowNanos = context.loop.getMonotonicNanos();
+      context.metrics.acknowledgmentLatency.recordLatency(
+          nowNanos - startNanos, TimeUnit.NANOSECONDS);
+      if (isOrdinary) {
+        context.congestion.recordLatency(nowNanos, nowNanos - startNanos);
+      }
+      onComplete(token, outcome);
+    };
   }
 
   private void completeQos0Publish(PublishOutcome outcome) {
@@ -393,7 +429,7 @@ final class InboundPublisher implements PublishListener {
   /** The fault is permanent, so MQTT 5 gets a negative acknowledgment, which ends the retries. */
   private void refuseOversizedRecord(int qos, int packetId) {
     context.metrics.refusedPublishes.increment();
-    connection.countRefusedPublish(window.getCurrentSlotCount());
+    connection.countRefusedPublish(window == null ? 0 : window.getCurrentSizeKib());
     if (qos == 0 || !isVersion5()) {
       throw new ProtocolViolationException(
           ReasonCode.PACKET_TOO_LARGE,
@@ -454,13 +490,15 @@ final class InboundPublisher implements PublishListener {
   private void enqueueAcknowledgment(
       PacketType type, int packetId, ReasonCode reason, int commitCount) {
     if (acknowledgments.getSize() == 0) {
-      waitStartNanos = context.loop.getMonotonicNanos();
+      waitStartNanos = context.loop.getCycleNanos();
     }
     if (type == PacketType.PUBACK) {
       pendingPubAckCount++;
     }
     acknowledgments.add(type, packetId, reason, commitCount);
-    sendReadyAcknowledgments();
+    if (commitCount == 0) {
+      sendReadyAcknowledgments();
+    }
   }
 
   private void sendReadyAcknowledgments() {
@@ -482,7 +520,7 @@ final class InboundPublisher implements PublishListener {
       acknowledgments.removeHead();
     }
     if (acknowledgments.getSize() > 0 && acknowledgments.getSize() < sizeBefore) {
-      waitStartNanos = context.loop.getMonotonicNanos();
+      waitStartNanos = context.loop.getCycleNanos();
     }
   }
 

@@ -62,6 +62,9 @@ final class MqttConnection implements ConnectionHandler {
   private @Nullable ClientSession session;
   private @Nullable DeferredPackets deferred;
 
+  /** The session's publisher from CONNACK on, so that a reading does not load the session. */
+  private @Nullable InboundPublisher publisher;
+
   /** Null until the client is authenticated, and on a listener that does not authenticate. */
   private @Nullable Permissions permissions;
 
@@ -82,6 +85,7 @@ final class MqttConnection implements ConnectionHandler {
   private boolean isSuspended;
   private boolean isWaitingForTurn;
   private boolean isReading = true;
+  private boolean isWritable = true;
   private boolean isSocketClosed;
   private boolean hasDeferredDisconnect;
 
@@ -161,15 +165,17 @@ final class MqttConnection implements ConnectionHandler {
     if (isClosed()) {
       data.position(data.limit());
     } else if (data.position() != startPosition) {
-      lastPacketNanos = context.loop.getMonotonicNanos();
+      lastPacketNanos = context.loop.getCycleNanos();
       updateFlowControl();
     }
   }
 
   @Override
   public void onDrained() {
-    output.clearCongestion();
-    updateFlowControl();
+    if (output.isCongested()) {
+      output.clearCongestion();
+      updateFlowControl();
+    }
   }
 
   @Override
@@ -216,7 +222,8 @@ final class MqttConnection implements ConnectionHandler {
   }
 
   /** Called after CONNACK has been sent. */
-  void onEstablished() {
+  void onEstablished(InboundPublisher sessionPublisher) {
+    publisher = sessionPublisher;
     state = State.ESTABLISHED;
     pendingRequestBytes = 0;
     socket.markAuthenticated();
@@ -280,8 +287,10 @@ final class MqttConnection implements ConnectionHandler {
       socket.setReadEnabled(shouldRead);
       context.connections.requestCheck(this);
     }
-    if (isEstablished()) {
-      requireNonNull(session).setWritable(!output.isCongested() && !isSocketClosed);
+    boolean shouldWrite = !output.isCongested() && !isSocketClosed;
+    if (isEstablished() && shouldWrite != isWritable) {
+      isWritable = shouldWrite;
+      requireNonNull(session).setWritable(shouldWrite);
     }
   }
 
@@ -378,7 +387,7 @@ final class MqttConnection implements ConnectionHandler {
         receiveConnect(type, data, packetBytes);
       } else if (isSuspended && !(isEstablished() && ClientSession.isUnordered(type))) {
         defer(data, packetBytes);
-      } else if (!requireNonNull(session).tryHandle(type, data, packetBytes)) {
+      } else if (!tryHandle(type, data, packetBytes)) {
         suspend();
         defer(data, packetBytes);
       }
@@ -390,6 +399,20 @@ final class MqttConnection implements ConnectionHandler {
         return;
       }
     }
+  }
+
+  /**
+   * Returns false if the packet, which follows CONNACK, must be offered again by {@link #resume}.
+   */
+  private boolean tryHandle(PacketType type, ByteBuffer packet, int packetBytes) {
+    if (type == PacketType.PUBLISH) {
+      return requireNonNull(publisher).tryPublish(packet, packetBytes);
+    }
+    if (type == PacketType.PUBREL) {
+      return requireNonNull(publisher).tryRelease(packet, packetBytes);
+    }
+    requireNonNull(session).handlePacket(type, packet, packetBytes);
+    return true;
   }
 
   private void startTurn() {
@@ -433,8 +456,7 @@ final class MqttConnection implements ConnectionHandler {
 
   private void handleFirstDeferred(DeferredPackets packets) {
     ByteBuffer packet = packets.getFirst();
-    if (!requireNonNull(session)
-        .tryHandle(FixedHeader.getType(packet), packet, packet.remaining())) {
+    if (!tryHandle(FixedHeader.getType(packet), packet, packet.remaining())) {
       // Being woken without progress does not restart the hold timeout.
       isSuspended = true;
     } else if (!isClosed()) {

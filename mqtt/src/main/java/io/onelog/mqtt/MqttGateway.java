@@ -121,6 +121,7 @@ public final class MqttGateway {
   }
 
   private void sweep() {
+    context.metrics.reportPublishes();
     context.pauseDetector.check();
     context.connections.sweep(context.loop.getMonotonicNanos());
     context.bufferBudget.enforceLimit();

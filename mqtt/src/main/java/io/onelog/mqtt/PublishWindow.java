@@ -1,25 +1,28 @@
 package io.onelog.mqtt;
 
-import io.onelog.core.LatencySampler;
 import io.onelog.stream.client.PublishListener;
+import io.onelog.stream.client.PublishOutcome;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Bounds the uncommitted publishes of one connection that Receive Maximum does not: those at QoS 0,
- * and large ones. They would otherwise fill queues in front of every other client's messages.
+ * and large ones. They would otherwise fill queues in front of every other client's messages. A
+ * connection has no window until its first such publish.
  */
 final class PublishWindow {
-  /** A window holds this many small publishes, or 1 MiB. */
-  private static final int SLOT_COUNT = 1024;
+  /** A window holds 1 MiB of large publishes. */
+  private static final int SLOT_COUNT = 4096;
 
-  private static final int BYTES_PER_SLOT = 1024;
+  private static final int SLOTS_PER_KIB = 4;
+  private static final int LARGE_PACKET_BYTES = 1024;
 
   /** The latency of a connection that uses more slots does not indicate harm to other clients. */
-  private static final int MAX_ORDINARY_SLOT_COUNT = 8;
+  private static final int MAX_ORDINARY_SLOT_COUNT = 8 * SLOTS_PER_KIB;
 
   private final GatewayContext context;
   private final MqttConnection connection;
+  private final PublishListener qos0Listener;
 
   /** The slots in use, and those that the current packet needs. */
   private int usedSlotCount;
@@ -32,19 +35,46 @@ final class PublishWindow {
 
   private long pacingStartNanos;
 
-  PublishWindow(GatewayContext context, MqttConnection connection) {
+  PublishWindow(
+      GatewayContext context, MqttConnection connection, Consumer<PublishOutcome> onQos0Outcome) {
+    this.qos0Listener =
+        (slotCount, outcome) -> {
+          onQos0Outcome.accept(outcome);
+          releaseSlots(slotCount);
+        };
     this.context = context;
     this.connection = connection;
     this.pacingStartNanos = context.loop.getMonotonicNanos();
+  }
+
+  /** Returns the slots that a PUBLISH takes. A small one takes none at QoS 1 and 2. */
+  static int countSlots(int qos, int packetBytes) {
+    if (packetBytes >= LARGE_PACKET_BYTES) {
+      return packetBytes / LARGE_PACKET_BYTES * SLOTS_PER_KIB;
+    }
+    return qos == 0 ? 1 + 2 * packetBytes / LARGE_PACKET_BYTES : 0;
+  }
+
+  /** Returns the listener of QoS 0 publishes, whose token is {@link #getCurrentSlotCount}. */
+  PublishListener getQos0Listener() {
+    return qos0Listener;
+  }
+
+  boolean isOrdinary() {
+    return usedSlotCount + currentSlotCount <= MAX_ORDINARY_SLOT_COUNT;
   }
 
   int getCurrentSlotCount() {
     return currentSlotCount;
   }
 
+  int getCurrentSizeKib() {
+    return currentSlotCount / SLOTS_PER_KIB;
+  }
+
   /** Makes a PUBLISH the current packet. If it has to wait, the connection is resumed later. */
   boolean checkOrAwaitSlots(int qos, int packetBytes) {
-    currentSlotCount = Math.max(packetBytes / BYTES_PER_SLOT, qos == 0 ? 1 : 0);
+    currentSlotCount = countSlots(qos, packetBytes);
     isWaitingForSlots = currentSlotCount > 0 && usedSlotCount >= SLOT_COUNT;
     return !isWaitingForSlots;
   }
@@ -67,37 +97,16 @@ final class PublishWindow {
     return delayNanos == 0;
   }
 
-  void acquireSlots(int qos) {
+  void acquireSlots() {
     usedSlotCount += currentSlotCount;
-    // A QoS 0 publish takes one slot however small it is.
-    if (qos > 0 || currentSlotCount > 1) {
+    if (currentSlotCount >= SLOTS_PER_KIB) {
       unpacedSlotCount += currentSlotCount;
     }
   }
 
   /** Returns the listener of the current packet, which has QoS 1 or 2. */
   PublishListener wrapListener(PublishListener listener) {
-    return addSlotRelease(addLatencySample(listener), currentSlotCount);
-  }
-
-  private PublishListener addLatencySample(PublishListener listener) {
-    LatencySampler latency = context.metrics.acknowledgmentLatency;
-    if (!latency.selectEvent()) {
-      return listener;
-    }
-    long startNanos = context.loop.getMonotonicNanos();
-    boolean isOrdinary = usedSlotCount + currentSlotCount <= MAX_ORDINARY_SLOT_COUNT;
-    return (token, outcome) -> {
-      long nowNanos = context.loop.getMonotonicNanos();
-      latency.recordLatency(nowNanos - startNanos, TimeUnit.NANOSECONDS);
-      if (isOrdinary) {
-        context.congestion.recordLatency(nowNanos, nowNanos - startNanos);
-      }
-      listener.onComplete(token, outcome);
-    };
-  }
-
-  private PublishListener addSlotRelease(PublishListener listener, int slotCount) {
+    int slotCount = currentSlotCount;
     if (slotCount == 0) {
       return listener;
     }
@@ -107,7 +116,7 @@ final class PublishWindow {
     };
   }
 
-  void releaseSlots(int slotCount) {
+  private void releaseSlots(int slotCount) {
     usedSlotCount -= slotCount;
     if (isWaitingForSlots && usedSlotCount <= SLOT_COUNT / 2) {
       isWaitingForSlots = false;

@@ -1,39 +1,68 @@
 package io.onelog.mqtt;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.management.ThreadMXBean;
 import io.onelog.core.Environment;
 import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
 import io.onelog.core.net.Connection;
-import io.onelog.metadata.MutableMetadataView;
-import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import io.onelog.metadata.ClusterSettings;
+import io.onelog.metadata.testing.SimulatedMetadataCluster.Node;
 import io.onelog.mqtt.codec.NettyCodec;
 import io.onelog.mqtt.codec.ProtocolVersion;
+import io.onelog.replication.RetentionGuard;
+import io.onelog.replication.testing.SimulatedReplicationCluster;
+import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
+import io.onelog.replication.testing.SimulatedReplicationCluster.StorageNode;
+import io.onelog.session.SessionInfo;
+import io.onelog.stream.client.FenceClient;
 import io.onelog.stream.client.PublishClient;
-import io.onelog.stream.client.PublishListener;
-import io.onelog.stream.client.PublishOutcome;
-import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.client.PublishConfig;
+import io.onelog.stream.mapping.Partitioner;
+import io.onelog.stream.protocol.ConnectionEpochs;
+import io.onelog.stream.record.Slice;
+import io.onelog.stream.server.StreamService;
+import io.onelog.stream.server.StreamServiceConfig;
 import io.onelog.testkit.Simulator;
-import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Drives a connection directly, between a socket and a publish client that allocate nothing. */
+/**
+ * Drives connections through the real publish client to the leaders' entries, and back to the
+ * acknowledgments. Only the device sockets and the session shards are fakes.
+ */
 class AllocationTest {
-  private static final ShardId SHARD = new ShardId(1, 0);
-  private static final int READING_COUNT = 4_000;
+  private static final int GATEWAY_NODE_ID = 3;
+  private static final int SHARD_COUNT = 96;
+  private static final int DEVICE_COUNT = 192;
+  private static final int WARM_UP_ROUND_COUNT = 10;
+  private static final int MEASURED_ROUND_COUNT = 10;
+
+  /**
+   * What a round may allocate for its six frames and its latency samples. The smallest object for
+   * each shard batch would exceed it.
+   */
+  private static final int MAX_BYTES_PER_ROUND = 1500;
 
   private final CountingSocket socket = new CountingSocket();
-  private final SingleWritePublishClient publisher = new SingleWritePublishClient();
   private final Simulator simulator = new Simulator(1);
-  private final Environment environment =
-      simulator.getHost("gateway").startProcess().getEnvironment();
+  private final AllocationMeter meter = new AllocationMeter();
+  private final List<StreamService> services = new ArrayList<>();
+  private final List<FakeSession> sessions = new ArrayList<>();
+  private final List<MqttConnection> connections = new ArrayList<>();
+  private final SimulatedReplicationCluster cluster =
+      new SimulatedReplicationCluster(
+          simulator,
+          Options.DEFAULT.withSettings(ClusterSettings.DEFAULT.withShardCounts(SHARD_COUNT, 1)),
+          this::startStreamService);
 
   @ParameterizedTest
   @CsvSource({
@@ -44,117 +73,112 @@ class AllocationTest {
     "MQTT_5, 2, true",
     "MQTT_3_1_1, 1, true"
   })
-  void shouldNotAllocatePerReading(ProtocolVersion version, int qos, boolean authenticates) {
+  void shouldNotAllocatePerReadingOrShardBatch(
+      ProtocolVersion version, int qos, boolean authenticates) {
+    cluster.start();
+    GatewayContext context = startGateway(authenticates);
     NettyCodec codec = new NettyCodec(version);
-    MqttConnection connection =
-        connect(
-            codec.encode(GatewayFixture.createLogin(version, "d42", "d42", "password").build()),
-            authenticates);
-    List<ByteBuffer> packets = new ArrayList<>();
-    packets.add(codec.encode(TestClient.createPublish("devices/d42/readings", qos, 1).build()));
-    if (qos == 2) {
-      packets.add(ByteBuffer.wrap(new byte[] {0x62, 2, 0, 1}));
+    FenceClient fences = services.getFirst().createFenceClient(0, 1);
+    List<ByteBuffer> publishes = new ArrayList<>();
+    for (int sessionId = 1; sessionId <= DEVICE_COUNT; sessionId++) {
+      connectDevice(context, version, fences, sessionId);
+      publishes.add(
+          codec.encode(
+              TestClient.createPublish("devices/d" + sessionId + "/readings", qos, 1).build()));
     }
-    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    sendReadings(connection, packets);
-    socket.writeCount = 0;
+    List<ByteBuffer> releases =
+        Collections.nCopies(DEVICE_COUNT, ByteBuffer.wrap(new byte[] {0x62, 2, 0, 1}));
 
-    long bytesBefore = threads.getCurrentThreadAllocatedBytes();
-    sendReadings(connection, packets);
-    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - bytesBefore;
+    long bytesBefore = 0;
+    for (int round = -WARM_UP_ROUND_COUNT; round < MEASURED_ROUND_COUNT; round++) {
+      if (round == 0) {
+        bytesBefore = meter.getAllocatedBytes();
+      }
+      sendRound(context, qos == 2 && round % 2 != 0 ? releases : publishes);
+    }
 
-    assertThat(socket.writeCount).isEqualTo(READING_COUNT * qos);
-    assertThat(allocatedBytes / READING_COUNT).isZero();
+    assertThat((meter.getAllocatedBytes() - bytesBefore) / MEASURED_ROUND_COUNT)
+        .isLessThan(MAX_BYTES_PER_ROUND);
   }
 
-  private MqttConnection connect(ByteBuffer connectPacket, boolean authenticates) {
-    MutableMetadataView metadata = new MutableMetadataView();
-    metadata.publish(new ClusterMetadataBuilder().addNodes(3).addInitialStreams(1).build());
-    List<FakeSession> sessions = new ArrayList<>();
-    GatewayContext context =
-        new GatewayContext(
+  private void startStreamService(StorageNode node) {
+    StreamService service =
+        new StreamService(
+            node.getEnvironment(),
+            StreamServiceConfig.DEFAULT,
+            meter.wrapMessenger(node.messenger()),
+            node.metadataClient(),
+            node.replication(),
+            null,
+            null);
+    node.replication()
+        .start(
+            (replica, stream) ->
+                meter.wrapStateMachine(service.createStateMachine(replica, stream)),
+            RetentionGuard.NONE);
+    services.add(service);
+  }
+
+  private GatewayContext startGateway(boolean authenticates) {
+    Node node = cluster.getMetadataCluster().startNode(GATEWAY_NODE_ID);
+    Environment environment =
+        node.getEnvironment().withLoop(meter.wrapLoop(node.getEnvironment().loop()));
+    cluster.getMetadataCluster().waitUntilReady();
+    return new GatewayContext(
+        environment,
+        MqttConfig.DEFAULT,
+        PublishClient.create(
             environment,
-            MqttConfig.DEFAULT,
-            publisher,
-            new FakeSessionClient(sessions, new ArrayList<>()),
-            authenticates ? GatewayFixture.createAuthenticator(environment, metadata, null) : null,
-            new ClientHistory(),
-            () -> {});
+            PublishConfig.DEFAULT,
+            meter.wrapMessenger(node.messenger()),
+            node.getClient()),
+        new FakeSessionClient(sessions, new ArrayList<>()),
+        authenticates
+            ? GatewayFixture.createAuthenticator(environment, node.getClient(), null)
+            : null,
+        new ClientHistory(),
+        () -> {});
+  }
+
+  private void connectDevice(
+      GatewayContext context, ProtocolVersion version, FenceClient fences, int sessionId) {
+    String clientId = "d" + sessionId;
     MqttConnection connection = new MqttConnection(context, socket);
     context.connections.add(connection);
-    connection.onData(connectPacket);
-    simulator.runUntil(() -> !sessions.isEmpty(), Duration.ofSeconds(1));
-    sessions.getFirst().accept(SHARD);
-    return connection;
+    connections.add(connection);
+    connection.onData(
+        new NettyCodec(version)
+            .encode(GatewayFixture.createLogin(version, clientId, clientId, "password").build()));
+    waitUntil(() -> sessions.size() == sessionId);
+    ShardId shard =
+        new ShardId(
+            cluster.getMetadata().getStreamByName("readings").id(),
+            Partitioner.selectShard(new Slice().wrap(clientId.getBytes(UTF_8)), SHARD_COUNT));
+    long epoch = ConnectionEpochs.getNextEpoch(0, 0);
+    AtomicBoolean isOpen = new AtomicBoolean();
+    fences.openSession(shard, sessionId, epoch, () -> isOpen.set(true));
+    waitUntil(isOpen::get);
+    sessions
+        .getLast()
+        .listener
+        .onConnected(new SessionInfo(true, sessionId, epoch, 3600, List.of(shard)));
   }
 
-  private void sendReadings(MqttConnection connection, List<ByteBuffer> packets) {
-    for (int i = 0; i < READING_COUNT * packets.size(); i++) {
-      environment.loop().getWorkBudget().reset();
-      connection.onData(packets.get(i % packets.size()).rewind());
-      publisher.listener.onComplete(publisher.token, PublishOutcome.COMMITTED);
-    }
+  /** Gives each connection its packet, and waits for all acknowledgments. */
+  private void sendRound(GatewayContext context, List<ByteBuffer> packets) {
+    socket.writeCount = 0;
+    meter.runCounted(
+        () -> {
+          context.loop.getWorkBudget().reset();
+          for (int index = 0; index < DEVICE_COUNT; index++) {
+            connections.get(index).onData(packets.get(index).rewind());
+          }
+        });
+    waitUntil(() -> socket.writeCount == DEVICE_COUNT);
   }
 
-  private static final class SingleWritePublishClient implements PublishClient {
-    PublishListener listener;
-    int token;
-
-    @Override
-    public ShardId resolve(Publication publication) {
-      return SHARD;
-    }
-
-    @Override
-    public boolean hasCapacity(ShardId shard) {
-      return true;
-    }
-
-    @Override
-    public void awaitCapacity(ShardId shard, Runnable callback) {
-      throw new AssertionError("every shard has capacity");
-    }
-
-    @Override
-    public boolean publish(
-        ShardId shard,
-        Publication publication,
-        long sessionId,
-        long connectionEpoch,
-        int packetId,
-        PublishListener listener,
-        int token) {
-      release(shard, sessionId, connectionEpoch, packetId, listener, token);
-      return true;
-    }
-
-    @Override
-    public boolean mayShareTopic(ShardId shard, ShardId otherShard) {
-      return false;
-    }
-
-    @Override
-    public void probe(
-        ShardId shard,
-        long sessionId,
-        long connectionEpoch,
-        int packetId,
-        PublishListener listener,
-        int token) {
-      throw new AssertionError("no shards share a topic");
-    }
-
-    @Override
-    public void release(
-        ShardId shard,
-        long sessionId,
-        long connectionEpoch,
-        int packetId,
-        PublishListener listener,
-        int token) {
-      this.listener = listener;
-      this.token = token;
-    }
+  private void waitUntil(BooleanSupplier condition) {
+    simulator.runUntil(condition, Duration.ofSeconds(10));
   }
 
   private static final class CountingSocket implements Connection {

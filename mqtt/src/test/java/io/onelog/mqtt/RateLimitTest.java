@@ -30,7 +30,7 @@ class RateLimitTest {
               CONFIG.features()));
 
   @ParameterizedTest
-  @CsvSource({"0, 1, 1024", "0, 65536, 16", "1, 65536, 16"})
+  @CsvSource({"0, 1, 4096", "0, 600, 2048", "0, 65536, 16", "1, 65536, 16"})
   void shouldBoundUncommittedPublishesOfOneConnection(
       int qos, int payloadBytes, int expectedCount) {
     GatewayFixture gateway = new GatewayFixture(MqttConfig.DEFAULT);

@@ -18,8 +18,11 @@ final class FieldReader {
   private int headerByte;
 
   /** Points the cursor behind the fixed header of the packet at the position of {@code packet}. */
+  @SuppressWarnings("ReferenceEquality") // Storing a reference costs a barrier of the collector.
   void wrap(ByteBuffer packet, int packetBytes) {
-    buffer = packet;
+    if (buffer != packet) {
+      buffer = packet;
+    }
     index = packet.position();
     endIndex = index + packetBytes;
     headerByte = readByte();
