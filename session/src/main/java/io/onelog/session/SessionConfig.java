@@ -95,12 +95,12 @@ public record SessionConfig(Limits limits, Timeouts timeouts, Routing routing) {
   /**
    * Settings for reading stream shards on behalf of sessions.
    *
-   * @param keyBucketCount the size in bits of the key filter that a source applies
+   * @param keyBucketCount the largest size in bits of the key filter that a source applies
    * @param maxReplyBytes the bytes of messages, or of log scanned per shard, that end a reply
    * @param maxReadsInFlight payload and refill reads that one node has outstanding
    * @param maxDirectSubscriptions the most subscriptions of a session shard for which a record goes
    *     straight into inboxes, and not into queues
-   * @param maxPollWait how long a source holds a poll that matches nothing
+   * @param maxPollWait how often a source reports the progress of a poll that matches nothing
    * @param cursorCheckpointInterval how often cursors that passed no match are logged
    */
   public record Routing(
@@ -111,6 +111,6 @@ public record SessionConfig(Limits limits, Timeouts timeouts, Routing routing) {
       Duration maxPollWait,
       Duration cursorCheckpointInterval) {
     public static final Routing DEFAULT =
-        new Routing(65_536, 512 << 10, 64, 16, Duration.ofSeconds(1), Duration.ofSeconds(1));
+        new Routing(1 << 22, 512 << 10, 64, 16, Duration.ofSeconds(1), Duration.ofSeconds(1));
   }
 }

@@ -12,9 +12,11 @@ public final class Gateway extends ClusterMember {
   final SessionClient client;
   final CredentialClient credentials;
 
-  Gateway(Simulator simulator, int nodeId, SessionConfig config) {
-    super(simulator, new Endpoint(nodeId, 1));
-    client = new GatewaySessionClient(process.getEnvironment(), config, messenger, metadataView);
+  Gateway(Simulator simulator, int nodeId, SessionConfig config, SessionCluster.Shape shape) {
+    super(simulator, new Endpoint(nodeId, 1), shape);
+    client =
+        new GatewaySessionClient(
+            process.getEnvironment(), config, createCountingMessenger(messenger), metadataView);
     credentials = new CredentialClient(process, config, messenger, metadataView);
   }
 }

@@ -21,17 +21,17 @@ final class InMemoryReplica implements Replica {
   private static final Duration IO_DELAY = Duration.ofMillis(1);
 
   private final InMemoryShard shard;
-  private final StorageNode node;
+  private final ShardLoop owner;
   private final ShardStateMachine stateMachine;
   private final InMemoryRetainedShard retainedShard;
   private int appliedIndex;
   private boolean leader;
 
-  InMemoryReplica(InMemoryShard shard, StorageNode node) {
+  InMemoryReplica(InMemoryShard shard, ShardLoop owner) {
     this.shard = shard;
-    this.node = node;
+    this.owner = owner;
     retainedShard = new InMemoryRetainedShard(shard);
-    stateMachine = shard.shardId.streamId() == 0 ? node.service.createStateMachine(this) : null;
+    stateMachine = shard.shardId.streamId() == 0 ? owner.service.createStateMachine(this) : null;
     if (stateMachine != null) {
       stateMachine.restoreSnapshot(null);
     }
@@ -66,17 +66,17 @@ final class InMemoryReplica implements Replica {
   }
 
   void notifyWritable() {
-    node.process.execute(stateMachine::onWritable);
+    owner.loop.execute(stateMachine::onWritable);
   }
 
   void notifyCommit() {
-    node.process.execute(
+    owner.loop.execute(
         () -> {
           applyCommittedEntries();
           if (stateMachine != null) {
             stateMachine.onCommit(shard.commitIndex);
           }
-          node.notifyCommitListeners(this);
+          owner.notifyCommitListeners(this);
         });
   }
 
@@ -157,7 +157,7 @@ final class InMemoryReplica implements Replica {
 
   @Override
   public void requestFlush() {
-    node.process.execute(stateMachine::flush);
+    owner.loop.execute(stateMachine::flush);
   }
 
   @Override
@@ -175,7 +175,7 @@ final class InMemoryReplica implements Replica {
       return;
     }
     int epoch = shard.leaderEpoch;
-    node.process.schedule(IO_DELAY, () -> callback.onResult(leader && epoch == shard.leaderEpoch));
+    owner.loop.schedule(IO_DELAY, () -> callback.onResult(leader && epoch == shard.leaderEpoch));
   }
 
   @Override
@@ -195,7 +195,7 @@ final class InMemoryReplica implements Replica {
 
   @Override
   public void readRecords(long offset, int maxBytes, IoClass ioClass, ReadListener listener) {
-    node.process.schedule(
+    owner.loop.schedule(
         IO_DELAY, () -> listener.onReadCompleted(visitEntries(offset, maxBytes, listener)));
   }
 

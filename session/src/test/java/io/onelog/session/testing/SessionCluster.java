@@ -34,8 +34,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Three storage nodes and two gateways that run the production session classes on the simulator.
- * Replication is replaced by {@link InMemoryShard}, so that a test can fail over at an exact step.
+ * Storage nodes and gateways that run the production session classes on the simulator. Replication
+ * is replaced by {@link InMemoryShard}, so that a test can fail over at an exact step.
  */
 public final class SessionCluster {
   public static final int STORAGE_NODE_COUNT = 3;
@@ -50,10 +50,17 @@ public final class SessionCluster {
           SessionConfig.Timeouts.DEFAULT,
           new SessionConfig.Routing(64, 300, 2, 16, Duration.ofSeconds(1), Duration.ofSeconds(1)));
 
+  /** With a {@code shardLoopCount} of 0, the shards run on the main loop. */
+  public record Shape(int storageNodeCount, int shardLoopCount, int shardCount, int gatewayCount) {
+    public static final Shape DEFAULT = new Shape(STORAGE_NODE_COUNT, 0, SHARD_COUNT, 2);
+  }
+
+  private static final int VOTER_COUNT = 3;
+
+  private final Shape shape;
   private final Simulator simulator;
   private final SessionConfig config;
-  private final ClusterMetadataBuilder metadata =
-      new ClusterMetadataBuilder().addNodes(STORAGE_NODE_COUNT).addInitialStreams(SHARD_COUNT);
+  private final ClusterMetadataBuilder metadata = new ClusterMetadataBuilder();
   private final MutableMetadataView latestView = new MutableMetadataView();
   private final Map<ShardId, InMemoryShard> shards = new TreeMap<>();
   private final InMemoryStreams streams = new InMemoryStreams(shards, latestView);
@@ -65,20 +72,44 @@ public final class SessionCluster {
   }
 
   public SessionCluster(long seed, SessionConfig config) {
+    this(seed, config, Shape.DEFAULT);
+  }
+
+  public SessionCluster(long seed, SessionConfig config, Shape shape) {
+    this.shape = shape;
+    metadata.addNodes(shape.storageNodeCount()).addInitialStreams(shape.shardCount());
     this.simulator = new Simulator(seed);
     this.config = config;
-    for (int nodeId = 0; nodeId < STORAGE_NODE_COUNT; nodeId++) {
-      nodes.add(new StorageNode(simulator, nodeId, config, streams));
+    for (int nodeId = 0; nodeId < shape.storageNodeCount(); nodeId++) {
+      nodes.add(new StorageNode(simulator, nodeId, config, shape, streams));
     }
     Map<Integer, HostPort> voters = new TreeMap<>();
-    metadata.build().getNodes().forEach(node -> voters.put(node.id(), new HostPort("voter", 1)));
+    metadata.build().getNodes().stream()
+        .limit(VOTER_COUNT)
+        .forEach(node -> voters.put(node.id(), new HostPort("voter", 1)));
     metadata.updateMembership(
         membership -> membership.withVoters(VoterSet.createConfigured(voters).toFounders()));
-    gateways.add(new Gateway(simulator, STORAGE_NODE_COUNT, config));
-    gateways.add(new Gateway(simulator, STORAGE_NODE_COUNT + 1, config));
+    for (int index = 0; index < shape.gatewayCount(); index++) {
+      gateways.add(new Gateway(simulator, shape.storageNodeCount() + index, config, shape));
+    }
     publishMetadata();
     latestView.getMetadata().getStreams().forEach(this::createShards);
     settle();
+  }
+
+  /** Returns the default configuration with another {@code keyBucketCount}. */
+  public static SessionConfig createConfig(int keyBucketCount) {
+    SessionConfig.Routing routing = SessionConfig.Routing.DEFAULT;
+    return new SessionConfig(
+        SessionConfig.Limits.DEFAULT,
+        SessionConfig.Timeouts.DEFAULT,
+        new SessionConfig.Routing(
+            keyBucketCount,
+            routing.maxReplyBytes(),
+            routing.maxReadsInFlight(),
+            routing.maxDirectSubscriptions(),
+            routing.maxPollWait(),
+            routing.cursorCheckpointInterval()));
   }
 
   public static MqttMessage createMessage(String topic, int qos, String payload) {
@@ -106,7 +137,8 @@ public final class SessionCluster {
   }
 
   public InMemoryShard getSessionShard(String clientId) {
-    return getShard(new ShardId(0, ClientIdPartitioner.getShardIndex(clientId, SHARD_COUNT)));
+    return getShard(
+        new ShardId(0, ClientIdPartitioner.getShardIndex(clientId, shape.shardCount())));
   }
 
   public RetentionGuard getRetentionGuard() {
@@ -116,6 +148,11 @@ public final class SessionCluster {
   /** Returns the sum of a counter over all running processes. */
   public long getCount(String name, String... tags) {
     return (long) getMembers().mapToDouble(member -> member.getCount(name, tags)).sum();
+  }
+
+  /** Returns how many messages, polled records or channel batches of {@code type} were sent. */
+  public long getMessageCount(Class<?> type) {
+    return getMembers().mapToLong(member -> member.messageCounts.getOrDefault(type, 0L)).sum();
   }
 
   /** Runs long enough for every request that needs no timeout to finish. */
@@ -151,7 +188,7 @@ public final class SessionCluster {
   }
 
   public void createStream(int streamId, String name, String template) {
-    metadata.addStream(streamId, name, template, SHARD_COUNT);
+    metadata.addStream(streamId, name, template, shape.shardCount());
     publishMetadata();
     createShards(latestView.getMetadata().getStream(streamId));
   }
@@ -253,7 +290,7 @@ public final class SessionCluster {
         changeLeader(shard, simulator.getRandom().nextInt(shard.getUncommittedCount() + 1));
       }
     }
-    nodes.set(nodeId, new StorageNode(simulator, nodeId, config, streams));
+    nodes.set(nodeId, new StorageNode(simulator, nodeId, config, shape, streams));
     publishMetadata();
     shards.values().forEach(nodes.get(nodeId)::addReplica);
   }
@@ -265,12 +302,12 @@ public final class SessionCluster {
 
   public void restartGateway(int index) {
     gateways.get(index).process.crash();
-    gateways.set(index, new Gateway(simulator, STORAGE_NODE_COUNT + index, config));
+    gateways.set(index, new Gateway(simulator, shape.storageNodeCount() + index, config, shape));
     publishMetadata();
   }
 
   private void changeLeader(InMemoryShard shard, int keptCount) {
-    int newLeaderId = (shard.leaderId + 1) % STORAGE_NODE_COUNT;
+    int newLeaderId = (shard.leaderId + 1) % shape.storageNodeCount();
     // Published records count as acknowledged, so a stream shard keeps them all.
     shard.changeLeader(
         newLeaderId, shard.shardId.streamId() == 0 ? keptCount : shard.getUncommittedCount());
@@ -287,7 +324,9 @@ public final class SessionCluster {
               stream.config().template(),
               stream.shards().get(index).leaderId());
       shards.put(shardId, shard);
-      nodes.forEach(node -> node.addReplica(shard));
+      stream.shards().get(index).replicas().stream()
+          .sorted()
+          .forEach(nodeId -> nodes.get(nodeId).addReplica(shard));
     }
   }
 

@@ -19,8 +19,8 @@ public final class RecordDecoder {
 
   private RecordDecoder() {}
 
-  /** Returns the topic, or null if it would be empty or longer than MQTT allows. */
-  public static @Nullable String decodeTopic(TopicTemplate template, RecordReader record) {
+  /** Returns the part of the topic that the record has in a header, if there is one. */
+  public static @Nullable String findSubtopic(RecordReader record) {
     String subtopic = null;
     record.rewindHeaders();
     while (record.nextHeader()) {
@@ -28,6 +28,12 @@ public final class RecordDecoder {
         subtopic = record.getHeaderValue().toString();
       }
     }
+    return subtopic;
+  }
+
+  /** Returns the topic, or null if it would be empty or longer than MQTT allows. */
+  public static @Nullable String decodeTopic(TopicTemplate template, RecordReader record) {
+    String subtopic = findSubtopic(record);
     String key = KeyEncoding.forTemplate(template).encode(record.getKey());
     String topic = template.formatTopic(key, subtopic);
     boolean fits =

@@ -175,6 +175,18 @@ public final class RecordReader {
     records = getUncompressedRecords(batch);
     input = new WireReader(records.limit(0));
     remainingRecordCount = batch.getRecordCount();
+    if (firstOffset > batch.getBaseOffset()) {
+      skipRecords(batch.getEndOffset() - firstOffset);
+    }
+  }
+
+  /** Passes over all but the last {@code keptCount} records of the batch, without parsing them. */
+  private void skipRecords(long keptCount) {
+    records.limit(records.capacity());
+    for (; remainingRecordCount > keptCount; remainingRecordCount--) {
+      input.skip(readInt());
+    }
+    records.limit(records.position());
   }
 
   /** Returns a view that is valid until this reader opens another batch. */

@@ -6,25 +6,32 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks a node for the next records of its shards of one stream. It replaces the sender's previous
- * poll for that stream. The node holds it until a record passes the filter, or a timeout.
+ * Asks a shard loop for the next records of its shards of one stream. It replaces the sender's
+ * previous poll for that stream. A poll that has reached the commit offsets is <em>live</em>: each
+ * commit of a record with one of its keys causes another reply, without another request.
  *
+ * @param replacedPollId a live poll whose keys covered the same subscriptions, or 0. The records
+ *     that it has passed over are not scanned again.
+ * @param shardIndexes in ascending order
  * @param offsets the first offset to read in each of {@code shardIndexes}, or {@link #NO_OFFSET}
- * @param filter null if the node has acknowledged {@code filterVersion}
- * @param barrier if not null, the node confirms each shard's commit offset, and then answers
- *     without waiting
- * @param eager whether to answer as soon as any offset advances
+ * @param excludedTopics topics that are omitted although their keys are registered
+ * @param barrier if not null, the source confirms each shard's commit offset, and then ends the
+ *     poll without waiting
+ * @param eager whether to end the poll as soon as any offset advances
+ * @param progressDelayNanos the time until a live poll first reports the offsets of all shards
  */
 @TypeId(410)
 public record Poll(
     long pollId,
+    long replacedPollId,
     int streamId,
     int[] shardIndexes,
     long[] offsets,
-    long filterVersion,
-    @Nullable KeyFilter filter,
+    KeyRegistration keys,
+    List<ExcludedTopic> excludedTopics,
     @Nullable Barrier barrier,
-    boolean eager)
+    boolean eager,
+    long progressDelayNanos)
     implements Message {
   /** Marks a shard that is not to be read, or whose commit offset could not be confirmed. */
   public static final long NO_OFFSET = -1;
@@ -37,8 +44,21 @@ public record Poll(
    */
   public record Barrier(int[] unavailableShardIndexes) {}
 
+  /** A topic in one stream shard, and the hash of its key. */
+  public record ExcludedTopic(int shardIndex, int keyHash, String topic) {}
+
+  /** What a {@link Reply} covers, and whether the poll continues. */
+  public enum ReplyKind {
+    /** It has pages only for the shards with messages, and the poll continues. */
+    MESSAGES,
+    /** It has a page for each shard that has advanced, and the poll continues. */
+    PROGRESS,
+    /** It has a page for each shard that has advanced, and ends the poll. */
+    FINAL
+  }
+
   /**
-   * The answer to a poll.
+   * An answer to a poll. A shard's page starts where its previous one ended.
    *
    * @param hasFilter false if the node lacks the poll's filter and therefore did nothing
    * @param barrierOffsets for a barrier, an offset per shard of the poll that is above every record
@@ -50,6 +70,7 @@ public record Poll(
   public record Reply(
       long pollId,
       int streamId,
+      ReplyKind kind,
       boolean hasFilter,
       long[] barrierOffsets,
       int[] retainedSlots,

@@ -41,9 +41,13 @@ final class BarrierQueue {
     waiting.add(callback);
   }
 
+  boolean isBatchDue() {
+    return running.isEmpty() && !waiting.isEmpty();
+  }
+
   /** Starts a batch if one is due, and returns whether it did. */
   boolean startBatch() {
-    if (!running.isEmpty() || waiting.isEmpty()) {
+    if (!isBatchDue()) {
       return false;
     }
     running = waiting;

@@ -45,10 +45,18 @@ public final class LogReader {
 
   private record Attempt(Task task, Endpoint replica, long deadlineNanos) {}
 
+  private enum PermitState {
+    RELEASED,
+    REQUESTED,
+    GRANTED,
+    IN_USE
+  }
+
   private static final int READ_OVERHEAD_BYTES = 48;
 
   private final EventLoop loop;
   private final SessionConfig config;
+  private final Messenger messenger;
   private final MetadataView metadataView;
   private final SessionFrameBatcher<ReadFrame.Read> batcher;
   private final CoalescingTimer sendTimer;
@@ -65,8 +73,10 @@ public final class LogReader {
   private final Queue<Task> waitingLarge = new ArrayDeque<>();
 
   private final BudgetedJob sendJob;
+  private final LargeReadPermit largeReadPermit;
+  private final int maxReadsInFlight;
   private long lastReadId;
-  private boolean isLargeReadInFlight;
+  private PermitState permitState = PermitState.RELEASED;
 
   /** Creates the reader and registers it with {@code messenger} and {@code metadataView}. */
   public LogReader(
@@ -76,7 +86,11 @@ public final class LogReader {
       MetadataView metadataView) {
     this.loop = environment.loop();
     this.config = config;
-    cache = new ReadCache(config.limits().messageCacheBytes() / 2);
+    this.messenger = messenger;
+    int loopCount = Math.max(1, messenger.getShardLoopCount());
+    cache = new ReadCache(config.limits().messageCacheBytes() / 2 / loopCount);
+    maxReadsInFlight = Math.ceilDiv(config.routing().maxReadsInFlight(), loopCount);
+    largeReadPermit = environment.getShared(LargeReadPermit.class, LargeReadPermit::new);
     this.metadataView = metadataView;
     supersededFilter = new SupersededMessageFilter(this, metadataView);
     // A reply to an earlier boot of this node must not match a read of this one.
@@ -140,8 +154,17 @@ public final class LogReader {
   }
 
   private boolean startNextRead() {
-    Queue<Task> queue = isLargeReadInFlight || waitingLarge.isEmpty() ? waiting : waitingLarge;
-    if (queue.isEmpty() || attempts.size() >= config.routing().maxReadsInFlight()) {
+    if (permitState == PermitState.RELEASED && !waitingLarge.isEmpty()) {
+      permitState = PermitState.REQUESTED;
+      largeReadPermit.acquirePermit(
+          loop,
+          () -> {
+            permitState = PermitState.GRANTED;
+            sendTimer.request();
+          });
+    }
+    Queue<Task> queue = permitState == PermitState.GRANTED ? waitingLarge : waiting;
+    if (queue.isEmpty() || attempts.size() >= maxReadsInFlight) {
       return false;
     }
     Task task = queue.remove();
@@ -154,7 +177,18 @@ public final class LogReader {
         task.callback().accept(cached);
       }
     }
+    if (permitState == PermitState.GRANTED) {
+      finishLargeRead(task);
+    }
     return true;
+  }
+
+  /** Releases the permit if {@code task} has held it. */
+  private void finishLargeRead(Task task) {
+    if (task.isLarge()) {
+      permitState = PermitState.RELEASED;
+      largeReadPermit.releasePermit();
+    }
   }
 
   private void sendRead(Task task, ClusterMetadata metadata) {
@@ -173,9 +207,11 @@ public final class LogReader {
       retryLater(task);
       return;
     }
-    Endpoint replica = Endpoint.ofNode(nodeId);
+    Endpoint replica = messenger.getShardEndpoint(nodeId, task.source());
     long deadlineNanos = loop.getMonotonicNanos() + config.timeouts().requestTimeout().toNanos();
-    isLargeReadInFlight |= task.isLarge();
+    if (task.isLarge()) {
+      permitState = PermitState.IN_USE;
+    }
     attempts.put(++lastReadId, new Attempt(task, replica, deadlineNanos));
     int wordCount = selection.offsets().length + selection.filter().words().length;
     batcher.addItem(
@@ -198,7 +234,7 @@ public final class LogReader {
     }
     sendTimer.request();
     Task task = attempt.task();
-    isLargeReadInFlight &= !task.isLarge();
+    finishLargeRead(task);
     MessagePage page = result.page();
     if (result.hasLargeMessage()) {
       waitingLarge.add(
@@ -222,7 +258,7 @@ public final class LogReader {
       Attempt attempt = iterator.next();
       if (hasFailed.test(attempt)) {
         iterator.remove();
-        isLargeReadInFlight &= !attempt.task().isLarge();
+        finishLargeRead(attempt.task());
         retryLater(attempt.task());
       }
     }

@@ -26,16 +26,14 @@ public final class ReadCache {
   private static final long ENTRY_OVERHEAD_BYTES = 256;
 
   /** A search from {@code offset} with a key filter or, without {@code filterWords}, one record. */
-  private record Key(
-      ShardId source, long offset, int bucketCount, @Nullable LongBuffer filterWords) {
+  private record Key(ShardId source, long offset, @Nullable LongBuffer filterWords) {
     static Key ofRecord(ShardId source, long offset) {
-      return new Key(source, offset, 0, null);
+      return new Key(source, offset, null);
     }
 
     static Key ofSearch(ShardId source, Selection selection) {
       KeyFilter filter = selection.filter();
-      return new Key(
-          source, selection.fromOffset(), filter.bucketCount(), LongBuffer.wrap(filter.words()));
+      return new Key(source, selection.fromOffset(), LongBuffer.wrap(filter.words()));
     }
   }
 
@@ -107,7 +105,9 @@ public final class ReadCache {
     if (values.containsKey(key)) {
       return;
     }
-    long valueBytes = ENTRY_OVERHEAD_BYTES + key.bucketCount() / Byte.SIZE;
+    LongBuffer filterWords = key.filterWords();
+    long valueBytes =
+        ENTRY_OVERHEAD_BYTES + (filterWords == null ? 0L : filterWords.capacity()) * Long.BYTES;
     for (SourceMessage message : messages) {
       valueBytes += MessageSizes.estimateBytes(message.message());
     }

@@ -21,7 +21,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** Routes the streams that have subscribers to the session shards that this node leads. */
+/** Routes the streams that have subscribers to the session shards that this shard loop leads. */
 public final class Router {
   private final Map<Integer, RouteTarget> targets = new TreeMap<>();
   private final Map<Integer, StreamPoller> pollers = new TreeMap<>();
@@ -48,12 +48,14 @@ public final class Router {
         new StreamPoller.Context(
             loop,
             config.timeouts(),
+            config.routing(),
             messenger,
             interests,
             targets,
             announcedOffsets,
             environment.metrics(),
-            new MessagePageRouter(loop.getWorkBudget(), index, targets));
+            environment.metrics().counter("onelog.session.polls.sent"),
+            new MessagePageRouter(environment, index, targets));
     messenger.register(CommitOffsets.class, announcedOffsets::recordOffsets);
     messenger.register(Poll.Reply.class, this::handleReply);
     messenger.addListener(

@@ -2,50 +2,37 @@ package io.onelog.session.server.routing;
 
 import io.onelog.session.server.protocol.KeyFilter;
 import io.onelog.session.server.protocol.KeyHashes;
+import io.onelog.session.server.protocol.KeyRegistration;
 import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.stream.mapping.KeyEncoding;
 import io.onelog.stream.mapping.Partitioner;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
-import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of one stream that a node's subscriptions name, and the session shards that hold them.
  */
 public final class StreamInterest {
-  /** Stands for the session shard of a filter that is not a subscription yet. */
-  static final int RESERVED = -1;
-
-  private static final int SESSION_FILTER_BUCKETS = 4096;
+  private static final int MAX_SESSION_FILTER_BIT_COUNT = 16_384;
 
   private final int streamId;
   private final int shardCount;
   private final StreamMatcher matcher;
-  private final int bucketCount;
+  private final KeyRegistrar keys;
   private final int version;
-  private final Int2IntCounterMap filterCountsBySessionShard = new Int2IntCounterMap(0);
-  private final Int2IntCounterMap filterCountsByBucket = new Int2IntCounterMap(0);
-  private final BitSet buckets = new BitSet();
-  private int anyKeyFilterCount;
-  private long filterVersion;
 
   /** Whether some subscriptions are not counted yet. Any shard and any key may then be needed. */
   private boolean counting;
 
   StreamInterest(
-      int streamId,
-      int shardCount,
-      StreamMatcher matcher,
-      int bucketCount,
-      int version,
-      long filterVersion) {
+      int streamId, int shardCount, StreamMatcher matcher, KeyRegistrar keys, int version) {
     this.version = version;
     this.streamId = streamId;
     this.shardCount = shardCount;
     this.matcher = matcher;
-    this.bucketCount = bucketCount;
-    this.filterVersion = filterVersion;
+    this.keys = keys;
   }
 
   public int getStreamId() {
@@ -62,18 +49,23 @@ public final class StreamInterest {
 
   /** Returns whether a subscription in session shard {@code shardIndex} may overlap the stream. */
   public boolean hasSubscribers(int shardIndex) {
-    return counting || filterCountsBySessionShard.get(shardIndex) > 0;
+    return counting || keys.hasFilters(shardIndex);
   }
 
   /** Returns a filter for the keys of one session's {@code subscriptions}. */
   public KeyFilter createKeyFilter(List<ActiveSubscription> subscriptions) {
-    StreamInterest session =
-        new StreamInterest(streamId, shardCount, matcher, SESSION_FILTER_BUCKETS, 0, 0);
+    KeyFilter keyFilter = KeyFilter.createEmpty(subscriptions.size(), MAX_SESSION_FILTER_BIT_COUNT);
     for (ActiveSubscription subscription : subscriptions) {
-      String filter = subscription.getFilter();
-      session.countFilter(filter, StreamMatcher.splitLevels(filter), RESERVED, 1);
+      String[] levels = StreamMatcher.splitLevels(subscription.getFilter());
+      if (matcher.overlapsFilter(levels)) {
+        String keyText = matcher.findKeyText(subscription.getFilter(), levels);
+        if (keyText == null) {
+          return KeyFilter.ALL_KEYS;
+        }
+        keyFilter.addKey(KeyHashes.hashKeyText(matcher.getTemplate(), keyText));
+      }
     }
-    return session.getKeyFilter();
+    return keyFilter;
   }
 
   /** Returns the indexes of the shards that the keys of an overlapping {@code filter} hash to. */
@@ -93,22 +85,26 @@ public final class StreamInterest {
 
   void setCounting(boolean counting) {
     this.counting = counting;
-    filterVersion++;
   }
 
   StreamMatcher getMatcher() {
     return matcher;
   }
 
-  /** Returns a number that changes whenever {@link #getKeyFilter} does. */
-  long getFilterVersion() {
-    return filterVersion;
+  /** See {@link KeyRegistrar#createRegistration}. */
+  KeyRegistration createRegistration(
+      Set<Integer> shardIndexes, KeyRegistration.@Nullable FilterVersion sentVersion) {
+    return keys.createRegistration(shardIndexes, counting, sentVersion);
   }
 
-  KeyFilter getKeyFilter() {
-    return counting || anyKeyFilterCount > 0
-        ? KeyFilter.ALL_KEYS
-        : new KeyFilter(bucketCount, buckets.toLongArray());
+  /** Returns the hash of the key of {@code topic}, which belongs to this stream. */
+  int hashTopicKey(String topic) {
+    String keyText = matcher.findKeyText(topic, StreamMatcher.splitLevels(topic));
+    return keyText == null ? 0 : KeyHashes.hashKeyText(matcher.getTemplate(), keyText);
+  }
+
+  void close() {
+    keys.close();
   }
 
   /** Adds {@code delta}, 1 or -1, to the counts of {@code filter} if it overlaps the stream. */
@@ -116,20 +112,12 @@ public final class StreamInterest {
     if (!matcher.overlapsFilter(filterLevels)) {
       return;
     }
-    filterCountsBySessionShard.addAndGet(sessionShardIndex, delta);
     String keyText = matcher.findKeyText(filter, filterLevels);
-    int count;
     if (keyText == null) {
-      anyKeyFilterCount += delta;
-      count = anyKeyFilterCount;
+      keys.countWildcard(sessionShardIndex, delta);
     } else {
-      int bucket =
-          KeyFilter.getBucket(KeyHashes.hashKeyText(matcher.getTemplate(), keyText), bucketCount);
-      count = filterCountsByBucket.addAndGet(bucket, delta);
-      buckets.set(bucket, count > 0);
-    }
-    if (count == 0 || count == delta) {
-      filterVersion++;
+      keys.countKey(
+          sessionShardIndex, KeyHashes.hashKeyText(matcher.getTemplate(), keyText), delta);
     }
   }
 }

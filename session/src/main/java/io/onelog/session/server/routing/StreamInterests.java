@@ -23,6 +23,7 @@ public final class StreamInterests {
   private final SortedMap<Integer, StreamInterest> interests = new TreeMap<>();
   private final Map<String, Integer> reservationCounts = new HashMap<>();
   private final FilterShapeLimit shapeLimit = new FilterShapeLimit();
+  private final KeyCounts.Quota keyQuota = new KeyCounts.Quota();
   private int nextStreamId;
 
   StreamInterests(EventLoop loop, SubscriptionIndex index, int keyBucketCount) {
@@ -32,6 +33,7 @@ public final class StreamInterests {
     index.setListener(
         (subscription, delta) -> {
           shapeLimit.countFilter(subscription.getFilter(), delta);
+          keyQuota.countSubscription(delta);
           counter.countSubscription(subscription, delta);
         });
   }
@@ -78,11 +80,16 @@ public final class StreamInterests {
 
   /** Adds and removes streams to match {@code metadata}, and returns whether any changed. */
   boolean updateStreams(ClusterMetadata metadata) {
+    interests.values().stream()
+        .filter(interest -> metadata.isStreamDeleted(interest.getStreamId()))
+        .forEach(StreamInterest::close);
     boolean removed = interests.keySet().removeIf(metadata::isStreamDeleted);
     if (!removed && nextStreamId == metadata.getNextStreamId()) {
       return false;
     }
     nextStreamId = metadata.getNextStreamId();
+    StreamInfo sessionStream = metadata.getSessionStream();
+    int sessionShardCount = sessionStream == null ? 0 : sessionStream.getShardCount();
     List<StreamInterest> added = new ArrayList<>();
     for (StreamInfo stream : metadata.getStreams()) {
       // Only the catch-all stream's matcher depends on other streams.
@@ -92,15 +99,17 @@ public final class StreamInterests {
       }
       StreamMatcher matcher = new StreamMatcher(stream, metadata);
       if (!stream.isInternal() && (known == null || !known.getMatcher().isEquivalentTo(matcher))) {
-        // A random first version cannot be mistaken for one that a source remembers.
+        if (known != null) {
+          known.close();
+        }
+        // A random first filter id cannot be mistaken for one that a source remembers.
         added.add(
             new StreamInterest(
                 stream.id(),
                 stream.getShardCount(),
                 matcher,
-                keyBucketCount,
-                counter.getNextVersion(),
-                random.nextLong()));
+                new KeyRegistrar(sessionShardCount, keyBucketCount, keyQuota, random.nextLong()),
+                counter.getNextVersion()));
       }
     }
     added.forEach(interest -> interests.put(interest.getStreamId(), interest));
@@ -112,7 +121,7 @@ public final class StreamInterests {
   private static void countFilter(Collection<StreamInterest> streams, String filter, int delta) {
     String[] levels = StreamMatcher.splitLevels(filter);
     for (StreamInterest interest : streams) {
-      interest.countFilter(filter, levels, StreamInterest.RESERVED, delta);
+      interest.countFilter(filter, levels, KeyRegistrar.RESERVED, delta);
     }
   }
 }

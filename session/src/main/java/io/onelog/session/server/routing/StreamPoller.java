@@ -1,5 +1,6 @@
 package io.onelog.session.server.routing;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.BudgetedJob;
@@ -13,70 +14,50 @@ import io.onelog.session.server.protocol.Poll;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 
 /**
- * Follows one stream for all session shards that this node leads, with one outstanding poll per
- * node that leads shards of it. Streams have separate polls, so a backlog in one delays no other.
+ * Follows one stream for all session shards that this shard loop leads, with one poll per shard
+ * loop that leads shards of it. Streams have separate polls, so a backlog in one delays no other.
  *
  * <p>A poll starts at the lowest position of any writable target, so it is also the way in which a
  * new leader, or one that could not write for a while, catches up.
  */
 final class StreamPoller {
-  /** What all pollers of a node share. */
+  /** What all pollers of a shard loop share. */
   record Context(
       EventLoop loop,
       SessionConfig.Timeouts timeouts,
+      SessionConfig.Routing routing,
       Messenger messenger,
       StreamInterests interests,
       Map<Integer, RouteTarget> targets,
       AnnouncedOffsets announcedOffsets,
       MeterRegistry metrics,
+      Counter sentPolls,
       MessagePageRouter pageRouter) {}
-
-  /** A node that leads shards of the stream, or has an in-sync replica of unavailable ones. */
-  private static final class Source {
-    final Endpoint endpoint;
-    final int[] shardIndexes;
-
-    /** The rest of the latest reply. The next poll waits until it is routed. */
-    final Deque<MessagePage> unroutedPages = new ArrayDeque<>();
-
-    /** The poll whose reply is accepted; null if there is nothing to ask for, or during a retry. */
-    @Nullable Poll poll;
-
-    long deadlineNanos;
-    @Nullable Long acknowledgedFilterVersion;
-
-    Source(Endpoint endpoint, int[] shardIndexes) {
-      this.endpoint = endpoint;
-      this.shardIndexes = shardIndexes;
-    }
-  }
 
   private final Context context;
   private final int streamId;
   private final BarrierQueue barriers;
   private final CoalescingTimer pollTimer;
   private final BudgetedJob routingJob;
-  private final Map<Endpoint, Source> sources = new TreeMap<>();
+  private final Map<Endpoint, PolledSource> sources = new TreeMap<>();
 
   /** The shards that had retained messages at their last barrier, or were routed one since. */
   private final BitSet retainedShards = new BitSet();
 
   private StreamInfo stream;
-  private Map<Integer, List<Integer>> shardIndexesByNodeId = Map.of();
+
   private boolean retryScheduled;
   private long nextProbeNanos;
 
@@ -111,7 +92,7 @@ final class StreamPoller {
 
   /** Replaces the outstanding polls. Their replies are ignored from now on. */
   void restartPolls() {
-    sources.values().forEach(source -> source.poll = null);
+    sources.values().forEach(PolledSource::cancelPoll);
     pollTimer.request();
   }
 
@@ -125,8 +106,8 @@ final class StreamPoller {
    * shard}.
    */
   long findReadableOffset(ShardId shard) {
-    return streamSourceNodeIds(shard.index())
-        .mapToLong(id -> context.announcedOffsets().getReadableOffset(Endpoint.ofNode(id), shard))
+    return streamSourceEndpoints(shard.index())
+        .mapToLong(endpoint -> context.announcedOffsets().getReadableOffset(endpoint, shard))
         .max()
         .orElse(Poll.NO_OFFSET);
   }
@@ -138,7 +119,7 @@ final class StreamPoller {
   }
 
   void onDisconnected(Endpoint peer) {
-    Source source = sources.get(peer);
+    PolledSource source = sources.get(peer);
     if (source != null) {
       retryLater(source);
     }
@@ -146,8 +127,8 @@ final class StreamPoller {
 
   void onTick() {
     long nowNanos = context.loop().getMonotonicNanos();
-    for (Source source : sources.values()) {
-      if (source.poll != null && nowNanos >= source.deadlineNanos) {
+    for (PolledSource source : sources.values()) {
+      if (source.hasTimedOut(nowNanos)) {
         retryLater(source);
       }
     }
@@ -162,24 +143,24 @@ final class StreamPoller {
   }
 
   void handleReply(Endpoint sender, Poll.Reply reply) {
-    Source source = sources.get(sender);
-    Poll poll = source == null ? null : source.poll;
-    if (source == null || poll == null || poll.pollId() != reply.pollId()) {
+    PolledSource source = sources.get(sender);
+    Poll poll = source == null ? null : source.findOpenPoll(reply);
+    if (source == null || poll == null) {
       return;
     }
-    source.poll = null;
-    source.acknowledgedFilterVersion = reply.hasFilter() ? poll.filterVersion() : null;
-    trackRetainedShards(source, reply);
-    source.unroutedPages.addAll(reply.pages());
-    context.pageRouter().routePages(streamId, source.unroutedPages);
-    if (!source.unroutedPages.isEmpty()) {
+    trackRetainedShards(poll, reply);
+    source.addReply(reply);
+    if (source.hasUnroutedPages()) {
       routingJob.scheduleSteps();
+    }
+    if (reply.kind() == Poll.ReplyKind.MESSAGES && !source.isIdle()) {
+      return;
     }
     boolean hasShardReturned = false;
     for (int slot = 0; slot < reply.barrierOffsets().length; slot++) {
       long offset = reply.barrierOffsets()[slot];
-      hasShardReturned |= offset != Poll.NO_OFFSET && isUnavailable(source.shardIndexes[slot]);
-      barriers.setOffset(source.shardIndexes[slot], offset);
+      hasShardReturned |= offset != Poll.NO_OFFSET && isUnavailable(poll.shardIndexes()[slot]);
+      barriers.setOffset(poll.shardIndexes()[slot], offset);
     }
     if (hasShardReturned) {
       updateSources();
@@ -187,43 +168,52 @@ final class StreamPoller {
     if (needsBarrier(source) && reply.pages().isEmpty()) {
       // The node is not ready to lead one of its shards.
       retryLater(source);
-    } else {
+    } else if (source.isIdle()) {
       pollTimer.request();
     }
     completeBarriers();
   }
 
   private void updateSources() {
-    Map<Integer, List<Integer>> current = new TreeMap<>();
+    Map<Endpoint, IntArrayList> current = new TreeMap<>();
     IntStream.range(0, stream.getShardCount())
         .forEach(
             index ->
-                streamSourceNodeIds(index)
-                    .forEach(id -> current.computeIfAbsent(id, _ -> new ArrayList<>()).add(index)));
-    if (current.equals(shardIndexesByNodeId)) {
-      return;
-    }
-    shardIndexesByNodeId = current;
-    sources.clear();
-    current.forEach(
-        (nodeId, indexes) -> {
-          Endpoint endpoint = Endpoint.ofNode(nodeId);
-          sources.put(
-              endpoint,
-              new Source(endpoint, indexes.stream().mapToInt(Integer::intValue).toArray()));
+                streamSourceEndpoints(index)
+                    .forEach(
+                        endpoint ->
+                            current
+                                .computeIfAbsent(endpoint, _ -> new IntArrayList())
+                                .addInt(index)));
+    sources.forEach(
+        (endpoint, source) -> {
+          if (!current.containsKey(endpoint)) {
+            source.cancelPoll();
+          }
         });
-    pollTimer.request();
+    sources.keySet().retainAll(current.keySet());
+    current.forEach(
+        (endpoint, indexes) -> {
+          if (sources
+              .computeIfAbsent(endpoint, _ -> new PolledSource(context, streamId, endpoint))
+              .setShardIndexes(indexes.toIntArray())) {
+            pollTimer.request();
+          }
+        });
   }
 
   /**
    * Followers keep the position in an unavailable shard current, since subscriptions start there.
    */
-  private Stream<Integer> streamSourceNodeIds(int shardIndex) {
+  private Stream<Endpoint> streamSourceEndpoints(int shardIndex) {
     ShardInfo shard = stream.shards().get(shardIndex);
     return Stream.concat(
             shard.hasLeader() ? Stream.of(shard.leaderId()) : Stream.empty(),
             isUnavailable(shardIndex) ? shard.isr().stream() : Stream.empty())
-        .distinct();
+        .distinct()
+        .map(
+            nodeId ->
+                context.messenger().getShardEndpoint(nodeId, new ShardId(streamId, shardIndex)));
   }
 
   /** Returns the offset that a barrier uses in place of a confirmed one. */
@@ -242,28 +232,34 @@ final class StreamPoller {
 
   /** Takes a random source, so that one with a long backlog does not starve the others. */
   private boolean routeNextReply() {
-    List<Source> pending =
-        sources.values().stream().filter(source -> !source.unroutedPages.isEmpty()).toList();
+    List<PolledSource> pending =
+        sources.values().stream().filter(PolledSource::hasUnroutedPages).toList();
     if (pending.isEmpty()) {
       return false;
     }
-    Source source = pending.get(context.loop().getRandom().nextInt(pending.size()));
-    context.pageRouter().routePages(streamId, source.unroutedPages);
-    pollTimer.request();
+    PolledSource source = pending.get(context.loop().getRandom().nextInt(pending.size()));
+    source.routePages();
+    if (source.isIdle()) {
+      pollTimer.request();
+    }
     completeBarriers();
     return true;
   }
 
   private void completeBarriers() {
     barriers.completeBatchIfReady();
+    if (barriers.isBatchDue()) {
+      pollTimer.request();
+    }
     context.targets().values().forEach(target -> target.onPositionsAdvanced(streamId));
   }
 
-  private void trackRetainedShards(Source source, Poll.Reply reply) {
+  private void trackRetainedShards(Poll poll, Poll.Reply reply) {
+    poll.excludedTopics().forEach(excluded -> retainedShards.set(excluded.shardIndex()));
     for (int slot = 0; slot < reply.barrierOffsets().length; slot++) {
       if (reply.barrierOffsets()[slot] != Poll.NO_OFFSET) {
         retainedShards.set(
-            source.shardIndexes[slot], Arrays.binarySearch(reply.retainedSlots(), slot) >= 0);
+            poll.shardIndexes()[slot], Arrays.binarySearch(reply.retainedSlots(), slot) >= 0);
       }
     }
     for (MessagePage page : reply.pages()) {
@@ -275,8 +271,8 @@ final class StreamPoller {
     }
   }
 
-  private void retryLater(Source source) {
-    source.poll = null;
+  private void retryLater(PolledSource source) {
+    source.cancelPoll();
     if (!retryScheduled) {
       retryScheduled = true;
       context
@@ -297,14 +293,18 @@ final class StreamPoller {
     }
     // A barrier replaces the outstanding polls, whose filter may lack the keys that it is for.
     boolean barrierStarted = barriers.startBatch();
-    long[] offsets = findLowestPositions();
+    Int2ObjectHashMap<PollProgress.Receiver> receivers = collectReceivers();
     boolean eager =
         context.targets().values().stream()
             .anyMatch(target -> target.isWaitingForPositions(streamId));
-    for (Source source : sources.values()) {
-      if (barrierStarted || (source.poll == null && source.unroutedPages.isEmpty())) {
-        source.unroutedPages.clear();
-        sendPoll(source, interest, offsets, barrierStarted || needsBarrier(source), eager);
+    for (PolledSource source : sources.values()) {
+      if (barrierStarted || source.isIdle()) {
+        boolean isBarrier = barrierStarted || needsBarrier(source);
+        source.sendPoll(
+            interest,
+            receivers,
+            isBarrier ? new Poll.Barrier(barriers.listUnavailableShards()) : null,
+            eager);
       }
     }
     if (barrierStarted) {
@@ -312,36 +312,8 @@ final class StreamPoller {
     }
   }
 
-  private void sendPoll(
-      Source source,
-      StreamInterest interest,
-      long[] lowestPositions,
-      boolean barrier,
-      boolean eager) {
-    long[] offsets = new long[source.shardIndexes.length];
-    Arrays.setAll(offsets, slot -> lowestPositions[source.shardIndexes[slot]]);
-
-    if (!barrier && offsets[0] == Poll.NO_OFFSET) {
-      return;
-    }
-    Long version = interest.getFilterVersion();
-    source.poll =
-        new Poll(
-            context.loop().getRandom().nextLong(),
-            streamId,
-            source.shardIndexes,
-            offsets,
-            version,
-            version.equals(source.acknowledgedFilterVersion) ? null : interest.getKeyFilter(),
-            barrier ? new Poll.Barrier(barriers.listUnavailableShards()) : null,
-            eager);
-    source.deadlineNanos =
-        context.loop().getMonotonicNanos() + context.timeouts().requestTimeout().toNanos();
-    context.messenger().send(source.endpoint, source.poll);
-  }
-
-  private boolean needsBarrier(Source source) {
-    for (int shardIndex : source.shardIndexes) {
+  private boolean needsBarrier(PolledSource source) {
+    for (int shardIndex : source.getShardIndexes()) {
       if (barriers.needsOffset(shardIndex)) {
         return true;
       }
@@ -349,21 +321,17 @@ final class StreamPoller {
     return false;
   }
 
-  /** Returns {@link Poll#NO_OFFSET} for every shard if no writable target reads the stream. */
-  private long[] findLowestPositions() {
-    long[] lowest = new long[stream.getShardCount()];
-    Arrays.fill(lowest, Poll.NO_OFFSET);
-    for (RouteTarget target : context.targets().values()) {
-      long[] positions = target.getPositions(streamId);
-      if (positions == null || !target.isWritable()) {
-        continue;
-      }
-      for (int index = 0; index < lowest.length; index++) {
-        if (lowest[index] == Poll.NO_OFFSET || positions[index] < lowest[index]) {
-          lowest[index] = positions[index];
-        }
-      }
-    }
-    return lowest;
+  private Int2ObjectHashMap<PollProgress.Receiver> collectReceivers() {
+    Int2ObjectHashMap<PollProgress.Receiver> receivers = new Int2ObjectHashMap<>();
+    context
+        .targets()
+        .forEach(
+            (shardIndex, target) -> {
+              long[] positions = target.getPositions(streamId);
+              if (positions != null && target.isWritable()) {
+                receivers.put(shardIndex.intValue(), new PollProgress.Receiver(target, positions));
+              }
+            });
+    return receivers;
   }
 }

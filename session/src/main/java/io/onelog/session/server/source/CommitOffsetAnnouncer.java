@@ -6,15 +6,15 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.session.server.protocol.CommitOffsets;
-import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
- * Sends {@link CommitOffsets} to the nodes that may lead a session shard. A lost message costs only
- * precision.
+ * Sends {@link CommitOffsets} to the shard loops that may lead a session shard. A lost message
+ * costs only precision.
  */
 public final class CommitOffsetAnnouncer {
   private final Messenger messenger;
@@ -40,7 +40,8 @@ public final class CommitOffsetAnnouncer {
     for (Replica replica : replicas.getReplicas()) {
       CommitOffsets.Position position =
           new CommitOffsets.Position(replica.getLeaderEpoch(), replica.getCommitOffset());
-      if (replica.canServeReads()
+      if (replica.getShardId().streamId() != StreamInfo.SESSION_STREAM_ID
+          && replica.canServeReads()
           && !position.equals(announcedOffsets.put(replica.getShardId(), position))) {
         changed.put(replica.getShardId(), position);
       }
@@ -49,10 +50,17 @@ public final class CommitOffsetAnnouncer {
     StreamInfo sessionStream = metadataView.getMetadata().getSessionStream();
     if (sessionStream != null && !changed.isEmpty()) {
       CommitOffsets message = new CommitOffsets(changed);
-      sessionStream.shards().stream()
-          .flatMap(shard -> shard.replicas().stream())
+      IntStream.range(0, sessionStream.getShardCount())
+          .boxed()
+          .flatMap(
+              index ->
+                  sessionStream.shards().get(index).replicas().stream()
+                      .map(
+                          nodeId ->
+                              messenger.getShardEndpoint(
+                                  nodeId, new ShardId(sessionStream.id(), index))))
           .distinct()
-          .forEach(nodeId -> messenger.send(Endpoint.ofNode(nodeId), message));
+          .forEach(endpoint -> messenger.send(endpoint, message));
     }
   }
 }

@@ -2,9 +2,12 @@ package io.onelog.session.server.source;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.onelog.core.Environment;
+import io.onelog.core.loop.WorkBudget;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
 import io.onelog.session.SessionConfig;
@@ -56,20 +59,40 @@ final class LogScanner {
     }
   }
 
+  /** Decides whether the current record of a reader is decoded. */
+  interface RecordSelector {
+    boolean selectRecord(RecordReader record, TopicTemplate template);
+  }
+
+  private static final int RECORDS_PER_WORK_UNIT = 16;
+
+  /** A scan checks the work budget after this many records. */
+  private static final int RECORDS_PER_SLICE = 2048;
+
   private final int maxReplyBytes;
+  private final WorkBudget workBudget;
   private final MetadataView metadataView;
-  private final RecordReader records;
+  private final RecordReader smallEntryReader;
+
+  /** Keeps a batch decompressed between its slices, while other shards' batches are scanned. */
+  private final RecordReader largeEntryReader;
+
+  private final Counter scannedRecords;
   private final Counter skippedRecords;
   private final Counter unmappableRecords;
 
   LogScanner(
-      MeterRegistry metrics,
+      Environment environment,
       SessionConfig.Routing config,
       MetadataView metadataView,
       Decompressor decompressor) {
     this.maxReplyBytes = config.maxReplyBytes();
     this.metadataView = metadataView;
-    records = new RecordReader(decompressor);
+    workBudget = environment.loop().getWorkBudget();
+    smallEntryReader = new RecordReader(decompressor);
+    largeEntryReader = new RecordReader(decompressor);
+    MeterRegistry metrics = environment.metrics();
+    scannedRecords = metrics.counter("onelog.session.records.scanned");
     skippedRecords = metrics.counter("onelog.session.records.skipped", "reason", "deleted");
     unmappableRecords = metrics.counter("onelog.session.records.skipped", "reason", "no-topic");
   }
@@ -87,6 +110,36 @@ final class LogScanner {
       Selection selection,
       Budget budget,
       Consumer<@Nullable MessagePage> callback) {
+    startScan(replica, selection, (record, _) -> isSelected(selection, record), budget, callback);
+  }
+
+  /** As {@link #scanLog}, for the records of a range that {@code selector} accepts. */
+  void scanRange(
+      Replica replica,
+      long fromOffset,
+      long endOffset,
+      RecordSelector selector,
+      Budget budget,
+      Consumer<@Nullable MessagePage> callback) {
+    Selection range =
+        Selection.ofRange(fromOffset, endOffset, KeyFilter.ALL_KEYS, Integer.MAX_VALUE);
+    startScan(replica, range, selector, budget, callback);
+  }
+
+  private static boolean isSelected(Selection selection, RecordReader record) {
+    if (selection.offsets().length > 0) {
+      return Arrays.binarySearch(selection.offsets(), record.getOffset()) >= 0;
+    }
+    KeyFilter filter = selection.filter();
+    return filter.acceptsAllKeys() || filter.acceptsKey(KeyHashes.hashKey(record.getKey()));
+  }
+
+  private void startScan(
+      Replica replica,
+      Selection selection,
+      RecordSelector selector,
+      Budget budget,
+      Consumer<@Nullable MessagePage> callback) {
     StreamInfo stream = metadataView.getMetadata().getStream(replica.getShardId().streamId());
     if (stream == null) {
       callback.accept(null);
@@ -100,6 +153,7 @@ final class LogScanner {
             replica.getShardId().index(),
             stream.config(),
             selection,
+            selector,
             budget,
             startOffset,
             callback);
@@ -125,6 +179,7 @@ final class LogScanner {
     private final int shardIndex;
     private final StreamConfig config;
     private final Selection selection;
+    private final RecordSelector selector;
     private final Budget budget;
     private final long startOffset;
     private final Consumer<@Nullable MessagePage> callback;
@@ -133,16 +188,20 @@ final class LogScanner {
     /** The offset at which a limit ends the scan. */
     private long stopOffset;
 
+    private int recordCount;
+
     Scan(
         int shardIndex,
         StreamConfig config,
         Selection selection,
+        RecordSelector selector,
         Budget budget,
         long startOffset,
         Consumer<@Nullable MessagePage> callback) {
       this.shardIndex = shardIndex;
       this.config = config;
       this.selection = selection;
+      this.selector = selector;
       this.budget = budget;
       this.startOffset = startOffset;
       this.callback = callback;
@@ -152,12 +211,15 @@ final class LogScanner {
     @Override
     public boolean visitEntry(Entry entry) {
       long appendTimeMillis = AppendTimes.readAppendTime(entry);
+      RecordReader records =
+          entry.getRecordCount() > RECORDS_PER_SLICE ? largeEntryReader : smallEntryReader;
       records.wrap(entry.sliceRecords(), startOffset);
       while (records.next() && records.getOffset() < stopOffset) {
-        if (budget.isSpent() || messages.size() >= selection.maxMessages()) {
+        if (budget.isSpent() || messages.size() >= selection.maxMessages() || !admitRecord()) {
           stopOffset = records.getOffset();
-        } else if (isSelected()) {
+        } else if (selector.selectRecord(records, config.template())) {
           addMessage(
+              records,
               appendTimeMillis == AppendTimes.NO_APPEND_TIME
                   ? records.getTimestamp()
                   : appendTimeMillis);
@@ -168,6 +230,7 @@ final class LogScanner {
 
     @Override
     public void onReadCompleted(long nextOffset) {
+      scannedRecords.increment(recordCount);
       callback.accept(
           new MessagePage(
               shardIndex, selection.fromOffset(), Math.min(nextOffset, stopOffset), messages));
@@ -178,15 +241,16 @@ final class LogScanner {
       callback.accept(null);
     }
 
-    private boolean isSelected() {
-      if (selection.offsets().length > 0) {
-        return Arrays.binarySearch(selection.offsets(), records.getOffset()) >= 0;
+    /** Counts the next record, and returns false if the scan must yield the loop before it. */
+    private boolean admitRecord() {
+      if (++recordCount % RECORDS_PER_SLICE != 0) {
+        return true;
       }
-      KeyFilter filter = selection.filter();
-      return filter.acceptsAllKeys() || filter.acceptsKey(KeyHashes.hashKey(records.getKey()));
+      workBudget.charge(RECORDS_PER_SLICE / RECORDS_PER_WORK_UNIT);
+      return !workBudget.isExhausted();
     }
 
-    private void addMessage(long timestampMs) {
+    private void addMessage(RecordReader records, long timestampMs) {
       MqttMessage message = RecordDecoder.decodeMessage(config.template(), records);
       if (message == null) {
         unmappableRecords.increment();

@@ -2,24 +2,26 @@ package io.onelog.session.server.source;
 
 import io.onelog.core.ShardId;
 import io.onelog.replication.Replica;
-import io.onelog.replication.ReplicaManager;
 import io.onelog.session.server.protocol.KeyFilter;
+import io.onelog.session.server.protocol.KeyHashes;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Poll;
-import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.transport.Endpoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link Poll} that has not been answered. Each commit starts a round that scans the new records;
- * records that fail the filter only advance its positions.
+ * A {@link Poll} that its source is serving. It first scans for itself, in rounds, and ends if it
+ * is a barrier, is eager or remains behind. Otherwise it becomes live: each {@link ShardTail} then
+ * gives it messages, until their bytes or its age end it.
  */
 final class PendingPoll {
   /**
@@ -27,16 +29,24 @@ final class PendingPoll {
    */
   private static final long RESERVATION_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** Bounds the time for which a live poll serves a peer that has stopped, or obsolete keys. */
+  private static final int MAX_PROGRESS_REPLY_COUNT = 10;
+
+  private final StreamSource.Context context;
+  private final StreamSource source;
+  private final Endpoint peer;
   private final Poll poll;
   private final KeyFilter filter;
-  private final ReplicaManager replicas;
-  private final LogScanner scanner;
-  private final Consumer<Poll.Reply> replySender;
-  private final long deadlineNanos;
+
+  /** Where the next page of each shard starts. */
+  private final long[] sentOffsets;
+
+  /** The next offset to scan in each shard. For a live poll, the shard's tail may be ahead. */
   private final long[] positions;
+
   private final long[] barrierOffsets;
   private final BitSet retainedSlots = new BitSet();
-  private final List<List<SourceMessage>> messagesByShard = new ArrayList<>();
+  private final SortedMap<Integer, List<SourceMessage>> unsentMessagesBySlot = new TreeMap<>();
   private final PollWindow.Reservation budget;
 
   /** No round starts before the confirmations have finished or timed out. */
@@ -45,30 +55,39 @@ final class PendingPoll {
   /** Scans that have not finished. No round starts or ends before they do. */
   private int outstandingCount;
 
-  private boolean hasMessages;
+  private long deadlineNanos;
+  private int progressReplyCount;
+
+  private boolean isLive;
   private boolean closed;
 
   PendingPoll(
+      StreamSource.Context context,
+      StreamSource source,
+      Endpoint peer,
       Poll poll,
       KeyFilter filter,
-      ReplicaManager replicas,
-      LogScanner scanner,
-      PollWindow.Reservation budget,
-      long deadlineNanos,
-      Consumer<Poll.Reply> replySender) {
+      long[] positions) {
+    this.context = context;
+    this.source = source;
+    this.peer = peer;
     this.poll = poll;
     this.filter = filter;
-    this.replicas = replicas;
-    this.scanner = scanner;
-    this.deadlineNanos = deadlineNanos;
-    this.replySender = replySender;
-    positions = poll.offsets().clone();
+    this.positions = positions;
+    sentOffsets = poll.offsets().clone();
     barrierOffsets = new long[poll.barrier() != null ? positions.length : 0];
     Arrays.fill(barrierOffsets, Poll.NO_OFFSET);
-    for (int slot = 0; slot < positions.length; slot++) {
-      messagesByShard.add(List.of());
-    }
-    this.budget = budget;
+    budget = context.window().openReservation();
+    deadlineNanos = context.loop().getMonotonicNanos() + context.config().maxPollWait().toNanos();
+  }
+
+  Poll getRequest() {
+    return poll;
+  }
+
+  /** Returns the keys that the poll asks for besides the implied ones. */
+  KeyFilter getFilter() {
+    return filter;
   }
 
   void start() {
@@ -78,25 +97,78 @@ final class PendingPoll {
     scanShards();
   }
 
-  /** Ends the poll. A peer's next poll also means that it has routed the reply to this one. */
+  /** Ends the poll. A peer's next poll also means that it has routed the replies to this one. */
   void cancel() {
-    closed = true;
+    close();
+    unsentMessagesBySlot.clear();
     budget.release();
+  }
+
+  /**
+   * Returns the offsets of {@code next}, raised past the records in which this poll found nothing.
+   */
+  long[] findResumeOffsets(Poll next) {
+    long[] offsets = next.offsets().clone();
+    if (isLive
+        && next.replacedPollId() == poll.pollId()
+        && Arrays.equals(next.shardIndexes(), poll.shardIndexes())) {
+      for (int slot = 0; slot < offsets.length; slot++) {
+        if (offsets[slot] >= sentOffsets[slot] && !unsentMessagesBySlot.containsKey(slot)) {
+          offsets[slot] = Math.max(offsets[slot], getPosition(slot));
+        }
+      }
+    }
+    return offsets;
+  }
+
+  boolean isAbandoned(long nowNanos) {
+    return closed && nowNanos - deadlineNanos >= RESERVATION_TIMEOUT_NANOS;
   }
 
   /** Answers with the positions reached, if the poll has waited long enough. */
   void checkDeadline(long nowNanos) {
-    if (closed && nowNanos - deadlineNanos >= RESERVATION_TIMEOUT_NANOS) {
+    if (!closed && outstandingCount == 0 && nowNanos >= deadlineNanos) {
+      if (isLive) {
+        reportProgress(nowNanos);
+      } else if (confirmingSlots.isEmpty()) {
+        sendReply(Poll.ReplyKind.FINAL);
+      } else {
+        confirmingSlots.clear();
+        scanShards();
+      }
+    }
+    if (isAbandoned(nowNanos)) {
       budget.release();
     }
-    if (closed || outstandingCount > 0 || nowNanos < deadlineNanos) {
+  }
+
+  /** Takes a {@code message} with a registered key from the tail of shard {@code shardIndex}. */
+  void addLiveMessage(int shardIndex, SourceMessage message) {
+    int slot = Arrays.binarySearch(poll.shardIndexes(), shardIndex);
+    if (!isLive || slot < 0 || message.offset() < positions[slot]) {
       return;
     }
-    if (confirmingSlots.isEmpty()) {
-      sendReply();
-    } else {
-      confirmingSlots.clear();
-      scanShards();
+    if (unsentMessagesBySlot.isEmpty()) {
+      context.pollStage().startStage(peer, 0);
+      source.scheduleReply(this);
+    }
+    unsentMessagesBySlot
+        .computeIfAbsent(slot, _ -> new ArrayList<>(2))
+        .add(budget.admitMessage(message));
+    positions[slot] = message.offset() + 1;
+    if (budget.isSpent()) {
+      close();
+    }
+  }
+
+  /** Sends what {@link #addLiveMessage} has taken, unless another reply has done so. */
+  void sendLiveMessages() {
+    if (!unsentMessagesBySlot.isEmpty()) {
+      if (budget.isSpent()) {
+        context.loop().getWorkBudget().exhaust();
+      }
+      sendReply(
+          closed || budget.isWindowCongested() ? Poll.ReplyKind.FINAL : Poll.ReplyKind.MESSAGES);
     }
   }
 
@@ -114,12 +186,54 @@ final class PendingPoll {
       Replica replica = findReadableReplica(slot);
       if (replica != null) {
         outstandingCount++;
-        Selection selection =
-            Selection.ofRange(positions[slot], getScanEndOffset(slot), filter, Integer.MAX_VALUE);
-        scanner.scanLog(replica, selection, budget, page -> finishScan(slot, page));
+        context
+            .scanner()
+            .scanRange(
+                replica,
+                positions[slot],
+                getScanEndOffset(slot),
+                createSelector(poll.shardIndexes()[slot]),
+                budget,
+                page -> finishScan(slot, page));
       }
     }
     finishStep();
+  }
+
+  private void close() {
+    if (!closed) {
+      Arrays.setAll(positions, this::getPosition);
+      isLive = false;
+      closed = true;
+      source.onPollClosed(this);
+    }
+  }
+
+  private long getPosition(int slot) {
+    return isLive
+        ? Math.max(positions[slot], source.getTail(poll.shardIndexes()[slot]).getPosition())
+        : positions[slot];
+  }
+
+  private LogScanner.RecordSelector createSelector(int shardIndex) {
+    ExcludedTopicMatcher exclusions = new ExcludedTopicMatcher(poll.excludedTopics(), shardIndex);
+    return (record, template) -> {
+      int keyHash = KeyHashes.hashKey(record.getKey());
+      return (filter.acceptsKey(keyHash) || poll.keys().impliesKey(keyHash))
+          && !exclusions.isExcluded(keyHash, record, template);
+    };
+  }
+
+  private void reportProgress(long nowNanos) {
+    // A replica that has become readable, or whose read has failed, signals nothing.
+    for (int shardIndex : poll.shardIndexes()) {
+      source.getTail(shardIndex).scanNewRecords();
+    }
+    long intervalNanos = Math.max(1, context.config().maxPollWait().toNanos());
+    deadlineNanos = nowNanos + intervalNanos - (nowNanos - deadlineNanos) % intervalNanos;
+    boolean isFinal =
+        closed || budget.isWindowCongested() || ++progressReplyCount >= MAX_PROGRESS_REPLY_COUNT;
+    sendReply(isFinal ? Poll.ReplyKind.FINAL : Poll.ReplyKind.PROGRESS);
   }
 
   private void confirmCommitOffset(int slot) {
@@ -164,8 +278,9 @@ final class PendingPoll {
   private void finishScan(int slot, @Nullable MessagePage page) {
     if (page != null) {
       positions[slot] = page.nextOffset();
-      messagesByShard.set(slot, page.messages());
-      hasMessages |= !page.messages().isEmpty();
+      if (!page.messages().isEmpty()) {
+        unsentMessagesBySlot.put(slot, page.messages());
+      }
     }
     finishStep();
   }
@@ -174,12 +289,19 @@ final class PendingPoll {
     if (--outstandingCount > 0 || closed) {
       return;
     }
-    boolean advanced = !Arrays.equals(positions, poll.offsets());
+
+    boolean needsOwnScans =
+        poll.eager() || !poll.excludedTopics().isEmpty() || hasUnscannedRecords();
     // Answering with records left unscanned yields the loop; the next poll continues.
-    if (hasMessages
-        || poll.barrier() != null
-        || (advanced && (poll.eager() || hasUnscannedRecords()))) {
-      sendReply();
+    if (poll.barrier() != null
+        || budget.isSpent()
+        || (needsOwnScans && !Arrays.equals(positions, sentOffsets))) {
+      sendReply(Poll.ReplyKind.FINAL);
+    } else if (!needsOwnScans && Arrays.stream(positions).allMatch(offset -> offset >= 0)) {
+      isLive = true;
+      deadlineNanos = context.loop().getMonotonicNanos() + poll.progressDelayNanos();
+      source.addLivePoll(this, positions);
+      sendLiveMessages();
     }
   }
 
@@ -192,25 +314,31 @@ final class PendingPoll {
     return false;
   }
 
-  private void sendReply() {
-    closed = true;
-    List<MessagePage> pages = new ArrayList<>();
-    for (int slot = 0; slot < positions.length; slot++) {
-      long fromOffset = poll.offsets()[slot];
-      if (positions[slot] != fromOffset) {
-        pages.add(
-            new MessagePage(
-                poll.shardIndexes()[slot], fromOffset, positions[slot], messagesByShard.get(slot)));
-      }
+  private void sendReply(Poll.ReplyKind kind) {
+    if (kind == Poll.ReplyKind.FINAL) {
+      close();
     }
-    replySender.accept(
-        new Poll.Reply(
-            poll.pollId(),
-            poll.streamId(),
-            true,
-            barrierOffsets,
-            retainedSlots.stream().toArray(),
-            pages));
+    List<MessagePage> pages = new ArrayList<>(unsentMessagesBySlot.size());
+    unsentMessagesBySlot.forEach((slot, messages) -> addPage(slot, messages, pages));
+    unsentMessagesBySlot.clear();
+    for (int slot = 0; kind != Poll.ReplyKind.MESSAGES && slot < positions.length; slot++) {
+      addPage(slot, List.of(), pages);
+    }
+    int[] retained = retainedSlots.isEmpty() ? new int[0] : retainedSlots.stream().toArray();
+    context
+        .replySender()
+        .accept(
+            peer,
+            new Poll.Reply(
+                poll.pollId(), poll.streamId(), kind, true, barrierOffsets, retained, pages));
+  }
+
+  private void addPage(int slot, List<SourceMessage> messages, List<MessagePage> pages) {
+    long position = getPosition(slot);
+    if (position != sentOffsets[slot]) {
+      pages.add(new MessagePage(poll.shardIndexes()[slot], sentOffsets[slot], position, messages));
+      sentOffsets[slot] = position;
+    }
   }
 
   /** Returns the replica of {@code slot} if it has committed records beyond the position. */
@@ -224,6 +352,6 @@ final class PendingPoll {
   }
 
   private @Nullable Replica findReplica(int slot) {
-    return replicas.getReplica(new ShardId(poll.streamId(), poll.shardIndexes()[slot]));
+    return context.replicas().getReplica(new ShardId(poll.streamId(), poll.shardIndexes()[slot]));
   }
 }

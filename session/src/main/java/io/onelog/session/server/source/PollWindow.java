@@ -1,15 +1,16 @@
 package io.onelog.session.server.source;
 
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
+import io.onelog.core.Environment;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.server.protocol.SourceMessage;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the messages in a node's poll replies that their receivers have yet to route. There is one
- * such reply for each stream and peer, so the limit of a single reply is not enough. A message that
- * does not fit goes without its content, which each delivery then reads within the limits of reads.
+ * poll for each stream and peer, so the limit of a single poll is not enough. A message that does
+ * not fit goes without its content, which each delivery then reads within the limits of reads.
  */
 final class PollWindow {
   /** The window, as a fraction of the bytes of a node's reads in flight. */
@@ -21,13 +22,18 @@ final class PollWindow {
   /** A message up to this size costs less than a read of it. */
   private static final int MAX_SMALL_MESSAGE_BYTES = 512;
 
+  /** Shared by the windows of all shard loops of a node. */
+  private record NodeUsage(AtomicLong bytes) {}
+
   private final int maxReplyBytes;
   private final long maxBytes;
   private final Counter omittedPayloads;
-  private long usedBytes;
+  private final AtomicLong usedBytes;
 
-  PollWindow(SessionConfig.Routing config, MeterRegistry metrics) {
-    omittedPayloads = metrics.counter("onelog.session.polls.omitted.payloads");
+  PollWindow(SessionConfig.Routing config, Environment environment) {
+    usedBytes =
+        environment.getShared(NodeUsage.class, () -> new NodeUsage(new AtomicLong())).bytes();
+    omittedPayloads = environment.metrics().counter("onelog.session.polls.omitted.payloads");
     maxReplyBytes = config.maxReplyBytes();
     maxBytes = (long) maxReplyBytes * Math.max(2, config.maxReadsInFlight() / READ_BYTES_DIVISOR);
   }
@@ -36,7 +42,7 @@ final class PollWindow {
     return new Reservation();
   }
 
-  /** The budget of one poll's reply. */
+  /** The budget of one poll's replies. */
   final class Reservation extends LogScanner.Budget {
     private long reservedBytes;
     private boolean isReleased;
@@ -48,14 +54,14 @@ final class PollWindow {
     @Override
     SourceMessage admitMessage(SourceMessage message) {
       long sizeBytes = MessageSizes.estimateBytes(message.message());
-      boolean fits = sizeBytes <= maxReplyBytes && usedBytes + sizeBytes <= maxBytes;
+      boolean fits = sizeBytes <= maxReplyBytes && usedBytes.get() + sizeBytes <= maxBytes;
       chargeBytes(fits ? sizeBytes : FULL_WINDOW_WEIGHT * sizeBytes);
       if (!fits && sizeBytes > MAX_SMALL_MESSAGE_BYTES) {
         omittedPayloads.increment();
         return message.withoutContent();
       }
       reservedBytes += sizeBytes;
-      usedBytes += sizeBytes;
+      usedBytes.addAndGet(sizeBytes);
       return message;
     }
 
@@ -64,10 +70,15 @@ final class PollWindow {
       return isReleased || super.isSpent();
     }
 
-    /** Returns the reply's bytes to the window. It may be called repeatedly. */
+    /** Returns whether the poll should end with its next reply, so that its bytes return soon. */
+    boolean isWindowCongested() {
+      return reservedBytes > 0 && usedBytes.get() > maxBytes / 2;
+    }
+
+    /** Returns the replies' bytes to the window. It may be called repeatedly. */
     void release() {
       isReleased = true;
-      usedBytes -= reservedBytes;
+      usedBytes.addAndGet(-reservedBytes);
       reservedBytes = 0;
     }
   }

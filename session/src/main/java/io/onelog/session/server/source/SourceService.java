@@ -1,6 +1,8 @@
 package io.onelog.session.server.source;
 
+import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
 import io.onelog.core.Stage;
 import io.onelog.core.StageSampler;
 import io.onelog.core.loop.BudgetedJob;
@@ -13,7 +15,6 @@ import io.onelog.replication.ReplicaManager;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.SessionFrameBatcher;
-import io.onelog.session.server.protocol.KeyFilter;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Poll;
 import io.onelog.session.server.protocol.ReadFrame;
@@ -26,38 +27,31 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Queue;
-import java.util.TreeMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers polls and reads from this node's replicas of stream shards. A stream that nobody polls
- * costs one hash lookup per commit.
+ * Answers polls and reads from this shard loop's replicas of stream shards. A stream that nobody
+ * polls costs one hash lookup per commit.
  */
 public final class SourceService {
-  /** A node's latest poll of one stream, and the filter that it used. */
-  private record Reader(long filterVersion, KeyFilter filter, PendingPoll poll) {}
-
   private record QueuedRead(Endpoint peer, ReadFrame.Read read) {}
 
   private final EventLoop loop;
   private final SessionConfig.Routing config;
-  private final Messenger messenger;
+
   private final ReplicaManager replicas;
   private final LogScanner scanner;
-  private final PollWindow pollWindow;
+  private final StreamSource.Context streamContext;
   private final RetainedReader retainedReader;
   private final SessionFrameBatcher<ReadFrame.Result> results;
   private final CoalescingTimer resultTimer;
-  private final StageSampler pollStage;
 
   /** Each peer has at most {@code maxReadsInFlight} reads here, and those that have timed out. */
   private final Queue<QueuedRead> queuedReads = new ArrayDeque<>();
 
-  private final Int2ObjectHashMap<Map<Endpoint, Reader>> readersByStreamId =
-      new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<StreamSource> sourcesByStreamId = new Int2ObjectHashMap<>();
 
   /** Creates the service and registers it with {@code messenger} and {@code replicas}. */
   public SourceService(
@@ -69,11 +63,24 @@ public final class SourceService {
       Decompressor decompressor) {
     this.loop = environment.loop();
     this.config = config;
-    this.messenger = messenger;
+
     this.replicas = replicas;
-    scanner = new LogScanner(environment.metrics(), config, metadataView, decompressor);
-    pollWindow = new PollWindow(config, environment.metrics());
-    pollStage = new StageSampler(environment, Stage.DELIVERY_POLL);
+    scanner = new LogScanner(environment, config, metadataView, decompressor);
+    StageSampler pollStage = new StageSampler(environment, Stage.DELIVERY_POLL);
+    Counter pollReplies = environment.metrics().counter("onelog.session.polls.replies");
+    streamContext =
+        new StreamSource.Context(
+            loop,
+            config,
+            replicas,
+            scanner,
+            new PollWindow(config, environment),
+            pollStage,
+            (peer, reply) -> {
+              pollStage.finishStage(peer, 0);
+              pollReplies.increment();
+              messenger.send(peer, reply);
+            });
     retainedReader = new RetainedReader(metadataView);
     results = new SessionFrameBatcher<>(messenger, ReadFrame.Reply::new);
     resultTimer = new CoalescingTimer(loop, Duration.ZERO, results::sendFrames);
@@ -89,68 +96,40 @@ public final class SourceService {
     metadataView.addListener(this::removeDeletedStreams);
   }
 
-  /** Answers the polls that have waited for {@code maxPollWait}. */
+  /** Reports the progress of each poll once per {@code maxPollWait}. */
   public void onTick() {
     long nowNanos = loop.getMonotonicNanos();
-    for (Map<Endpoint, Reader> readers : readersByStreamId.values()) {
-      readers.values().forEach(reader -> reader.poll().checkDeadline(nowNanos));
-    }
+    sourcesByStreamId.values().removeIf(source -> !source.checkDeadlines(nowNanos));
   }
 
   private void removeDeletedStreams(ClusterMetadata metadata) {
-    readersByStreamId.forEachInt(
-        (streamId, readers) -> {
+    sourcesByStreamId.forEachInt(
+        (streamId, source) -> {
           if (metadata.isStreamDeleted(streamId)) {
-            readers.values().forEach(reader -> reader.poll().cancel());
+            source.close();
           }
         });
-    readersByStreamId.keySet().removeIfInt(metadata::isStreamDeleted);
+    sourcesByStreamId.keySet().removeIfInt(metadata::isStreamDeleted);
   }
 
   private void handlePoll(Endpoint peer, Poll poll) {
-    Map<Endpoint, Reader> readers =
-        readersByStreamId.computeIfAbsent(poll.streamId(), _ -> new TreeMap<>());
-    Reader previous = readers.remove(peer);
-    KeyFilter filter = poll.filter();
-    if (previous != null) {
-      previous.poll().cancel();
-      if (filter == null && previous.filterVersion() == poll.filterVersion()) {
-        filter = previous.filter();
-      }
-    }
-    if (filter == null) {
-      messenger.send(
-          peer,
-          new Poll.Reply(
-              poll.pollId(), poll.streamId(), false, new long[0], new int[0], List.of()));
-      return;
-    }
-    long deadlineNanos = loop.getMonotonicNanos() + config.maxPollWait().toNanos();
-    PendingPoll pending =
-        new PendingPoll(
-            poll,
-            filter,
-            replicas,
-            scanner,
-            pollWindow.openReservation(),
-            deadlineNanos,
-            reply -> {
-              pollStage.finishStage(peer, 0);
-              messenger.send(peer, reply);
-            });
-    readers.put(peer, new Reader(poll.filterVersion(), filter, pending));
-    pending.start();
+    sourcesByStreamId
+        .computeIfAbsent(poll.streamId(), id -> new StreamSource(id, streamContext))
+        .handlePoll(peer, poll);
   }
 
   private void scanCommittedRecords(List<Replica> committed) {
     int previousStreamId = -1;
     for (Replica replica : committed) {
-      int streamId = replica.getShardId().streamId();
-      Map<Endpoint, Reader> readers = readersByStreamId.get(streamId);
-      if (readers != null && streamId != previousStreamId && replica.isLeader()) {
-        previousStreamId = streamId;
-        readers.keySet().forEach(peer -> pollStage.startStage(peer, 0));
-        readers.values().forEach(reader -> reader.poll().scanShards());
+      ShardId shardId = replica.getShardId();
+      StreamSource source = sourcesByStreamId.get(shardId.streamId());
+      if (source == null || !replica.isLeader()) {
+        continue;
+      }
+      source.getTail(shardId.index()).scanNewRecords();
+      if (shardId.streamId() != previousStreamId) {
+        previousStreamId = shardId.streamId();
+        source.resumeScans();
       }
     }
   }

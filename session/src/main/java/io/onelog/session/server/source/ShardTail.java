@@ -1,0 +1,134 @@
+package io.onelog.session.server.source;
+
+import io.onelog.core.ShardId;
+import io.onelog.replication.Replica;
+import io.onelog.session.server.protocol.KeyHashes;
+import io.onelog.session.server.protocol.MessagePage;
+import io.onelog.session.server.protocol.Poll;
+import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.stream.record.RecordReader;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scans the newly committed records of one stream shard once for all live polls. A record is
+ * decoded only if some poll has registered its key.
+ */
+final class ShardTail {
+  private record Match(long offset, PendingPoll poll) {}
+
+  private final ShardId shardId;
+  private final StreamSource.Context context;
+  private final PollIndex index;
+
+  private final List<PendingPoll> matchingPolls = new ArrayList<>();
+
+  /** The selected records of the running scan, in log order. */
+  private final List<Match> matches = new ArrayList<>();
+
+  /** Every live poll of the shard has been given its records below this offset. */
+  private long position = Long.MAX_VALUE;
+
+  /** {@link Poll#NO_OFFSET} unless a scan is running. */
+  private long scanEndOffset = Poll.NO_OFFSET;
+
+  /** Whether a poll that needs records of the running scan was added after its start. */
+  private boolean isScanObsolete;
+
+  private boolean isScanScheduled;
+  private int pollCount;
+
+  ShardTail(ShardId shardId, StreamSource.Context context, PollIndex index) {
+    this.shardId = shardId;
+    this.context = context;
+    this.index = index;
+  }
+
+  long getPosition() {
+    return position;
+  }
+
+  /** Counts a live poll that needs the records from {@code offset} on. */
+  void addPoll(long offset) {
+    position = pollCount++ == 0 ? offset : Math.min(position, offset);
+    isScanObsolete |= isScanning() && (offset < scanEndOffset || pollCount == 1);
+  }
+
+  void removePoll() {
+    pollCount--;
+  }
+
+  /** Scans one page, and any further ones in later loop cycles. */
+  void scanNewRecords() {
+    Replica replica =
+        pollCount == 0 || isScanning() || isScanScheduled
+            ? null
+            : context.replicas().getReplica(shardId);
+    if (replica == null || replica.getCommitOffset() <= position || !replica.canServeReads()) {
+      return;
+    }
+    scanEndOffset = replica.getCommitOffset();
+    LogScanner scanner = context.scanner();
+    scanner.scanRange(
+        replica,
+        position,
+        scanEndOffset,
+        (record, _) -> matchRecord(record),
+        scanner.createBudget(),
+        this::finishScan);
+  }
+
+  private boolean isScanning() {
+    return scanEndOffset != Poll.NO_OFFSET;
+  }
+
+  private boolean matchRecord(RecordReader record) {
+    index.collectPolls(KeyHashes.hashKey(record.getKey()), matchingPolls);
+    if (matchingPolls.isEmpty()) {
+      return false;
+    }
+    for (PendingPoll poll : matchingPolls) {
+      matches.add(new Match(record.getOffset(), poll));
+    }
+    matchingPolls.clear();
+    return true;
+  }
+
+  /** After a failed read, the next commit or progress report causes another scan. */
+  private void finishScan(@Nullable MessagePage page) {
+    if (page != null && !isScanObsolete) {
+      dispatchMessages(page.messages());
+      position = page.nextOffset();
+    }
+    matches.clear();
+    scanEndOffset = Poll.NO_OFFSET;
+    isScanObsolete = false;
+    Replica replica = context.replicas().getReplica(shardId);
+    if (page != null && replica != null && replica.getCommitOffset() > position) {
+      isScanScheduled = true;
+      context
+          .loop()
+          .executeInNextCycle(
+              () -> {
+                isScanScheduled = false;
+                scanNewRecords();
+              });
+    }
+  }
+
+  private void dispatchMessages(List<SourceMessage> messages) {
+    int matchIndex = 0;
+    for (SourceMessage message : messages) {
+      for (;
+          matchIndex < matches.size() && matches.get(matchIndex).offset() <= message.offset();
+          matchIndex++) {
+        // A record without a topic has matches, but no message.
+        Match match = matches.get(matchIndex);
+        if (match.offset() == message.offset()) {
+          match.poll().addLiveMessage(shardId.index(), message);
+        }
+      }
+    }
+  }
+}
