@@ -37,8 +37,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state machines on a node's main loop and its shard loops. Production and the simulator both
- * assemble a node here.
+ * The state machines on a node's main loop, shard loops and Kafka loops. Production and the
+ * simulator both assemble a node here.
  */
 public final class Node {
   private final ClientHistory clientHistory = new ClientHistory();
@@ -51,17 +51,6 @@ public final class Node {
   private final AccessEnforcer accessEnforcer;
   private final @Nullable StorageRole storage;
   private final DeviceRelease deviceRelease;
-
-  /** Assembles a node that runs everything on its main loop. */
-  public Node(
-      NodeConfig config,
-      Environment environment,
-      Network network,
-      @Nullable FileSystem fileSystem,
-      Function<Messenger, ConsensusLog> consensusLogFactory)
-      throws IOException {
-    this(config, environment, network, _ -> environment.loop(), fileSystem, consensusLogFactory);
-  }
 
   /**
    * Recovers the data directory, which blocks, then binds the listeners and starts the roles.
@@ -110,13 +99,7 @@ public final class Node {
     storage =
         config.hasRole(NodeRole.STORAGE)
             ? new StorageRole(
-                config,
-                environment,
-                network,
-                loopFactory,
-                requireNonNull(fileSystem),
-                messenger,
-                metadata)
+                config, environment, loopFactory, requireNonNull(fileSystem), messenger, metadata)
             : null;
     deviceRelease =
         new DeviceRelease(
@@ -124,7 +107,7 @@ public final class Node {
             metadata.getClient(),
             config.hasRole(NodeRole.GATEWAY) ? config.gatewayThreadCount() : 0);
     if (storage != null) {
-      storage.getShardLoops().forEach(shards -> accessEnforcer.addLoop(shards.getLoop()));
+      storage.listLoops().forEach(accessEnforcer::addLoop);
     } else if (config.hasRole(NodeRole.CONTROLLER)) {
       UnreadRecordGuard.startOnVoter(
           environment, config.modules().session().timeouts(), messenger, metadata.getClient());

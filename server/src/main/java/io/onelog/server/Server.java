@@ -83,6 +83,7 @@ public final class Server implements AutoCloseable {
                     config,
                     environment,
                     networks.createForMainLoop(mainLoop),
+                    new NativeLoopFactory(mainGroup, networks, transport.minPollInterval()),
                     fileSystem,
                     messenger ->
                         RatisConsensusLog.create(

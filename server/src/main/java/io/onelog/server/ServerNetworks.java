@@ -69,9 +69,16 @@ final class ServerNetworks implements AutoCloseable {
     NettyNetwork network = NettyNetwork.createForMainLoop(loop, config.cluster().bind());
     network.limitIdleBuffers(config.budget().getIdleBufferBytesPerLoop());
     network.setLimits(config.cluster().bind(), "cluster", limits.cluster(), metrics);
-    if (config.hasRole(NodeRole.STORAGE)) {
-      network.setLimits(config.kafka().bind(), "kafka", limits.kafka(), metrics);
-    }
+    return addTls(loop, network);
+  }
+
+  /** Call it on the thread of {@code loop}. */
+  Network createForKafka(NativeEventLoop loop) {
+    int loopCount = config.kafkaThreadCount();
+    NettyNetwork network = new NettyNetwork(loop, loopCount > 1);
+    network.limitIdleBuffers(config.budget().getIdleBufferBytesPerLoop() / loopCount);
+    network.setLimits(
+        config.kafka().bind(), "kafka", config.limits().kafka().divideAmong(loopCount), metrics);
     return addTls(loop, network);
   }
 

@@ -5,7 +5,6 @@ import io.onelog.core.ShardId;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.LoopCalls;
-import io.onelog.core.net.Network;
 import io.onelog.kafka.KafkaService;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.MutableMetadataView;
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The log store, the shard loops and the Kafka front end of one node. Confined to the main loop.
@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 final class StorageRole {
   private final EventLoop mainLoop;
   private final List<ShardLoop> shardLoops = new ArrayList<>();
+  private final List<EventLoop> kafkaLoops = new ArrayList<>();
   private final ReadableView readableView;
   private final KafkaService kafka;
   private final StorageAccess access;
@@ -42,7 +43,6 @@ final class StorageRole {
   StorageRole(
       NodeConfig config,
       Environment environment,
-      Network network,
       LoopFactory loopFactory,
       FileSystem fileSystem,
       NetworkMessenger messenger,
@@ -110,12 +110,20 @@ final class StorageRole {
             shardLoops.stream().map(ShardLoop::describeForKafka).toList(),
             loopFactory.getWorkers());
     identity.addDivergenceListener(kafka::close);
+    for (int number = 1; number <= config.kafkaThreadCount(); number++) {
+      startKafkaLoop(config, environment, loopFactory.createKafkaLoop("kafka-" + number));
+    }
+    kafkaLoops.forEach(metadata::watchLoop);
+  }
+
+  private void startKafkaLoop(NodeConfig config, Environment main, LoopFactory.IoLoop io) {
+    kafkaLoops.add(io.loop());
     kafka.listen(
-        environment,
-        network,
+        main.withLoop(io.loop()),
+        io.network(),
         config.kafka().bind(),
         config.security().authenticatesKafka()
-            ? view -> UserAuthenticators.create(mainLoop, view)
+            ? view -> UserAuthenticators.create(io.loop(), view)
             : null);
   }
 
@@ -130,6 +138,11 @@ final class StorageRole {
 
   List<ShardLoop> getShardLoops() {
     return shardLoops;
+  }
+
+  /** Returns the shard loops and the Kafka loops. */
+  List<EventLoop> listLoops() {
+    return Stream.concat(shardLoops.stream().map(ShardLoop::getLoop), kafkaLoops.stream()).toList();
   }
 
   MetadataView getReadableView() {

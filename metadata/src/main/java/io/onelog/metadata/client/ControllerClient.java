@@ -39,6 +39,7 @@ import io.onelog.transport.PeerListener;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +60,7 @@ public final class ControllerClient implements MetadataClient {
   private final VoteReporter voteReporter;
   private final Counter receivedParts;
   private final List<LoopMetadataClient> loopClients = new ArrayList<>();
+  private final List<EventLoop> watchedLoops = new ArrayList<>();
   private final MutableMetadataView view = new MutableMetadataView();
   private final List<Consumer<GroupDirectory>> groupListeners = new ArrayList<>();
 
@@ -131,7 +133,13 @@ public final class ControllerClient implements MetadataClient {
     LoopMetadataClient client =
         new LoopMetadataClient(this, loop, otherLoop, captureState(getMetadata()));
     loopClients.add(client);
+    watchLoop(otherLoop);
     return client;
+  }
+
+  /** See {@link io.onelog.metadata.service.MetadataService#watchLoop}. */
+  public void watchLoop(EventLoop otherLoop) {
+    watchedLoops.add(otherLoop);
   }
 
   @Override
@@ -235,8 +243,8 @@ public final class ControllerClient implements MetadataClient {
       isProbingLoops = true;
       LoopCalls.awaitAll(
           loop,
-          loopClients,
-          LoopMetadataClient::getLoop,
+          watchedLoops,
+          Function.identity(),
           (_, onDone) -> onDone.run(),
           () -> {
             isProbingLoops = false;

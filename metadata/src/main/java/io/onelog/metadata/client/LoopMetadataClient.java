@@ -46,10 +46,6 @@ final class LoopMetadataClient implements MetadataClient {
     view.publish(state.metadata());
   }
 
-  EventLoop getLoop() {
-    return loop;
-  }
-
   /** Called on the main loop. */
   void sendState(State newState) {
     loop.execute(() -> applyState(newState));

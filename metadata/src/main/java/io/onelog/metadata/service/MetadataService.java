@@ -98,11 +98,16 @@ public final class MetadataService {
   }
 
   /**
-   * Creates a client that is confined to {@code otherLoop}. Call it on the main loop. While {@code
-   * otherLoop} runs no tasks, the node sends no heartbeats.
+   * Creates a client that is confined to {@code otherLoop}. Call it on the main loop. It includes
+   * {@link #watchLoop}.
    */
   public MetadataClient createLoopClient(EventLoop otherLoop) {
     return client.createLoopClient(otherLoop);
+  }
+
+  /** Withholds the node's heartbeats whenever {@code otherLoop} runs no tasks. */
+  public void watchLoop(EventLoop otherLoop) {
+    client.watchLoop(otherLoop);
   }
 
   /** Requires the storage or the controller role. */

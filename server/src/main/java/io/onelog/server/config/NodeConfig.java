@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param dataDirectory null on a gateway-only node that has none configured
  * @param voters the cluster addresses of the voters with which the cluster forms, by node id
  * @param gatewayThreadCount the number of gateway instances, each with its own loop
+ * @param kafkaThreadCount the number of loops that serve Kafka connections
  */
 public record NodeConfig(
     int nodeId,
@@ -29,6 +30,7 @@ public record NodeConfig(
     ListenerAddress kafka,
     ListenerAddress http,
     int gatewayThreadCount,
+    int kafkaThreadCount,
     SecurityConfig security,
     TlsConfig tls,
     ListenerLimits limits,

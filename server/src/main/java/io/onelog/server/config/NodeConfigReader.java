@@ -29,7 +29,8 @@ public final class NodeConfigReader {
   public static final int DEFAULT_HTTP_PORT = 8080;
 
   private static final int MAX_NODE_ID = 65_535;
-  private static final int MAX_GATEWAY_THREADS = 256;
+  private static final int MAX_DEFAULT_KAFKA_THREADS = 2;
+  private static final int MAX_THREADS = 256;
   private static final int MAX_DEFAULT_GATEWAY_THREADS = 4;
 
   private final Settings settings;
@@ -90,10 +91,9 @@ public final class NodeConfigReader {
     ResourceBudget budget = createBudget(roles.contains(NodeRole.STORAGE));
     int gatewayThreadCount =
         settings
-            .take("mqtt.threads", ValueParsers.createIntParser(1, MAX_GATEWAY_THREADS))
+            .take("mqtt.threads", ValueParsers.createIntParser(1, MAX_THREADS))
             .orElse(
-                Math.min(
-                    getDefaultGatewayThreadCount(roles), budget.getMaxDefaultGatewayThreadCount()));
+                Math.min(getDefaultGatewayThreadCount(roles), budget.getMaxDefaultThreadCount()));
     NodeConfig config =
         new NodeConfig(
             nodeId.orElse(0),
@@ -108,6 +108,7 @@ public final class NodeConfigReader {
             readListener("kafka", DEFAULT_KAFKA_PORT),
             readListener("http", DEFAULT_HTTP_PORT),
             gatewayThreadCount,
+            readKafkaThreadCount(budget),
             SecurityConfigReader.readConfig(settings, baseDirectory),
             TlsConfig.read(settings, baseDirectory),
             ListenerLimits.read(settings, budget.computeMaxDefaults(gatewayThreadCount)),
@@ -128,6 +129,13 @@ public final class NodeConfigReader {
             + " is in cluster.controllers, so roles must include controller");
     exposure.checkListeners(config);
     return config;
+  }
+
+  private int readKafkaThreadCount(ResourceBudget budget) {
+    int maxDefault = Math.min(MAX_DEFAULT_KAFKA_THREADS, budget.getMaxDefaultThreadCount());
+    return settings
+        .take("kafka.threads", ValueParsers.createIntParser(1, MAX_THREADS))
+        .orElse(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, maxDefault));
   }
 
   /** Gateway-only nodes scale by processes. */

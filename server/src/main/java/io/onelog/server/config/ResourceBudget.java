@@ -17,7 +17,7 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
 
   private static final long MIN_STORAGE_HEAP_BYTES = 128 * MIB;
   private static final long MIN_OTHER_HEAP_BYTES = 64 * MIB;
-  private static final long HEAP_BYTES_PER_GATEWAY_THREAD = 256 * MIB;
+  private static final long HEAP_BYTES_PER_THREAD = 256 * MIB;
   private static final long HEAP_BYTES_PER_MQTT_CONNECTION = 2048;
 
   /** The buffers of the loops and of the disk threads, and the least for unsent bytes. */
@@ -65,11 +65,11 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
     }
   }
 
-  /** Each gateway thread has its own buffers, which must hold the largest packet. */
-  int getMaxDefaultGatewayThreadCount() {
+  /** Each gateway or Kafka loop has its own buffers, which must hold the largest packet. */
+  int getMaxDefaultThreadCount() {
     return resources.heapBytes() == NodeDescriptor.UNKNOWN_HEAP_BYTES
         ? Integer.MAX_VALUE
-        : Math.clamp(resources.heapBytes() / HEAP_BYTES_PER_GATEWAY_THREAD, 1, Integer.MAX_VALUE);
+        : Math.clamp(resources.heapBytes() / HEAP_BYTES_PER_THREAD, 1, Integer.MAX_VALUE);
   }
 
   long getMaxDefaultMqttConnectionCount() {

@@ -147,6 +147,7 @@ public record ClusterShape(
             .collect(Collectors.joining(",")));
     settings.put("data_dir", "data");
     settings.put("mqtt.threads", 1);
+    settings.put("kafka.threads", 1 + nodeId % 2);
     if (rackCount > 0) {
       settings.put("rack", "rack" + nodeId % rackCount);
     }

@@ -229,7 +229,7 @@ public final class SimulatedNode {
               config,
               environment,
               process.getNetwork(),
-              process::createLoop,
+              new SimulatedLoopFactory(process),
               hasDisk ? process.getFileSystem() : null,
               messenger -> consensus.createLog(process, messenger));
     } catch (IOException failure) {
