@@ -30,6 +30,14 @@ public interface EventLoop {
   /** Runs {@code task} after the current I/O cycle, in submission order. */
   void execute(Runnable task);
 
+  /**
+   * Runs {@code task} after every loop that shares this loop's thread has run its current cycle,
+   * and before any backlog. It suits one system call for the work of all those loops.
+   */
+  default void executeAfterAllCycles(Runnable task) {
+    execute(task);
+  }
+
   /** Returns the budget of the running task. It is the same object for the life of the loop. */
   WorkBudget getWorkBudget();
 

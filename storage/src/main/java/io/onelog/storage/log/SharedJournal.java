@@ -116,8 +116,7 @@ final class SharedJournal implements WriteAheadLog.Listener {
 
   /**
    * Makes the records before {@code position} durable. With several loops, the sync starts after
-   * the cycle of {@code loop}, so that it includes the records of the loops that run in the same
-   * cycle.
+   * the cycles of all loops on the thread of {@code loop}, so that it includes their records.
    */
   void requestSync(StoreLoop loop, long position) {
     if (!disk.isInService()) {
@@ -126,7 +125,7 @@ final class SharedJournal implements WriteAheadLog.Listener {
     if (journals.size() == 1) {
       wal.sync(position);
     } else {
-      loop.execute(() -> wal.sync(position));
+      loop.getEventLoop().executeAfterAllCycles(() -> wal.sync(position));
     }
     checkpointer.startIfDue();
   }

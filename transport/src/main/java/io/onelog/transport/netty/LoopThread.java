@@ -2,6 +2,7 @@ package io.onelog.transport.netty;
 
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -19,6 +20,7 @@ final class LoopThread extends FastThreadLocalThread {
   private final Queue<NativeEventLoop> arrivingLoops = new ConcurrentLinkedQueue<>();
   private final List<NativeEventLoop> loops = new ArrayList<>();
   private final List<LoopThread> threadsToWake = new ArrayList<>();
+  private final Queue<Runnable> finalTasks = new ArrayDeque<>();
   private long wakeUpDeadlineNanos;
   private int backlogIndex;
 
@@ -45,6 +47,11 @@ final class LoopThread extends FastThreadLocalThread {
     }
   }
 
+  /** Runs {@code task} after the cycles of the current pass. Only this thread may call it. */
+  void addFinalTask(Runnable task) {
+    finalTasks.add(task);
+  }
+
   @Override
   public void run() {
     try (waiter) {
@@ -67,8 +74,10 @@ final class LoopThread extends FastThreadLocalThread {
     for (int index = 0; index < loops.size(); index++) {
       loops.get(index).runCycle(nowNanos, waiter.isReadable(index));
     }
+    runFinalTasks();
     wakeThreadsIfDue();
     runOneBacklog();
+    runFinalTasks();
     wakeThreadsIfDue();
     group.balanceIfDue(nowNanos);
     exchangeLoops();
@@ -83,6 +92,12 @@ final class LoopThread extends FastThreadLocalThread {
       wakeUpNanos = Math.min(wakeUpNanos, loop.getWakeUpNanos());
     }
     waiter.waitForEvents(Math.max(0, wakeUpNanos - NativeEventLoop.readMonotonicNanos()));
+  }
+
+  private void runFinalTasks() {
+    while (!finalTasks.isEmpty()) {
+      finalTasks.remove().run();
+    }
   }
 
   private void runOneBacklog() {

@@ -112,6 +112,11 @@ public final class NativeEventLoop implements EventLoop {
   }
 
   @Override
+  public void executeAfterAllCycles(Runnable task) {
+    thread.addFinalTask(() -> runGuarded(task));
+  }
+
+  @Override
   public WorkBudget getWorkBudget() {
     return workBudget;
   }

@@ -67,6 +67,20 @@ class LoopGroupTest {
     assertThat(delays).containsExactly(0, 5, 49, 60);
   }
 
+  @Test
+  void shouldRunFinalTaskAfterCyclesOfOtherLoopsAndBeforeBacklog() throws Exception {
+    List<String> events = new ArrayList<>();
+    first.execute(
+        () -> {
+          first.executeInNextCycle(() -> done.complete(events.add("backlog")));
+          first.executeAfterAllCycles(() -> events.add("final"));
+          second.execute(() -> events.add("second"));
+        });
+
+    assertThat(done.get()).isTrue();
+    assertThat(events).containsExactly("second", "final", "backlog");
+  }
+
   private void workUntilSpread(NativeEventLoop loop) {
     LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
     usedThreads.add((LoopThread) Thread.currentThread());
