@@ -36,6 +36,9 @@ final class SocketConnection extends SocketHandle implements Connection {
   private @Nullable AcceptLimiter limiter;
   private int firstFragment = NO_FRAGMENT;
   private int lastFragment = NO_FRAGMENT;
+  private @Nullable ReceiveRing receiveRing;
+  private long receiveRequestId;
+  private boolean hasUndeliveredInput;
   private int stagedBytes;
   private boolean readEnabled = true;
   private boolean closing;
@@ -180,16 +183,57 @@ final class SocketConnection extends SocketHandle implements Connection {
       loop.execute(
           () -> {
             if (readEnabled && !closing) {
+              hasUndeliveredInput = false;
               receiveBuffer.redeliver(requireNonNull(handler));
             }
           });
+    }
+    if (readEnabled && !enabled) {
+      cancelRingReceive();
     }
     readEnabled = enabled;
     updateInterest();
   }
 
   private void updateInterest() {
-    setInterest(readEnabled || closing, overflow != null);
+    if (receiveRing != null && overflow == null) {
+      unregister();
+    } else {
+      setInterest(receiveRing == null && (readEnabled || closing), overflow != null);
+    }
+  }
+
+  private void startRingReceive() {
+    ReceiveRing ring = loop.getPoller().openReceiveRing();
+    if (ring != null && clientSocket && readEnabled && !closing) {
+      receiveRequestId = ring.startReceive(this);
+      receiveRing = receiveRequestId == ReceiveRing.NO_REQUEST ? null : ring;
+      updateInterest();
+    }
+  }
+
+  private void cancelRingReceive() {
+    if (receiveRing != null) {
+      receiveRing.cancelReceive(receiveRequestId);
+    }
+  }
+
+  void deliverRingInput(ByteBuffer data) {
+    if (closing) {
+      return;
+    }
+    hasUndeliveredInput = !readEnabled;
+    if (readEnabled) {
+      loop.getWorkBudget().reset();
+      receiveBuffer.deliver(data, requireNonNull(handler));
+    } else {
+      receiveBuffer.append(data);
+    }
+  }
+
+  void returnToEpoll() {
+    receiveRing = null;
+    updateInterest();
   }
 
   @Override
@@ -205,7 +249,7 @@ final class SocketConnection extends SocketHandle implements Connection {
       }
       if (readable) {
         readInput(exceptional);
-      } else if (!writable && (readEnabled || !clientSocket)) {
+      } else if (!writable && receiveRing == null && (readEnabled || !clientSocket)) {
         abort();
       }
     } catch (IOException | NotYetConnectedException _) {
@@ -239,6 +283,8 @@ final class SocketConnection extends SocketHandle implements Connection {
       if (length < readBuffer.capacity()) {
         if (exceptional && length > 0) {
           break;
+        } else if (length > 0 && length < ReceiveRing.BUFFER_BYTES) {
+          startRingReceive();
         }
         return;
       }
@@ -268,6 +314,7 @@ final class SocketConnection extends SocketHandle implements Connection {
       return;
     }
     closing = true;
+    cancelRingReceive();
     closeHandle();
     leaveLimiter();
     if (closeTimeout != null) {
@@ -284,7 +331,11 @@ final class SocketConnection extends SocketHandle implements Connection {
 
   @Override
   public InputState pollInputState() {
-    return closing ? InputState.CLOSED : InputProbe.pollSocket(socket.intValue());
+    InputState state = closing ? InputState.CLOSED : InputProbe.pollSocket(socket.intValue());
+    boolean hasInput =
+        hasUndeliveredInput
+            || (receiveRing != null && receiveRing.hasUndeliveredInput(receiveRequestId));
+    return state == InputState.IDLE && hasInput ? InputState.READABLE : state;
   }
 
   @Override
