@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import io.netty.channel.unix.FileDescriptor;
 import io.onelog.core.NativeFunction;
@@ -33,8 +32,6 @@ import java.util.List;
 final class IoUring implements AutoCloseable {
   private static final long SYS_IO_URING_SETUP = 425;
   private static final long SYS_IO_URING_ENTER = 426;
-  private static final long SYS_IO_URING_REGISTER = 427;
-  private static final long REGISTER_PBUF_RING = 22;
 
   /** Kernels before 5.18 reject this flag, and so are not used. */
   private static final int SETUP_SUBMIT_ALL = 1 << 7;
@@ -59,9 +56,6 @@ final class IoUring implements AutoCloseable {
       new NativeFunction(
               "syscall", Collections.nCopies(7, JAVA_LONG), Linker.Option.firstVariadicArg(1))
           .getHandle();
-  private static final NativeFunction REGISTER =
-      new NativeFunction(
-          "syscall", Collections.nCopies(5, JAVA_LONG), Linker.Option.firstVariadicArg(1));
   private static final MethodHandle MMAP =
       NativeFunction.createHandle(
           "mmap",
@@ -73,7 +67,7 @@ final class IoUring implements AutoCloseable {
   /** Receives the completions of {@link #drainCompletions}. */
   interface CompletionHandler {
     /** A negative {@code result} is an error number. */
-    void onCompletion(long userData, int result, int flags);
+    void onCompletion(long userData, int result);
   }
 
   private final FileDescriptor ring;
@@ -94,11 +88,11 @@ final class IoUring implements AutoCloseable {
    *
    * @throws IOException if the kernel lacks or forbids io_uring
    */
-  IoUring(int capacity, int setupFlags) throws IOException {
+  IoUring(int capacity) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment parameters = arena.allocate(PARAMETERS_BYTES, Long.BYTES);
       MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
-      parameters.set(JAVA_INT, 8, SETUP_SUBMIT_ALL | setupFlags);
+      parameters.set(JAVA_INT, 8, SETUP_SUBMIT_ALL);
       int descriptor = SETUP.call(errno, SYS_IO_URING_SETUP, (long) capacity, parameters);
       if (descriptor < 0) {
         throw new IOException("io_uring_setup failed with errno=" + errno.get(JAVA_INT, 0));
@@ -125,7 +119,6 @@ final class IoUring implements AutoCloseable {
   void queueRequest(
       byte opcode, int descriptor, long address, int length, int messageFlags, long userData) {
     long offset = (requestTail++ & requestMask) * REQUEST_BYTES;
-    requests.set(JAVA_INT, offset, 0);
     requests.set(JAVA_BYTE, offset, opcode);
     requests.set(JAVA_INT, offset + 4, descriptor);
     requests.set(JAVA_LONG, offset + 16, address);
@@ -146,48 +139,6 @@ final class IoUring implements AutoCloseable {
     return acceptedCount;
   }
 
-  int getDescriptor() {
-    return ring.intValue();
-  }
-
-  /** Sets the fields {@code flags} and {@code ioprio} of the last queued request. */
-  void setRequestFlags(byte flags, short operationFlags) {
-    long offset = ((requestTail - 1) & requestMask) * REQUEST_BYTES;
-    requests.set(JAVA_BYTE, offset + 1, flags);
-    requests.set(JAVA_SHORT, offset + 2, operationFlags);
-  }
-
-  /** Registers buffer group 0, and closes the ring if that fails. */
-  void registerBufferRing(MemorySegment entries, int entryCount) throws IOException {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment registration = arena.allocate(JAVA_LONG, 5);
-      registration.set(JAVA_LONG, 0, entries.address());
-      registration.set(JAVA_INT, 8, entryCount);
-      long descriptor = ring.intValue();
-      if (REGISTER.call(
-              SYS_IO_URING_REGISTER, descriptor, REGISTER_PBUF_RING, registration.address(), 1L)
-          < 0) {
-        close();
-        throw new IOException("cannot register entryCount=" + entryCount + " provided buffers");
-      }
-    }
-  }
-
-  void runDeferredWork() {
-    var _ = enterRing(0, 0, ENTER_GETEVENTS);
-  }
-
-  boolean hasCompletion(long userData) {
-    int tail = (int) RING_INDEX.getAcquire(rings, completionTailOffset);
-    for (int index = completionHead; index != tail; index++) {
-      long offset = completionsOffset + (index & completionMask) * COMPLETION_BYTES;
-      if (rings.get(JAVA_LONG, offset) == userData) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Blocks until a completion is available or a signal arrives. */
   void waitForCompletion() {
     var _ = enterRing(0, 1, ENTER_GETEVENTS);
@@ -198,10 +149,7 @@ final class IoUring implements AutoCloseable {
     int count = (int) RING_INDEX.getAcquire(rings, completionTailOffset) - completionHead;
     for (int index = 0; index < count; index++) {
       long offset = completionsOffset + (completionHead++ & completionMask) * COMPLETION_BYTES;
-      handler.onCompletion(
-          rings.get(JAVA_LONG, offset),
-          rings.get(JAVA_INT, offset + 8),
-          rings.get(JAVA_INT, offset + 12));
+      handler.onCompletion(rings.get(JAVA_LONG, offset), rings.get(JAVA_INT, offset + 8));
     }
     RING_INDEX.setRelease(rings, completionHeadOffset, completionHead);
     return count;

@@ -216,7 +216,6 @@ public final class NativeEventLoop implements EventLoop {
 
   /** Called by the current thread, which must not touch the loop afterwards. */
   void moveToThread(LoopThread target) {
-    poller.closeReceiveRing();
     thread = target;
     target.adoptLoop(this);
   }

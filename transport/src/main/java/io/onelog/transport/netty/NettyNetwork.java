@@ -74,7 +74,6 @@ public final class NettyNetwork implements Network {
       SendBatch batch = new SendBatch();
       loop.getPoller().addCloseAction(batch::close);
       staging.setSendBatch(batch);
-      loop.getPoller().setMultishotEnabled(true);
       return true;
     } catch (IOException e) {
       LOGGER.info("Loop {} sends without io_uring: {}", loop.getName(), e.getMessage());

@@ -23,11 +23,11 @@ final class SendBatch implements AutoCloseable {
   private final List<SocketConnection> writers = new ArrayList<>(CAPACITY);
   private final int[] sentBytes = new int[CAPACITY];
   private final IoUring.CompletionHandler resultRecorder =
-      (index, result, _) -> sentBytes[(int) index] = Math.max(0, result);
+      (index, result) -> sentBytes[(int) index] = Math.max(0, result);
 
   /** Throws if the kernel lacks or forbids io_uring. */
   SendBatch() throws IOException {
-    ring = new IoUring(CAPACITY, 0);
+    ring = new IoUring(CAPACITY);
   }
 
   boolean isFull() {

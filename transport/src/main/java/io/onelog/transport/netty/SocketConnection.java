@@ -36,9 +36,6 @@ final class SocketConnection extends SocketHandle implements Connection {
   private @Nullable AcceptLimiter limiter;
   private int firstFragment = NO_FRAGMENT;
   private int lastFragment = NO_FRAGMENT;
-  private @Nullable ReceiveRing receiveRing;
-  private long receiveRequestId;
-  private boolean hasUndeliveredInput;
   private int stagedBytes;
   private boolean readEnabled = true;
   private boolean closing;
@@ -183,57 +180,16 @@ final class SocketConnection extends SocketHandle implements Connection {
       loop.execute(
           () -> {
             if (readEnabled && !closing) {
-              hasUndeliveredInput = false;
               receiveBuffer.redeliver(requireNonNull(handler));
             }
           });
-    }
-    if (readEnabled && !enabled) {
-      cancelRingReceive();
     }
     readEnabled = enabled;
     updateInterest();
   }
 
   private void updateInterest() {
-    if (receiveRing != null && overflow == null) {
-      unregister();
-    } else {
-      setInterest(receiveRing == null && (readEnabled || closing), overflow != null);
-    }
-  }
-
-  private void startRingReceive() {
-    ReceiveRing ring = loop.getPoller().openReceiveRing();
-    if (ring != null && clientSocket && readEnabled && !closing) {
-      receiveRequestId = ring.startReceive(this);
-      receiveRing = receiveRequestId == ReceiveRing.NO_REQUEST ? null : ring;
-      updateInterest();
-    }
-  }
-
-  private void cancelRingReceive() {
-    if (receiveRing != null) {
-      receiveRing.cancelReceive(receiveRequestId);
-    }
-  }
-
-  void deliverRingInput(ByteBuffer data) {
-    if (closing) {
-      return;
-    }
-    hasUndeliveredInput = !readEnabled;
-    if (readEnabled) {
-      loop.getWorkBudget().reset();
-      receiveBuffer.deliver(data, requireNonNull(handler));
-    } else {
-      receiveBuffer.append(data);
-    }
-  }
-
-  void returnToEpoll() {
-    receiveRing = null;
-    updateInterest();
+    setInterest(readEnabled || closing, overflow != null);
   }
 
   @Override
@@ -249,7 +205,7 @@ final class SocketConnection extends SocketHandle implements Connection {
       }
       if (readable) {
         readInput(exceptional);
-      } else if (!writable && receiveRing == null && (readEnabled || !clientSocket)) {
+      } else if (!writable && (readEnabled || !clientSocket)) {
         abort();
       }
     } catch (IOException | NotYetConnectedException _) {
@@ -283,8 +239,6 @@ final class SocketConnection extends SocketHandle implements Connection {
       if (length < readBuffer.capacity()) {
         if (exceptional && length > 0) {
           break;
-        } else if (length > 0 && length < ReceiveRing.BUFFER_BYTES) {
-          startRingReceive();
         }
         return;
       }
@@ -314,7 +268,6 @@ final class SocketConnection extends SocketHandle implements Connection {
       return;
     }
     closing = true;
-    cancelRingReceive();
     closeHandle();
     leaveLimiter();
     if (closeTimeout != null) {
@@ -331,11 +284,7 @@ final class SocketConnection extends SocketHandle implements Connection {
 
   @Override
   public InputState pollInputState() {
-    InputState state = closing ? InputState.CLOSED : InputProbe.pollSocket(socket.intValue());
-    boolean hasInput =
-        hasUndeliveredInput
-            || (receiveRing != null && receiveRing.hasUndeliveredInput(receiveRequestId));
-    return state == InputState.IDLE && hasInput ? InputState.READABLE : state;
+    return closing ? InputState.CLOSED : InputProbe.pollSocket(socket.intValue());
   }
 
   @Override

@@ -38,9 +38,6 @@ final class SocketPoller implements AutoCloseable {
   private final @Nullable SocketHandle[] readyHandles = new SocketHandle[MAX_EVENT_COUNT];
 
   private final List<Runnable> closeActions = new ArrayList<>();
-  private @Nullable ReceiveRing receiveRing;
-  private boolean multishotEnabled;
-  private int completionCount;
   private int eventCount;
   private int nextEventIndex;
 
@@ -50,34 +47,7 @@ final class SocketPoller implements AutoCloseable {
   }
 
   int getSocketCount() {
-    return handlesByDescriptor.size()
-        + (receiveRing == null ? 0 : receiveRing.getConnectionCount());
-  }
-
-  void setMultishotEnabled(boolean enabled) {
-    multishotEnabled = enabled;
-  }
-
-  /** Returns the ring of the current thread, or null if there can be none. */
-  @Nullable ReceiveRing openReceiveRing() {
-    if (receiveRing == null && multishotEnabled) {
-      try {
-        receiveRing = new ReceiveRing();
-        Native.epollCtlAdd(epoll.intValue(), receiveRing.getDescriptor(), Native.EPOLLIN);
-      } catch (IOException _) {
-        closeReceiveRing();
-        multishotEnabled = false;
-      }
-    }
-    return receiveRing;
-  }
-
-  /** Must precede a move to another thread. */
-  void closeReceiveRing() {
-    if (receiveRing != null) {
-      receiveRing.close();
-      receiveRing = null;
-    }
+    return handlesByDescriptor.size();
   }
 
   void setInterest(SocketHandle handle, int eventMask) {
@@ -113,8 +83,7 @@ final class SocketPoller implements AutoCloseable {
       readyHandles[index] =
           handlesByDescriptor.get(events.get(JAVA_INT, index * EVENT_BYTES + DESCRIPTOR_OFFSET));
     }
-    completionCount = receiveRing == null ? 0 : receiveRing.deliverInput(MAX_EVENT_COUNT);
-    return eventCount + completionCount;
+    return eventCount;
   }
 
   boolean hasPendingEvents() {
@@ -123,7 +92,7 @@ final class SocketPoller implements AutoCloseable {
 
   /** Returns whether the last poll may have left ready sockets for lack of room. */
   boolean isPollTruncated() {
-    return eventCount == MAX_EVENT_COUNT || completionCount >= MAX_EVENT_COUNT;
+    return eventCount == MAX_EVENT_COUNT;
   }
 
   /** Handles pending events for about a millisecond. */
@@ -150,7 +119,6 @@ final class SocketPoller implements AutoCloseable {
 
   @Override
   public void close() {
-    closeReceiveRing();
     List.copyOf(handlesByDescriptor.values()).forEach(SocketHandle::closeHandle);
     SocketHandle.closeDescriptor(epoll);
     closeActions.forEach(Runnable::run);
