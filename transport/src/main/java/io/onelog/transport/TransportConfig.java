@@ -33,7 +33,7 @@ public record TransportConfig(
           Duration.ofSeconds(3),
           Duration.ofMillis(50),
           128 << 20,
-          0,
+          4,
           Duration.ofNanos(500_000),
           Duration.ofMillis(6),
           true);

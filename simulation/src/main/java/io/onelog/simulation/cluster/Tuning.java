@@ -26,6 +26,7 @@ final class Tuning {
           new Choice("metadata.cluster_settings.commit_quorum", "2", "2", "3"),
           new Choice("metadata.group_retention", "2s", "604800s"),
           new Choice("metadata.group_protection_age", "0ms"),
+          new Choice("transport.shard_loop_count", "4", "2", "2", "3", "1", "0"),
           new Choice("storage.wal_bytes", "128KiB", "64KiB", "256KiB"),
           new Choice("storage.segment_bytes", "8KiB", "2KiB", "32KiB"),
           new Choice("storage.index_interval_bytes", "1KiB", "512"),
