@@ -26,14 +26,23 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A loop with enough clients to slice and batch its sends, with and without io_uring. */
 @Timeout(60)
-@ParameterizedClass(name = "usesIoUring={0}")
-@ValueSource(booleans = {false, true})
+@ParameterizedClass
+@EnumSource
 class ManySocketsTest {
   private static final int CLIENT_COUNT = 300;
+  private static final int SYS_IO_URING_SETUP = 425;
+  private static final int SYS_IO_URING_ENTER = 426;
+
+  enum IoUringState {
+    DISABLED,
+    ENABLED,
+    SETUP_FORBIDDEN,
+    ENTER_FORBIDDEN
+  }
 
   /** Both ends of one connection. {@code receivedBytes} has a permit for each delivered byte. */
   private record Client(
@@ -64,16 +73,24 @@ class ManySocketsTest {
       new LoopGroup("test", ClusterClock.createForHost(), failures::add);
   private final NativeEventLoop loop = group.createLoop("test");
   private final List<Client> clients = new ArrayList<>();
-  private final boolean usesIoUring;
+  private final IoUringState ioUringState;
 
-  ManySocketsTest(boolean usesIoUring) {
-    this.usesIoUring = usesIoUring;
+  ManySocketsTest(IoUringState ioUringState) {
+    this.ioUringState = ioUringState;
   }
 
   @BeforeEach
   void connectClients() throws Exception {
     NettyNetwork network = new NettyNetwork(loop, false);
-    assumeTrue(!usesIoUring || loop.call(network::enableBatchedSends), "io_uring is forbidden");
+    if (ioUringState == IoUringState.SETUP_FORBIDDEN) {
+      assumeTrue(loop.call(() -> SystemCallFilter.forbidSystemCall(SYS_IO_URING_SETUP)));
+      assertThat(loop.call(network::enableBatchedSends)).isFalse();
+    } else if (ioUringState != IoUringState.DISABLED) {
+      assumeTrue(loop.call(network::enableBatchedSends), "this host forbids io_uring");
+    }
+    if (ioUringState == IoUringState.ENTER_FORBIDDEN) {
+      assumeTrue(loop.call(() -> SystemCallFilter.forbidSystemCall(SYS_IO_URING_ENTER)));
+    }
     ServerSocket reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     reservation.close();
     BlockingQueue<Socket> connecting = new LinkedBlockingQueue<>();
