@@ -7,6 +7,7 @@ import io.onelog.storage.StorageConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -43,7 +44,7 @@ class CommitRoundTest {
 
   @Test
   void shouldDeferFlushesOnlyWhileManyShardsAreBusy() {
-    List<Replica> leaders = listLeaders(0);
+    List<Replica> leaders = cluster.listLeaders(0);
     long deferredRoundCount = ReplicationConfig.DEFAULT.maxFlushDeferral().dividedBy(INTERVAL);
 
     assertThat(writeFor(60, leaders.subList(0, 1), cluster::tryDeferrableWrite)).isGreaterThan(150);
@@ -54,8 +55,8 @@ class CommitRoundTest {
 
   @Test
   void shouldFlushPromptWriteInNextRoundOfBusyNode() {
-    List<Replica> busyLeaders = listLeaders(0).subList(0, 12);
-    Replica promptLeader = listLeaders(0).getLast();
+    List<Replica> busyLeaders = cluster.listLeaders(0).subList(0, 12);
+    Replica promptLeader = cluster.listLeaders(0).getLast();
     writeFor(10, busyLeaders, cluster::tryDeferrableWrite);
 
     for (int writeCount = 1; writeCount <= 10; writeCount++) {
@@ -70,7 +71,7 @@ class CommitRoundTest {
   void shouldSyncOncePerRoundForEntriesOfAllNodes() {
     List<Replica> leaders =
         cluster.getShard().replicas().stream()
-            .flatMap(nodeId -> listLeaders(nodeId).stream().limit(4))
+            .flatMap(nodeId -> cluster.listLeaders(nodeId).stream().limit(4))
             .toList();
     writeFor(20, leaders, cluster::tryWrite);
     List<Long> initialSyncCounts = List.of(countSyncs(0), countSyncs(1), countSyncs(2));
@@ -83,6 +84,23 @@ class CommitRoundTest {
     cluster.verifyConvergence();
   }
 
+  @Test
+  void shouldCommitWithinTwoRoundsWhileExpectedPeerIsFrozen() {
+    List<Replica> leaders = cluster.listLeaders(0);
+    writeFor(
+        20,
+        Stream.concat(leaders.stream(), cluster.listLeaders(2).stream()).toList(),
+        cluster::tryWrite);
+    cluster.getNode(2).process().pause();
+
+    for (int step = 0; step < 10; step++) {
+      long lastIndex = leaders.getFirst().getLastIndex();
+      writeFor(2, leaders, cluster::tryWrite);
+
+      assertThat(leaders.getFirst().getCommitIndex()).isGreaterThanOrEqualTo(lastIndex);
+    }
+  }
+
   /** Writes to all {@code leaders}, and returns the number of new entries of the first. */
   private long writeFor(int intervalCount, List<Replica> leaders, Predicate<Replica> write) {
     long firstIndex = leaders.getFirst().getLastIndex();
@@ -91,12 +109,6 @@ class CommitRoundTest {
       cluster.runFor(INTERVAL.dividedBy(WRITES_PER_INTERVAL));
     }
     return leaders.getFirst().getLastIndex() - firstIndex;
-  }
-
-  private List<Replica> listLeaders(int nodeId) {
-    return cluster.getNode(nodeId).replication().getReplicas().stream()
-        .filter(Replica::isLeader)
-        .toList();
   }
 
   private long countSyncs(int nodeId) {

@@ -42,8 +42,17 @@ final class TestCluster {
   }
 
   TestCluster(long seed, Options options) {
+    this(seed, options, 0);
+  }
+
+  TestCluster(long seed, Options options, int shardLoopCount) {
     simulator = new Simulator(seed);
-    cluster = new SimulatedReplicationCluster(simulator, options, this::startReplication);
+    cluster =
+        new SimulatedReplicationCluster(
+            simulator,
+            options,
+            shardLoopCount,
+            (_, loops) -> loops.forEach(this::startReplication));
     cluster.start();
   }
 
@@ -88,7 +97,15 @@ final class TestCluster {
   }
 
   Replica getReplica(int nodeId) {
-    return requireNonNull(getNode(nodeId).replication().getReplica(SHARD));
+    return requireNonNull(cluster.getShardLoop(nodeId, SHARD).replication().getReplica(SHARD));
+  }
+
+  /** Returns the ready leaders on all shard loops of {@code nodeId}. */
+  List<Replica> listLeaders(int nodeId) {
+    return cluster.getShardLoops(nodeId).stream()
+        .flatMap(loop -> loop.replication().getReplicas().stream())
+        .filter(Replica::isLeader)
+        .toList();
   }
 
   HashingStateMachine getStateMachine(int nodeId) {
@@ -230,7 +247,9 @@ final class TestCluster {
         if (!cluster.getShard(shardId).replicas().contains(node.id())) {
           continue;
         }
-        Replica replica = requireNonNull(node.replication().getReplica(shardId));
+        Replica replica =
+            requireNonNull(
+                cluster.getShardLoop(node.id(), shardId).replication().getReplica(shardId));
         HashingStateMachine stateMachine = (HashingStateMachine) replica.getStateMachine();
         runUntil(
             () ->
@@ -250,7 +269,7 @@ final class TestCluster {
     node.replication()
         .start(
             (replica, stream) ->
-                new HashingStateMachine(replica, getHistory(replica.getShardId()), node.process()),
+                new HashingStateMachine(replica, getHistory(replica.getShardId()), node.loop()),
             new RetentionGuard() {
               @Override
               public void limitLogStart(ShardId shardId, long offset, LongConsumer callback) {

@@ -101,9 +101,10 @@ public final class GroupCommit {
   void requestCommitPropagation(LeaderState leader) {
     propagatingLeaders.add(leader);
     if (propagationDeadlineNanos == NEVER) {
-      long delayNanos = context.getTimeouts().commitPropagationDelay().toNanos();
+
       propagationDeadlineNanos =
-          clock.findPacedRoundStart(loop.getMonotonicNanos() + delayNanos, 1);
+          clock.findPeriodicRoundStart(
+              loop.getMonotonicNanos(), context.getTimeouts().commitPropagationDelay());
       timer.scheduleBy(propagationDeadlineNanos);
     }
   }

@@ -60,10 +60,6 @@ public final class PeerChannel {
     pendingLinks.add(link);
   }
 
-  boolean hasPendingLinks() {
-    return !pendingLinks.isEmpty();
-  }
-
   void requestSend() {
     sendRequester.run();
   }

@@ -63,8 +63,12 @@ public final class RoundClock {
         zeroTokensNanos.get(), requestNanos, findPacedRoundStart(requestNanos, roundCount));
   }
 
-  /** As {@link #findRoundStart}, whatever the bucket holds. */
-  public long findPacedRoundStart(long requestNanos, long roundCount) {
+  /** Returns the start of the next round for work that all loops do about every {@code period}. */
+  public long findPeriodicRoundStart(long nowNanos, Duration period) {
+    return findPacedRoundStart(nowNanos, Math.max(1, period.toNanos() / intervalNanos));
+  }
+
+  private long findPacedRoundStart(long requestNanos, long roundCount) {
     long periodNanos = roundCount * intervalNanos;
     return requestNanos + periodNanos - Math.floorMod(getRoundTime(requestNanos), periodNanos);
   }

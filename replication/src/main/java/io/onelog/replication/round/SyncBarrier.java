@@ -24,17 +24,17 @@ public final class SyncBarrier {
 
   synchronized void recordFrame(int peerId, long roundNumber) {
     lastRoundsByPeerId.put(peerId, Math.max(roundNumber, Long.MIN_VALUE + 1));
-    releaseIfComplete(roundNumber);
   }
 
-  synchronized void releaseIfComplete(long roundNumber) {
+  /** Returns whether a loop waits although no further frame of the round is expected. */
+  synchronized boolean isReleasable(long roundNumber) {
     for (var lastRounds = lastRoundsByPeerId.values().iterator(); lastRounds.hasNext(); ) {
       long missingRoundCount = roundNumber - lastRounds.nextValue();
       if (missingRoundCount > 0 && missingRoundCount <= ACTIVE_ROUND_COUNT) {
-        return;
+        return false;
       }
     }
-    releaseWaiters();
+    return !waiters.isEmpty();
   }
 
   synchronized void releaseWaiters() {

@@ -10,10 +10,10 @@ import io.onelog.storage.LogStore;
  */
 public final class SyncScheduler {
   /** A peer's entries wait for at most the interval divided by this, which delays their commit. */
-  private static final int PEER_WAIT_DIVISOR = Integer.getInteger("x.peer", 6);
+  private static final int PEER_WAIT_DIVISOR = 6;
 
   /** The same for this node's entries, whose commit needs a round trip in any case. */
-  private static final int LOCAL_WAIT_DIVISOR = Integer.getInteger("x.local", 2);
+  private static final int LOCAL_WAIT_DIVISOR = 2;
 
   private final EventLoop loop;
   private final LogStore store;
@@ -21,6 +21,7 @@ public final class SyncScheduler {
   private final SyncBarrier barrier;
   private final DeadlineTimer timer;
   private final Runnable barrierWaiter;
+  private final Runnable barrierReleaser;
   private boolean hasUnsyncedEntries;
 
   public SyncScheduler(EventLoop loop, LogStore store, RoundClock clock, SyncBarrier barrier) {
@@ -31,12 +32,13 @@ public final class SyncScheduler {
     timer = new DeadlineTimer(loop, this::startSync);
     Runnable onReleased = this::onReleased;
     barrierWaiter = () -> loop.execute(onReleased);
+    barrierReleaser = barrier::releaseWaiters;
   }
 
   /** Schedules the sync of the entries that this loop's leaders have appended in a round. */
   public void onLocalEntries(long roundTime, boolean isPaced) {
     scheduleSync(isPaced, LOCAL_WAIT_DIVISOR);
-    barrier.releaseIfComplete(clock.getRoundNumber(roundTime));
+    releaseBarrierIfComplete(roundTime);
   }
 
   /** Records a frame of {@code peerId}, and schedules a sync if it {@code hasEntries}. */
@@ -47,6 +49,7 @@ public final class SyncScheduler {
     }
     if (isPaced) {
       barrier.recordFrame(peerId, clock.getRoundNumber(roundTime));
+      releaseBarrierIfComplete(roundTime);
     }
   }
 
@@ -57,6 +60,14 @@ public final class SyncScheduler {
       timer.scheduleBy(loop.getMonotonicNanos() + clock.getIntervalNanos() / waitDivisor);
     } else {
       timer.scheduleBy(0);
+    }
+  }
+
+  /** The thread's other loops first handle their frames and flushes of this cycle. */
+  private void releaseBarrierIfComplete(long roundTime) {
+    if (barrier.isReleasable(clock.getRoundNumber(roundTime))) {
+
+      loop.executeInNextCycle(barrierReleaser);
     }
   }
 

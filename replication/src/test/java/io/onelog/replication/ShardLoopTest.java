@@ -1,0 +1,78 @@
+package io.onelog.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
+import io.onelog.replication.testing.SimulatedReplicationCluster.StorageNode;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Nodes that divide their replicas among more loops than they have transfer slots. */
+class ShardLoopTest {
+  private static final int LOOP_COUNT = 4;
+  private static final int REPLICA_COUNT = 24;
+
+  private final TestCluster cluster =
+      new TestCluster(
+          1,
+          Options.DEFAULT.withSettings(Options.DEFAULT.settings().withShardCounts(6, 6)),
+          LOOP_COUNT);
+
+  @Test
+  void shouldRunEachReplicaOnItsOwnLoopAndReportTheirSum() {
+    cluster.runFor(Duration.ofSeconds(2));
+
+    for (StorageNode loop : cluster.getCluster().getShardLoops(0)) {
+      assertThat(loop.replication().getReplicas())
+          .isNotEmpty()
+          .allMatch(replica -> loop.messenger().ownsShard(replica.getShardId()));
+    }
+    assertThat(
+            cluster
+                .getNode(0)
+                .getEnvironment()
+                .metrics()
+                .get("onelog.replication.replicas")
+                .gauge()
+                .value())
+        .isEqualTo(REPLICA_COUNT);
+  }
+
+  @Test
+  void shouldCatchUpShardsOfAllLoopsAcrossInterruption() {
+    cluster.crashNode(2);
+    writeToAllShards(300);
+
+    cluster.getCluster().startNode(2);
+    cluster.runUntil(() -> cluster.getEventCount(0, ReplicationEvent.CATCH_UP_BYTES) > 0);
+    cluster.crashNode(2);
+    cluster.getCluster().startNode(2);
+
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void shouldScrubAtRateOfOneLoopAndCountOnePass() {
+    writeToAllShards(100);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.crashNode(2);
+    cluster.getCluster().startNode(2);
+    cluster.runUntil(() -> cluster.getEventCount(2, ReplicationEvent.SCRUB_BYTES) > 0);
+
+    // Each of the 16 shards with records needs a read, and each read a tick.
+    cluster.runFor(ReplicationConfig.DEFAULT.timeouts().tickInterval().multipliedBy(14));
+    assertThat(cluster.getEventCount(2, ReplicationEvent.SCRUB_PASSES)).isZero();
+    cluster.runFor(Duration.ofSeconds(60));
+    assertThat(cluster.getEventCount(2, ReplicationEvent.SCRUB_PASSES)).isOne();
+  }
+
+  /** Writes to the shards that nodes 0 and 1 lead. */
+  private void writeToAllShards(int recordCount) {
+    for (int i = 0; i < recordCount; i++) {
+      cluster.listLeaders(0).forEach(cluster::tryWrite);
+      cluster.listLeaders(1).forEach(cluster::tryWrite);
+      cluster.runFor(Duration.ofMillis(10));
+    }
+  }
+}
