@@ -72,7 +72,7 @@ class RoutingCostTest {
         .isBetween(commandCount * 99L / 100, commandCount * 101L / 100);
     assertThat(counts.polls()).isZero();
     assertThat(counts.replies()).isLessThanOrEqualTo(counts.polledRecords() + periodicCount);
-    assertThat(counts.announcements()).isLessThanOrEqualTo(periodicCount);
+    assertThat(counts.announcements()).isLessThanOrEqualTo(periodicCount / SHARD_LOOP_COUNT);
   }
 
   private static List<Device> subscribeDevices(

@@ -23,6 +23,7 @@ import io.onelog.replication.protocol.AppendFrame;
 import io.onelog.replication.protocol.RepairRequest;
 import io.onelog.replication.protocol.RepairResponse;
 import io.onelog.replication.protocol.SnapshotChunk;
+import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.SessionEvent;
 import io.onelog.session.protocol.SessionRequest;
@@ -93,6 +94,7 @@ class InternalFormatsFuzzTest {
             RepairResponse.class,
             SnapshotChunk.class,
             SessionEvent.class,
+            ChannelHeartbeat.class,
             GatewayFrame.class,
             Poll.class,
             ReadFrame.class,

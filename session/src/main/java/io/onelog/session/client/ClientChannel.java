@@ -3,6 +3,7 @@ package io.onelog.session.client;
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.SessionEvent;
@@ -27,8 +28,7 @@ final class ClientChannel {
   private final EventLoop loop;
   private final SessionConfig.Limits limits;
   private final IntSupplier connectWindow;
-  private final SessionFrameBatcher<GatewayFrame.RequestBatch> batcher;
-  private final Runnable flushRequester;
+  private final RequestSender sender;
   private final Counter staleConnects;
   private final ConnectionEpochHistory epochHistory = new ConnectionEpochHistory();
 
@@ -52,8 +52,10 @@ final class ClientChannel {
   private long receivedBytes;
   private long ownershipEpoch;
   private int unansweredHeartbeatCount;
-  private boolean heartbeatDue;
-  private boolean windowUpdateDue;
+
+  /** Whether a batch, even an empty one, goes out at the end of this loop cycle. */
+  private boolean isFlushDue;
+
   private List<SessionRequest> requests = new ArrayList<>();
   private long requestBytes;
 
@@ -62,16 +64,14 @@ final class ClientChannel {
       EventLoop loop,
       SessionConfig.Limits limits,
       IntSupplier connectWindow,
-      SessionFrameBatcher<GatewayFrame.RequestBatch> batcher,
-      Runnable flushRequester,
+      RequestSender sender,
       Counter staleConnects) {
     this.staleConnects = staleConnects;
     this.shardIndex = shardIndex;
     this.loop = loop;
     this.limits = limits;
     this.connectWindow = connectWindow;
-    this.batcher = batcher;
-    this.flushRequester = flushRequester;
+    this.sender = sender;
   }
 
   @Nullable Endpoint getLeader() {
@@ -115,8 +115,7 @@ final class ClientChannel {
     leader = newLeader;
     leaderEpoch = newLeaderEpoch;
     channelId = loop.getRandom().nextLong();
-    heartbeatDue = true;
-    flushRequester.run();
+    requestFlush();
   }
 
   void close() {
@@ -125,17 +124,35 @@ final class ClientChannel {
     nextReceiveSequence = 0;
     receivedBytes = 0;
     unansweredHeartbeatCount = 0;
-    windowUpdateDue = false;
+    isFlushDue = false;
     requests.clear();
     requestBytes = 0;
   }
 
-  /** Queues a heartbeat and returns how many earlier ones are unanswered. */
-  int sendHeartbeat() {
-    requestOwnershipEpoch();
-    heartbeatDue = true;
-    flushRequester.run();
+  /** Counts a heartbeat and returns how many earlier ones are unanswered. */
+  int countHeartbeat() {
     return unansweredHeartbeatCount++;
+  }
+
+  /** Fills element {@code index} of the arrays of {@code heartbeat}. */
+  void fillHeartbeat(ChannelHeartbeat heartbeat, int index) {
+    heartbeat.shardIndexes()[index] = shardIndex;
+    heartbeat.channelIds()[index] = channelId;
+    heartbeat.nextSequences()[index] = nextSendSequence;
+    heartbeat.ownershipEpochs()[index] =
+        isOpen() && !connections.isEmpty() ? ownershipEpoch : Long.MAX_VALUE;
+  }
+
+  /**
+   * Takes this shard's elements of a heartbeat's reply, and returns false if they end the channel.
+   */
+  boolean handleHeartbeatReply(long replyChannelId, long nextSequence) {
+    if (leader == null || replyChannelId != channelId) {
+      return true;
+    }
+    unansweredHeartbeatCount = 0;
+    // Another channel's element of the heartbeat can cause a batch that precedes the reply.
+    return nextSequence != ChannelHeartbeat.UNKNOWN_CHANNEL && nextSequence <= nextReceiveSequence;
   }
 
   /** Sends or queues the connect of {@code connection}, unless too many are waiting. */
@@ -155,25 +172,35 @@ final class ClientChannel {
   }
 
   void sendRequest(SessionRequest request) {
-    if (!isOpen()) {
-      return;
-    }
-    requests.add(request);
-    requestBytes += MessageSizes.estimateBytes(request);
-    if (requestBytes >= SessionFrameBatcher.TARGET_FRAME_BYTES) {
-      flushBatch();
-    }
-    if (requests.size() <= 1) {
-      flushRequester.run();
+    if (isOpen()) {
+      requestFlush();
+      addRequest(request);
     }
   }
 
-  /** Hands the pending requests to the batcher, if there is anything to send. */
+  /** Sends {@code request} with the channel's next batch, or after a fraction of a tick. */
+  void sendDeferredRequest(SessionRequest request) {
+    if (isOpen()) {
+      if (requests.isEmpty()) {
+        sender.requestDeferredFlush(this);
+      }
+      addRequest(request);
+    }
+  }
+
+  /** Ends the deferral of the requests so far. */
+  void expediteRequests() {
+    if (!requests.isEmpty()) {
+      requestFlush();
+    }
+  }
+
+  /** Hands the pending requests to the sender, if there is anything to send. */
   void flushBatch() {
-    if (leader == null || (requests.isEmpty() && !heartbeatDue && !windowUpdateDue)) {
+    if (leader == null || (requests.isEmpty() && !isFlushDue)) {
       return;
     }
-    batcher.addItem(
+    sender.addBatch(
         leader,
         new GatewayFrame.RequestBatch(
             shardIndex,
@@ -182,13 +209,11 @@ final class ClientChannel {
             nextSendSequence++,
             receivedBytes,
             loop.getMonotonicNanos(),
-            heartbeatDue,
             requests),
         requestBytes);
     requests = new ArrayList<>();
     requestBytes = 0;
-    heartbeatDue = false;
-    windowUpdateDue = false;
+    isFlushDue = false;
   }
 
   /** Processes {@code batch}, and returns false if it ends the current channel. */
@@ -208,11 +233,10 @@ final class ClientChannel {
     if (batch.sentBytes() != receivedBytes) {
       // Every batch reports the new value. Acknowledgments usually cause one soon enough.
       long step = ShardFrame.computeWindowStep(limits.channelWindowBytes());
-      windowUpdateDue |= batch.sentBytes() / step != receivedBytes / step;
-      receivedBytes = batch.sentBytes();
-      if (windowUpdateDue) {
-        flushRequester.run();
+      if (batch.sentBytes() / step != receivedBytes / step) {
+        requestFlush();
       }
+      receivedBytes = batch.sentBytes();
     }
     while (!waitingConnects.isEmpty() && hasRoomForConnect()) {
       SessionConnection connection = waitingConnects.removeFirst();
@@ -220,6 +244,21 @@ final class ClientChannel {
       connection.replayRequests();
     }
     return true;
+  }
+
+  private void requestFlush() {
+    if (!isFlushDue) {
+      isFlushDue = true;
+      sender.requestFlush(this);
+    }
+  }
+
+  private void addRequest(SessionRequest request) {
+    requests.add(request);
+    requestBytes += MessageSizes.estimateBytes(request);
+    if (requestBytes >= SessionFrameBatcher.TARGET_FRAME_BYTES) {
+      flushBatch();
+    }
   }
 
   private void handleEvent(SessionEvent event) {
@@ -246,17 +285,13 @@ final class ClientChannel {
 
   /** Established connections go first, so that a connect finds the connection that it replaces. */
   private void replayConnections() {
-
     for (SessionConnection connection : connections.values()) {
       if (connection.isEstablished()) {
         connection.replayRequests();
       }
     }
     connectsInFlight.forEach(SessionConnection::replayRequests);
-    requestOwnershipEpoch();
-  }
 
-  private void requestOwnershipEpoch() {
     if (!connections.isEmpty()) {
       sendRequest(new SessionRequest.ConfirmOwnership());
     }

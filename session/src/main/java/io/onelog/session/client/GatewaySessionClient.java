@@ -3,7 +3,6 @@ package io.onelog.session.client;
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.loop.Cancellable;
-import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
@@ -16,18 +15,19 @@ import io.onelog.session.SessionClient;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionListener;
+import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.ClientIdPartitioner;
 import io.onelog.session.protocol.ClientKeys;
-import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.LargeDeliveryFrame;
-import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.protocol.ShardFrame;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +40,8 @@ public final class GatewaySessionClient implements SessionClient {
   private final SessionConfig config;
   private final Messenger messenger;
   private final MetadataView metadataView;
-  private final SessionFrameBatcher<GatewayFrame.RequestBatch> batcher;
-  private final CoalescingTimer flushTimer;
-  private final SortedMap<Integer, ClientChannel> channels = new TreeMap<>();
+  private final RequestSender sender;
+  private final Map<Integer, ClientChannel> channels = new LinkedHashMap<>();
   private final LargePayloadCache largePayloads;
   private final Counter refusedConnects;
   private final Counter channelResets;
@@ -61,15 +60,14 @@ public final class GatewaySessionClient implements SessionClient {
     this.config = config;
     this.messenger = messenger;
     this.metadataView = metadataView;
-    long gatewayId = loop.getRandom().nextLong();
-    batcher = new SessionFrameBatcher<>(messenger, batches -> new GatewayFrame(gatewayId, batches));
-    flushTimer = new CoalescingTimer(loop, config.timeouts().batchInterval(), this::sendFrames);
+    sender = new RequestSender(loop, config.timeouts(), messenger);
     refusedConnects = environment.metrics().counter("onelog.session.connects.busy");
     staleConnects = environment.metrics().counter("onelog.session.connects.stale");
     channelResets = environment.metrics().counter("onelog.session.channel.resets");
     largePayloads = new LargePayloadCache(loop);
     messenger.register(LargeDeliveryFrame.class, this::handleLargeDelivery);
     messenger.register(ShardFrame.class, (_, frame) -> handleFrame(frame));
+    messenger.register(ChannelHeartbeat.Reply.class, (_, reply) -> handleHeartbeatReply(reply));
     messenger.addListener(
         new PeerListener() {
           @Override
@@ -136,13 +134,7 @@ public final class GatewaySessionClient implements SessionClient {
     if (channel == null) {
       channel =
           new ClientChannel(
-              shardIndex,
-              loop,
-              config.limits(),
-              () -> connectWindow,
-              batcher,
-              flushTimer::request,
-              staleConnects);
+              shardIndex, loop, config.limits(), () -> connectWindow, sender, staleConnects);
       channels.put(shardIndex, channel);
       followLeader(shardIndex, channel);
     }
@@ -203,15 +195,38 @@ public final class GatewaySessionClient implements SessionClient {
     largePayloads.removeIdlePayloads();
     SessionConfig.Timeouts timeouts = config.timeouts();
     long maxUnanswered = timeouts.requestTimeout().dividedBy(timeouts.heartbeatInterval());
+    Map<Endpoint, List<ClientChannel>> channelsByLeader = new LinkedHashMap<>();
     for (ClientChannel channel : channels.values()) {
-      if (channel.getLeader() != null && channel.sendHeartbeat() >= maxUnanswered) {
+      Endpoint leader = channel.getLeader();
+      if (leader != null && channel.countHeartbeat() >= maxUnanswered) {
+        resetChannel(channel);
+      } else if (leader != null) {
+        // An ownership epoch must follow the replay of the channel's connections.
+        channel.flushBatch();
+        channelsByLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(channel);
+      }
+    }
+    sender.sendFrames();
+    channelsByLeader.forEach(this::sendHeartbeat);
+  }
+
+  private void sendHeartbeat(Endpoint leader, List<ClientChannel> leaderChannels) {
+    ChannelHeartbeat heartbeat =
+        ChannelHeartbeat.createEmpty(loop.getMonotonicNanos(), leaderChannels.size());
+    for (int index = 0; index < leaderChannels.size(); index++) {
+      leaderChannels.get(index).fillHeartbeat(heartbeat, index);
+    }
+    messenger.send(leader, heartbeat);
+  }
+
+  private void handleHeartbeatReply(ChannelHeartbeat.Reply reply) {
+    for (int index = 0; index < reply.shardIndexes().length; index++) {
+      ClientChannel channel = channels.get(reply.shardIndexes()[index]);
+      if (channel != null
+          && !channel.handleHeartbeatReply(
+              reply.channelIds()[index], reply.nextSequences()[index])) {
         resetChannel(channel);
       }
     }
-  }
-
-  private void sendFrames() {
-    channels.values().forEach(ClientChannel::flushBatch);
-    batcher.sendFrames();
   }
 }

@@ -61,6 +61,9 @@ final class SessionConnection implements SessionHandle {
   /** The ownership epoch at the end of the connection. */
   private long finalOwnershipEpoch;
 
+  /** From the latest {@link SessionEvent.Deliver}. */
+  private boolean needsPromptCompletion = true;
+
   private boolean arePublishesHeld;
 
   private int subscribeCount;
@@ -372,9 +375,13 @@ final class SessionConnection implements SessionHandle {
 
   private void handleDeliver(SessionEvent.Deliver deliver, SessionListener receiver) {
     inFlight.advancePast(deliver.sequence());
+    needsPromptCompletion = deliver.needsPromptCompletion();
+    if (needsPromptCompletion) {
+      channel.expediteRequests();
+    }
     int qos = deliver.delivery().qos();
     if (qos == 0) {
-      channel.sendRequest(new SessionRequest.Complete(connectionId, deliver.sequence()));
+      sendCompletion(deliver.sequence());
     } else {
       inFlight.setStep(deliver.delivery().packetId(), qos == 1 ? Step.PUBACK : Step.PUBREC);
     }
@@ -386,6 +393,7 @@ final class SessionConnection implements SessionHandle {
     if (sequence >= inFlight.getNextSequence()) {
       // An earlier connection received the message, so this one starts at PUBREL.
       inFlight.advancePast(sequence);
+      needsPromptCompletion = true;
     } else if (inFlight.getStep(packetId) != Step.RELEASE) {
       return;
     }
@@ -396,8 +404,16 @@ final class SessionConnection implements SessionHandle {
   private void endExchange(int packetId, Step expectedStep) {
     if (listener != null && inFlight.getStep(packetId) == expectedStep) {
       inFlight.removeExchange(packetId);
-      channel.sendRequest(
-          new SessionRequest.Complete(connectionId, inFlight.getSequence(packetId)));
+      sendCompletion(inFlight.getSequence(packetId));
+    }
+  }
+
+  private void sendCompletion(long sequence) {
+    SessionRequest request = new SessionRequest.Complete(connectionId, sequence);
+    if (needsPromptCompletion) {
+      channel.sendRequest(request);
+    } else {
+      channel.sendDeferredRequest(request);
     }
   }
 

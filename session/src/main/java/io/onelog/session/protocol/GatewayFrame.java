@@ -19,11 +19,11 @@ public record GatewayFrame(long gatewayId, List<RequestBatch> batches) implement
    * The next requests of one channel.
    *
    * @param leaderEpoch the epoch of the leader that the gateway expects
-   * @param sequence counts the channel's batches. Batch 0 opens it and is empty.
+   * @param sequence counts the channel's batches. Batch 0 opens it, is empty, and is always
+   *     answered.
    * @param receivedBytes the last {@link ShardFrame.EventBatch#sentBytes} that the gateway
    *     processed
    * @param sentAtNanos the gateway's monotonic time
-   * @param heartbeat whether the shard must answer even if it has no event
    */
   public record RequestBatch(
       int shardIndex,
@@ -32,6 +32,5 @@ public record GatewayFrame(long gatewayId, List<RequestBatch> batches) implement
       long sequence,
       long receivedBytes,
       long sentAtNanos,
-      boolean heartbeat,
       List<SessionRequest> requests) {}
 }

@@ -38,7 +38,12 @@ public record LargeDeliveryFrame(long payloadId, boolean omitsPayload, ShardFram
         batch.sequence(),
         batch.sentBytes(),
         batch.nextConnectionEpoch(),
-        List.of(new SessionEvent.Deliver(deliver.connectionId(), deliver.sequence(), replaced)));
+        List.of(
+            new SessionEvent.Deliver(
+                deliver.connectionId(),
+                deliver.sequence(),
+                replaced,
+                deliver.needsPromptCompletion())));
   }
 
   private SessionEvent.Deliver getDeliver() {

@@ -28,9 +28,15 @@ public sealed interface SessionEvent {
   @TypeId(2)
   record Closed(long connectionId, CloseReason reason) implements SessionEvent {}
 
-  /** The inbox entry at {@code sequence}. A connection gets its entries in ascending order. */
+  /**
+   * The inbox entry at {@code sequence}. A connection gets its entries in ascending order.
+   *
+   * @param needsPromptCompletion whether further deliveries may soon wait for a {@link
+   *     SessionRequest.Complete} of this connection
+   */
   @TypeId(3)
-  record Deliver(long connectionId, long sequence, Delivery delivery) implements SessionEvent {}
+  record Deliver(long connectionId, long sequence, Delivery delivery, boolean needsPromptCompletion)
+      implements SessionEvent {}
 
   /** The PUBREC of the entry at {@code sequence} is committed. */
   @TypeId(4)

@@ -1,6 +1,7 @@
 package io.onelog.session.server;
 
 import io.onelog.core.loop.EventLoop;
+import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.transport.Endpoint;
 import java.util.ArrayDeque;
@@ -17,11 +18,9 @@ final class RequestBatchQueue {
     void handleBatch(Endpoint gateway, long gatewayId, GatewayFrame.RequestBatch batch);
   }
 
-  private record Item(Endpoint gateway, long gatewayId, GatewayFrame.RequestBatch batch) {
-    int getCost() {
-      return 1 + batch.requests().size();
-    }
-  }
+  private record Item(Endpoint gateway, int cost, Runnable action) {}
+
+  private static final int HEARTBEAT_CHANNELS_PER_REQUEST = 8;
 
   /** The bound of the queue, in cycles. Beyond it, batches are handled without yielding. */
   private static final int MAX_QUEUED_CYCLES = 2048;
@@ -41,10 +40,24 @@ final class RequestBatchQueue {
 
   void addFrame(Endpoint gateway, GatewayFrame frame) {
     for (GatewayFrame.RequestBatch batch : frame.batches()) {
-      Item item = new Item(gateway, frame.gatewayId(), batch);
-      items.add(item);
-      queuedCost += item.getCost();
+      addItem(
+          new Item(
+              gateway,
+              1 + batch.requests().size(),
+              () -> handler.handleBatch(gateway, frame.gatewayId(), batch)));
     }
+  }
+
+  /** Runs {@code action}, which handles {@code heartbeat}, after the earlier batches. */
+  void addHeartbeat(Endpoint gateway, ChannelHeartbeat heartbeat, Runnable action) {
+    addItem(
+        new Item(
+            gateway, 1 + heartbeat.shardIndexes().length / HEARTBEAT_CHANNELS_PER_REQUEST, action));
+  }
+
+  private void addItem(Item item) {
+    items.add(item);
+    queuedCost += item.cost();
     if (!scheduled) {
       scheduled = true;
       loop.execute(this::handleBatches);
@@ -54,7 +67,7 @@ final class RequestBatchQueue {
   /** Discards the batches of {@code gateway}, whose connection has broken. */
   void removeBatches(Endpoint gateway) {
     items.removeIf(item -> item.gateway().equals(gateway));
-    queuedCost = items.stream().mapToLong(Item::getCost).sum();
+    queuedCost = items.stream().mapToLong(Item::cost).sum();
   }
 
   private void handleBatches() {
@@ -62,8 +75,8 @@ final class RequestBatchQueue {
         Math.min(queuedCost - requestsPerCycle, (long) MAX_QUEUED_CYCLES * requestsPerCycle);
     while (!items.isEmpty() && queuedCost > targetCost) {
       Item item = items.remove();
-      queuedCost -= item.getCost();
-      handler.handleBatch(item.gateway(), item.gatewayId(), item.batch());
+      queuedCost -= item.cost();
+      item.action().run();
     }
     scheduled = !items.isEmpty();
     if (scheduled) {

@@ -11,6 +11,7 @@ import io.onelog.replication.ReplicaManager;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.security.Authorizer;
 import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.CredentialRequest;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.server.protocol.UnreadOffsetsQuery;
@@ -99,6 +100,10 @@ public final class SessionService {
         new RequestBatchQueue(
             environment.loop(), config.limits().requestsPerCycle(), this::handleBatch);
     messenger.register(GatewayFrame.class, batches::addFrame);
+    messenger.register(
+        ChannelHeartbeat.class,
+        (gateway, heartbeat) ->
+            batches.addHeartbeat(gateway, heartbeat, () -> handleHeartbeat(gateway, heartbeat)));
     messenger.register(UnreadOffsetsQuery.class, this::handleQuery);
     messenger.register(CredentialRequest.class, this::handleCredentialRequest);
     messenger.addListener(
@@ -129,6 +134,23 @@ public final class SessionService {
     } else {
       leader.handleBatch(gateway, gatewayId, batch);
     }
+  }
+
+  private void handleHeartbeat(Endpoint gateway, ChannelHeartbeat heartbeat) {
+    long[] nextSequences = new long[heartbeat.shardIndexes().length];
+    for (int index = 0; index < nextSequences.length; index++) {
+      ShardLeader leader = leaders.get(heartbeat.shardIndexes()[index]);
+      nextSequences[index] =
+          leader == null
+              ? ChannelHeartbeat.UNKNOWN_CHANNEL
+              : leader.handleHeartbeat(gateway, heartbeat, index);
+    }
+    context
+        .eventSender()
+        .sendHeartbeatReply(
+            gateway,
+            new ChannelHeartbeat.Reply(
+                heartbeat.shardIndexes(), heartbeat.channelIds(), nextSequences));
   }
 
   private void handleQuery(Endpoint peer, UnreadOffsetsQuery query) {

@@ -47,9 +47,7 @@ class RequestBatchQueueTest {
     return new GatewayFrame(
         1,
         LongStream.range(0, batchCount)
-            .mapToObj(
-                sequence ->
-                    new GatewayFrame.RequestBatch(0, 1, 1, sequence, 0, 0, false, List.of()))
+            .mapToObj(sequence -> new GatewayFrame.RequestBatch(0, 1, 1, sequence, 0, 0, List.of()))
             .toList());
   }
 }

@@ -1,7 +1,6 @@
 package io.onelog.session.server.routing;
 
 import io.onelog.core.ShardId;
-import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.session.server.protocol.CommitOffsets;
 import io.onelog.session.server.protocol.Poll;
@@ -13,7 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 
-/** The {@link CommitOffsets} that this node has received. */
+/** The {@link CommitOffsets} that the shard loops of this node have received. Thread-safe. */
 final class AnnouncedOffsets {
   /** The epoch decides first, because an accepted loss lowers the offset. */
   private static final Comparator<CommitOffsets.Position> BY_RECENCY =
@@ -22,7 +21,6 @@ final class AnnouncedOffsets {
 
   private record Announcement(long offset, long expiryNanos) {}
 
-  private final EventLoop loop;
   private final long validityNanos;
   private final Map<ShardId, CommitOffsets.Position> latestPositions = new HashMap<>();
 
@@ -31,13 +29,13 @@ final class AnnouncedOffsets {
 
   private final Map<Endpoint, Map<ShardId, Announcement>> announcementsBySender = new HashMap<>();
 
-  AnnouncedOffsets(EventLoop loop, Duration roundInterval) {
-    this.loop = loop;
+  AnnouncedOffsets(Duration roundInterval) {
+
     validityNanos = roundInterval.toNanos() * (CommitOffsets.ROUNDS_PER_REPETITION + 1);
   }
 
-  void recordOffsets(Endpoint sender, CommitOffsets message) {
-    long expiryNanos = loop.getMonotonicNanos() + validityNanos;
+  synchronized void recordOffsets(Endpoint sender, CommitOffsets message, long nowNanos) {
+    long expiryNanos = nowNanos + validityNanos;
     Map<ShardId, Announcement> announcements =
         announcementsBySender.computeIfAbsent(sender, _ -> new HashMap<>());
     message
@@ -50,19 +48,19 @@ final class AnnouncedOffsets {
             });
   }
 
-  StartPosition getStartPosition(ShardId source) {
+  synchronized StartPosition getStartPosition(ShardId source) {
     CommitOffsets.Position position = announcedPositions.get(source);
     return position == null
         ? new StartPosition(0, 0)
         : new StartPosition(position.leaderEpoch(), position.offset());
   }
 
-  void recordPosition(ShardId source, CommitOffsets.Position position) {
+  synchronized void recordPosition(ShardId source, CommitOffsets.Position position) {
     latestPositions.merge(source, position, BinaryOperator.maxBy(BY_RECENCY));
   }
 
   /** Returns the latest known commit offset of {@code source}, or {@link Poll#NO_OFFSET}. */
-  long getLatestOffset(ShardId source) {
+  synchronized long getLatestOffset(ShardId source) {
     CommitOffsets.Position position = latestPositions.get(source);
     return position == null ? Poll.NO_OFFSET : position.offset();
   }
@@ -71,18 +69,18 @@ final class AnnouncedOffsets {
    * Returns the offset up to which {@code node} can serve {@code source} now, or {@link
    * Poll#NO_OFFSET}.
    */
-  long getReadableOffset(Endpoint node, ShardId source) {
+  synchronized long getReadableOffset(Endpoint node, ShardId source, long nowNanos) {
     Announcement announcement = announcementsBySender.getOrDefault(node, Map.of()).get(source);
-    return announcement == null || loop.getMonotonicNanos() >= announcement.expiryNanos()
+    return announcement == null || nowNanos >= announcement.expiryNanos()
         ? Poll.NO_OFFSET
         : announcement.offset();
   }
 
-  void onDisconnected(Endpoint peer) {
+  synchronized void onDisconnected(Endpoint peer) {
     announcementsBySender.remove(peer);
   }
 
-  void removeDeletedStreams(ClusterMetadata metadata) {
+  synchronized void removeDeletedStreams(ClusterMetadata metadata) {
     latestPositions.keySet().removeIf(source -> metadata.isStreamDeleted(source.streamId()));
     announcedPositions.keySet().retainAll(latestPositions.keySet());
     announcementsBySender

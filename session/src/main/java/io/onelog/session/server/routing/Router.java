@@ -26,6 +26,7 @@ public final class Router {
   private final Map<Integer, RouteTarget> targets = new TreeMap<>();
   private final Map<Integer, StreamPoller> pollers = new TreeMap<>();
   private final AnnouncedOffsets announcedOffsets;
+  private final MetadataView metadataView;
   private final ReadIntents readIntents;
   private final StreamInterests interests;
   private final StreamPoller.Context context;
@@ -40,9 +41,13 @@ public final class Router {
       Messenger messenger,
       MetadataView metadataView,
       SubscriptionIndex index) {
+    this.metadataView = metadataView;
     EventLoop loop = environment.loop();
     interests = new StreamInterests(loop, index, config.routing().keyBucketCount());
-    announcedOffsets = new AnnouncedOffsets(loop, config.timeouts().heartbeatInterval());
+    announcedOffsets =
+        environment.getShared(
+            AnnouncedOffsets.class,
+            () -> new AnnouncedOffsets(config.timeouts().heartbeatInterval()));
     readIntents = new ReadIntents(loop, messenger, metadataView);
     context =
         new StreamPoller.Context(
@@ -56,13 +61,19 @@ public final class Router {
             environment.metrics(),
             environment.metrics().counter("onelog.session.polls.sent"),
             new MessagePageRouter(environment, index, targets));
-    messenger.register(CommitOffsets.class, announcedOffsets::recordOffsets);
+    messenger.register(
+        CommitOffsets.class,
+        (sender, offsets) ->
+            announcedOffsets.recordOffsets(sender, offsets, loop.getMonotonicNanos()));
     messenger.register(Poll.Reply.class, this::handleReply);
     messenger.addListener(
         new PeerListener() {
           @Override
           public void onDisconnected(Endpoint peer) {
-            announcedOffsets.onDisconnected(peer);
+            // Another loop could learn of the loss after the next announcement has arrived.
+            if (peer.instance() == messenger.getLocalEndpoint().instance()) {
+              announcedOffsets.onDisconnected(peer);
+            }
             pollers.values().forEach(poller -> poller.onDisconnected(peer));
           }
         });
@@ -72,6 +83,12 @@ public final class Router {
 
   public StreamInterests getInterests() {
     return interests;
+  }
+
+  /** Returns 0 until the session stream is known. */
+  public int getSessionShardCount() {
+    StreamInfo sessionStream = metadataView.getMetadata().getSessionStream();
+    return sessionStream == null ? 0 : sessionStream.getShardCount();
   }
 
   /** Starts routing to session shard {@code shardIndex}. */

@@ -107,7 +107,11 @@ final class StreamPoller {
    */
   long findReadableOffset(ShardId shard) {
     return streamSourceEndpoints(shard.index())
-        .mapToLong(endpoint -> context.announcedOffsets().getReadableOffset(endpoint, shard))
+        .mapToLong(
+            endpoint ->
+                context
+                    .announcedOffsets()
+                    .getReadableOffset(endpoint, shard, context.loop().getMonotonicNanos()))
         .max()
         .orElse(Poll.NO_OFFSET);
   }

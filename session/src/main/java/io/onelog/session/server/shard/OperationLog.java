@@ -29,6 +29,11 @@ public final class OperationLog {
   private static final int TARGET_ENTRY_BYTES = 256 << 10;
   private static final RecordCodec<SessionOperation> CODEC = RecordCodec.of(SessionOperation.class);
 
+  /** Operations that nothing waits for cause about this many entries per tick in a cluster. */
+  private static final int IDLE_FLUSHES_PER_TICK = 48;
+
+  private static final int MAX_IDLE_FLUSH_TICK_COUNT = 10;
+
   private record Waiter(long index, Runnable action) {}
 
   private final Replica replica;
@@ -38,9 +43,16 @@ public final class OperationLog {
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private final WorkBudget workBudget;
   private final BudgetedJob waiterJob;
+  private final int idleFlushTickCount;
+
+  /** The ticks since the oldest buffered operation. */
+  private int bufferedTickCount;
+
   private boolean closed;
 
-  OperationLog(EventLoop loop, Replica replica, SessionShardState state) {
+  OperationLog(EventLoop loop, Replica replica, SessionShardState state, int sessionShardCount) {
+    idleFlushTickCount =
+        Math.clamp(sessionShardCount / IDLE_FLUSHES_PER_TICK, 1, MAX_IDLE_FLUSH_TICK_COUNT);
     workBudget = loop.getWorkBudget();
     waiterJob = new BudgetedJob(loop, this::runNextWaiter);
     this.replica = replica;
@@ -62,7 +74,7 @@ public final class OperationLog {
 
   /**
    * Applies and buffers {@code operation}. It causes no write by itself: it reaches the log with
-   * the next operation that something waits for, or at the next tick.
+   * the next operation that something waits for, or through {@link #onTick}.
    */
   public void appendOperation(SessionOperation operation) {
     bufferOperation(operation);
@@ -95,7 +107,21 @@ public final class OperationLog {
    * Actions run in order, and never after the loss of leadership.
    */
   public void runAfterCommit(Runnable action) {
-    requestFlush();
+    if (buffer.getSize() > 0) {
+      replica.requestFlush();
+    }
+    addWaiter(action);
+  }
+
+  /** As {@link #runAfterCommit}, but a busy node writes the operations in a later commit round. */
+  public void runAfterDeferredCommit(Runnable action) {
+    if (buffer.getSize() > 0) {
+      replica.requestDeferredFlush(Long.MAX_VALUE);
+    }
+    addWaiter(action);
+  }
+
+  private void addWaiter(Runnable action) {
     long index = replica.getLastIndex() + (buffer.getSize() > 0 ? 1 : 0);
     boolean isCommitted = index <= replica.getCommitIndex();
     if (waiters.isEmpty() && isCommitted && !closed && !workBudget.isExhausted()) {
@@ -108,10 +134,12 @@ public final class OperationLog {
     }
   }
 
-  /** Has the next group commit write the buffered operations, if there are any. */
-  void requestFlush() {
-    if (buffer.getSize() > 0) {
-      replica.requestFlush();
+  /**
+   * Writes the operations that no other one has taken along. With many shards, they wait longer.
+   */
+  void onTick() {
+    if (buffer.getSize() > 0 && ++bufferedTickCount >= idleFlushTickCount) {
+      replica.requestDeferredFlush(Long.MAX_VALUE);
     }
   }
 
@@ -119,6 +147,7 @@ public final class OperationLog {
     if (buffer.getSize() > 0) {
       replica.append(buffer.getView(), noRecords, 0, Entry.NO_TIMESTAMP);
       buffer.clear();
+      bufferedTickCount = 0;
     }
   }
 

@@ -5,7 +5,7 @@ import io.onelog.core.loop.BudgetedJob;
 import io.onelog.replication.Replica;
 import io.onelog.session.CloseReason;
 import io.onelog.session.CredentialChange;
-import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.CredentialRequest;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.SessionRequest;
@@ -18,8 +18,8 @@ import io.onelog.session.server.shard.connection.CredentialHandler;
 import io.onelog.session.server.shard.connection.DeferredRequests;
 import io.onelog.session.server.shard.connection.GatewayChannel;
 import io.onelog.session.server.shard.connection.OwnershipConfirmer;
-import io.onelog.session.server.shard.connection.PublishDrains;
 import io.onelog.session.server.shard.connection.SessionLifecycle;
+import io.onelog.session.server.shard.connection.SilenceTimer;
 import io.onelog.session.server.shard.connection.UsedShardManager;
 import io.onelog.session.server.shard.connection.WillPublisher;
 import io.onelog.session.server.shard.delivery.DeliveryGuard;
@@ -37,7 +37,6 @@ import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.stream.client.FenceClient;
 import io.onelog.transport.Endpoint;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -66,6 +65,7 @@ public final class ShardLeader {
   private final SessionAdministration administration;
   private final ExpirySweeper sweeper;
   private final HoldReporter holds;
+  private final SilenceTimer silenceTimer;
   private final BudgetedJob deferredRequestJob;
   private final BudgetedJob lifecycleJob;
   private final Map<Endpoint, GatewayChannel> channels = new TreeMap<>();
@@ -82,7 +82,7 @@ public final class ShardLeader {
     this.replica = replica;
     this.state = state;
     leaderEpoch = replica.getLeaderEpoch();
-    log = new OperationLog(context.loop(), replica, state);
+    log = new OperationLog(context.loop(), replica, state, context.router().getSessionShardCount());
     cache = new MessageCache(context.cacheCapacity());
     AttachmentTable attachments = new AttachmentTable(cache);
     cursors = new StreamCursors(context, state, log);
@@ -129,6 +129,7 @@ public final class ShardLeader {
     subscribes = new SubscribeHandler(context, state, memory, log, cursors, dispatcher, members);
     sweeper = new ExpirySweeper(context, replica, state, log, cursors);
     holds = new HoldReporter(context, state, cursors::isPinned, sweeper::startSweeps);
+    silenceTimer = new SilenceTimer(context.config().timeouts());
     deferredRequestJob = new BudgetedJob(context.loop(), this::handleDeferredRequests);
     lifecycleJob =
         new BudgetedJob(
@@ -166,28 +167,38 @@ public final class ShardLeader {
   public void handleBatch(Endpoint gateway, long gatewayId, GatewayFrame.RequestBatch batch) {
     if (batch.sequence() == 0 && batch.leaderEpoch() == leaderEpoch) {
       closeChannel(gateway);
-      int windowBytes = context.config().limits().channelWindowBytes();
+
       channels.put(
-          gateway,
-          new GatewayChannel(
-              gateway,
-              gatewayId,
-              batch,
-              windowBytes,
-              context.eventSender(),
-              context.deliveryWindow(),
-              state));
+          gateway, new GatewayChannel(gateway, gatewayId, batch, context, state, silenceTimer));
     }
     GatewayChannel channel = channels.get(gateway);
     if (channel == null || channel.getChannelId() != batch.channelId()) {
       context.eventSender().sendReset(gateway, batch.shardIndex(), batch.channelId());
     } else if (channel.acceptBatch(batch)) {
-      channel.getClock().recordSample(batch.sentAtNanos(), context.loop().getMonotonicNanos());
+
       batch.requests().forEach(request -> admitRequest(channel, request));
       dispatcher.resumeChannel(channel);
     } else {
       closeChannel(gateway);
     }
+  }
+
+  /** Handles element {@code index} of {@code heartbeat}, and returns its element of the reply. */
+  public long handleHeartbeat(Endpoint gateway, ChannelHeartbeat heartbeat, int index) {
+    GatewayChannel channel = channels.get(gateway);
+    if (channel == null || channel.getChannelId() != heartbeat.channelIds()[index]) {
+      return ChannelHeartbeat.UNKNOWN_CHANNEL;
+    }
+    if (!channel.acceptHeartbeat(heartbeat.nextSequences()[index], heartbeat.sentAtNanos())) {
+      closeChannel(gateway);
+      return ChannelHeartbeat.UNKNOWN_CHANNEL;
+    }
+    if (heartbeat.ownershipEpochs()[index] < state.getLastConnectionEpoch()) {
+      ownership.addRequest(channel);
+    }
+    // The end of the node window's congestion widens a channel's window without any batch.
+    dispatcher.resumeChannel(channel);
+    return channel.getNextSendSequence();
   }
 
   /** Closes the channel to {@code gateway}, and stops waiting for its pending publishes. */
@@ -221,27 +232,11 @@ public final class ShardLeader {
         });
   }
 
-  /** Runs the timers. Silence is counted in ticks, so that a pause of this node closes nothing. */
+  /** Runs the timers. */
   public void onTick() {
-    SessionConfig.Timeouts timeouts = context.config().timeouts();
-    long maxSilentTicks = timeouts.requestTimeout().toNanos() / timeouts.tickInterval().toNanos();
-    long overdueTicks =
-        timeouts
-            .heartbeatInterval()
-            .plus(PublishDrains.SILENCE_TIMEOUT)
-            .dividedBy(timeouts.tickInterval());
-    for (Endpoint gateway : List.copyOf(channels.keySet())) {
-      GatewayChannel channel = channels.get(gateway);
-      if (channel == null) {
-        continue;
-      }
-      int silentTicks = channel.countSilentTick();
-      if (silentTicks > maxSilentTicks) {
-        closeChannel(gateway);
-      } else if (silentTicks > overdueTicks) {
-        channel.markUnresponsive();
-      }
-    }
+    silenceTimer
+        .countTick(channels.values())
+        .forEach(channel -> closeChannel(channel.getGateway()));
     if (replica.isWritable()) {
       lifecycle.onTick();
       lifecycleJob.runSteps();
@@ -254,7 +249,7 @@ public final class ShardLeader {
       }
     }
     ownership.answerRequests(replica.isWritable());
-    log.requestFlush();
+    log.onTick();
   }
 
   SessionAdministration getAdministration() {

@@ -6,15 +6,15 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.session.server.protocol.CommitOffsets;
+import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
- * Sends {@link CommitOffsets} to the shard loops that may lead a session shard. A lost message
- * costs only precision.
+ * Sends {@link CommitOffsets} to the nodes that may lead a session shard: to this loop's
+ * counterpart there, which shares them with the other loops. A lost message costs only precision.
  */
 public final class CommitOffsetAnnouncer {
   private final Messenger messenger;
@@ -50,17 +50,11 @@ public final class CommitOffsetAnnouncer {
     StreamInfo sessionStream = metadataView.getMetadata().getSessionStream();
     if (sessionStream != null && !changed.isEmpty()) {
       CommitOffsets message = new CommitOffsets(changed);
-      IntStream.range(0, sessionStream.getShardCount())
-          .boxed()
-          .flatMap(
-              index ->
-                  sessionStream.shards().get(index).replicas().stream()
-                      .map(
-                          nodeId ->
-                              messenger.getShardEndpoint(
-                                  nodeId, new ShardId(sessionStream.id(), index))))
+      int instance = messenger.getLocalEndpoint().instance();
+      sessionStream.shards().stream()
+          .flatMap(shard -> shard.replicas().stream())
           .distinct()
-          .forEach(endpoint -> messenger.send(endpoint, message));
+          .forEach(nodeId -> messenger.send(new Endpoint(nodeId, instance), message));
     }
   }
 }

@@ -5,6 +5,7 @@ import io.onelog.core.Stage;
 import io.onelog.core.StageSampler;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.session.protocol.ShardFrame;
 import io.onelog.transport.Endpoint;
@@ -16,6 +17,7 @@ import java.util.List;
 /** Sends the events of all of a node's session shards as one frame per gateway and loop cycle. */
 public final class EventSender {
   private final SessionFrameBatcher<ShardFrame.EventBatch> batcher;
+  private final Messenger messenger;
   private final CoalescingTimer timer;
   private final StageSampler sendStage;
   private final LargeDeliverySender largeDeliveries;
@@ -23,6 +25,7 @@ public final class EventSender {
 
   /** Creates a sender that writes to {@code messenger}. */
   public EventSender(Environment environment, Messenger messenger) {
+    this.messenger = messenger;
     EventLoop loop = environment.loop();
     sendStage = new StageSampler(environment, Stage.DELIVERY_SEND);
     batcher = new SessionFrameBatcher<>(messenger, ShardFrame::new);
@@ -34,6 +37,12 @@ public final class EventSender {
   public void sendReset(Endpoint gateway, int shardIndex, long channelId) {
     sendBatch(gateway, ShardFrame.EventBatch.reset(shardIndex, channelId), 0);
     timer.request();
+  }
+
+  /** Sends {@code reply} behind the batches that have a sequence already. */
+  public void sendHeartbeatReply(Endpoint gateway, ChannelHeartbeat.Reply reply) {
+    batcher.sendFrames();
+    messenger.send(gateway, reply);
   }
 
   /** Calls {@link GatewayChannel#flushBatch} at the end of this loop cycle. */

@@ -1,10 +1,12 @@
 package io.onelog.session.server.shard.connection;
 
+import io.onelog.core.loop.EventLoop;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.SessionEvent;
 import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.session.protocol.ShardFrame;
+import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.delivery.DeliveryWindow;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.transport.Endpoint;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's end of the channel to one gateway. See {@link GatewayFrame}. */
 public final class GatewayChannel {
+  private final EventLoop loop;
   private final Endpoint gateway;
   private final long gatewayId;
   private final int shardIndex;
@@ -26,6 +29,7 @@ public final class GatewayChannel {
   private final EventSender sender;
   private final DeliveryWindow nodeWindow;
   private final SessionShardState state;
+  private final SilenceTimer silenceTimer;
   private final Long2ObjectHashMap<Attachment> attachmentsByConnectionId =
       new Long2ObjectHashMap<>();
   private final SequencedSet<Attachment> waitingForWindow = new LinkedHashSet<>();
@@ -38,7 +42,8 @@ public final class GatewayChannel {
   private long sentBytes;
   private long receivedBytes;
   private long bytesInNodeWindow;
-  private int silentTickCount;
+  private long contactTick;
+  private long reportedConnectionEpoch;
   private boolean isResponsive = true;
   private boolean closed;
 
@@ -51,17 +56,18 @@ public final class GatewayChannel {
       Endpoint gateway,
       long gatewayId,
       GatewayFrame.RequestBatch first,
-      int windowBytes,
-      EventSender sender,
-      DeliveryWindow nodeWindow,
-      SessionShardState state) {
+      SessionShardContext context,
+      SessionShardState state,
+      SilenceTimer silenceTimer) {
+    this.loop = context.loop();
     this.gateway = gateway;
     this.gatewayId = gatewayId;
     this.shardIndex = first.shardIndex();
     this.channelId = first.channelId();
-    this.windowBytes = windowBytes;
-    this.sender = sender;
-    this.nodeWindow = nodeWindow;
+    this.windowBytes = context.config().limits().channelWindowBytes();
+    this.sender = context.eventSender();
+    this.nodeWindow = context.deliveryWindow();
+    this.silenceTimer = silenceTimer;
     this.state = state;
     sender.onChannelOpened(gateway);
   }
@@ -76,6 +82,10 @@ public final class GatewayChannel {
 
   public long getChannelId() {
     return channelId;
+  }
+
+  public long getNextSendSequence() {
+    return nextSendSequence;
   }
 
   public DeferredRequests getDeferredRequests() {
@@ -95,28 +105,39 @@ public final class GatewayChannel {
     if (batch.sequence() != nextReceiveSequence++) {
       return false;
     }
-    silentTickCount = 0;
-    isResponsive = true;
+    recordContact(batch.sentAtNanos());
     receivedBytes = batch.receivedBytes();
     updateNodeWindow();
-    if (batch.heartbeat()) {
+    if (batch.sequence() == 0) {
       startBatch();
     }
     return true;
   }
 
-  /** Counts a tick, and returns how many have passed since the last batch. */
-  public int countSilentTick() {
-    return ++silentTickCount;
+  /** Takes a heartbeat, and returns false if it shows that a batch was lost. */
+  public boolean acceptHeartbeat(long nextSequence, long sentAtNanos) {
+    if (nextSequence != nextReceiveSequence) {
+      return false;
+    }
+    recordContact(sentAtNanos);
+    if (reportedConnectionEpoch != state.getNextConnectionEpoch()) {
+      startBatch();
+    }
+    return true;
   }
 
-  /** Records that a drain report or a heartbeat is overdue, until the next batch. */
-  public void markUnresponsive() {
+  /** Returns the {@link SilenceTimer}'s tick at the latest batch or heartbeat. */
+  long getContactTick() {
+    return contactTick;
+  }
+
+  /** Records that a drain report is overdue, until the next batch or heartbeat. */
+  void markUnresponsive() {
     isResponsive = false;
   }
 
   boolean isResponsive() {
-    return isResponsive;
+    return isResponsive && !silenceTimer.isHeartbeatOverdue(contactTick);
   }
 
   /** Ends the channel and tells the gateway. Its attachments become inactive. */
@@ -189,6 +210,10 @@ public final class GatewayChannel {
     waitingForWindow.add(attachment);
   }
 
+  public boolean hasWaitingAttachments() {
+    return !waitingForWindow.isEmpty();
+  }
+
   /** Returns the attachment that has waited longest, if there is one and the window has room. */
   public @Nullable Attachment pollWaitingAttachment() {
     return waitingForWindow.isEmpty() || !hasWindow() ? null : waitingForWindow.removeFirst();
@@ -231,14 +256,16 @@ public final class GatewayChannel {
     }
   }
 
+  private void recordContact(long sentAtNanos) {
+    contactTick = silenceTimer.getCurrentTick();
+    isResponsive = true;
+    clock.recordSample(sentAtNanos, loop.getMonotonicNanos());
+  }
+
   private ShardFrame.EventBatch createBatch(List<SessionEvent> batchEvents) {
+    reportedConnectionEpoch = state.getNextConnectionEpoch();
     return new ShardFrame.EventBatch(
-        shardIndex,
-        channelId,
-        nextSendSequence++,
-        sentBytes,
-        state.getNextConnectionEpoch(),
-        batchEvents);
+        shardIndex, channelId, nextSendSequence++, sentBytes, reportedConnectionEpoch, batchEvents);
   }
 
   private List<SessionEvent> startBatch() {

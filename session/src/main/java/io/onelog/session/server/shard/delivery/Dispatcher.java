@@ -32,6 +32,7 @@ public final class Dispatcher {
   private final MessageCache cache;
   private final Consumer<Session> onEntryCompleted;
   private final DeliveryGuard guard;
+  private final InboxPolicy policy;
   private final PayloadReader payloads;
   private final QueueReader queues;
   private final BudgetedJob resumeJob;
@@ -48,6 +49,7 @@ public final class Dispatcher {
       Consumer<Session> onEntryCompleted,
       DeliveryGuard guard) {
     this.guard = guard;
+    this.policy = policy;
     this.onEntryCompleted = onEntryCompleted;
     this.context = context;
     this.log = log;
@@ -139,10 +141,15 @@ public final class Dispatcher {
       log.appendOperation(
           new SessionOperation.MarkReceived(attachment.session.getSessionId(), sequence));
     }
-    log.runAfterCommit(
+    Runnable releaseSender =
         () ->
             attachment.channel.sendEvent(
-                new SessionEvent.Release(attachment.connectionId, sequence)));
+                new SessionEvent.Release(attachment.connectionId, sequence));
+    if (needsPromptCompletion(attachment)) {
+      log.runAfterCommit(releaseSender);
+    } else {
+      log.runAfterDeferredCommit(releaseSender);
+    }
   }
 
   public void setWritable(Attachment attachment, boolean writable) {
@@ -153,8 +160,10 @@ public final class Dispatcher {
   /** Continues the connections that wait for room in the window of {@code channel}. */
   public void resumeChannel(GatewayChannel channel) {
     queues.resumeChannel(channel);
-    resumedChannels.add(channel);
-    resumeJob.runSteps();
+    if (channel.hasWaitingAttachments()) {
+      resumedChannels.add(channel);
+      resumeJob.runSteps();
+    }
     context.deliveryWindow().resumeWaiters();
   }
 
@@ -270,7 +279,16 @@ public final class Dispatcher {
             options.subscriptionIds(),
             message);
     attachment.channel.sendDelivery(
-        new SessionEvent.Deliver(attachment.connectionId, sequence, delivery));
+        new SessionEvent.Deliver(
+            attachment.connectionId, sequence, delivery, needsPromptCompletion(attachment)));
+  }
+
+  /** Returns whether the Receive Maximum or the inbox may soon hold back deliveries. */
+  private boolean needsPromptCompletion(Attachment attachment) {
+    Session session = attachment.session;
+    return 2 * attachment.inFlightCount >= attachment.receiveMaximum
+        || policy.getFreeCount(session) <= session.getInbox().getSpan()
+        || !session.getBacklog().isEmpty();
   }
 
   private void completeEntry(Attachment attachment, long sequence) {

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How far a session shard has read each stream. A <em>position</em> is in memory and moves with
- * every poll. The <em>cursor</em> in the log follows it with each routed record and at checkpoints;
- * no record between the two produced a reference.
+ * each matching record and each progress report. The <em>cursor</em> in the log follows it with
+ * each routed record and at checkpoints; no record between the two produced a reference.
  */
 public final class StreamCursors {
   private record Barrier(
@@ -149,8 +149,10 @@ public final class StreamCursors {
   public void onTick() {
     long nowNanos = context.loop().getMonotonicNanos();
     if (nowNanos >= nextCheckpointNanos) {
-      nextCheckpointNanos =
-          nowNanos + context.config().routing().cursorCheckpointInterval().toNanos();
+      // The shards of a node log their cursors together, soon after the polls' progress reports.
+      long intervalNanos =
+          Math.max(1, context.config().routing().cursorCheckpointInterval().toNanos());
+      nextCheckpointNanos = nowNanos + intervalNanos - Math.floorMod(nowNanos, intervalNanos);
       reconcileStreams();
       checkpointAllStreams();
       retryBarriers();

@@ -1,0 +1,67 @@
+package io.onelog.session.client;
+
+import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.session.protocol.SessionFrameBatcher;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Sends the requests of a gateway's channels, as one frame per shard loop. */
+final class RequestSender {
+  /** Deferred requests wait for at most this fraction of a tick. */
+  private static final int DEFERRALS_PER_TICK = 2;
+
+  private final EventLoop loop;
+  private final SessionFrameBatcher<GatewayFrame.RequestBatch> batcher;
+  private final CoalescingTimer flushTimer;
+  private final long deferralNanos;
+
+  // A channel may be listed repeatedly, but at most once for each of its batches.
+  private final List<ClientChannel> dueChannels = new ArrayList<>();
+  private final List<ClientChannel> deferredChannels = new ArrayList<>();
+
+  RequestSender(EventLoop loop, SessionConfig.Timeouts timeouts, Messenger messenger) {
+    this.loop = loop;
+    long gatewayId = loop.getRandom().nextLong();
+    batcher = new SessionFrameBatcher<>(messenger, batches -> new GatewayFrame(gatewayId, batches));
+    flushTimer =
+        new CoalescingTimer(loop, timeouts.batchInterval(), () -> flushChannels(dueChannels));
+    deferralNanos = Math.max(1, timeouts.tickInterval().toNanos() / DEFERRALS_PER_TICK);
+  }
+
+  /** Calls {@link ClientChannel#flushBatch} at the end of this loop cycle. */
+  void requestFlush(ClientChannel channel) {
+    dueChannels.add(channel);
+    flushTimer.request();
+  }
+
+  /** Calls {@link ClientChannel#flushBatch} at a time that all gateways of the node share. */
+  void requestDeferredFlush(ClientChannel channel) {
+    if (deferredChannels.isEmpty()) {
+      loop.schedule(
+          Duration.ofNanos(deferralNanos - Math.floorMod(loop.getMonotonicNanos(), deferralNanos)),
+          () -> flushChannels(deferredChannels));
+    }
+    deferredChannels.add(channel);
+  }
+
+  void addBatch(Endpoint leader, GatewayFrame.RequestBatch batch, long sizeBytes) {
+    batcher.addItem(leader, batch, sizeBytes);
+  }
+
+  /** Sends the batches that {@link #addBatch} has queued. */
+  void sendFrames() {
+    batcher.sendFrames();
+  }
+
+  private void flushChannels(List<ClientChannel> channels) {
+    channels.forEach(ClientChannel::flushBatch);
+    channels.clear();
+    sendFrames();
+  }
+}

@@ -1,0 +1,48 @@
+package io.onelog.session.server.shard.connection;
+
+import io.onelog.session.SessionConfig;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Measures the silence of one leader's channels in ticks, so that a pause of its node closes none.
+ */
+public final class SilenceTimer {
+  private final long overdueTickCount;
+  private final long timeoutTickCount;
+  private long currentTick;
+
+  /** No channel has been silent since before this tick. */
+  private long oldestContactTick;
+
+  public SilenceTimer(SessionConfig.Timeouts timeouts) {
+    timeoutTickCount = timeouts.requestTimeout().dividedBy(timeouts.tickInterval());
+    overdueTickCount =
+        timeouts
+            .heartbeatInterval()
+            .plus(PublishDrains.SILENCE_TIMEOUT)
+            .dividedBy(timeouts.tickInterval());
+  }
+
+  /**
+   * Counts a tick, and returns those {@code channels} that have timed out. Most ticks visit none.
+   */
+  public List<GatewayChannel> countTick(Collection<GatewayChannel> channels) {
+    if (++currentTick - oldestContactTick <= timeoutTickCount) {
+      return List.of();
+    }
+    oldestContactTick =
+        channels.stream().mapToLong(GatewayChannel::getContactTick).min().orElse(currentTick);
+    return channels.stream()
+        .filter(channel -> currentTick - channel.getContactTick() > timeoutTickCount)
+        .toList();
+  }
+
+  long getCurrentTick() {
+    return currentTick;
+  }
+
+  boolean isHeartbeatOverdue(long contactTick) {
+    return currentTick - contactTick > overdueTickCount;
+  }
+}

@@ -1,0 +1,93 @@
+package io.onelog.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.session.protocol.ChannelHeartbeat;
+import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.session.protocol.ShardFrame;
+import io.onelog.session.testing.Device;
+import io.onelog.session.testing.SessionCluster;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Counts the messages and entries that channels and acknowledgments cause. */
+class DeliveryCostTest {
+  private static final String TOPIC = "devices/d1/commands";
+
+  @Test
+  void shouldConfirmIdleChannelsWithOneExchangePerGatewayAndShardLoop() {
+    SessionCluster.Shape shape = new SessionCluster.Shape(3, 4, 360, 100);
+    SessionCluster cluster = new SessionCluster(1, SessionConfig.DEFAULT, shape);
+    IntStream.range(0, 1000)
+        .forEach(
+            index -> new Device(cluster, "d" + index).startConnect(index % shape.gatewayCount()));
+    cluster.runForSeconds(3);
+    long batchCount = countBatches(cluster);
+    long heartbeatCount = cluster.getMessageCount(ChannelHeartbeat.class);
+
+    cluster.runForSeconds(10);
+
+    assertThat(countBatches(cluster) - batchCount).isZero();
+    assertThat(cluster.getMessageCount(ChannelHeartbeat.class) - heartbeatCount)
+        .isEqualTo(10L * shape.gatewayCount() * shape.storageNodeCount() * shape.shardLoopCount());
+    assertThat(cluster.getCount("onelog.session.channel.resets")).isZero();
+  }
+
+  @Test
+  void shouldRaiseOwnershipEpochOfAnIdleChannel() {
+    SessionCluster cluster =
+        new SessionCluster(1, SessionConfig.DEFAULT, new SessionCluster.Shape(3, 0, 1, 2));
+    Device idle = new Device(cluster, "idle").connect(0);
+    cluster.runForSeconds(3);
+    Device other = new Device(cluster, "other").connect(1);
+
+    cluster.runForSeconds(2);
+
+    assertThat(idle.handle.getOwnershipEpoch()).isEqualTo(other.session.connectionEpoch());
+  }
+
+  @Test
+  void shouldSendManyAcknowledgmentsInOneFrameAndLoseNone() {
+    SessionCluster cluster = new SessionCluster();
+    Device device = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
+    long frameCount = cluster.getMessageCount(GatewayFrame.class);
+
+    publishCommands(cluster, 1, 200);
+    cluster.settle();
+
+    assertThat(cluster.getMessageCount(GatewayFrame.class) - frameCount).isLessThan(30);
+    cluster.restartGateway(0);
+    device.connect(1);
+    cluster.settle();
+    assertThat(device.payloads).hasSize(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 2", "1, 3", "1, 5", "2, 3"})
+  void shouldNotDeferAcknowledgmentsThatReceiveMaximumWaitsFor(int qos, int receiveMaximum) {
+    SessionCluster cluster = new SessionCluster();
+    Device device = new Device(cluster, "d1");
+    device.receiveMaximum = receiveMaximum;
+    device.connect(0).subscribe(TOPIC, qos);
+
+    for (int count = 1; count <= 100; count++) {
+      publishCommands(cluster, qos, 1);
+      assertThat(device.payloads).hasSizeGreaterThanOrEqualTo(count - 1);
+    }
+  }
+
+  private static void publishCommands(SessionCluster cluster, int qos, int commandCount) {
+    for (int count = 0; count < commandCount; count++) {
+      cluster.publish(TOPIC, qos, "command");
+      cluster.getSimulator().runFor(Duration.ofMillis(5));
+    }
+  }
+
+  private static long countBatches(SessionCluster cluster) {
+    return cluster.getMessageCount(GatewayFrame.RequestBatch.class)
+        + cluster.getMessageCount(ShardFrame.EventBatch.class);
+  }
+}
