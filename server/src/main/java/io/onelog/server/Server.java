@@ -104,7 +104,8 @@ public final class Server implements AutoCloseable {
     mainLoop.execute(() -> bootstrap.start(mainLoop, node.getMetadataService().getClient()));
     for (LoopGroup group : Stream.of(mainGroup, gatewayGroup).distinct().toList()) {
       group.listLoops().forEach(loop -> loop.startCycleMetrics(metrics));
-      group.startBalancing(Runtime.getRuntime().availableProcessors());
+      group.startBalancing(
+          config.budget().getMaxLoopThreadCount(Runtime.getRuntime().availableProcessors()));
     }
     NodeMetrics.registerGauges(metrics, mainLoop, node);
     Gauge.builder("onelog.mqtt.connections", this::countConnections).register(metrics);

@@ -72,6 +72,13 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
         : Math.clamp(resources.heapBytes() / HEAP_BYTES_PER_THREAD, 1, Integer.MAX_VALUE);
   }
 
+  /** Each thread that runs a storage node's loops may be decompressing a batch of 16 MiB. */
+  public int getMaxLoopThreadCount(int processorCount) {
+    return hasStorageRole && resources.heapBytes() != NodeDescriptor.UNKNOWN_HEAP_BYTES
+        ? Math.clamp(resources.heapBytes() / MIN_STORAGE_HEAP_BYTES, 1, processorCount)
+        : processorCount;
+  }
+
   long getMaxDefaultMqttConnectionCount() {
     return Math.min(
         (long) resources.descriptorCount() - MQTT_DESCRIPTOR_RESERVE,

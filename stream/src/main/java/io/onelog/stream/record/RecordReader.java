@@ -5,7 +5,9 @@ import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +30,11 @@ public final class RecordReader {
 
   private record CompressedRecords(Compression compression, ByteBuffer bytes) {}
 
+  private record ReleasedBuffer(CompressedRecords input, WireWriter output) {}
+
   private final Decompressor decompressor;
   private final int maxDecompressedBytes;
-  private final WireWriter decompressed = new WireWriter(0);
+
   private final RecordBatch batch = new RecordBatch();
   private final Slice key = new Slice();
   private final Slice value = new Slice();
@@ -38,6 +42,8 @@ public final class RecordReader {
   private final Slice headerName = new Slice();
   private final Slice headerValue = new Slice();
 
+  private WireWriter decompressed = new WireWriter(0);
+  private @Nullable SoftReference<ReleasedBuffer> released;
   private ByteBuffer batches = ByteBuffer.allocate(0);
   private int nextBatchStart;
   private long totalDecompressedBytes;
@@ -91,6 +97,7 @@ public final class RecordReader {
     do {
       while (remainingRecordCount <= 0) {
         if (nextBatchStart == batches.limit()) {
+          releaseBuffer();
           return false;
         }
         openNextBatch();
@@ -98,6 +105,22 @@ public final class RecordReader {
       readRecord();
     } while (offset < firstOffset);
     return true;
+  }
+
+  /**
+   * Ends the iteration, and lets the collector take a large decompressed batch if it needs the
+   * memory. A node has several readers per loop, so call it if {@link #next} has not returned
+   * false.
+   */
+  public void releaseBuffer() {
+    if (cachedInput != null) {
+      released = new SoftReference<>(new ReleasedBuffer(cachedInput, decompressed));
+      cachedInput = null;
+      decompressed = new WireWriter(0);
+      records = decompressed.getView();
+      input = new WireReader(records);
+      List.of(key, value, body, headerName, headerValue).forEach(Slice::setNull);
+    }
   }
 
   /** Returns the batch of the current record. */
@@ -198,7 +221,14 @@ public final class RecordReader {
   }
 
   private ByteBuffer decompress(Compression compression, ByteBuffer compressed) {
-    if (cachedInput != null && cachedInput.equals(new CompressedRecords(compression, compressed))) {
+    CompressedRecords requested = new CompressedRecords(compression, compressed);
+    ReleasedBuffer reusable = released == null ? null : released.get();
+    if (reusable != null && requested.equals(reusable.input())) {
+      released = null;
+      cachedInput = reusable.input();
+      decompressed = reusable.output();
+    }
+    if (requested.equals(cachedInput)) {
       totalDecompressedBytes += decompressed.getSize();
       return decompressed.getView();
     }

@@ -225,6 +225,7 @@ final class LogScanner {
                   : appendTimeMillis);
         }
       }
+      records.releaseBuffer();
       return entry.getEndOffset() < stopOffset;
     }
 

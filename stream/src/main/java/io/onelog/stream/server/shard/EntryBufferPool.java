@@ -13,10 +13,16 @@ final class EntryBufferPool {
   private static final int MAX_IDLE_BYTES = 8 << 20;
 
   private final ArrayDeque<EntryBuffer> idleBuffers = new ArrayDeque<>();
+  private final int maxIdleBytes;
   private long idleBytes;
 
   /** The two parts of an entry under construction. */
   record EntryBuffer(WireWriter changes, BatchWriter batches) {}
+
+  /** Creates the pool of one of a node's {@code loopCount} shard loops. */
+  EntryBufferPool(int loopCount) {
+    maxIdleBytes = MAX_IDLE_BYTES / loopCount;
+  }
 
   EntryBuffer acquire(long baseOffset, int leaderEpoch) {
     EntryBuffer buffer = idleBuffers.pollLast();
@@ -31,7 +37,7 @@ final class EntryBufferPool {
   }
 
   void release(EntryBuffer buffer) {
-    if (idleBuffers.size() < MAX_IDLE_COUNT && idleBytes < MAX_IDLE_BYTES) {
+    if (idleBuffers.size() < MAX_IDLE_COUNT && idleBytes < maxIdleBytes) {
       idleBytes += buffer.batches().getCapacityBytes();
       idleBuffers.addLast(buffer);
     }

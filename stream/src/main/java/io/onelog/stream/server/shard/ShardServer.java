@@ -63,7 +63,7 @@ public final class ShardServer {
             environment.loop(),
             config,
             new ShardMetrics(environment),
-            new EntryBufferPool(),
+            new EntryBufferPool(Math.max(1, messenger.getShardLoopCount())),
             view,
             new ProducedBatchValidator(
                 config,
