@@ -10,17 +10,21 @@ import java.util.List;
 final class EpochHistory {
   private final List<EpochStart> starts = new ArrayList<>();
 
+  // Copies of the last start, which save each append three cache misses.
+  private int lastEpoch;
+  private long lastFirstIndex;
+
   List<EpochStart> getStarts() {
     return List.copyOf(starts);
   }
 
   int getLastEpoch() {
-    return starts.isEmpty() ? 0 : starts.getLast().epoch();
+    return lastEpoch;
   }
 
   int getEpochAt(long index) {
-    if (!starts.isEmpty() && starts.getLast().firstIndex() <= index) {
-      return starts.getLast().epoch();
+    if (lastFirstIndex <= index) {
+      return lastEpoch;
     }
     int next = Bisection.findFirst(starts.size(), i -> starts.get(i).firstIndex() > index);
     return next == 0 ? 0 : starts.get(next - 1).epoch();
@@ -29,6 +33,7 @@ final class EpochHistory {
   void addEntry(Entry entry) {
     if (entry.getEpoch() > getLastEpoch()) {
       starts.add(new EpochStart(entry.getEpoch(), entry.getIndex(), entry.getBaseOffset()));
+      copyLastStart();
     }
   }
 
@@ -37,6 +42,7 @@ final class EpochHistory {
     for (EpochStart start : newStarts) {
       if (start.epoch() > getLastEpoch()) {
         starts.add(start);
+        copyLastStart();
       }
     }
   }
@@ -45,9 +51,16 @@ final class EpochHistory {
     while (!starts.isEmpty() && starts.getLast().firstIndex() > index) {
       starts.removeLast();
     }
+    copyLastStart();
   }
 
   void clear() {
     starts.clear();
+    copyLastStart();
+  }
+
+  private void copyLastStart() {
+    lastEpoch = starts.isEmpty() ? 0 : starts.getLast().epoch();
+    lastFirstIndex = starts.isEmpty() ? 0 : starts.getLast().firstIndex();
   }
 }

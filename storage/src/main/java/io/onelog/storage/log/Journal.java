@@ -128,10 +128,12 @@ final class Journal {
   }
 
   void sync() {
+    // The commit points lie after this position, so they cannot cause a sync of their own.
+    long position = client.getEndPosition();
     if (++syncsSinceCommitPoints >= SYNCS_PER_COMMIT_POINT) {
       writeCommitPoints();
     }
-    shared.requestSync(loop, client.getEndPosition());
+    shared.requestSync(loop, position);
   }
 
   /** Also writes the commit points, and the empty frame that may be open. */

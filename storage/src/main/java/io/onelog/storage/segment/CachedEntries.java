@@ -13,6 +13,10 @@ final class CachedEntries {
 
   private static final long[] EMPTY = new long[0];
   private static final int INITIAL_CAPACITY = 8;
+
+  /** Most readers are this near the end, so their search touches one or two cache lines. */
+  private static final int TAIL_SLOT_COUNT = 8;
+
   private static final int SHRINK_DIVISOR = 4;
 
   private long[] positions = EMPTY;
@@ -45,7 +49,12 @@ final class CachedEntries {
 
   /** Returns the last entry whose base offset is at most {@code offset}. */
   long findIndex(long offset) {
-    int next = Bisection.findFirst(count, slot -> baseOffsets[slot] > offset);
+    int tailSlot = count - TAIL_SLOT_COUNT;
+    int firstSlot = tailSlot > 0 && baseOffsets[tailSlot] <= offset ? tailSlot : 0;
+    int next =
+        firstSlot
+            + Bisection.findFirst(
+                count - firstSlot, slot -> baseOffsets[firstSlot + slot] > offset);
     return next == 0 ? ShardLog.NO_INDEX : firstIndex + next - 1;
   }
 
