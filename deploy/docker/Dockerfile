@@ -11,6 +11,7 @@ RUN useradd --system --user-group --uid 10001 onelog \
 COPY bin /opt/onelog/bin
 COPY lib /opt/onelog/lib
 ENV PATH=/opt/onelog/bin:$PATH
+RUN onelog create-aot-cache || echo "The image has no ahead-of-time cache." >&2
 
 USER 10001:10001
 VOLUME /var/lib/onelog

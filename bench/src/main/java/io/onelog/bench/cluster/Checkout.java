@@ -49,7 +49,18 @@ public record Checkout(Path directory) {
     Files.copy(
         directory.resolve("cli/target/onelog-cli.jar"), target.resolve("lib/onelog-cli.jar"));
     copyFiles(directory.resolve("scripts"), target.resolve("scripts"));
-    return new Checkout(target);
+    Checkout copy = new Checkout(target);
+    if (hasAotCache()) {
+      // The copy has another class path, which the existing cache does not fit.
+      Programs.runCommand(copy.getLauncher(), "create-aot-cache");
+    }
+    return copy;
+  }
+
+  private boolean hasAotCache() throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve("cli/target"))) {
+      return files.anyMatch(file -> file.toString().endsWith(".aot"));
+    }
   }
 
   private static void copyFiles(Path source, Path target) throws IOException {
