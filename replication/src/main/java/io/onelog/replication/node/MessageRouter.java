@@ -116,7 +116,8 @@ final class MessageRouter implements PeerListener {
     }
     context
         .getSyncScheduler()
-        .onPeerFrame(sender.nodeId(), frame.roundTime(), frame.isPaced(), hasEntries);
+        .onPeerFrame(
+            sender.nodeId(), frame.roundTime(), frame.isPaced(), hasEntries, context.getNodeId());
   }
 
   private void onAckFrame(Endpoint sender, AckFrame frame) {

@@ -85,7 +85,7 @@ public final class RoundClock {
     }
   }
 
-  long getRoundNumber(long roundTime) {
+  public long getRoundNumber(long roundTime) {
     return Math.floorDiv(roundTime, intervalNanos);
   }
 
