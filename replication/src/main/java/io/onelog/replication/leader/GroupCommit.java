@@ -8,7 +8,6 @@ import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.round.DeadlineTimer;
 import io.onelog.replication.round.RoundClock;
-import io.onelog.replication.round.SyncScheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -166,11 +165,6 @@ public final class GroupCommit {
   /** A link that has more to send than this round takes requests the next one. */
   private void sendFrames(long roundTime, boolean isPaced) {
     promptDeadlineNanos = NEVER;
-    if (SyncScheduler.QUORUM_ONLY && isPaced && clock.getRoundNumber(roundTime) % 30 != 1) {
-      getChannel((context.getNodeId() + 1) % 3).sendFrames(roundTime, true);
-      requestRound();
-      return;
-    }
     for (PeerChannel channel : channels) {
       channel.sendFrames(roundTime, isPaced);
     }

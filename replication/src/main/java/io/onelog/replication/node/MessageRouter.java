@@ -116,8 +116,7 @@ final class MessageRouter implements PeerListener {
     }
     context
         .getSyncScheduler()
-        .onPeerFrame(
-            sender.nodeId(), frame.roundTime(), frame.isPaced(), hasEntries, context.getNodeId());
+        .onPeerFrame(sender.nodeId(), frame.roundTime(), frame.isPaced(), hasEntries);
   }
 
   private void onAckFrame(Endpoint sender, AckFrame frame) {

@@ -85,7 +85,7 @@ public final class RoundClock {
     }
   }
 
-  public long getRoundNumber(long roundTime) {
+  long getRoundNumber(long roundTime) {
     return Math.floorDiv(roundTime, intervalNanos);
   }
 

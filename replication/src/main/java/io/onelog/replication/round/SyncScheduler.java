@@ -15,9 +15,6 @@ public final class SyncScheduler {
   /** The same for this node's entries, whose commit needs a round trip in any case. */
   private static final int LOCAL_WAIT_DIVISOR = 2;
 
-  /** An experiment for three nodes: most paced rounds go only to the next node of a ring. */
-  public static final boolean QUORUM_ONLY = Boolean.getBoolean("x.quorum");
-
   private final EventLoop loop;
   private final LogStore store;
   private final RoundClock clock;
@@ -45,15 +42,8 @@ public final class SyncScheduler {
   }
 
   /** Records a frame of {@code peerId}, and schedules a sync if it {@code hasEntries}. */
-  public void onPeerFrame(
-      int peerId, long roundTime, boolean isPaced, boolean hasEntries, int nodeId) {
+  public void onPeerFrame(int peerId, long roundTime, boolean isPaced, boolean hasEntries) {
     clock.observeRoundTime(loop.getMonotonicNanos(), roundTime);
-    if (QUORUM_ONLY && (peerId + 1) % 3 != nodeId) {
-      if (hasEntries) {
-        scheduleSync(isPaced, 1);
-      }
-      return;
-    }
     if (hasEntries) {
       scheduleSync(isPaced, PEER_WAIT_DIVISOR);
     }
