@@ -345,12 +345,11 @@ final class KafkaConnection implements ConnectionHandler {
       return;
     }
     RequestHeaderData header;
-    ApiMessage body = api.key().messageType.newRequest();
+    ApiMessage body;
     RequestReader reader = new RequestReader(frame, limits.maxRequestFields());
     try {
       header = new RequestHeaderData(reader, api.key().requestHeaderVersion(version));
-      RepeatedKeyCheck.checkRequest(api.key(), version, frame, limits.maxRequestFields());
-      body.read(reader, version);
+      body = reader.readBody(api.key(), version);
     } catch (RuntimeException e) { // The codec reports invalid input as plain RuntimeException.
       close(KafkaCloseReason.MALFORMED_REQUEST, api.key() + " v" + version + ": " + e);
       return;

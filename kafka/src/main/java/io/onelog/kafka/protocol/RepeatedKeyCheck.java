@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * it. The codec's hash tables take seconds for a few thousand elements with equal hash codes.
  */
 final class RepeatedKeyCheck {
-  /** The pairs among 256 equal keys. */
-  private static final int MAX_EQUAL_PAIRS = 256 * 255 / 2;
+  private static final int MAX_EQUAL_KEYS = 256;
+  private static final int MAX_EQUAL_PAIRS = MAX_EQUAL_KEYS * (MAX_EQUAL_KEYS - 1) / 2;
+  private static final int INTEGERS_PER_FETCH_PARTITION = 4;
 
   private static final int MIN_CHECKED_ARRAY_LENGTH = 64;
 
@@ -30,6 +31,11 @@ final class RepeatedKeyCheck {
     this.body = body;
     this.varints = new ByteBufferAccessor(body);
     this.remainingElementCount = maxElementCount;
+  }
+
+  /** Returns the number of strings and 32-bit integers up to which a request needs no check. */
+  static int getMaxUncheckedKeyCount(ApiKeys api) {
+    return api == ApiKeys.FETCH ? INTEGERS_PER_FETCH_PARTITION * MAX_EQUAL_KEYS : MAX_EQUAL_KEYS;
   }
 
   /** Throws a {@link RuntimeException} if {@code body} exceeds a limit or is malformed. */
