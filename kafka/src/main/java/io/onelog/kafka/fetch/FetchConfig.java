@@ -5,19 +5,22 @@ import java.time.Duration;
 /**
  * The limits and timing of Fetch.
  *
- * @param pacingInterval the least time between responses to a consumer that keeps up with a busy
- *     stream; zero disables pacing
+ * @param minPacingInterval the least interval of a {@link FetchPacer}, which rounds it down; zero
+ *     disables pacing
+ * @param maxPacingInterval its greatest interval
  * @param maxWait the cap on a request's {@code max_wait_ms}
  * @param maxResponseBytes the cap on a request's {@code max_bytes}
  * @param maxColdFetches the number of requests on this node that read from disk at one time
  * @param maxColdPartitions the number of partitions that one request reads from disk
  */
 public record FetchConfig(
-    Duration pacingInterval,
+    Duration minPacingInterval,
+    Duration maxPacingInterval,
     Duration maxWait,
     int maxResponseBytes,
     int maxColdFetches,
     int maxColdPartitions) {
   public static final FetchConfig DEFAULT =
-      new FetchConfig(Duration.ofMillis(20), Duration.ofSeconds(60), 8 << 20, 4, 8);
+      new FetchConfig(
+          Duration.ofMillis(20), Duration.ofMillis(140), Duration.ofSeconds(60), 8 << 20, 4, 8);
 }

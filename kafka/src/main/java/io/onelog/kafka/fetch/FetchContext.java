@@ -2,6 +2,7 @@ package io.onelog.kafka.fetch;
 
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.core.loop.PacedQueue;
 import io.onelog.kafka.cluster.ShardLoops;
 import io.onelog.kafka.cluster.TopicDirectory;
 import io.onelog.kafka.protocol.ErrorCounter;
@@ -13,6 +14,7 @@ record FetchContext(
     TopicDirectory directory,
     ShardLoops<ShardReader> readers,
     ColdFetchQueue coldFetches,
+    PacedQueue pacedResponses,
     ErrorCounter errors,
     Counter cachedBytes,
     Counter coldBytes) {}

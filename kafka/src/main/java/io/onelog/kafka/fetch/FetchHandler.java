@@ -1,6 +1,7 @@
 package io.onelog.kafka.fetch;
 
 import io.onelog.core.Environment;
+import io.onelog.core.loop.PacedQueue;
 import io.onelog.kafka.cluster.ShardLoops;
 import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.cluster.TopicDirectory;
@@ -36,6 +37,7 @@ public final class FetchHandler {
             directory,
             readers,
             coldFetches,
+            new PacedQueue(environment.loop()),
             errors,
             environment.metrics().counter("onelog.kafka.fetch.bytes", "source", "cache"),
             environment.metrics().counter("onelog.kafka.fetch.bytes", "source", "disk"));

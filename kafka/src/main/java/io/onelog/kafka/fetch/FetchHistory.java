@@ -17,8 +17,9 @@ final class FetchHistory implements KafkaConnectionState.Attachment {
   private static final int MAX_EXHAUSTED_FETCHES = 3;
 
   private final Map<ShardId, FetchCursor> cursors = new HashMap<>();
+  private final FetchPacer pacer = new FetchPacer();
   private long nextExpiryNanos;
-  private long earliestResponseNanos;
+
   private int exhaustedFetchCount;
 
   @Override
@@ -37,13 +38,8 @@ final class FetchHistory implements KafkaConnectionState.Attachment {
     }
   }
 
-  /** Returns the time before which the next Fetch is not answered. */
-  long getEarliestResponseNanos() {
-    return earliestResponseNanos;
-  }
-
-  void setEarliestResponseNanos(long nanos) {
-    earliestResponseNanos = nanos;
+  FetchPacer getPacer() {
+    return pacer;
   }
 
   /**

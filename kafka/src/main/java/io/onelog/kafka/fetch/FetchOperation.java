@@ -26,10 +26,8 @@ import org.jspecify.annotations.Nullable;
  * One Fetch request on its I/O loop, from its arrival to its response. It proceeds in rounds: the
  * {@link LoopFetch} of each shard loop reads, and the request is then answered or waits.
  *
- * <p>A consumer that keeps up with a busy stream would fetch once per commit. So after a response
- * that held several records and left none behind, the connection's next fetch sleeps until the
- * pacing interval is over, without watching commits. Any other fetch is answered as soon as it has
- * records.
+ * <p>A fetch that its {@link FetchPacer} delays sleeps without watching commits. Any other fetch is
+ * answered as soon as it has records.
  *
  * <p>A response without records tells the consumer that it has read everything. Its high watermarks
  * therefore need a confirmation of the leadership that began after the request arrived.
@@ -39,6 +37,8 @@ final class FetchOperation {
   private static final int FIRST_VERSION_WITH_LEADER_HINT = 16;
 
   private static final Duration MIN_BYTES_POLL_INTERVAL = Duration.ofMillis(20);
+
+  private static final int MIN_QUEUED_RESPONSE_BYTES = 64 << 10;
 
   /** No stream has this id. */
   private static final int UNKNOWN_STREAM_ID = -1;
@@ -82,6 +82,7 @@ final class FetchOperation {
   private boolean isRoundReconfirmed;
   private boolean hasChanged;
   private boolean hasPermit;
+  private boolean isPaced;
   private boolean isIsolated;
 
   FetchOperation(FetchContext context, KafkaRequest request, FetchRequestData body) {
@@ -104,8 +105,9 @@ final class FetchOperation {
     LoopFetch[] partsByLoop = new LoopFetch[context.readers().getLoopCount()];
     body.topics().forEach(topic -> addReads(topic, partsByLoop));
     request.setCloseListener(this::end);
-    long earliestNanos = history.getEarliestResponseNanos();
+    long earliestNanos = history.getPacer().getEarliestResponseNanos();
     if (receivedNanos < Math.min(earliestNanos, deadlineNanos)) {
+      isPaced = true;
       setTimer(earliestNanos);
     } else {
       startRound(maxBytes);
@@ -316,10 +318,7 @@ final class FetchOperation {
       recordCount += read.getRecordCount();
     }
     long nowNanos = getNowNanos();
-    // A single record suggests a client that awaits each one, which pacing would only slow down.
-    boolean isPaced = recordCount > 1 && !hasBacklog();
-    history.setEarliestResponseNanos(
-        isPaced ? nowNanos + context.config().pacingInterval().toNanos() : 0);
+    history.getPacer().recordResponse(context.config(), reads, nowNanos);
     if (history.countExhaustedFetch(recordCount == 0 && isIsolated)) {
       request.getClientState().requestRedirect();
     }
@@ -337,7 +336,12 @@ final class FetchOperation {
         topicResult.partitions().add(result);
       }
     }
-    request.respond(response);
+    if (isPaced && copiedBytes >= MIN_QUEUED_RESPONSE_BYTES) {
+      // Paced responses are due together, and other clients are served between them.
+      context.pacedResponses().addTask(() -> request.respond(response));
+    } else {
+      request.respond(response);
+    }
   }
 
   private void addLeaderHint(

@@ -182,7 +182,7 @@ final class PartitionRead implements StreamedRecords {
       case ShardAccess.Granted granted -> {
         access = granted;
         confirmation = checkConfirmation(reader.confirmations(), granted);
-        inspectReplica(granted.replica(), remainingBytes, isResponseEmpty);
+        inspectReplica(granted.replica(), reader.sharedReads(), remainingBytes, isResponseEmpty);
       }
     }
   }
@@ -251,8 +251,10 @@ final class PartitionRead implements StreamedRecords {
             : Long.MIN_VALUE;
     isConfirmedSinceAccepted = confirmedNanos >= acceptedNanos;
     isConfirmedSinceReceived = confirmedNanos >= receivedNanos;
-    if (sizeBytes > 0 && !isFromDisk) {
-      copiedRecords.add(copyCachedRecords());
+    if (sizeBytes > 0 && copiedRecords.isEmpty()) {
+      ByteBuffer records = copyCachedRecords();
+      copiedRecords.add(records);
+      reader.sharedReads().addRecords(replica, query.fetchOffset(), nextOffset, records);
     }
   }
 
@@ -285,7 +287,10 @@ final class PartitionRead implements StreamedRecords {
 
   @Override
   public void writeTo(Connection connection) {
-    copiedRecords.forEach(connection::write);
+    for (ByteBuffer records : copiedRecords) {
+      // Other I/O loops may be writing the same buffer.
+      connection.write(records.duplicate());
+    }
   }
 
   private ByteBuffer copyCachedRecords() {
@@ -317,7 +322,8 @@ final class PartitionRead implements StreamedRecords {
     return outcome;
   }
 
-  private void inspectReplica(Replica replica, int remainingBytes, boolean isResponseEmpty) {
+  private void inspectReplica(
+      Replica replica, SharedReads sharedReads, int remainingBytes, boolean isResponseEmpty) {
     long offset = query.fetchOffset();
     if (offset < getRecords().getLogStartOffset()) {
       fail(Errors.OFFSET_OUT_OF_RANGE);
@@ -334,11 +340,22 @@ final class PartitionRead implements StreamedRecords {
       status = Status.AVAILABLE;
     } else {
       maxReadBytes = Math.clamp(remainingBytes, 0, getMaxBytes());
-      long endOffset = getRecords().readCachedRecords(offset, maxReadBytes, this::measureEntry);
-      status = endOffset == RecordSource.CACHE_MISS ? Status.COLD : Status.AVAILABLE;
+      selectCachedRecords(sharedReads.findRecords(replica, offset));
       if (sizeBytes > maxReadBytes && !isResponseEmpty) {
-        sizeBytes = 0;
+        discardRecords();
       }
+    }
+  }
+
+  private void selectCachedRecords(@Nullable ByteBuffer sharedRecords) {
+    status = Status.AVAILABLE;
+    if (sharedRecords != null && sharedRecords.remaining() <= maxReadBytes) {
+      copiedRecords.add(sharedRecords);
+      sizeBytes = sharedRecords.remaining();
+      nextOffset = getReplica().getCommitOffset();
+    } else if (getRecords().readCachedRecords(query.fetchOffset(), maxReadBytes, this::measureEntry)
+        == RecordSource.CACHE_MISS) {
+      status = Status.COLD;
     }
   }
 

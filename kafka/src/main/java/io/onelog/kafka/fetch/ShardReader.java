@@ -14,6 +14,7 @@ record ShardReader(
     ShardResolver shards,
     LogEndConfirmations confirmations,
     FetchWaiters waiters,
+    SharedReads sharedReads,
     AtomicLong queuedBytes) {
   static ShardReader create(ShardResolver shards) {
     EventLoop loop = shards.getEnvironment().loop();
@@ -21,6 +22,12 @@ record ShardReader(
     shards.getReplicas().addCommitListener(waiters::wakeCommitted);
     // Deferred until the replicas have seen the same image.
     shards.getCluster().getClient().addListener(_ -> loop.execute(waiters::wakeAll));
-    return new ShardReader(loop, shards, new LogEndConfirmations(loop), waiters, new AtomicLong());
+    return new ShardReader(
+        loop,
+        shards,
+        new LogEndConfirmations(loop),
+        waiters,
+        new SharedReads(loop),
+        new AtomicLong());
   }
 }

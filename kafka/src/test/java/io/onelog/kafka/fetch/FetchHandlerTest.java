@@ -16,18 +16,22 @@ import io.onelog.kafka.testing.Requests;
 import io.onelog.kafka.testing.WireClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FetchHandlerTest {
   private static final int LONG_WAIT_MS = 30_000;
   private static final Duration HALF_PACING_INTERVAL =
-      FetchConfig.DEFAULT.pacingInterval().dividedBy(2);
+      FetchConfig.DEFAULT.minPacingInterval().dividedBy(2);
 
   private final KafkaCluster cluster = new KafkaCluster();
   private final int leaderId = cluster.getShard(0).leaderId();
@@ -75,18 +79,50 @@ class FetchHandlerTest {
     assertThat(poll.isDone()).isTrue();
   }
 
-  @Test
-  void shouldPaceConsumerThatKeepsUpWithBusyStream() {
-    appendValues(producer, "a", "b");
-    fetch(consumer, 0);
-
+  /** In 1 s, intervals of 16.8 ms and 67 ms give 60 and 15 responses. */
+  @ParameterizedTest
+  @CsvSource({"2, 45, 62", "50, 12, 22"})
+  void shouldPaceConsumerByItsRecordRate(int recordsPerBatch, int minCount, int maxCount) {
+    MemoryRecords batch =
+        Requests.createBatch(Collections.nCopies(recordsPerBatch, "v").toArray(String[]::new));
     WireClient.Call<FetchResponseData> poll =
-        consumer.send(createFetch(1, LONG_WAIT_MS), FETCH_VERSION);
-    cluster.runFor(HALF_PACING_INTERVAL);
-    assertThat(poll.isDone()).isFalse();
-    cluster.runFor(FetchConfig.DEFAULT.pacingInterval());
+        consumer.send(createFetch(0, LONG_WAIT_MS), FETCH_VERSION);
+    int offset = 0;
+    int responseCount = 0;
 
-    assertThat(poll.isDone()).isTrue();
+    for (int batchCount = 0; batchCount < 500; batchCount++) {
+      producer.send(Requests.createProduce(0, batch), Requests.PRODUCE_VERSION);
+      cluster.runFor(Duration.ofMillis(2));
+      if (poll.isDone()) {
+        responseCount++;
+        offset += getValues(getResult(poll.awaitResponse())).size();
+        poll = consumer.send(createFetch(offset, LONG_WAIT_MS), FETCH_VERSION);
+      }
+    }
+
+    assertThat(responseCount).isBetween(minCount, maxCount);
+  }
+
+  @Test
+  void shouldApplyEachRequestsOffsetAndLimitToFetchesThatAreReadTogether() {
+    appendValues(producer, "a");
+    appendValues(producer, "b");
+    List<FetchRequestData> requests =
+        List.of(
+            createFetch(0, 0),
+            createFetch(0, 0),
+            createFetch(0, 0).setMaxBytes(1),
+            createFetch(1, 0));
+
+    var calls =
+        requests.stream()
+            .map(
+                request ->
+                    cluster.connect(leaderId).<FetchResponseData>send(request, FETCH_VERSION))
+            .toList();
+
+    assertThat(calls.stream().map(call -> getValues(getResult(call.awaitResponse()))))
+        .containsExactly(List.of("a", "b"), List.of("a", "b"), List.of("a"), List.of("b"));
   }
 
   @Test
