@@ -61,7 +61,7 @@ public final class ConnectionAcceptor {
     this.limits = nodeConnections.getLimits();
     this.registry = registry;
     this.mainLoopApis = mainLoopApis;
-    this.scheduler = new RequestScheduler(environment);
+    this.scheduler = nodeConnections.createScheduler(environment);
     this.rateLimiting =
         new RateLimiter.Shared(
             environment.loop(),

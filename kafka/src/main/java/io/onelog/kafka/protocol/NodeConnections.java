@@ -2,12 +2,14 @@ package io.onelog.kafka.protocol;
 
 import io.onelog.core.Environment;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** The count and the memory of a node's connections, which all I/O loops share. */
+/** The count, memory and pacing of a node's connections, which all I/O loops share. */
 public final class NodeConnections {
   private final ConnectionLimits limits;
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final MemoryBudget memory;
+  private final AtomicLong expensivePauseEndNanos = new AtomicLong();
 
   public NodeConnections(Environment environment, ConnectionLimits limits) {
     this.limits = limits;
@@ -22,6 +24,10 @@ public final class NodeConnections {
 
   MemoryBudget getMemory() {
     return memory;
+  }
+
+  RequestScheduler createScheduler(Environment environment) {
+    return new RequestScheduler(environment, expensivePauseEndNanos);
   }
 
   boolean tryAddConnection() {
