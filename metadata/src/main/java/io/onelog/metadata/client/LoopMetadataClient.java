@@ -36,6 +36,7 @@ final class LoopMetadataClient implements MetadataClient {
   private final MutableMetadataView view = new MutableMetadataView();
   private final List<Consumer<GroupDirectory>> groupListeners = new ArrayList<>();
   private State state;
+  private volatile State latestState;
 
   LoopMetadataClient(MetadataClient mainClient, EventLoop mainLoop, EventLoop loop, State state) {
     this.mainClient = mainClient;
@@ -43,12 +44,14 @@ final class LoopMetadataClient implements MetadataClient {
     this.loop = loop;
     this.nodeId = mainClient.getNodeId();
     this.state = state;
+    this.latestState = state;
     view.publish(state.metadata());
   }
 
-  /** Called on the main loop. */
+  /** Called on the main loop. A loop that is behind skips to the latest state. */
   void sendState(State newState) {
-    loop.execute(() -> applyState(newState));
+    latestState = newState;
+    loop.execute(() -> applyState(latestState));
   }
 
   private void applyState(State newState) {

@@ -7,9 +7,12 @@ import io.onelog.session.server.protocol.Poll;
 import io.onelog.session.server.protocol.StartPosition;
 import io.onelog.transport.Endpoint;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
 /** The {@link CommitOffsets} that the shard loops of this node have received. Thread-safe. */
@@ -22,12 +25,13 @@ final class AnnouncedOffsets {
   private record Announcement(long offset, long expiryNanos) {}
 
   private final long validityNanos;
-  private final Map<ShardId, CommitOffsets.Position> latestPositions = new HashMap<>();
+  private final NavigableMap<ShardId, CommitOffsets.Position> latestPositions = new TreeMap<>();
 
   /** Omits routed offsets, whose epoch is the metadata's and may follow an accepted loss. */
-  private final Map<ShardId, CommitOffsets.Position> announcedPositions = new HashMap<>();
+  private final NavigableMap<ShardId, CommitOffsets.Position> announcedPositions = new TreeMap<>();
 
-  private final Map<Endpoint, Map<ShardId, Announcement>> announcementsBySender = new HashMap<>();
+  private final Map<Endpoint, NavigableMap<ShardId, Announcement>> announcementsBySender =
+      new HashMap<>();
 
   AnnouncedOffsets(Duration roundInterval) {
 
@@ -36,8 +40,8 @@ final class AnnouncedOffsets {
 
   synchronized void recordOffsets(Endpoint sender, CommitOffsets message, long nowNanos) {
     long expiryNanos = nowNanos + validityNanos;
-    Map<ShardId, Announcement> announcements =
-        announcementsBySender.computeIfAbsent(sender, _ -> new HashMap<>());
+    NavigableMap<ShardId, Announcement> announcements =
+        announcementsBySender.computeIfAbsent(sender, _ -> new TreeMap<>());
     message
         .positions()
         .forEach(
@@ -70,7 +74,8 @@ final class AnnouncedOffsets {
    * Poll#NO_OFFSET}.
    */
   synchronized long getReadableOffset(Endpoint node, ShardId source, long nowNanos) {
-    Announcement announcement = announcementsBySender.getOrDefault(node, Map.of()).get(source);
+    Announcement announcement =
+        announcementsBySender.getOrDefault(node, Collections.emptyNavigableMap()).get(source);
     return announcement == null || nowNanos >= announcement.expiryNanos()
         ? Poll.NO_OFFSET
         : announcement.offset();
@@ -80,11 +85,22 @@ final class AnnouncedOffsets {
     announcementsBySender.remove(peer);
   }
 
+  /** Visits one shard of each stream that still exists. */
   synchronized void removeDeletedStreams(ClusterMetadata metadata) {
-    latestPositions.keySet().removeIf(source -> metadata.isStreamDeleted(source.streamId()));
-    announcedPositions.keySet().retainAll(latestPositions.keySet());
+    for (ShardId first = latestPositions.ceilingKey(new ShardId(0, 0)); first != null; ) {
+      ShardId end = new ShardId(first.streamId() + 1, 0);
+      if (metadata.isStreamDeleted(first.streamId())) {
+        removeShards(first, end);
+      }
+      first = latestPositions.ceilingKey(end);
+    }
+  }
+
+  private void removeShards(ShardId first, ShardId end) {
+    latestPositions.subMap(first, end).clear();
+    announcedPositions.subMap(first, end).clear();
     announcementsBySender
         .values()
-        .forEach(announcements -> announcements.keySet().retainAll(latestPositions.keySet()));
+        .forEach(announcements -> announcements.subMap(first, end).clear());
   }
 }

@@ -206,6 +206,8 @@ public final class Router {
       announcedOffsets.removeDeletedStreams(updated);
     }
     metadata = updated;
+    List<StreamInterest> polledInterests =
+        pollers.keySet().stream().map(interests::findInterest).filter(Objects::nonNull).toList();
     boolean streamsChanged = interests.updateStreams(updated);
     List<StreamPoller> closed = new ArrayList<>();
     for (int streamId : List.copyOf(pollers.keySet())) {
@@ -218,9 +220,13 @@ public final class Router {
     }
     closed.forEach(StreamPoller::close);
     if (streamsChanged) {
-      for (RouteTarget target : targets.values()) {
-        target.onStreamsChanged();
-        restartPolls(target);
+      targets.values().forEach(RouteTarget::onStreamsChanged);
+      // A new poll scans up to a second of its stream again, so only a replaced interest gets one.
+      for (StreamInterest previous : polledInterests) {
+        StreamInterest current = interests.findInterest(previous.getStreamId());
+        if (current != null && !current.equals(previous)) {
+          restartPolls(current.getStreamId());
+        }
       }
     }
   }
