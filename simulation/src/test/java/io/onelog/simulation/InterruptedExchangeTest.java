@@ -12,6 +12,8 @@ import io.onelog.simulation.history.ObservedSubscription;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -19,6 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Replays one QoS 2 exchange again and again, and interrupts it one simulated instant later each
  * time. Every packet, node-to-node message and disk write begins an instant.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class InterruptedExchangeTest {
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(1);
 
