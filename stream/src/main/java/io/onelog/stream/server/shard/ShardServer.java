@@ -57,7 +57,8 @@ public final class ShardServer {
       Compressor compressor,
       Compactor compactor) {
     WriteFrameBatcher responses =
-        new WriteFrameBatcher(messenger, WriteResponse::new, RESPONSE_FRAME_BYTES);
+        new WriteFrameBatcher(
+            messenger, (_, items) -> new WriteResponse(items), RESPONSE_FRAME_BYTES);
     this.context =
         new StreamShardContext(
             environment.loop(),
@@ -160,7 +161,10 @@ public final class ShardServer {
 
   private void onRequest(Endpoint sender, WriteRequest request) {
     context.metrics().receivedFrames.increment();
-    handleShardBatches(sender, requestCursor.wrap(request.shardBatches()), request.maxDelayNanos());
+    handleShardBatches(
+        sender,
+        requestCursor.wrap(request.shardBatches()).setFirstBatchNumber(request.firstBatchNumber()),
+        request.maxDelayNanos());
     requestCursor.releaseInput();
     context.responses().sendAll();
   }
