@@ -101,7 +101,6 @@ final class Channel extends OperationQueue {
       ChannelHeader.writeChannel(output, streamId, shardIndex, writer.getId(), writer.getEpoch());
       ShardBatch.writeHeader(output, attempt, getFirstSequence(), getSendSequence(), runBytes);
       writeUnsentRun(runBytes, output);
-      leaderFrame.recordBatch(this, getSendSequence());
       dispatcher.sendStage.finishStage(this, getSendSequence() - 1, dispatcher.roundTripStage);
     }
   }

@@ -22,14 +22,12 @@ import io.onelog.stream.protocol.WriteResponse;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
-import java.util.function.ObjLongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +43,6 @@ public final class WriteDispatcher {
   private final ShardBatchResult result = new ShardBatchResult();
 
   private final EventLoop loop;
-  private final ObjLongConsumer<Object> batchCompleter = this::completeBatch;
   private final MeterRegistry metrics;
   private final PublishConfig config;
   private final MetadataView view;
@@ -76,7 +73,11 @@ public final class WriteDispatcher {
     Endpoint endpoint = messenger.getLocalEndpoint();
     nodeId = endpoint.nodeId();
 
-    frames = new WriteFrameBatcher(messenger, this::createRequest, config.frameBytes());
+    frames =
+        new WriteFrameBatcher(
+            messenger,
+            items -> new WriteRequest(items, delays.getFlushDelayNanos()),
+            config.frameBytes());
     sendTimer = new CoalescingTimer(loop, Duration.ZERO, this::sendQueuedChannels);
     long incarnation = view.getMetadata().getIncarnation(nodeId);
     publishWriter = new Writer(this, ChannelHeader.getEndpointWriterId(endpoint), incarnation);
@@ -90,7 +91,7 @@ public final class WriteDispatcher {
         .registerSum("onelog.stream.client.buffered.bytes", publishWriter::getBufferedBytes);
     adaptToClusterSize(view.getMetadata());
     view.addListener(this::onMetadataChanged);
-    messenger.register(WriteResponse.class, this::onResponse);
+    messenger.register(WriteResponse.class, (_, response) -> onResponse(response));
     messenger.addListener(
         new PeerListener() {
           @Override
@@ -197,35 +198,10 @@ public final class WriteDispatcher {
     copyChannels().forEach(channel -> channel.onMetadataChanged(metadata));
   }
 
-  private WriteRequest createRequest(WriteFrameBatcher.Frame frame, ByteBuffer items) {
-    return new WriteRequest(
-        items, delays.getFlushDelayNanos(), getBatchNumberBase() + frame.getFirstBatchNumber());
-  }
-
-  private long getBatchNumberBase() {
-    return publishWriter.getEpoch() << 44;
-  }
-
-  private void readFrameAcknowledgment(WriteFrameBatcher.Frame frame, WireReader input) {
-    input.readByte();
-    long firstNumber = input.readLong() * Long.SIZE - getBatchNumberBase();
-    for (long mask = input.readLong(); mask != 0 && firstNumber >= 0; mask &= mask - 1) {
-      frame.visitBatch(firstNumber + Long.numberOfTrailingZeros(mask), batchCompleter);
-    }
-  }
-
-  private void completeBatch(Object channel, long endSequence) {
-    ((Channel) channel).onCommitted(result.setAccepted(endSequence), loop.getCycleNanos());
-  }
-
-  private void onResponse(Endpoint sender, WriteResponse response) {
+  private void onResponse(WriteResponse response) {
     WireReader input = new WireReader(response.results());
     long nowNanos = loop.getCycleNanos();
     while (input.hasRemaining()) {
-      if (input.getBuffer().get(input.getBuffer().position()) == 0) {
-        readFrameAcknowledgment(frames.getFrame(sender), input);
-        continue;
-      }
       result.read(input);
       Channel channel = findChannel(result);
       if (channel != null && result.isCommitted()) {

@@ -20,7 +20,6 @@ public final class ShardBatch extends ChannelHeader {
   private int startPosition;
   private int endPosition;
   private long attempt;
-  private long batchNumber = Long.MIN_VALUE;
   private long completedSequence;
   private long firstSequence;
 
@@ -53,7 +52,6 @@ public final class ShardBatch extends ChannelHeader {
       return false;
     }
     startPosition = endPosition;
-    batchNumber++;
     readChannel(input);
     attempt = input.readUnsignedVarint();
     completedSequence = input.readUnsignedVarint();
@@ -61,16 +59,6 @@ public final class ShardBatch extends ChannelHeader {
     int length = input.readLength();
     endPosition = input.getBuffer().position() + length;
     return true;
-  }
-
-  public ShardBatch setFirstBatchNumber(long number) {
-    batchNumber = number - 1;
-    return this;
-  }
-
-  /** Returns a negative number for a batch that was held. */
-  public long getBatchNumber() {
-    return batchNumber;
   }
 
   public boolean hasOperation() {

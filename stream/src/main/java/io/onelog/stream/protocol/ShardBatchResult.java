@@ -55,15 +55,6 @@ public final class ShardBatchResult extends ChannelHeader {
     }
   }
 
-  public ShardBatchResult setAccepted(long newEndSequence) {
-    endSequence = newEndSequence;
-    if (!fenced.isEmpty() || !refused.isEmpty()) {
-      fenced = SequenceList.EMPTY;
-      refused = SequenceList.EMPTY;
-    }
-    return this;
-  }
-
   public boolean isCommitted() {
     return isCommitted;
   }

@@ -9,13 +9,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Function;
 
 /** Packs the items of many shards into one message per peer. */
 public final class WriteFrameBatcher {
   private final Messenger messenger;
-  private final BiFunction<Frame, ByteBuffer, Message> messageFactory;
+  private final Function<ByteBuffer, Message> messageFactory;
   private final int frameBytes;
   private final Map<Endpoint, Frame> frames = new HashMap<>();
   private final List<Frame> pendingFrames = new ArrayList<>();
@@ -25,46 +24,8 @@ public final class WriteFrameBatcher {
     private final Endpoint peer;
     private final WireWriter items = new WireWriter();
 
-    private static final int RING_SIZE = 4096;
-
-    private final Object[] sentChannels = new Object[RING_SIZE];
-    private final long[] sentEndSequences = new long[RING_SIZE];
-    private long firstBatchNumber;
-    private long nextBatchNumber;
-    private long maskBlock;
-    private int maskPosition;
-
     private Frame(Endpoint peer) {
       this.peer = peer;
-    }
-
-    public long getFirstBatchNumber() {
-      return firstBatchNumber;
-    }
-
-    public void recordBatch(Object channel, long endSequence) {
-      int index = (int) nextBatchNumber++ & (RING_SIZE - 1);
-      sentChannels[index] = channel;
-      sentEndSequences[index] = endSequence;
-    }
-
-    /** Passes the channel and end sequence of a recorded batch to {@code action}. */
-    public void visitBatch(long batchNumber, ObjLongConsumer<Object> action) {
-      if (nextBatchNumber - batchNumber <= RING_SIZE) {
-        int index = (int) batchNumber & (RING_SIZE - 1);
-        action.accept(sentChannels[index], sentEndSequences[index]);
-      }
-    }
-
-    /** Sets a bit in an item of the form: int8 0, int64 batchNumber / 64, int64 mask. */
-    public void acknowledgeBatch(long batchNumber) {
-      if (maskPosition == 0 || maskBlock != batchNumber / Long.SIZE) {
-        maskBlock = batchNumber / Long.SIZE;
-        maskPosition = startItem().writeByte(0).writeLong(maskBlock).getSize();
-        items.writeLong(0);
-      }
-      ByteBuffer bytes = items.reserve(0);
-      bytes.putLong(maskPosition, bytes.getLong(maskPosition) | 1L << batchNumber);
     }
 
     public Endpoint getPeer() {
@@ -82,16 +43,14 @@ public final class WriteFrameBatcher {
     }
 
     private void sendItems() {
-      messenger.send(peer, messageFactory.apply(this, items.getView()));
-      firstBatchNumber = nextBatchNumber;
-      maskPosition = 0;
+      messenger.send(peer, messageFactory.apply(items.getView()));
       items.clear();
     }
   }
 
   /** A frame is sent early once it holds {@code frameBytes}. */
   public WriteFrameBatcher(
-      Messenger messenger, BiFunction<Frame, ByteBuffer, Message> messageFactory, int frameBytes) {
+      Messenger messenger, Function<ByteBuffer, Message> messageFactory, int frameBytes) {
     this.messenger = messenger;
     this.messageFactory = messageFactory;
     this.frameBytes = frameBytes;

@@ -9,8 +9,6 @@ import java.nio.ByteBuffer;
  *
  * @param shardBatches a {@link ShardBatch} header and its {@link WriteOperation}s, repeated
  * @param maxDelayNanos how long the leader may wait to merge the operations with later ones
- * @param firstBatchNumber the frame's sequence: it numbers the shard batches of a pair of endpoints
  */
 @TypeId(300)
-public record WriteRequest(ByteBuffer shardBatches, long maxDelayNanos, long firstBatchNumber)
-    implements Message {}
+public record WriteRequest(ByteBuffer shardBatches, long maxDelayNanos) implements Message {}

@@ -1,8 +1,8 @@
 package io.onelog.stream.server.shard;
 
 import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.protocol.ChannelHeader;
 import io.onelog.stream.protocol.SequenceList;
-import io.onelog.stream.protocol.ShardBatch;
 import io.onelog.stream.protocol.ShardBatchResult;
 import io.onelog.stream.protocol.WriteFrameBatcher.Frame;
 import java.nio.ByteBuffer;
@@ -32,16 +32,12 @@ final class PendingResults {
   void addResult(
       long entryIndex,
       Frame frame,
-      ShardBatch channel,
+      ChannelHeader channel,
       long endSequence,
       SequenceList fenced,
       SequenceList refused) {
     frames.add(frame);
     int start = results.writeLong(entryIndex).writeInt(0).getSize();
-    if (fenced.isEmpty() && refused.isEmpty() && channel.getBatchNumber() >= 0) {
-      results.writeLong(channel.getBatchNumber());
-      return;
-    }
     ShardBatchResult.writeCommitted(results, channel, endSequence, fenced, refused);
     results.reserve(0).putInt(start - Integer.BYTES, results.getSize() - start);
   }
@@ -52,12 +48,7 @@ final class PendingResults {
     int position = 0;
     while (position < sizeBytes && bytes.getLong(position) <= commitIndex) {
       int length = bytes.getInt(position + Long.BYTES);
-      if (length == 0) {
-        frames.remove().acknowledgeBatch(bytes.getLong(position + PREFIX_BYTES));
-        length = Long.BYTES;
-      } else {
-        frames.remove().startItem().writeRaw(bytes, position + PREFIX_BYTES, length);
-      }
+      frames.remove().startItem().writeRaw(bytes, position + PREFIX_BYTES, length);
       position += PREFIX_BYTES + length;
     }
     if (position == sizeBytes && bytes.capacity() > MAX_IDLE_BYTES) {

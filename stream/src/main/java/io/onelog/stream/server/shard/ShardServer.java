@@ -57,8 +57,7 @@ public final class ShardServer {
       Compressor compressor,
       Compactor compactor) {
     WriteFrameBatcher responses =
-        new WriteFrameBatcher(
-            messenger, (_, items) -> new WriteResponse(items), RESPONSE_FRAME_BYTES);
+        new WriteFrameBatcher(messenger, WriteResponse::new, RESPONSE_FRAME_BYTES);
     this.context =
         new StreamShardContext(
             environment.loop(),
@@ -161,10 +160,7 @@ public final class ShardServer {
 
   private void onRequest(Endpoint sender, WriteRequest request) {
     context.metrics().receivedFrames.increment();
-    handleShardBatches(
-        sender,
-        requestCursor.wrap(request.shardBatches()).setFirstBatchNumber(request.firstBatchNumber()),
-        request.maxDelayNanos());
+    handleShardBatches(sender, requestCursor.wrap(request.shardBatches()), request.maxDelayNanos());
     requestCursor.releaseInput();
     context.responses().sendAll();
   }
