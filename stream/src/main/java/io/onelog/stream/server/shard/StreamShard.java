@@ -32,6 +32,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
   private final Consumer<@Nullable Leadership> leadershipListener;
 
   private final ShardBudgets.Accounts accounts;
+  private final DeferredChanges deferredChanges = new DeferredChanges();
   private StreamConfig config;
 
   private StreamShardState state;
@@ -92,7 +93,12 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
 
   @Override
   public void apply(Entry entry) {
-    state.apply(entry.sliceState());
+    ByteBuffer changes = entry.sliceState();
+    if (leadership == null && deferredChanges.tryAddEntry(changes)) {
+      return;
+    }
+    deferredChanges.applyTo(state);
+    state.apply(changes);
     if (state.hasRetainedRecords()) {
       applyRetainedRecords(entry.sliceRecords());
     }
@@ -101,11 +107,13 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
 
   @Override
   public byte[] takeSnapshot() {
+    deferredChanges.applyTo(state);
     return state.takeSnapshot();
   }
 
   @Override
   public SlicedTask beginSnapshot(WireWriter output) {
+    deferredChanges.applyTo(state);
     return state.beginSnapshot(output);
   }
 
@@ -116,6 +124,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
 
   @Override
   public SlicedTask beginRestore(byte @Nullable [] snapshot) {
+    deferredChanges.clear();
     state = new StreamShardState(template);
     SlicedTask restore = snapshot == null ? SlicedTask.COMPLETE : state.beginRestore(snapshot);
     return sliceBytes -> {
@@ -152,6 +161,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
 
   @Override
   public void onLeadershipAcquired() {
+    deferredChanges.applyTo(state);
     EntryAppender appender =
         new EntryAppender(context, replica, state, this::getConfig, this::applyRetainedRecords);
     RetainedQuota quota =

@@ -1,0 +1,50 @@
+package io.onelog.stream.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.stream.protocol.SequenceList;
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class DeferredChangesTest {
+  private static final TopicTemplate TEMPLATE = TopicTemplate.CATCH_ALL;
+
+  @Test
+  void shouldReachTheStateOfTheLeader() {
+    SplittableRandom random = new SplittableRandom(1);
+    StreamShardState leader = new StreamShardState(TEMPLATE);
+    StreamShardState follower = new StreamShardState(TEMPLATE);
+    DeferredChanges deferred = new DeferredChanges();
+    int deferredCount = 0;
+
+    for (int index = 0; index < 5000; index++) {
+      ByteBuffer entry = createEntry(leader.getMutator(), index, random);
+      if (deferred.tryAddEntry(entry)) {
+        deferredCount++;
+      } else {
+        deferred.applyTo(follower);
+        follower.apply(entry);
+        assertThat(follower.takeSnapshot()).isEqualTo(leader.takeSnapshot());
+      }
+    }
+
+    assertThat(deferredCount).isBetween(4900, 4990);
+  }
+
+  private static ByteBuffer createEntry(StateMutator mutator, int index, SplittableRandom random) {
+    WireWriter log = new WireWriter();
+    if (index % 1000 == 0) {
+      mutator.closeSession(1, log);
+      mutator.raiseSessionEpoch(1, index, log);
+    }
+    mutator.holdPacketId(1, random.nextInt(1, 9), log);
+    mutator.releasePacketId(1, random.nextInt(1, 9), log);
+    SequenceList fenced =
+        SequenceList.EMPTY.withAppended(index % 700 == 0 ? new long[] {1} : new long[0]);
+    mutator.putWriter(random.nextInt(3), 1, index, fenced, SequenceList.EMPTY, log);
+    return log.getView();
+  }
+}
