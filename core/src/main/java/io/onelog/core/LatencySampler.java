@@ -61,8 +61,7 @@ public final class LatencySampler {
     if (--remainingEventCount > 0) {
       return false;
     }
-    adjustInterval();
-    remainingEventCount = interval;
+    remainingEventCount = countSample();
     return true;
   }
 
@@ -71,7 +70,8 @@ public final class LatencySampler {
     timer.record(Math.max(0, latency), unit);
   }
 
-  private void adjustInterval() {
+  /** Counts a selected event, and returns the number of events up to and including the next one. */
+  int countSample() {
     windowSampleCount++;
     long elapsedNanos = loop.getMonotonicNanos() - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS || windowSampleCount >= 2 * SAMPLES_PER_SECOND) {
@@ -81,5 +81,6 @@ public final class LatencySampler {
       windowSampleCount = 0;
       windowStartNanos += elapsedNanos;
     }
+    return interval;
   }
 }

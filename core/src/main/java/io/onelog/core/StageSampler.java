@@ -36,6 +36,7 @@ public final class StageSampler {
   private final long[] positions = new long[CAPACITY];
   private final long[] startNanos = new long[CAPACITY];
   private int openCount;
+  private int remainingEventCount = 1;
 
   public StageSampler(Environment environment, Stage stage) {
     loop = environment.loop();
@@ -51,7 +52,8 @@ public final class StageSampler {
 
   /** The event at {@code position} of {@code queue} enters the stage. */
   public void startStage(Object queue, long position) {
-    if (latency.selectEvent()) {
+    if (--remainingEventCount == 0) {
+      remainingEventCount = latency.countSample();
       openSample(queue, position, loop.getMonotonicNanos());
     }
   }

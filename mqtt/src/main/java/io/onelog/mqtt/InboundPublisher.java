@@ -2,6 +2,7 @@ package io.onelog.mqtt;
 
 import static io.onelog.mqtt.codec.ReasonCode.SUCCESS;
 import static io.onelog.stream.client.PublishClient.NO_PACKET_ID;
+import static io.onelog.stream.client.PublishClient.NO_SESSION;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
@@ -266,6 +267,23 @@ final class InboundPublisher implements PublishListener {
     return true;
   }
 
+  /** As {@link #prefetchState}, before a packet instead of an outcome. */
+  int prefetchInputState() {
+    return (int) (sessionId + session.getOwnershipEpoch())
+        + pendingWriteCount
+        + (session.arePublishesHeld() ? 1 : 0)
+        + acknowledgments.getSize()
+        + (heldPacketIds == null ? 0 : heldPacketIds.getSize());
+  }
+
+  @Override
+  public int prefetchState() {
+    return pendingWriteCount
+        + acknowledgments.getSize()
+        + output.prefetchState()
+        + (connection.isClosed() ? 1 : 0);
+  }
+
   @Override
   public void onComplete(int token, PublishOutcome outcome) {
     pendingWriteCount--;
@@ -356,7 +374,8 @@ final class InboundPublisher implements PublishListener {
             && context.publishClient.publish(
                 shard,
                 publication,
-                sessionId,
+                // Without QoS 2 state the client fence suffices, and the leader saves a lookup.
+                usedShards.length == 0 ? NO_SESSION : sessionId,
                 connectionEpoch,
                 qos == 2 && isDurable ? packetId : NO_PACKET_ID,
                 qos == 0 ? requireNonNull(window).getQos0Listener() : createListener(),

@@ -154,6 +154,14 @@ final class MqttConnection implements ConnectionHandler {
   }
 
   @Override
+  public int prefetchState() {
+    return incompletePacketBytes
+        + rateLimiter.prefetchState()
+        + output.prefetchState()
+        + (publisher == null ? 0 : publisher.prefetchInputState());
+  }
+
+  @Override
   public void onData(ByteBuffer data) {
     int startPosition = data.position();
     try {

@@ -1,5 +1,6 @@
 package io.onelog.mqtt;
 
+import io.onelog.core.Prefetchable;
 import io.onelog.core.net.Connection;
 import io.onelog.mqtt.codec.PacketType;
 import io.onelog.mqtt.codec.ProtocolVersion;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Writes packets to one socket in the client's protocol version, and tracks whether the client
  * reads them. The socket is congested from the time its queue is full until it has drained.
  */
-final class PacketOutput {
+final class PacketOutput implements Prefetchable {
   /** The replies that a congested socket may queue before the client's packets are not read. */
   private static final int MAX_CONGESTED_REPLY_BYTES = 16 << 10;
 
@@ -62,6 +63,11 @@ final class PacketOutput {
 
   void setTopicAliasMaximum(int clientMaximum) {
     topicAliasMaximum = Math.min(clientMaximum, MAX_TOPIC_ALIASES);
+  }
+
+  @Override
+  public int prefetchState() {
+    return maxPacketBytes + (int) socket.getQueuedBytes();
   }
 
   void sendAcknowledgment(PacketType type, int packetId, ReasonCode reason) {

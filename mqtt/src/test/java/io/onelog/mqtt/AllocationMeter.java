@@ -21,6 +21,18 @@ final class AllocationMeter {
   private long startBytes;
   private long allocatedBytes;
 
+  private long frameCount;
+
+  void resetCounts() {
+    allocatedBytes = 0;
+    frameCount = 0;
+  }
+
+  /** Returns the number of messages that the wrapped messengers have handled. */
+  long getFrameCount() {
+    return frameCount;
+  }
+
   long getAllocatedBytes() {
     return allocatedBytes;
   }
@@ -42,7 +54,10 @@ final class AllocationMeter {
             var handler = (BiConsumer<Object, Object>) arguments[1];
             arguments[1] =
                 (BiConsumer<Object, Object>)
-                    (sender, message) -> runCounted(() -> handler.accept(sender, message));
+                    (sender, message) -> {
+                      frameCount++;
+                      runCounted(() -> handler.accept(sender, message));
+                    };
           }
           Object result = method.invoke(messenger, arguments);
           setCounting(wasCounting);

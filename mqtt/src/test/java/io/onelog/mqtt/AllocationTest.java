@@ -46,11 +46,8 @@ class AllocationTest {
   private static final int WARM_UP_ROUND_COUNT = 10;
   private static final int MEASURED_ROUND_COUNT = 10;
 
-  /**
-   * What a round may allocate for its six frames and its latency samples. The smallest object for
-   * each shard batch would exceed it.
-   */
-  private static final int MAX_BYTES_PER_ROUND = 1500;
+  /** A frame and its latency samples take about 200. One object per shard batch would add 220. */
+  private static final int MAX_BYTES_PER_FRAME = 400;
 
   private final CountingSocket socket = new CountingSocket();
   private final Simulator simulator = new Simulator(1);
@@ -89,16 +86,14 @@ class AllocationTest {
     List<ByteBuffer> releases =
         Collections.nCopies(DEVICE_COUNT, ByteBuffer.wrap(new byte[] {0x62, 2, 0, 1}));
 
-    long bytesBefore = 0;
     for (int round = -WARM_UP_ROUND_COUNT; round < MEASURED_ROUND_COUNT; round++) {
       if (round == 0) {
-        bytesBefore = meter.getAllocatedBytes();
+        meter.resetCounts();
       }
       sendRound(context, qos == 2 && round % 2 != 0 ? releases : publishes);
     }
 
-    assertThat((meter.getAllocatedBytes() - bytesBefore) / MEASURED_ROUND_COUNT)
-        .isLessThan(MAX_BYTES_PER_ROUND);
+    assertThat(meter.getAllocatedBytes()).isLessThan(meter.getFrameCount() * MAX_BYTES_PER_FRAME);
   }
 
   private void startStreamService(StorageNode node) {

@@ -1,9 +1,10 @@
 package io.onelog.core.net;
 
+import io.onelog.core.Prefetchable;
 import java.nio.ByteBuffer;
 
 /** Receives the events of one {@link Connection}. */
-public interface ConnectionHandler {
+public interface ConnectionHandler extends Prefetchable {
   /**
    * Consumes whole frames by advancing the position of {@code data}, which is borrowed and may be
    * direct. Unconsumed bytes are offered again with the next bytes to arrive, so the handler must

@@ -1,6 +1,7 @@
 package io.onelog.core.net;
 
 import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Prefetchable;
 import io.onelog.core.loop.EventLoop;
 import java.time.Duration;
 
@@ -12,7 +13,7 @@ import java.time.Duration;
  * count a whole socket read before it checks, since an excess lengthens the delay. After an idle
  * period, a burst can use two allowances.
  */
-public final class RateLimiter {
+public final class RateLimiter implements Prefetchable {
   private static final double NANOS_PER_SECOND = 1e9;
 
   /** What the limiters of one loop share. {@code throttleCounter} counts the delays. */
@@ -56,6 +57,11 @@ public final class RateLimiter {
       windowStartNanos = usage.windowStartNanos();
       delayUntilWindowStart(shared.loop().getMonotonicNanos());
     }
+  }
+
+  @Override
+  public int prefetchState() {
+    return dataCount;
   }
 
   public void countPacket(boolean isData, int sizeBytes) {

@@ -1,5 +1,6 @@
 package io.onelog.core.net;
 
+import io.onelog.core.Prefetchable;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps the bytes that a {@link ConnectionHandler} has not consumed. Its memory follows the bytes
  * received, and it holds none between complete frames.
  */
-public final class ReceiveBuffer {
+public final class ReceiveBuffer implements Prefetchable {
   private final ReceiveBufferPool pool;
   private @Nullable ByteBuffer remainder;
 
@@ -33,6 +34,11 @@ public final class ReceiveBuffer {
       append(data);
       redeliver(handler);
     }
+  }
+
+  @Override
+  public int prefetchState() {
+    return remainder == null ? 0 : 1;
   }
 
   /** Offers the kept bytes, if any, to {@code handler}. */

@@ -91,6 +91,11 @@ abstract class ConnectionAdapter implements Connection, ConnectionHandler {
   }
 
   @Override
+  public int prefetchState() {
+    return handler == null ? 0 : handler.prefetchState();
+  }
+
+  @Override
   public void onDrained() {
     getHandler().onDrained();
   }

@@ -4,6 +4,7 @@ import static io.onelog.stream.client.OperationStore.NO_SLOT;
 
 import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.protocol.WriteOperationType;
+import java.util.List;
 
 /**
  * The numbered operations of one channel that have no outcome yet: first the sent ones, then the
@@ -11,6 +12,9 @@ import io.onelog.stream.protocol.WriteOperationType;
  * it because a second object would be a second cache miss per reading.
  */
 class OperationQueue {
+  /** A longer run probably comes from one connection. */
+  private static final int MAX_COLLECTED_COUNT = 16;
+
   private final OperationStore store;
   private int firstSlot = NO_SLOT;
   private int unsentSlot = NO_SLOT;
@@ -84,6 +88,19 @@ class OperationQueue {
       sentCount++;
       sentBytes += store.getLength(unsentSlot);
       unsentSlot = store.getNextSlot(unsentSlot);
+    }
+  }
+
+  /**
+   * Passes the listeners of the first few operations below {@code endSequence} to {@code target}.
+   */
+  final void collectListeners(long endSequence, List<PublishListener> target) {
+    int slot = firstSlot;
+    long count =
+        Math.min(endSequence - firstSequence, Math.min(operationCount, MAX_COLLECTED_COUNT));
+    for (; count > 0; count--) {
+      target.add(store.getListener(slot));
+      slot = store.getNextSlot(slot);
     }
   }
 

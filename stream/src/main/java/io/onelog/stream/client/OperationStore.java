@@ -93,6 +93,10 @@ final class OperationStore {
     return fields[slot * FIELD_COUNT + NEXT_SLOT];
   }
 
+  PublishListener getListener(int slot) {
+    return requireNonNull(listeners[slot]);
+  }
+
   byte getFirstByte(int slot) {
     return bytes.reserve(0).get(getStart(slot));
   }
@@ -103,7 +107,7 @@ final class OperationStore {
 
   /** Frees {@code slot}, then calls its listener, which may add operations. */
   void completeOperation(int slot, PublishOutcome outcome) {
-    PublishListener listener = requireNonNull(listeners[slot]);
+    PublishListener listener = getListener(slot);
     int token = fields[slot * FIELD_COUNT + TOKEN];
     listeners[slot] = null;
     freeSlots.pushInt(slot);

@@ -58,7 +58,11 @@ public final class WriteDispatcher {
   private final Function<Writer, PublishClient> publishClientFactory;
   private final Counter deletedStreamOperations;
 
+  private final List<PublishListener> prefetchedListeners = new ArrayList<>();
   private boolean isProgressCheckScheduled;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the loads of prefetchListeners.
+  private int prefetchSum;
 
   /** An endpoint may have only one dispatcher per boot, because its sequences start at 0. */
   public WriteDispatcher(
@@ -198,8 +202,28 @@ public final class WriteDispatcher {
     copyChannels().forEach(channel -> channel.onMetadataChanged(metadata));
   }
 
+  /** Leaves the position of {@code results}. */
+  private void prefetchListeners(WireReader results) {
+    int startPosition = results.getBuffer().position();
+    while (results.hasRemaining()) {
+      result.read(results);
+      Channel channel = findChannel(result);
+      if (channel != null && result.isCommitted()) {
+        channel.collectListeners(result.getEndSequence(), prefetchedListeners);
+      }
+    }
+    results.getBuffer().position(startPosition);
+    int sum = 0;
+    for (int index = 0; index < prefetchedListeners.size(); index++) {
+      sum += prefetchedListeners.get(index).prefetchState();
+    }
+    prefetchSum = sum;
+    prefetchedListeners.clear();
+  }
+
   private void onResponse(WriteResponse response) {
     WireReader input = new WireReader(response.results());
+    prefetchListeners(input);
     long nowNanos = loop.getCycleNanos();
     while (input.hasRemaining()) {
       result.read(input);

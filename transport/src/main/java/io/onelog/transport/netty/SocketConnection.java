@@ -198,6 +198,14 @@ final class SocketConnection extends SocketHandle implements Connection {
   }
 
   @Override
+  public int prefetchState() {
+    return stagedBytes
+        + socket.intValue()
+        + receiveBuffer.prefetchState()
+        + (handler == null ? 0 : handler.prefetchState());
+  }
+
+  @Override
   void onReady(boolean readable, boolean writable, boolean exceptional) {
     try {
       if (writable && overflow != null) {

@@ -3,13 +3,14 @@ package io.onelog.transport.netty;
 import io.netty.channel.epoll.Native;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
+import io.onelog.core.Prefetchable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A non-blocking socket and its registration with a loop. */
-abstract class SocketHandle {
+abstract class SocketHandle implements Prefetchable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SocketHandle.class);
   private static final int UNREGISTERED = 0;
   private static final int EPOLLPRI = 0x2;

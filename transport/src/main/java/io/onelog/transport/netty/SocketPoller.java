@@ -27,6 +27,7 @@ final class SocketPoller implements AutoCloseable {
   private static final long DESCRIPTOR_OFFSET = EVENT_BYTES - Long.BYTES;
   private static final int MAX_EVENT_COUNT = 1024;
   private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
+  private static final int EVENTS_PER_PREFETCH = 32;
   private static final int EVENTS_PER_CLOCK_READ = 4;
 
   private final FileDescriptor epoll = Native.newEpollCreate();
@@ -40,6 +41,9 @@ final class SocketPoller implements AutoCloseable {
   private final List<Runnable> closeActions = new ArrayList<>();
   private int eventCount;
   private int nextEventIndex;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the loads of prefetchHandles.
+  private int prefetchSum;
 
   /** Returns a descriptor that is readable while a socket is ready. */
   int getDescriptor() {
@@ -100,6 +104,9 @@ final class SocketPoller implements AutoCloseable {
     long startNanos = System.nanoTime();
     while (hasPendingEvents()) {
       int index = nextEventIndex++;
+      if (index % EVENTS_PER_PREFETCH == 0) {
+        prefetchHandles(index, Math.min(eventCount, index + EVENTS_PER_PREFETCH));
+      }
       SocketHandle handle = readyHandles[index];
       readyHandles[index] = null;
       if (handle != null) {
@@ -110,6 +117,15 @@ final class SocketPoller implements AutoCloseable {
         return;
       }
     }
+  }
+
+  private void prefetchHandles(int startIndex, int endIndex) {
+    int sum = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      SocketHandle handle = readyHandles[index];
+      sum += handle == null ? 0 : handle.prefetchState();
+    }
+    prefetchSum = sum;
   }
 
   /** Runs {@code action} when the loop ends, after its sockets are closed. */

@@ -209,6 +209,11 @@ final class TlsConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public int prefetchState() {
+    return handler == null ? 0 : handler.prefetchState();
+  }
+
+  @Override
   public void onDrained() {
     if (session != null && getQueuedBytes() == 0) {
       requireNonNull(handler).onDrained();
