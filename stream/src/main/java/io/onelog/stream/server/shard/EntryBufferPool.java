@@ -9,7 +9,7 @@ import java.util.ArrayDeque;
  * shard count.
  */
 final class EntryBufferPool {
-  private static final int MAX_IDLE_COUNT = 64;
+  private static final int MAX_IDLE_COUNT = 1024;
   private static final int MAX_IDLE_BYTES = 8 << 20;
 
   private final ArrayDeque<EntryBuffer> idleBuffers = new ArrayDeque<>();
