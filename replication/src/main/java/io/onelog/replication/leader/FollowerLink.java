@@ -203,6 +203,18 @@ final class FollowerLink {
     }
   }
 
+  void onStepDurable(long senderIncarnation, long round, long lastIndex) {
+    if (mode == Mode.STREAMING
+        && senderIncarnation == incarnation
+        && round >= minimumRound
+        && lastIndex > durableIndex) {
+      responsive = true;
+      waitingSinceNanos = context.getTickNanos();
+      onMatched(lastIndex, lastIndex);
+      leaderState.advanceCommit();
+    }
+  }
+
   void onTick() {
     if (mode == Mode.STREAMING) {
       lagTracker.recordProgress(durableIndex, log.getLastIndex());
@@ -257,6 +269,7 @@ final class FollowerLink {
     inFlightAppends.addLong(nextIndex - 1);
     inFlightAppends.addLong(length);
     channel.acquireWindow(length);
+    channel.addToStep(this, sentRound, nextIndex - 1);
     if (nextIndex <= log.getLastIndex()) {
       requestAppend();
     }

@@ -261,7 +261,7 @@ public final class LeaderState {
     advanceCommit();
   }
 
-  private void advanceCommit() {
+  void advanceCommit() {
     if (uncommittedBytes > 0) {
       commitQuorumIndex();
     }

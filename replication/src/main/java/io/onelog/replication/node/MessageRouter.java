@@ -4,6 +4,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.codec.WireReader;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.follower.AckSender;
 import io.onelog.replication.leader.GroupCommit;
 import io.onelog.replication.leader.LeaderState;
 import io.onelog.replication.log.EntryCursor;
@@ -29,6 +30,7 @@ final class MessageRouter implements PeerListener {
   private final ReplicaTable replicas;
   private final ReplicaOpener opener;
   private final GroupCommit groupCommit;
+  private final AckSender ackSender;
   private final IntHashSet connectedNodeIds = new IntHashSet();
   private final EntryCursor entryCursor = new EntryCursor(ByteBuffer.allocate(0));
 
@@ -36,7 +38,9 @@ final class MessageRouter implements PeerListener {
       ReplicationContext context,
       ReplicaTable replicas,
       ReplicaOpener opener,
-      GroupCommit groupCommit) {
+      GroupCommit groupCommit,
+      AckSender ackSender) {
+    this.ackSender = ackSender;
     this.context = context;
     this.replicas = replicas;
     this.opener = opener;
@@ -102,11 +106,11 @@ final class MessageRouter implements PeerListener {
   private void onAppendFrame(Endpoint sender, AppendFrame frame) {
     connectedNodeIds.add(sender.nodeId());
     WireReader reader = new WireReader(frame.appends());
-    boolean hasEntries = false;
+    int appendCount = 0;
     while (reader.hasRemaining()) {
       Append append = Append.read(reader);
       ByteBuffer entries = Append.readEntries(reader);
-      hasEntries |= entries.hasRemaining();
+      appendCount += entries.hasRemaining() ? 1 : 0;
       ShardReplica replica = findReplica(append.shardId());
       if (!entryCursor.resetIfValid(entries, append.previousIndex() + 1)) {
         context.countEvent(ReplicationEvent.MALFORMED_MESSAGES);
@@ -116,7 +120,8 @@ final class MessageRouter implements PeerListener {
     }
     context
         .getSyncScheduler()
-        .onPeerFrame(sender.nodeId(), frame.roundTime(), frame.isPaced(), hasEntries);
+        .onPeerFrame(sender.nodeId(), frame.roundTime(), frame.isPaced(), appendCount > 0);
+    ackSender.endStep(sender.nodeId(), frame.step(), appendCount);
   }
 
   private void onAckFrame(Endpoint sender, AckFrame frame) {
@@ -126,6 +131,9 @@ final class MessageRouter implements PeerListener {
       if (replica != null) {
         replica.getRole().onAck(sender.nodeId(), frame.incarnation(), ack);
       }
+    }
+    for (long step : frame.durableSteps()) {
+      groupCommit.getChannel(sender.nodeId()).onStepDurable(step, frame.incarnation());
     }
   }
 
