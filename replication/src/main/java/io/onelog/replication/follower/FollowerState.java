@@ -84,9 +84,6 @@ public final class FollowerState {
         log.appendAndApply(cursor.getEntry());
       } while (cursor.advance());
       matchedIndex = log.getLastIndex();
-      if (!isCatchUp) {
-        ackSender.addToStep(this);
-      }
       completeAppend(append, false);
     }
   }
@@ -145,15 +142,6 @@ public final class FollowerState {
   /** Ends the epoch. Nothing is acknowledged afterwards, which makes a later vote final. */
   public void close() {
     closed = true;
-    ackSender.discardSteps();
-  }
-
-  void suppressAck() {
-    ackedIndex = matchedIndex;
-  }
-
-  ShardLog getStoredLog() {
-    return storedLog;
   }
 
   /** The leader was elected without this replica's commits, as after an accepted data loss. */

@@ -203,18 +203,6 @@ final class FollowerLink {
     }
   }
 
-  void onStepDurable(long senderIncarnation, long round, long lastIndex) {
-    if (mode == Mode.STREAMING
-        && senderIncarnation == incarnation
-        && round >= minimumRound
-        && lastIndex > durableIndex) {
-      responsive = true;
-      waitingSinceNanos = context.getTickNanos();
-      onMatched(lastIndex, lastIndex);
-      leaderState.advanceCommit();
-    }
-  }
-
   void onTick() {
     if (mode == Mode.STREAMING) {
       lagTracker.recordProgress(durableIndex, log.getLastIndex());
@@ -269,7 +257,6 @@ final class FollowerLink {
     inFlightAppends.addLong(nextIndex - 1);
     inFlightAppends.addLong(length);
     channel.acquireWindow(length);
-    channel.addToStep(this, sentRound, nextIndex - 1);
     if (nextIndex <= log.getLastIndex()) {
       requestAppend();
     }

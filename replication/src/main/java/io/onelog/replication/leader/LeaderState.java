@@ -261,7 +261,7 @@ public final class LeaderState {
     advanceCommit();
   }
 
-  void advanceCommit() {
+  private void advanceCommit() {
     if (uncommittedBytes > 0) {
       commitQuorumIndex();
     }

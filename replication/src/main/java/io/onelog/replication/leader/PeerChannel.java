@@ -11,7 +11,6 @@ import io.onelog.transport.Lane;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import org.agrona.collections.LongArrayQueue;
 
 /**
  * What all leaders of this loop send to one follower node. The live lane has this loop's share of a
@@ -26,9 +25,6 @@ public final class PeerChannel {
   private final Queue<FollowerLink> pendingLinks = new ArrayDeque<>();
   private final TransferSlots transferSlots;
   private final int windowBytes;
-  private final Queue<FollowerLink> stepLinks = new ArrayDeque<>();
-  private final LongArrayQueue stepValues = new LongArrayQueue();
-  private long step;
   private long inFlightBytes;
 
   private WriteCapacity writeCapacity = WriteCapacity.NORMAL;
@@ -62,26 +58,6 @@ public final class PeerChannel {
   /** Makes the next group commit call {@link FollowerLink#writeAppend}, without requesting it. */
   void addPendingLink(FollowerLink link) {
     pendingLinks.add(link);
-  }
-
-  void addToStep(FollowerLink link, long round, long lastIndex) {
-    stepLinks.add(link);
-    stepValues.addLong(step);
-    stepValues.addLong(round);
-    stepValues.addLong(lastIndex);
-  }
-
-  /** Every append of the frame {@code durableStep} has matched and is durable. */
-  public void onStepDurable(long durableStep, long incarnation) {
-    while (!stepLinks.isEmpty() && stepValues.peekLong() <= durableStep) {
-      FollowerLink link = stepLinks.remove();
-      boolean isDurable = stepValues.pollLong() == durableStep;
-      long round = stepValues.pollLong();
-      long lastIndex = stepValues.pollLong();
-      if (isDurable) {
-        link.onStepDurable(incarnation, round, lastIndex);
-      }
-    }
   }
 
   void requestSend() {
@@ -134,9 +110,7 @@ public final class PeerChannel {
   private void sendFrame(Lane lane, long roundTime, boolean isPaced) {
     context.countEvent(ReplicationEvent.FRAMES_SENT);
     context.send(
-        nodeId,
-        lane,
-        new AppendFrame(lane == Lane.BULK, isPaced, roundTime, step++, frame.getView()));
+        nodeId, lane, new AppendFrame(lane == Lane.BULK, isPaced, roundTime, frame.getView()));
     frame.clear();
   }
 }

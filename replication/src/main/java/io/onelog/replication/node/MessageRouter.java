@@ -4,7 +4,6 @@ import io.onelog.core.ShardId;
 import io.onelog.core.codec.WireReader;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
-import io.onelog.replication.follower.AckSender;
 import io.onelog.replication.leader.GroupCommit;
 import io.onelog.replication.leader.LeaderState;
 import io.onelog.replication.log.EntryCursor;
@@ -30,7 +29,6 @@ final class MessageRouter implements PeerListener {
   private final ReplicaTable replicas;
   private final ReplicaOpener opener;
   private final GroupCommit groupCommit;
-  private final AckSender ackSender;
   private final IntHashSet connectedNodeIds = new IntHashSet();
   private final EntryCursor entryCursor = new EntryCursor(ByteBuffer.allocate(0));
 
@@ -38,9 +36,7 @@ final class MessageRouter implements PeerListener {
       ReplicationContext context,
       ReplicaTable replicas,
       ReplicaOpener opener,
-      GroupCommit groupCommit,
-      AckSender ackSender) {
-    this.ackSender = ackSender;
+      GroupCommit groupCommit) {
     this.context = context;
     this.replicas = replicas;
     this.opener = opener;
@@ -106,11 +102,11 @@ final class MessageRouter implements PeerListener {
   private void onAppendFrame(Endpoint sender, AppendFrame frame) {
     connectedNodeIds.add(sender.nodeId());
     WireReader reader = new WireReader(frame.appends());
-    int appendCount = 0;
+    boolean hasEntries = false;
     while (reader.hasRemaining()) {
       Append append = Append.read(reader);
       ByteBuffer entries = Append.readEntries(reader);
-      appendCount += entries.hasRemaining() ? 1 : 0;
+      hasEntries |= entries.hasRemaining();
       ShardReplica replica = findReplica(append.shardId());
       if (!entryCursor.resetIfValid(entries, append.previousIndex() + 1)) {
         context.countEvent(ReplicationEvent.MALFORMED_MESSAGES);
@@ -120,8 +116,7 @@ final class MessageRouter implements PeerListener {
     }
     context
         .getSyncScheduler()
-        .onPeerFrame(sender.nodeId(), frame.roundTime(), frame.isPaced(), appendCount > 0);
-    ackSender.endStep(sender.nodeId(), frame.step(), appendCount);
+        .onPeerFrame(sender.nodeId(), frame.roundTime(), frame.isPaced(), hasEntries);
   }
 
   private void onAckFrame(Endpoint sender, AckFrame frame) {
@@ -131,9 +126,6 @@ final class MessageRouter implements PeerListener {
       if (replica != null) {
         replica.getRole().onAck(sender.nodeId(), frame.incarnation(), ack);
       }
-    }
-    for (long step : frame.durableSteps()) {
-      groupCommit.getChannel(sender.nodeId()).onStepDurable(step, frame.incarnation());
     }
   }
 

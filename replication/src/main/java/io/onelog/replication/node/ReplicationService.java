@@ -73,7 +73,7 @@ public final class ReplicationService implements ReadableReplicas {
     gauges = new ReplicationGauges(environment.gauges());
     scrubber = new LogScrubber(context, config.scrub(), replicas);
     opener = new ReplicaOpener(context, this::openIfAssigned);
-    router = new MessageRouter(context, replicas, opener, groupCommit, ackSender);
+    router = new MessageRouter(context, replicas, opener, groupCommit);
     remover = new ReplicaRemover(context, replicas);
     readOnlyReplicas = new ReadOnlyReplicas(context);
     router.registerWith(messenger);

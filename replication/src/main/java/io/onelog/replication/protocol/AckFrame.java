@@ -12,6 +12,5 @@ import java.util.List;
  * @param writeCapacity the room in the sender's store
  */
 @TypeId(201)
-public record AckFrame(
-    long incarnation, WriteCapacity writeCapacity, List<Ack> acks, List<Long> durableSteps)
+public record AckFrame(long incarnation, WriteCapacity writeCapacity, List<Ack> acks)
     implements Message {}

@@ -13,6 +13,5 @@ import java.nio.ByteBuffer;
  * @param appends back to back, as {@link Append} lays them out
  */
 @TypeId(200)
-public record AppendFrame(
-    boolean isCatchUp, boolean isPaced, long roundTime, long step, ByteBuffer appends)
+public record AppendFrame(boolean isCatchUp, boolean isPaced, long roundTime, ByteBuffer appends)
     implements Message {}
