@@ -3,10 +3,7 @@ package io.onelog.stream.server.shard;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.protocol.ConnectionEpochs;
 import java.util.Arrays;
-import java.util.Objects;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state that keeps each client id's connections in order within one shard.
@@ -30,31 +27,15 @@ final class ClientFences {
     OWNERSHIP_EXPIRED
   }
 
-  private static final class Generation {
-    final Long2LongHashMap minEpochsByClientKey = new Long2LongHashMap(NO_FENCE);
+  private static final int FLOOR = 0;
 
-    /** The floor that replaces the fences of this generation. */
-    long floorEpoch;
-  }
+  // The floor that replaces the fences of a generation, or 0 if it has none.
+  private static final int OLDER_FLOOR = 1;
+  private static final int NEWER_FLOOR = 2;
 
-  private static final class SessionShardFences {
-    long floorEpoch;
-
-    // Null while empty, so that a publish does not read them.
-    @Nullable Generation older;
-    @Nullable Generation newer;
-
-    long getMinEpoch(long clientKey) {
-      return Math.max(
-          older == null ? NO_FENCE : older.minEpochsByClientKey.get(clientKey),
-          newer == null ? NO_FENCE : newer.minEpochsByClientKey.get(clientKey));
-    }
-  }
-
-  private final Int2ObjectHashMap<SessionShardFences> fencesBySessionShard =
-      new Int2ObjectHashMap<>();
-  private int olderFenceCount;
-  private int newerFenceCount;
+  private final LongRowTable floorsBySessionShard = new LongRowTable(3);
+  private Long2LongHashMap olderFencesByClientKey = new Long2LongHashMap(NO_FENCE);
+  private Long2LongHashMap newerFencesByClientKey = new Long2LongHashMap(NO_FENCE);
 
   /** Returns the fence that excludes {@code connectionEpoch} and no later connection. */
   static long getExcludingFence(long connectionEpoch) {
@@ -62,19 +43,20 @@ final class ClientFences {
   }
 
   Verdict checkPublish(long clientKey, long connectionEpoch, long ownershipEpoch) {
-    SessionShardFences fences =
-        fencesBySessionShard.get(ConnectionEpochs.getSessionShardIndex(connectionEpoch));
-    if (fences == null) {
+    int row = floorsBySessionShard.findRow(ConnectionEpochs.getSessionShardIndex(connectionEpoch));
+    if (row == LongRowTable.NO_ROW) {
       return Verdict.ACCEPT_AND_RAISE_FENCE;
     }
-    long minEpoch = fences.getMinEpoch(clientKey);
+    long floorEpoch = floorsBySessionShard.getValue(row, FLOOR);
+    long minEpoch =
+        Math.max(olderFencesByClientKey.get(clientKey), newerFencesByClientKey.get(clientKey));
     if (minEpoch > getExcludingFence(connectionEpoch)) {
       return Verdict.SUPERSEDED;
     }
-    if (minEpoch > connectionEpoch || ownershipEpoch < fences.floorEpoch) {
+    if (minEpoch > connectionEpoch || ownershipEpoch < floorEpoch) {
       return Verdict.OWNERSHIP_EXPIRED;
     }
-    return connectionEpoch > Math.max(minEpoch, fences.floorEpoch)
+    return connectionEpoch > Math.max(minEpoch, floorEpoch)
         ? Verdict.ACCEPT_AND_RAISE_FENCE
         : Verdict.ACCEPT;
   }
@@ -84,73 +66,85 @@ final class ClientFences {
    * collected, the floor of their session shard is at least {@code floorEpoch}.
    */
   void raiseFence(long clientKey, long minEpoch, long floorEpoch) {
-    SessionShardFences fences =
-        fencesBySessionShard.computeIfAbsent(
-            ConnectionEpochs.getSessionShardIndex(floorEpoch), (int _) -> new SessionShardFences());
-    if (fences.newer == null) {
-      fences.newer = new Generation();
-    }
-    Generation newer = fences.newer;
-    newer.floorEpoch = Math.max(newer.floorEpoch, floorEpoch);
-    if (minEpoch > newer.minEpochsByClientKey.get(clientKey)
-        && newer.minEpochsByClientKey.put(clientKey, minEpoch) == NO_FENCE) {
-      newerFenceCount++;
+    raiseFloor(
+        floorsBySessionShard.addRow(ConnectionEpochs.getSessionShardIndex(floorEpoch)),
+        NEWER_FLOOR,
+        floorEpoch);
+    if (minEpoch > newerFencesByClientKey.get(clientKey)) {
+      newerFencesByClientKey.put(clientKey, minEpoch);
     }
   }
 
   void collectGeneration() {
-    for (SessionShardFences fences : fencesBySessionShard.values()) {
-      fences.floorEpoch =
-          Math.max(fences.floorEpoch, fences.older == null ? 0 : fences.older.floorEpoch);
-      fences.older = fences.newer;
-      fences.newer = null;
+    for (long sessionShardIndex : floorsBySessionShard.copyKeys()) {
+      int row = floorsBySessionShard.findRow(sessionShardIndex);
+      raiseFloor(row, FLOOR, floorsBySessionShard.getValue(row, OLDER_FLOOR));
+      floorsBySessionShard.setValue(
+          row, OLDER_FLOOR, floorsBySessionShard.getValue(row, NEWER_FLOOR));
+      floorsBySessionShard.setValue(row, NEWER_FLOOR, 0);
     }
-    olderFenceCount = newerFenceCount;
-    newerFenceCount = 0;
+    olderFencesByClientKey = newerFencesByClientKey;
+    newerFencesByClientKey = new Long2LongHashMap(NO_FENCE);
   }
 
   int getNewerFenceCount() {
-    return newerFenceCount;
+    return newerFencesByClientKey.size();
   }
 
   int getFenceCount() {
-    return olderFenceCount + newerFenceCount;
+    return olderFencesByClientKey.size() + newerFencesByClientKey.size();
   }
 
   /**
-   * Adds the changes that rebuild the present state to {@code snapshot}. A floor appears as a
-   * collected fence that is empty.
+   * Adds the changes that rebuild the present state to {@code snapshot}. A floor appears as a fence
+   * that is empty.
    */
   void addToSnapshot(SnapshotEncoder snapshot, WireWriter log) {
-    SessionShardFences[] sorted =
-        fencesBySessionShard.keySet().stream()
-            .sorted()
-            .map(index -> Objects.requireNonNull(fencesBySessionShard.get(index)))
-            .toArray(SessionShardFences[]::new);
-    if (sorted.length == 0) {
+    long[] sessionShardIndexes = floorsBySessionShard.copyKeys();
+    if (sessionShardIndexes.length == 0) {
       return;
     }
-    for (SessionShardFences fences : sorted) {
-      long floorEpoch = fences.floorEpoch;
-      if (floorEpoch > 0) {
-        snapshot.addItem(() -> StateChanges.writeClientFence(0, NO_FENCE, floorEpoch, log));
-      }
-    }
+    Arrays.sort(sessionShardIndexes);
+    addFloors(snapshot, sessionShardIndexes, FLOOR, log);
     snapshot.addItem(() -> StateChanges.startChange(StateChanges.FENCES_COLLECTED, 0, log));
-    Arrays.stream(sorted).forEach(fences -> addGeneration(snapshot, fences.older, log));
+    addFences(
+        snapshot,
+        olderFencesByClientKey,
+        addFloors(snapshot, sessionShardIndexes, OLDER_FLOOR, log),
+        log);
     snapshot.addItem(() -> StateChanges.startChange(StateChanges.FENCES_COLLECTED, 0, log));
-    Arrays.stream(sorted).forEach(fences -> addGeneration(snapshot, fences.newer, log));
+    addFences(
+        snapshot,
+        newerFencesByClientKey,
+        addFloors(snapshot, sessionShardIndexes, NEWER_FLOOR, log),
+        log);
   }
 
-  private static void addGeneration(
-      SnapshotEncoder snapshot, @Nullable Generation generation, WireWriter log) {
-    if (generation == null) {
-      return;
+  private void raiseFloor(int row, int column, long epoch) {
+    floorsBySessionShard.setValue(
+        row, column, Math.max(floorsBySessionShard.getValue(row, column), epoch));
+  }
+
+  /** Adds the floors of {@code column}, and returns the greatest. */
+  private long addFloors(
+      SnapshotEncoder snapshot, long[] sessionShardIndexes, int column, WireWriter log) {
+    long maxFloorEpoch = 0;
+    for (long index : sessionShardIndexes) {
+      long floorEpoch = floorsBySessionShard.getValue(floorsBySessionShard.findRow(index), column);
+      if (floorEpoch > 0) {
+        snapshot.addItem(() -> StateChanges.writeClientFence(0, NO_FENCE, floorEpoch, log));
+        maxFloorEpoch = Math.max(maxFloorEpoch, floorEpoch);
+      }
     }
-    long floorEpoch = generation.floorEpoch;
-    long[] clientKeys = new long[generation.minEpochsByClientKey.size()];
+    return maxFloorEpoch;
+  }
+
+  /** {@code floorEpoch} is one that the generation already has, so the fences change no floor. */
+  private static void addFences(
+      SnapshotEncoder snapshot, Long2LongHashMap fences, long floorEpoch, WireWriter log) {
+    long[] clientKeys = new long[fences.size()];
     long[] minEpochs = new long[clientKeys.length];
-    Long2LongHashMap.EntryIterator entries = generation.minEpochsByClientKey.entrySet().iterator();
+    Long2LongHashMap.EntryIterator entries = fences.entrySet().iterator();
     for (int index = 0; index < clientKeys.length; index++) {
       entries.next();
       clientKeys[index] = entries.getLongKey();
