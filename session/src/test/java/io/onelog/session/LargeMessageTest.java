@@ -22,9 +22,15 @@ class LargeMessageTest {
     cluster.runUntil(() -> subscribers.stream().allMatch(device -> device.payloads.size() == 1));
   }
 
-  @Test
-  void shouldHaveOneMessageAboveTheWindowInFlightPerNode() {
-    SessionCluster cluster = new SessionCluster(1, SessionCluster.TINY_CONFIG);
+  @ParameterizedTest
+  @CsvSource({"0, 4", "4, 24"})
+  void shouldHaveOneMessageAboveTheWindowInFlightPerNode(int shardLoopCount, int shardCount) {
+    SessionCluster cluster =
+        new SessionCluster(
+            1,
+            SessionCluster.TINY_CONFIG,
+            new SessionCluster.Shape(
+                SessionCluster.STORAGE_NODE_COUNT, shardLoopCount, shardCount, 2));
     List<Device> subscribers = createSubscribers(cluster);
     cluster.getGateway(0).getProcess().pause();
     cluster.getGateway(1).getProcess().pause();
