@@ -95,7 +95,7 @@ final class Journal {
         entry,
         writeRecord(
             ENTRY_RECORD,
-            log.getShardId(),
+            log.getWalKey(),
             entry.getBuffer(),
             entry.getPosition(),
             entry.getLength()));
@@ -163,8 +163,8 @@ final class Journal {
     return new CheckpointPart(this, state.isDamaged(), state.createImages(), runs);
   }
 
-  private long writeRecord(byte kind, ShardId shardId, ByteBuffer source, int start, int length) {
-    long position = client.append(kind, shardId.toLong(), source, start, length);
+  private long writeRecord(byte kind, long key, ByteBuffer source, int start, int length) {
+    long position = client.append(kind, key, source, start, length);
     if (client.hasPassedCheckpoint()) {
       // The record is not applied yet, so the state is still that at the checkpoint's position.
       earlyCheckpointPart = captureCheckpointPart();
@@ -174,7 +174,7 @@ final class Journal {
 
   private void writeChange(ShardId shardId, LogChange change) {
     byte[] payload = CODEC.encode(change);
-    writeRecord(CHANGE_RECORD, shardId, ByteBuffer.wrap(payload), 0, payload.length);
+    writeRecord(CHANGE_RECORD, shardId.toLong(), ByteBuffer.wrap(payload), 0, payload.length);
   }
 
   private void writeCommitPoints() {

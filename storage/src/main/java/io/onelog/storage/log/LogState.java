@@ -21,6 +21,7 @@ final class LogState {
   static final SetSnapshot NO_SNAPSHOT = new SetSnapshot(0, 0);
 
   private final ShardId shardId;
+  private final long walKey;
   private final SegmentList segments;
   private final EpochHistory epochs = new EpochHistory();
   private final Durability durability = new Durability();
@@ -37,11 +38,17 @@ final class LogState {
 
   LogState(ShardId shardId, SegmentList segments) {
     this.shardId = shardId;
+    this.walKey = shardId.toLong();
     this.segments = segments;
   }
 
   ShardId getShardId() {
     return shardId;
+  }
+
+  /** Returns the key of this log's records in the write-ahead log. */
+  long getWalKey() {
+    return walKey;
   }
 
   SegmentList getSegments() {

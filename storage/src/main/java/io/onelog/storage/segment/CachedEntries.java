@@ -11,16 +11,13 @@ import java.util.Arrays;
 final class CachedEntries {
   static final long NO_POSITION = -1;
 
-  private static final long[] EMPTY = new long[0];
+  private static final int POSITION = 0;
+  private static final int BASE_OFFSET = 1;
+  private static final int FIELD_COUNT = 2;
   private static final int INITIAL_CAPACITY = 8;
-
-  /** Most readers are this near the end, so their search touches one or two cache lines. */
-  private static final int TAIL_SLOT_COUNT = 8;
-
   private static final int SHRINK_DIVISOR = 4;
 
-  private long[] positions = EMPTY;
-  private long[] baseOffsets = EMPTY;
+  private long[] fields = new long[0];
   private long firstIndex;
   private int count;
 
@@ -33,45 +30,43 @@ final class CachedEntries {
   }
 
   void add(long index, long baseOffset, long position) {
-    if (count == positions.length) {
-      positions = Arrays.copyOf(positions, Math.max(INITIAL_CAPACITY, 2 * count));
-      baseOffsets = Arrays.copyOf(baseOffsets, positions.length);
+    int base = count * FIELD_COUNT;
+    if (base == fields.length) {
+      fields = Arrays.copyOf(fields, Math.max(INITIAL_CAPACITY * FIELD_COUNT, 2 * base));
     }
-    firstIndex = index - count;
-    positions[count] = position;
-    baseOffsets[count++] = baseOffset;
+    fields[base + POSITION] = position;
+    fields[base + BASE_OFFSET] = baseOffset;
+    firstIndex = index - count++;
   }
 
   long getPosition(long index) {
     long slot = index - firstIndex;
-    return slot >= 0 && slot < count ? positions[(int) slot] : NO_POSITION;
+    return slot >= 0 && slot < count ? getField((int) slot, POSITION) : NO_POSITION;
   }
 
   /** Returns the last entry whose base offset is at most {@code offset}. */
   long findIndex(long offset) {
-    int tailSlot = count - TAIL_SLOT_COUNT;
-    int firstSlot = tailSlot > 0 && baseOffsets[tailSlot] <= offset ? tailSlot : 0;
-    int next =
-        firstSlot
-            + Bisection.findFirst(
-                count - firstSlot, slot -> baseOffsets[firstSlot + slot] > offset);
+    int next = Bisection.findFirstNearEnd(count, slot -> getField(slot, BASE_OFFSET) > offset);
     return next == 0 ? ShardLog.NO_INDEX : firstIndex + next - 1;
   }
 
   long[] copyLastPositions(int entryCount) {
-    return Arrays.copyOfRange(positions, count - entryCount, count);
+    long[] positions = new long[entryCount];
+    Arrays.setAll(positions, slot -> getField(count - entryCount + slot, POSITION));
+    return positions;
   }
 
   void removeBefore(long position) {
-    int removed = Bisection.findFirst(count, slot -> positions[slot] >= position);
-    firstIndex += removed;
-    count -= removed;
-    if (count < positions.length / SHRINK_DIVISOR) {
-      positions = Arrays.copyOfRange(positions, removed, removed + 2 * count);
-      baseOffsets = Arrays.copyOfRange(baseOffsets, removed, removed + 2 * count);
-    } else if (removed > 0) {
-      System.arraycopy(positions, removed, positions, 0, count);
-      System.arraycopy(baseOffsets, removed, baseOffsets, 0, count);
-    }
+    int removedCount = Bisection.findFirst(count, slot -> getField(slot, POSITION) >= position);
+    firstIndex += removedCount;
+    count -= removedCount;
+    int length = count * FIELD_COUNT;
+    long[] target = length < fields.length / SHRINK_DIVISOR ? new long[2 * length] : fields;
+    System.arraycopy(fields, removedCount * FIELD_COUNT, target, 0, length);
+    fields = target;
+  }
+
+  private long getField(int slot, int field) {
+    return fields[slot * FIELD_COUNT + field];
   }
 }

@@ -47,6 +47,10 @@ public final class Segment {
         firstIndex, lastIndex, baseOffset, endOffset, maxTimestamp, sizeBytes);
   }
 
+  long getBaseOffset() {
+    return baseOffset;
+  }
+
   long getMaxTimestamp() {
     return maxTimestamp;
   }

@@ -23,6 +23,10 @@ public final class SegmentList {
   private final StorageConfig config;
 
   private final List<Segment> segments = new ArrayList<>();
+
+  /** The last segment, or null until it is needed again. It saves two cache misses per entry. */
+  private @Nullable Segment lastSegment;
+
   private long sizeBytes;
   private long segmentBytes;
 
@@ -47,12 +51,16 @@ public final class SegmentList {
 
   /** Returns the segment of {@code index}, which must lie in the log. */
   public Segment getByIndex(long index) {
-    Segment last = segments.getLast();
+    Segment last = getLastSegment();
     return index >= last.getFirstIndex() ? last : segments.get(findSlot(index));
   }
 
   /** Returns the segment of {@code offset}, which must lie in the log. */
   public Segment getByOffset(long offset) {
+    Segment last = getLastSegment();
+    if (offset >= last.getBaseOffset()) {
+      return last;
+    }
     return segments.get(
         Bisection.findFirst(segments.size(), slot -> segments.get(slot).getEndOffset() > offset));
   }
@@ -73,7 +81,7 @@ public final class SegmentList {
   public void append(Entry entry, long walPosition) {
     long index = entry.getIndex();
     SegmentFile file = selectFile(Source.WAL, index);
-    if (segments.isEmpty() || segments.getLast().getFile() != file) {
+    if (isEmpty() || getLastSegment().getFile() != file) {
       long offset = entry.getBaseOffset();
       insert(
           segments.size(),
@@ -82,8 +90,7 @@ public final class SegmentList {
     }
     file.addEntry(entry, config.indexIntervalBytes());
     file.getCachedEntries().add(index, entry.getBaseOffset(), walPosition);
-    segments
-        .getLast()
+    getLastSegment()
         .extend(index, entry.getEndOffset(), entry.getMaxTimestamp(), entry.getLength());
     sizeBytes += entry.getLength();
   }
@@ -133,6 +140,7 @@ public final class SegmentList {
     int slot = findSlot(firstIndex);
     while (slot < segments.size() && segments.get(slot).getFirstIndex() <= lastIndex) {
       Segment segment = segments.remove(slot);
+      lastSegment = null;
       sizeBytes -= segment.getSizeBytes();
       if (segment.getFirstIndex() < firstIndex) {
         insert(slot++, segment.getFile(), segment.summarizeBefore(firstIndex, baseOffset));
@@ -150,8 +158,8 @@ public final class SegmentList {
 
   /** Returns the last file if it can take entry {@code index}, and otherwise a new one. */
   private SegmentFile selectFile(Source source, long index) {
-    if (!segments.isEmpty()) {
-      SegmentFile last = segments.getLast().getFile();
+    if (!isEmpty()) {
+      SegmentFile last = getLastSegment().getFile();
 
       long maxBytes =
           Math.clamp(
@@ -164,6 +172,17 @@ public final class SegmentList {
     return files.createFile(shardId, source);
   }
 
+  private boolean isEmpty() {
+    return lastSegment == null && segments.isEmpty();
+  }
+
+  private Segment getLastSegment() {
+    if (lastSegment == null) {
+      lastSegment = segments.getLast();
+    }
+    return lastSegment;
+  }
+
   private int findSlot(long index) {
     return Bisection.findFirst(segments.size(), i -> segments.get(i).getLastIndex() >= index);
   }
@@ -171,6 +190,7 @@ public final class SegmentList {
   private void insert(int slot, SegmentFile file, SegmentSummary summary) {
     files.retain(file);
     segments.add(slot, new Segment(file, summary));
+    lastSegment = null;
     sizeBytes += summary.sizeBytes();
   }
 }
