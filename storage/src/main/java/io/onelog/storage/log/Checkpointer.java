@@ -30,7 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * rest.
  */
 final class Checkpointer {
-  /** A checkpoint starts when this fraction of the write-ahead log awaits one. */
+  /** A checkpoint starts when at least this fraction of the write-ahead log awaits one. */
   private static final int TRIGGER_DIVISOR = 4;
 
   private static final int MAX_FILES_PER_BATCH = 64;
@@ -56,6 +56,7 @@ final class Checkpointer {
   private final AtomicBoolean running = new AtomicBoolean();
   private final AtomicInteger stepsAwaitingSpace = new AtomicInteger();
   private volatile long withheldBytes;
+  private volatile long triggerBytes;
 
   Checkpointer(
       Environment environment,
@@ -69,6 +70,7 @@ final class Checkpointer {
     this.config = config;
     this.wal = wal;
     this.journals = journals;
+    triggerBytes = wal.getCapacity() / TRIGGER_DIVISOR;
     for (int i = 0; i < config.writerCount(); i++) {
       workers.add(WriterThread.create(disk, "writer-" + i, config));
     }
@@ -91,7 +93,7 @@ final class Checkpointer {
 
   void startIfDue() {
     if (running.get()
-        || wal.getBytesSinceCheckpoint() < wal.getCapacity() / TRIGGER_DIVISOR
+        || wal.getBytesSinceCheckpoint() < triggerBytes
         || !running.compareAndSet(false, true)) {
       return;
     }
@@ -116,6 +118,16 @@ final class Checkpointer {
       writeRuns(workers.getFirst(), checkpoint.takeBatch());
     }
     return checkpoint.commitManifest();
+  }
+
+  /**
+   * Each run costs an open, a write and a sync. So after short runs the next checkpoint waits for
+   * up to half of the write-ahead log, less twice what was appended during this one.
+   */
+  private long computeTriggerBytes(int runCount) {
+    long bytesForLongRuns = (long) runCount * config.ioBufferBytes() / 2;
+    long maxBytes = wal.getCapacity() / 2 - 2 * wal.getBytesSinceCheckpoint();
+    return Math.max(wal.getCapacity() / TRIGGER_DIVISOR, Math.min(bytesForLongRuns, maxBytes));
   }
 
   private static long writeRuns(WriterThread worker, List<OwnedRun> batch) throws IOException {
@@ -214,6 +226,7 @@ final class Checkpointer {
       withheldBytes = 0;
       timer.record(loop.getEventLoop().getMonotonicNanos() - startNanos, TimeUnit.NANOSECONDS);
       wal.completeCheckpoint(manifest.cursor());
+      triggerBytes = computeTriggerBytes(runCount);
       journals.forEach(journal -> journal.getLoop().execute(journal::trimMemory));
       running.set(false);
       disk.pollFreeBytes();

@@ -28,6 +28,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DiskLogStoreTest {
   private static final ShardId SHARD = new ShardId(1, 0);
@@ -295,6 +297,29 @@ class DiskLogStoreTest {
     fixture.runUntil(store::isAcceptingWrites);
 
     assertThat(checkpoints.count()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 15, 16", "400, 8, 10"})
+  void shouldCheckpointLessOftenWhenRunsAreShort(int shardCount, long minCount, long maxCount) {
+    fixture.losePower();
+    store = fixture.start(StorageConfig.SMALL.withSizes(2 << 20, 16 << 20));
+    long startPosition = store.getDurablePosition();
+
+    for (int index = 0; store.getDurablePosition() - startPosition < 8 << 20; index++) {
+      log = store.openLog(new ShardId(2, index % shardCount));
+      appendEntries(1);
+      fixture.getSimulator().runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(
+            fixture
+                .getProcess()
+                .getEnvironment()
+                .metrics()
+                .timer("onelog.storage.checkpoint")
+                .count())
+        .isBetween(minCount, maxCount);
   }
 
   @Test
