@@ -87,9 +87,6 @@ public final class LocalFileSystem implements FileSystem, Closeable {
 
   @Override
   public ByteBuffer allocateAligned(int capacity) {
-    if (capacity >= HugePages.PAGE_BYTES / 2) {
-      return HugePages.allocateBuffer(capacity);
-    }
     ByteBuffer memory = ByteBuffer.allocateDirect(capacity + BLOCK_SIZE);
     return memory.slice(BLOCK_SIZE - memory.alignmentOffset(0, BLOCK_SIZE), capacity);
   }
