@@ -15,7 +15,7 @@ final class AttachedMessenger extends EndpointMessenger {
       Environment environment, Endpoint endpoint, NetworkMessenger owner, EndpointRelay relay) {
     super(environment, endpoint, owner.getProcess());
     this.owner = owner;
-    this.outboundQueue = new FrameQueue(this, owner.getLoop(), relay::sendFrames);
+    this.outboundQueue = createQueue(owner.getLoop(), relay::sendFrames);
   }
 
   @Override

@@ -10,12 +10,14 @@ import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.loop.EventLoop;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -27,16 +29,15 @@ abstract sealed class EndpointMessenger implements Messenger
     permits NetworkMessenger, AttachedMessenger {
   private static final Logger LOGGER = LoggerFactory.getLogger(EndpointMessenger.class);
   private static final String FRAMES_METER = "onelog.transport.frames.sent";
+  private static final Duration BUFFER_CHECK_INTERVAL = Duration.ofSeconds(2);
+  private static final int KEPT_BUFFER_DIVISOR = 16;
 
   /**
    * What the endpoints of one process share.
    *
    * @param endpoints a thread-safe map from instance to messenger
    */
-  record ProcessContext(
-      TransportConfig config,
-      FrameBufferPool bufferPool,
-      Map<Integer, EndpointMessenger> endpoints) {}
+  record ProcessContext(TransportConfig config, Map<Integer, EndpointMessenger> endpoints) {}
 
   private record Registration<M>(RecordCodec<M> codec, BiConsumer<Endpoint, M> handler) {}
 
@@ -49,6 +50,8 @@ abstract sealed class EndpointMessenger implements Messenger
   private final List<PeerListener> listeners = new ArrayList<>();
   private final LoopCounter localFrames;
   private final LoopCounter remoteFrames;
+  private final List<FrameQueue> queues = new ArrayList<>();
+  private long keptBufferBytes;
   private @Nullable PeerFilter peerFilter;
 
   EndpointMessenger(Environment environment, Endpoint localEndpoint, ProcessContext process) {
@@ -57,6 +60,10 @@ abstract sealed class EndpointMessenger implements Messenger
     this.process = process;
     this.localFrames = LoopCounter.register(environment.metrics(), FRAMES_METER, "peer", "local");
     this.remoteFrames = LoopCounter.register(environment.metrics(), FRAMES_METER, "peer", "remote");
+    environment
+        .loop()
+        .schedulePeriodic(
+            BUFFER_CHECK_INTERVAL, () -> queues.forEach(FrameQueue::freeOversizedBuffers));
   }
 
   abstract void sendToOtherNode(Endpoint peer, Lane lane, Message message);
@@ -132,8 +139,7 @@ abstract sealed class EndpointMessenger implements Messenger
 
   /** Returns a new queue to {@code target}, for frames that originate on {@code sourceNodeId}. */
   final FrameQueue createQueue(EndpointMessenger target, int sourceNodeId) {
-    return new FrameQueue(
-        this,
+    return createQueue(
         target.getLoop(),
         frames -> {
           while (frames.hasRemaining()) {
@@ -141,6 +147,12 @@ abstract sealed class EndpointMessenger implements Messenger
                 sourceNodeId, requireNonNull(Frames.readFrame(frames, MAX_MESSAGE_BYTES)));
           }
         });
+  }
+
+  final FrameQueue createQueue(EventLoop targetLoop, Consumer<ByteBuffer> receiver) {
+    FrameQueue queue = new FrameQueue(this, targetLoop, receiver);
+    queues.add(queue);
+    return queue;
   }
 
   final void handleFrame(int nodeId, ByteBuffer frame) {
@@ -200,8 +212,17 @@ abstract sealed class EndpointMessenger implements Messenger
     return process.config();
   }
 
-  final FrameBufferPool getBufferPool() {
-    return process.bufferPool();
+  /** Returns whether a queue may keep a buffer of {@code bytes}, and if so counts it. */
+  final boolean tryKeepBufferBytes(int bytes) {
+    if (keptBufferBytes + bytes > getConfig().maxQueuedBytes() / KEPT_BUFFER_DIVISOR) {
+      return false;
+    }
+    keptBufferBytes += bytes;
+    return true;
+  }
+
+  final void releaseBufferBytes(int bytes) {
+    keptBufferBytes -= bytes;
   }
 
   private <M> void callHandler(Registration<M> registration, Endpoint sender, ByteBuffer frame) {

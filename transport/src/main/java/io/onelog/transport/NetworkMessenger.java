@@ -42,10 +42,7 @@ public final class NetworkMessenger extends EndpointMessenger {
 
   public NetworkMessenger(
       Environment environment, Network network, Endpoint localEndpoint, TransportConfig config) {
-    super(
-        environment,
-        localEndpoint,
-        new ProcessContext(config, new FrameBufferPool(), new ConcurrentHashMap<>()));
+    super(environment, localEndpoint, new ProcessContext(config, new ConcurrentHashMap<>()));
     this.network = network;
     this.bootId = environment.loop().getRandom().nextLong();
     getProcess().endpoints().put(localEndpoint.instance(), this);

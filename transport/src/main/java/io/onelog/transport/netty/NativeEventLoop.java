@@ -13,10 +13,8 @@ import io.onelog.core.loop.WorkBudget;
 import io.onelog.core.time.ClusterClock;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +32,7 @@ public final class NativeEventLoop implements EventLoop {
   private final ContinuationQueue continuations = new ContinuationQueue(workBudget);
   private final Runnable continuationRunner = continuations::runTasks;
   private final Runnable timerRunner = this::runTimers;
-  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final TaskQueue tasks = new TaskQueue();
   private final TimerQueue timers = new TimerQueue();
   private final SocketPoller poller = new SocketPoller();
   private final String name;
@@ -107,8 +105,13 @@ public final class NativeEventLoop implements EventLoop {
 
   @Override
   public void execute(Runnable task) {
-    tasks.add(task);
-    thread.requestWakeUp();
+    if (thread.equals(Thread.currentThread())) {
+      tasks.addLocalTask(task);
+    } else {
+      tasks.addForeignTask(task);
+      // The loop may have moved meanwhile, so its thread is read again.
+      thread.requestWakeUp();
+    }
   }
 
   @Override
@@ -165,7 +168,7 @@ public final class NativeEventLoop implements EventLoop {
     }
     // A due timer follows the earlier tasks, whose messages may make it obsolete.
     if (timers.hasDueTask(cycleNanos)) {
-      tasks.add(timerRunner);
+      tasks.addLocalTask(timerRunner);
     }
     finishCycle();
   }
@@ -241,7 +244,7 @@ public final class NativeEventLoop implements EventLoop {
 
   private void finishCycle() {
     int taskCount = 0;
-    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+    for (Runnable task = tasks.pollTask(); task != null; task = tasks.pollTask()) {
       runGuarded(task);
       if (++taskCount % TASKS_PER_CLOCK_READ == 0
           && readMonotonicNanos() - cycleNanos > MAX_TASK_NANOS_PER_CYCLE) {
