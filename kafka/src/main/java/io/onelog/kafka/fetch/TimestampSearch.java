@@ -61,6 +61,7 @@ final class TimestampSearch implements ReadListener {
     while (reader.next()) {
       if (reader.getTimestamp() >= timestampMillis) {
         result = new Found(reader.getOffset(), reader.getTimestamp(), entry.getEpoch());
+        reader.releaseBuffer();
         return false;
       }
     }
