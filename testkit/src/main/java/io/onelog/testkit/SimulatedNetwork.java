@@ -36,6 +36,10 @@ public final class SimulatedNetwork {
     maxDelayNanos = max.toNanos();
   }
 
+  public Duration getMaxDelay() {
+    return Duration.ofNanos(maxDelayNanos);
+  }
+
   /** Sets how many unread bytes the kernels hold for one direction of a connection. */
   public void setWindowBytes(int windowBytes) {
     this.windowBytes = windowBytes;

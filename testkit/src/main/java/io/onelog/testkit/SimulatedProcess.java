@@ -8,6 +8,8 @@ import java.util.concurrent.Executor;
 
 /** One run of a program on a host. It is its own main loop, and may have further loops. */
 public final class SimulatedProcess extends SimulatedLoop {
+  private int connectionResetCount;
+
   private final ProcessState state;
 
   SimulatedProcess(Simulator simulator, SimulatedHost host) {
@@ -28,6 +30,10 @@ public final class SimulatedProcess extends SimulatedLoop {
   /** Passes each task to {@code taskRunner}, which runs it at once and may handle its failure. */
   public void setTaskRunner(Executor taskRunner) {
     state.taskRunner = taskRunner;
+  }
+
+  public int getConnectionResetCount() {
+    return connectionResetCount;
   }
 
   public boolean isPaused() {
@@ -56,6 +62,7 @@ public final class SimulatedProcess extends SimulatedLoop {
 
   /** Resets every connection of this process, as a middlebox would. */
   public void resetConnections() {
+    connectionResetCount++;
     state.loops.forEach(loop -> loop.getSockets().resetConnections());
   }
 

@@ -10,15 +10,18 @@ import io.onelog.simulation.history.SimulatedMessage;
 
 /**
  * A subscription gets no message that was acknowledged before its SUBSCRIBE, unless a node
- * proceeded without the shard of that message between that SUBSCRIBE and its SUBACK.
+ * proceeded without the shard of that message between that SUBSCRIBE and its SUBACK, and by the
+ * {@link AnnouncementModel} need not have known of its commit.
  */
 final class SubscriptionStartChecker extends Checker {
   private final IncompleteBarriers incompleteBarriers;
+  private final AnnouncementModel announcements;
   private final Coverage coverage;
 
   SubscriptionStartChecker(History history, SimulatedCluster cluster, Coverage coverage) {
     super("subscription-start");
     incompleteBarriers = history.getIncompleteBarriers();
+    announcements = new AnnouncementModel(cluster, incompleteBarriers);
     this.coverage = coverage;
     incompleteBarriers.setRegistrySupplier(
         () ->
@@ -28,6 +31,7 @@ final class SubscriptionStartChecker extends Checker {
   @Override
   public void onEvent(Event event) {
     incompleteBarriers.takeSample();
+    announcements.takeSample();
     if (event
             instanceof
             Event.Delivered(ObservedSubscription subscription, SimulatedMessage message, _, _)
@@ -36,6 +40,7 @@ final class SubscriptionStartChecker extends Checker {
       require(
           incompleteBarriers.allowsEarlyDelivery(
               message.getOrigin().partition()::equals,
+              message.getAcknowledgedNanos(),
               subscription.getRequestedNanos(),
               subscription.getConfirmedNanos()),
           subscription,

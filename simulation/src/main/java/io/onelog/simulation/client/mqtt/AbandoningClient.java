@@ -177,6 +177,7 @@ public final class AbandoningClient implements Client {
             .getIncompleteBarriers()
             .allowsEarlyDelivery(
                 context.shape().computePartition("mqtt", TOPIC)::equals,
+                lastReceivedNanos,
                 subscribedAtNanos,
                 subackNanos);
   }

@@ -123,6 +123,7 @@ public final class MeterClients {
   private final class Viewer extends SessionEndpoint {
     private int[] versions = new int[TOPIC_COUNT];
     private int[] minFirstVersions = new int[TOPIC_COUNT];
+    private long[] minFirstVersionNanos = new long[TOPIC_COUNT];
     private long connectedNanos;
 
     Viewer(ClientContext context) {
@@ -133,6 +134,7 @@ public final class MeterClients {
     void onConnected() {
       versions = new int[TOPIC_COUNT];
       minFirstVersions = acknowledgedVersions.clone();
+      minFirstVersionNanos = acknowledgedNanos.clone();
       connectedNanos = context.getNowNanos();
     }
 
@@ -173,6 +175,7 @@ public final class MeterClients {
               .getIncompleteBarriers()
               .allowsEarlyDelivery(
                   shard -> !ClusterShape.TOPICS.contains(shard.topic()),
+                  minFirstVersionNanos[getTopicIndex(value)],
                   connectedNanos,
                   isSubscribed() ? getSubackNanos() : context.getNowNanos());
     }
