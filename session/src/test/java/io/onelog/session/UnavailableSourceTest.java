@@ -181,6 +181,32 @@ class UnavailableSourceTest {
         .containsExactly("before first", "after first", "before second", "after second");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void shouldKeepDifferentStartsOfTwoFiltersAcrossFailovers(int failoverCount) {
+    String otherTopic = "devices/other/commands";
+    ShardId source = new ShardId(COMMANDS, 0);
+    cluster.runForSeconds(2);
+    // The replicas keep announcing commits, but no barrier is confirmed.
+    cluster.getShard(source).setAvailable(false, true);
+    subscribeAndWait(TOPIC, Duration.ofSeconds(3));
+    produceMessage(0, "after first");
+    cluster.produce(source, List.of(createMessage(otherTopic, 1, "before second")));
+    cluster.runForSeconds(2);
+    subscribeAndWait("devices/+/commands", Duration.ofMillis(50));
+    assertThat(results).hasSize(2);
+    cluster.produce(source, List.of(createMessage(otherTopic, 1, "after second")));
+    for (int count = 0; count < failoverCount; count++) {
+      cluster.failOver(cluster.getSessionShard("d1"), 0);
+      cluster.runForSeconds(2);
+    }
+
+    setAvailable(0, true);
+    cluster.runForSeconds(6);
+
+    assertThat(device.payloads).containsExactly("after first", "after second");
+  }
+
   @Test
   void shouldSendMessagesRetainedDuringOutageInOrder() {
     cluster.runForSeconds(2);
