@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Counts the messages that routing needs, for clusters of different sizes. */
 class RoutingCostTest {
   private static final int SHARD_LOOP_COUNT = 4;
+  private static final int GATEWAYS_PER_NODE = 2;
   private static final int DEVICES_PER_SHARD = 8;
 
   /** About the rate of a storage node in the fleet. */
@@ -41,15 +42,17 @@ class RoutingCostTest {
   })
   void shouldSendEachCommandToOneShardLoopWithoutARequest(
       int nodeCount, int shardCount, boolean isKeyClientId) {
+    int gatewayCount = nodeCount * GATEWAYS_PER_NODE;
     SessionCluster cluster =
         new SessionCluster(
             1,
             isKeyClientId
                 ? SessionCluster.createConfig(SMALL_FILTER_BIT_COUNT)
                 : SessionConfig.DEFAULT,
-            new SessionCluster.Shape(nodeCount, SHARD_LOOP_COUNT, shardCount, 2));
+            new SessionCluster.Shape(nodeCount, SHARD_LOOP_COUNT, shardCount, gatewayCount));
     List<Device> devices =
-        subscribeDevices(cluster, shardCount * DEVICES_PER_SHARD, isKeyClientId ? "k" : "client");
+        subscribeDevices(
+            cluster, gatewayCount, shardCount * DEVICES_PER_SHARD, isKeyClientId ? "k" : "client");
     int commandCount = nodeCount * COMMANDS_PER_NODE_AND_SECOND * SECOND_COUNT;
 
     Counts start = Counts.of(cluster);
@@ -73,15 +76,22 @@ class RoutingCostTest {
     assertThat(counts.polls()).isZero();
     assertThat(counts.replies()).isLessThanOrEqualTo(counts.polledRecords() + periodicCount);
     assertThat(counts.announcements()).isLessThanOrEqualTo(periodicCount / SHARD_LOOP_COUNT);
+    // A command needs at most a reply to a poll, a delivery and an acknowledgment.
+    long heartbeatCount = 2L * gatewayCount * loopCount * SECOND_COUNT;
+    assertThat(counts.frames())
+        .isBetween(
+            (long) commandCount,
+            3L * commandCount + periodicCount + counts.announcements() + heartbeatCount);
   }
 
   private static List<Device> subscribeDevices(
-      SessionCluster cluster, int deviceCount, String clientIdPrefix) {
+      SessionCluster cluster, int gatewayCount, int deviceCount, String clientIdPrefix) {
     List<Device> devices =
         IntStream.range(0, deviceCount)
             .mapToObj(index -> new Device(cluster, clientIdPrefix + index))
             .toList();
-    IntStream.range(0, deviceCount).forEach(index -> devices.get(index).startConnect(index % 2));
+    IntStream.range(0, deviceCount)
+        .forEach(index -> devices.get(index).startConnect(index % gatewayCount));
     cluster.settle();
     List<SubscribeResult> results = new ArrayList<>();
     for (int index = 0; index < deviceCount; index++) {
@@ -97,14 +107,20 @@ class RoutingCostTest {
   }
 
   private record Counts(
-      long scannedRecords, long polledRecords, long polls, long replies, long announcements) {
+      long scannedRecords,
+      long polledRecords,
+      long polls,
+      long replies,
+      long announcements,
+      long frames) {
     static Counts of(SessionCluster cluster) {
       return new Counts(
           cluster.getCount("onelog.session.records.scanned"),
           cluster.getMessageCount(SourceMessage.class),
           cluster.getMessageCount(Poll.class),
           cluster.getMessageCount(Poll.Reply.class),
-          cluster.getMessageCount(CommitOffsets.class));
+          cluster.getMessageCount(CommitOffsets.class),
+          cluster.getCount("onelog.transport.frames.sent"));
     }
 
     Counts subtract(Counts other) {
@@ -113,7 +129,8 @@ class RoutingCostTest {
           polledRecords - other.polledRecords,
           polls - other.polls,
           replies - other.replies,
-          announcements - other.announcements);
+          announcements - other.announcements,
+          frames - other.frames);
     }
   }
 }

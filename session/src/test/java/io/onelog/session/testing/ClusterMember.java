@@ -1,6 +1,5 @@
 package io.onelog.session.testing;
 
-import io.micrometer.core.instrument.Counter;
 import io.onelog.core.HostPort;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.session.protocol.GatewayFrame;
@@ -74,8 +73,8 @@ public class ClusterMember {
   }
 
   double getCount(String name, String... tags) {
-    return process.getEnvironment().metrics().find(name).tags(tags).counters().stream()
-        .mapToDouble(Counter::count)
+    return process.getEnvironment().metrics().find(name).tags(tags).meters().stream()
+        .mapToDouble(meter -> meter.measure().iterator().next().getValue())
         .sum();
   }
 }

@@ -65,6 +65,7 @@ final class LogScanner {
   }
 
   private static final int RECORDS_PER_WORK_UNIT = 16;
+  private static final int READER_LIFETIME_TICKS = 100;
 
   /** A scan checks the work budget after this many records. */
   private static final int RECORDS_PER_SLICE = 2048;
@@ -72,14 +73,15 @@ final class LogScanner {
   private final int maxReplyBytes;
   private final WorkBudget workBudget;
   private final MetadataView metadataView;
-  private final RecordReader smallEntryReader;
-
-  /** Keeps a batch decompressed between its slices, while other shards' batches are scanned. */
-  private final RecordReader largeEntryReader;
-
+  private final Decompressor decompressor;
   private final Counter scannedRecords;
   private final Counter skippedRecords;
   private final Counter unmappableRecords;
+  private int tickCount;
+  private RecordReader smallEntryReader;
+
+  /** Keeps a batch decompressed between its slices, while other shards' batches are scanned. */
+  private RecordReader largeEntryReader;
 
   LogScanner(
       Environment environment,
@@ -88,6 +90,7 @@ final class LogScanner {
       Decompressor decompressor) {
     this.maxReplyBytes = config.maxReplyBytes();
     this.metadataView = metadataView;
+    this.decompressor = decompressor;
     workBudget = environment.loop().getWorkBudget();
     smallEntryReader = new RecordReader(decompressor);
     largeEntryReader = new RecordReader(decompressor);
@@ -95,6 +98,14 @@ final class LogScanner {
     scannedRecords = metrics.counter("onelog.session.records.scanned");
     skippedRecords = metrics.counter("onelog.session.records.skipped", "reason", "deleted");
     unmappableRecords = metrics.counter("onelog.session.records.skipped", "reason", "no-topic");
+  }
+
+  /** Replaces the readers periodically, because each keeps the buffer of its largest batch. */
+  void onTick() {
+    if (++tickCount % READER_LIFETIME_TICKS == 0) {
+      smallEntryReader = new RecordReader(decompressor);
+      largeEntryReader = new RecordReader(decompressor);
+    }
   }
 
   Budget createBudget() {

@@ -98,6 +98,7 @@ public final class SourceService {
 
   /** Reports the progress of each poll once per {@code maxPollWait}. */
   public void onTick() {
+    scanner.onTick();
     long nowNanos = loop.getMonotonicNanos();
     sourcesByStreamId.values().removeIf(source -> !source.checkDeadlines(nowNanos));
   }
@@ -123,11 +124,12 @@ public final class SourceService {
     for (Replica replica : committed) {
       ShardId shardId = replica.getShardId();
       StreamSource source = sourcesByStreamId.get(shardId.streamId());
-      if (source == null || !replica.isLeader()) {
+      if (source == null) {
         continue;
       }
-      source.getTail(shardId.index()).scanNewRecords();
-      if (shardId.streamId() != previousStreamId) {
+      // A new leader may commit its predecessor's last records before it is ready.
+      source.scanTail(shardId.index());
+      if (replica.isLeader() && shardId.streamId() != previousStreamId) {
         previousStreamId = shardId.streamId();
         source.resumeScans();
       }

@@ -94,6 +94,13 @@ final class StreamSource {
     pending.start();
   }
 
+  void scanTail(int shardIndex) {
+    ShardTail tail = tailsByShardIndex.get(shardIndex);
+    if (tail != null) {
+      tail.scanNewRecords();
+    }
+  }
+
   ShardTail getTail(int shardIndex) {
     return tailsByShardIndex.computeIfAbsent(
         shardIndex, index -> new ShardTail(new ShardId(streamId, index), context, livePolls));
