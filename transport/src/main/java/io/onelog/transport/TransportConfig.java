@@ -15,7 +15,9 @@ import java.time.Duration;
  * @param maxGatewayPollInterval the time between two polls of a busy gateway whose connections each
  *     send rarely. It is shorter for connections that send more often.
  * @param ioUringEnabled whether gateways batch their sends with io_uring where the kernel allows
- *     it. Disable it under a seccomp filter that kills a process for trying.
+ *     it. That nearly halves their system calls. It is off because the 0.1 to 0.4 us per reading
+ *     that they save reappear in ksoftirqd. Try it on processors whose mitigations make system
+ *     calls expensive. See journal/58-socket-path.md.
  */
 public record TransportConfig(
     Duration pingInterval,
@@ -36,7 +38,7 @@ public record TransportConfig(
           4,
           Duration.ofNanos(500_000),
           Duration.ofMillis(6),
-          true);
+          false);
 
   public TransportConfig withShardLoopCount(int count) {
     return new TransportConfig(
