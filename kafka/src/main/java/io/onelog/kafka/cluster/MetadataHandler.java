@@ -116,9 +116,11 @@ public final class MetadataHandler {
                   .setRack(broker.rack()));
     }
     // A stopped node leads no majority, and librdkafka may wait minutes for a leader that is down.
-    boolean isRedirected =
-        request.getClientState().takeRedirectRequest() && !cluster.isStopped(controllerId);
-    int aliasId = isRedirected ? controllerId : cluster.getNodeId();
+    int candidateId = cluster.isStopped(controllerId) ? cluster.getNodeId() : controllerId;
+    int aliasId =
+        request
+            .getClientState()
+            .resolveRedirect(cluster.getNodeId(), candidateId, loop.getMonotonicNanos());
 
     Map<Integer, StreamInfo> streamsById = new LinkedHashMap<>();
     if (body.topics() == null || (request.getVersion() == 0 && body.topics().isEmpty())) {

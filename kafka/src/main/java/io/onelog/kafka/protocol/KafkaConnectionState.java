@@ -1,18 +1,28 @@
 package io.onelog.kafka.protocol;
 
 import io.onelog.metadata.CommitOrigin;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What handlers remember about a connection from one request to the next. */
 public final class KafkaConnectionState {
+  /**
+   * librdkafka pipelines Metadata requests. If the second response names the former leader again
+   * before the partition has moved, it fetches from the wrong node and ignores later responses.
+   */
+  private static final long REDIRECT_NANOS = Duration.ofMillis(100).toNanos();
+
   private final long connectionId;
   private final long acceptedAtNanos;
   private final AtomicBoolean redirectRequested = new AtomicBoolean();
 
   /** The last controller version that the node had received. Confined to the main loop. */
   private long acceptedAtVersion;
+
+  private int redirectNodeId;
+  private long redirectEndNanos;
 
   /** Confined to the connection's loop. */
   private @Nullable Attachment attachment;
@@ -52,13 +62,22 @@ public final class KafkaConnectionState {
     return attachment == null ? 0 : attachment.getMemoryBytes();
   }
 
-  /** Makes the next Metadata response name other nodes for the shards that have no quorum. */
+  /** Makes the next Metadata responses name another node for the shards that have no quorum. */
   public void requestRedirect() {
     redirectRequested.set(true);
   }
 
-  /** Returns and clears the flag of {@link #requestRedirect}. */
-  public boolean takeRedirectRequest() {
-    return redirectRequested.getAndSet(false);
+  /**
+   * Returns the node that a Metadata response names in place of {@code localNodeId}. Call it on the
+   * main loop.
+   *
+   * @param candidateNodeId the target of a requested redirect that starts now
+   */
+  public int resolveRedirect(int localNodeId, int candidateNodeId, long nowNanos) {
+    if (redirectRequested.getAndSet(false) && nowNanos >= redirectEndNanos) {
+      redirectNodeId = candidateNodeId;
+      redirectEndNanos = nowNanos + REDIRECT_NANOS;
+    }
+    return nowNanos < redirectEndNanos ? redirectNodeId : localNodeId;
   }
 }

@@ -124,7 +124,7 @@ class ReadsWithoutQuorumTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void shouldSendExhaustedConsumerToAnotherNodeOnce(int replicaIndex) {
+  void shouldSendExhaustedConsumerToAnotherNodeBriefly(int replicaIndex) {
     appendValues(cluster.connectToLeader(0), "a", "b");
     cluster.runFor(Duration.ofSeconds(1));
     survivorId = shard.replicas().get(replicaIndex);
@@ -146,9 +146,12 @@ class ReadsWithoutQuorumTest {
     }
 
     assertError(fetch(survivor, 2).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
+    int otherId = describeTopic(survivor, TOPIC).partitions().getFirst().leaderId();
+    assertThat(otherId).isNotEqualTo(survivorId).isNotNegative();
     assertThat(describeTopic(survivor, TOPIC).partitions().getFirst().leaderId())
-        .isNotEqualTo(survivorId)
-        .isNotNegative();
+        .as("the leader in an immediately following response")
+        .isEqualTo(otherId);
+    cluster.runFor(Duration.ofMillis(100));
     assertThat(describeTopic(survivor, TOPIC).partitions().getFirst().leaderId())
         .isEqualTo(survivorId);
   }
