@@ -64,8 +64,8 @@ public record SessionConfig(Limits limits, Timeouts timeouts, Routing routing) {
    *
    * @param batchInterval the least time between two frames from a gateway to a storage node; zero
    *     sends once per loop cycle
-   * @param tickInterval the resolution of a storage node's timers, and the longest time for which a
-   *     PUBACK or PUBCOMP stays out of the log
+   * @param tickInterval the resolution of a storage node's timers, and the unit of the time for
+   *     which a PUBACK or PUBCOMP stays out of the log
    * @param retryDelay the wait before a refused request is repeated
    * @param heartbeatInterval how often a gateway confirms its channels
    * @param requestTimeout the silence after which a channel, poll or read is given up

@@ -166,16 +166,8 @@ class UnavailableSourceTest {
     produceMessage(0, "after first");
     cluster.produce(source, List.of(createMessage(otherTopic, 1, "before second")));
     cluster.runForSeconds(1);
-    subscribeAndWait("devices/+/commands", Duration.ofMillis(50));
-    assertThat(results).hasSize(2);
-    cluster.produce(source, List.of(createMessage(otherTopic, 1, "after second")));
 
-    for (int count = 0; count < failoverCount; count++) {
-      cluster.failOver(cluster.getSessionShard("d1"), 0);
-      cluster.runForSeconds(2);
-    }
-    setAvailable(0, true);
-    cluster.runForSeconds(6);
+    subscribeToWildcardAndRecover(otherTopic, failoverCount);
 
     assertThat(device.payloads)
         .containsExactly("before first", "after first", "before second", "after second");
@@ -193,16 +185,8 @@ class UnavailableSourceTest {
     produceMessage(0, "after first");
     cluster.produce(source, List.of(createMessage(otherTopic, 1, "before second")));
     cluster.runForSeconds(2);
-    subscribeAndWait("devices/+/commands", Duration.ofMillis(50));
-    assertThat(results).hasSize(2);
-    cluster.produce(source, List.of(createMessage(otherTopic, 1, "after second")));
-    for (int count = 0; count < failoverCount; count++) {
-      cluster.failOver(cluster.getSessionShard("d1"), 0);
-      cluster.runForSeconds(2);
-    }
 
-    setAvailable(0, true);
-    cluster.runForSeconds(6);
+    subscribeToWildcardAndRecover(otherTopic, failoverCount);
 
     assertThat(device.payloads).containsExactly("after first", "after second");
   }
@@ -319,6 +303,19 @@ class UnavailableSourceTest {
     cluster.runForSeconds(6);
 
     assertThat(device.payloads).containsExactly("after");
+  }
+
+  private void subscribeToWildcardAndRecover(String otherTopic, int failoverCount) {
+    subscribeAndWait("devices/+/commands", Duration.ofMillis(50));
+    assertThat(results).hasSize(2);
+    cluster.produce(
+        new ShardId(COMMANDS, 0), List.of(createMessage(otherTopic, 1, "after second")));
+    for (int count = 0; count < failoverCount; count++) {
+      cluster.failOver(cluster.getSessionShard("d1"), 0);
+      cluster.runForSeconds(2);
+    }
+    setAvailable(0, true);
+    cluster.runForSeconds(6);
   }
 
   private void restartAllNodes() {

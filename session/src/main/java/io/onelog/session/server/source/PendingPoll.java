@@ -338,6 +338,8 @@ final class PendingPoll {
     if (position != sentOffsets[slot]) {
       pages.add(new MessagePage(poll.shardIndexes()[slot], sentOffsets[slot], position, messages));
       sentOffsets[slot] = position;
+      // The tail moves back if a poll that is behind it becomes live.
+      positions[slot] = position;
     }
   }
 
