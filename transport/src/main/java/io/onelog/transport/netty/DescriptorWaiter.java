@@ -29,7 +29,6 @@ final class DescriptorWaiter implements AutoCloseable {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
   private final FileDescriptor wakeUpEvent = Native.newEventFd();
-  private final CpuPinning pinning = new CpuPinning();
   private final AtomicBoolean needsWakeUp = new AtomicBoolean();
   private final MemorySegment timeout = Arena.ofAuto().allocate(JAVA_LONG, 2);
   private MemorySegment requests = MemorySegment.NULL;
@@ -66,11 +65,7 @@ final class DescriptorWaiter implements AutoCloseable {
     }
     timeout.setAtIndex(JAVA_LONG, 0, timeoutNanos / NANOS_PER_SECOND);
     timeout.setAtIndex(JAVA_LONG, 1, timeoutNanos % NANOS_PER_SECOND);
-    if (timeoutNanos > 0) {
-      pinning.pinThread();
-    }
     int readyCount = PollCalls.waitForDescriptors(requests, descriptorCount + 1L, timeout);
-    pinning.unpinThread();
     needsWakeUp.set(false);
     if (readyCount > 0 && isReadable(descriptorCount)) {
       Native.eventFdRead(wakeUpEvent.intValue());
