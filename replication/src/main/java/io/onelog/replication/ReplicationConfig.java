@@ -23,12 +23,12 @@ public record ReplicationConfig(
 
   public static final ReplicationConfig DEFAULT =
       new ReplicationConfig(
-          Duration.ofMillis(3),
+          Duration.ofNanos(1_250_000),
           Duration.ofMillis(10),
           new Limits(MIB, 32 * MIB, 8 * MIB, 256, 2 * MIB, 256 * KIB, 4, 16 * MIB),
           new Timeouts(
               Duration.ofMillis(100),
-              Duration.ofMillis(15),
+              Duration.ofMillis(20),
               Duration.ofSeconds(1),
               Duration.ofSeconds(10),
               Duration.ofSeconds(3),

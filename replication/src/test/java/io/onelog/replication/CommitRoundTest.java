@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** When commit rounds start, and how many entries and syncs they make. All times are simulated. */
 class CommitRoundTest {
   private static final Duration INTERVAL = ReplicationConfig.DEFAULT.groupCommitInterval();
-  private static final int WRITES_PER_INTERVAL = 5;
+  private static final int WRITES_PER_INTERVAL = 2;
 
   private final TestCluster cluster =
       new TestCluster(
@@ -47,10 +47,10 @@ class CommitRoundTest {
     List<Replica> leaders = cluster.listLeaders(0);
     long deferredRoundCount = ReplicationConfig.DEFAULT.maxFlushDeferral().dividedBy(INTERVAL);
 
-    assertThat(writeFor(60, leaders.subList(0, 1), cluster::tryDeferrableWrite)).isGreaterThan(150);
+    assertThat(writeFor(60, leaders.subList(0, 1), cluster::tryDeferrableWrite)).isGreaterThan(75);
     writeFor(10, leaders, cluster::tryDeferrableWrite);
-    assertThat(writeFor(60, leaders, cluster::tryDeferrableWrite))
-        .isEqualTo(60 / deferredRoundCount);
+    assertThat(writeFor(10 * deferredRoundCount, leaders, cluster::tryDeferrableWrite))
+        .isEqualTo(10);
   }
 
   @Test
@@ -69,6 +69,8 @@ class CommitRoundTest {
 
   @Test
   void shouldSyncOncePerRoundForEntriesOfAllNodes() {
+    // A follower waits only a sixth of the interval for the second frame.
+    cluster.getSimulator().getNetwork().setDelay(INTERVAL.dividedBy(24), INTERVAL.dividedBy(6));
     List<Replica> leaders =
         cluster.getShard().replicas().stream()
             .flatMap(nodeId -> cluster.listLeaders(nodeId).stream().limit(4))
@@ -102,7 +104,7 @@ class CommitRoundTest {
   }
 
   /** Writes to all {@code leaders}, and returns the number of new entries of the first. */
-  private long writeFor(int intervalCount, List<Replica> leaders, Predicate<Replica> write) {
+  private long writeFor(long intervalCount, List<Replica> leaders, Predicate<Replica> write) {
     long firstIndex = leaders.getFirst().getLastIndex();
     for (int step = 0; step < intervalCount * WRITES_PER_INTERVAL; step++) {
       assertThat(leaders).allMatch(write);
