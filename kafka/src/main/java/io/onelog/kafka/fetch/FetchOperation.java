@@ -11,7 +11,9 @@ import io.onelog.metadata.StreamInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -66,8 +68,11 @@ final class FetchOperation {
   private final List<PartitionRead> reads = new ArrayList<>();
   private final List<LoopFetch> parts = new ArrayList<>();
 
-  /** The parts that found no records in the latest round, and so watch their shards. */
+  /** The parts that found no records in their latest read, and so watch their shards. */
   private final List<LoopFetch> waitingParts = new ArrayList<>(0);
+
+  /** The parts whose latest result may be out of date. */
+  private final Set<LoopFetch> changedParts = new LinkedHashSet<>();
 
   private final FetchHistory history;
   private final long receivedNanos;
@@ -80,7 +85,7 @@ final class FetchOperation {
   private int pendingPartCount;
   private int copiedBytes;
   private boolean isRoundReconfirmed;
-  private boolean hasChanged;
+
   private boolean hasPermit;
   private boolean isPaced;
   private boolean isIsolated;
@@ -124,9 +129,9 @@ final class FetchOperation {
     context.loop().execute(() -> completePart(part, sizeBytes, isNodeIsolated));
   }
 
-  /** Called on a shard loop after a commit or a change of the metadata. */
-  void reportChange() {
-    context.loop().execute(this::handleChange);
+  /** Called on the shard loop of {@code part} after a commit or a change of the metadata. */
+  void reportChange(LoopFetch part) {
+    context.loop().execute(() -> handleChange(List.of(part)));
   }
 
   /** Called on any I/O loop. */
@@ -165,16 +170,20 @@ final class FetchOperation {
     }
   }
 
-  /** Shares {@code cachedBytes} among the shard loops in proportion to their partitions. */
   private void startRound(int cachedBytes) {
+    startRound(parts, cachedBytes);
+  }
+
+  /** Shares {@code cachedBytes} among the shard loops in proportion to their partitions. */
+  private void startRound(List<LoopFetch> readParts, int cachedBytes) {
     cancelTimer();
     discardRecords();
     state = State.READING;
-    hasChanged = false;
-    isRoundReconfirmed = reconfirmation == Reconfirmation.ENDED;
-    waitingParts.clear();
-    pendingPartCount = parts.size();
-    for (LoopFetch part : parts) {
+    changedParts.clear();
+    isRoundReconfirmed = reconfirmation == Reconfirmation.ENDED || parts.isEmpty();
+    waitingParts.removeAll(readParts);
+    pendingPartCount = readParts.size();
+    for (LoopFetch part : readParts) {
       int shareBytes = (int) ((long) cachedBytes * part.getReads().size() / partitionCount);
       part.getReader().loop().execute(() -> part.startRead(shareBytes));
     }
@@ -245,7 +254,7 @@ final class FetchOperation {
           (part, onDone) -> part.reconfirmLeaders(receivedNanos, onDone),
           () -> {
             reconfirmation = Reconfirmation.ENDED;
-            handleChange();
+            handleChange(parts);
           });
     }
     watchShards();
@@ -253,15 +262,15 @@ final class FetchOperation {
 
   private void watchShards() {
     state = State.WATCHING;
-    if (hasChanged) {
-      startRound(maxBytes);
+    if (!changedParts.isEmpty()) {
+      startRound(List.copyOf(changedParts), maxBytes);
     }
   }
 
-  private void handleChange() {
-    hasChanged = true;
+  private void handleChange(List<LoopFetch> newChangedParts) {
+    changedParts.addAll(newChangedParts);
     if (state == State.WATCHING) {
-      startRound(maxBytes);
+      watchShards();
     }
   }
 

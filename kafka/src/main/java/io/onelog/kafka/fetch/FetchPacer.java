@@ -15,6 +15,9 @@ final class FetchPacer {
   /** The interval for each record per second: 40 ms at 10,000 records per second. */
   private static final double INTERVAL_NANOS_PER_RATE = 4_000;
 
+  /** Above this many partitions, the cost of a fetch and its interval grow with their number. */
+  private static final double PARTITIONS_PER_FIXED_COST = 64;
+
   private static final int TARGET_RESPONSE_BYTES = 1 << 20;
   private static final int TARGET_BYTES_PER_PARTITION = 16 << 10;
   private static final double NANOS_PER_SECOND = 1e9;
@@ -56,6 +59,7 @@ final class FetchPacer {
                 * NANOS_PER_SECOND
                 / Math.max(elapsedNanos, config.minPacingInterval().toNanos())
             : 0;
+    intervalByRateNanos *= Math.max(1, reads.size() / PARTITIONS_PER_FIXED_COST);
     double intervalBySizeNanos = (double) elapsedNanos * targetBytes / sizeBytes;
     long intervalNanos =
         Long.highestOneBit(

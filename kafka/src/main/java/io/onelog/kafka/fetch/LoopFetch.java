@@ -58,7 +58,7 @@ final class LoopFetch {
 
   void wake() {
     stopWaiting();
-    operation.reportChange();
+    operation.reportChange(this);
   }
 
   void stopWaiting() {
