@@ -15,7 +15,7 @@ final class AttachedMessenger extends EndpointMessenger {
       Environment environment, Endpoint endpoint, NetworkMessenger owner, EndpointRelay relay) {
     super(environment, endpoint, owner.getProcess());
     this.owner = owner;
-    this.outboundQueue = createQueue(owner.getLoop(), relay::sendFrames);
+    this.outboundQueue = createQueue(owner.getLoop(), relay::sendFrames, this::reportOutboundLoss);
   }
 
   @Override
@@ -55,5 +55,16 @@ final class AttachedMessenger extends EndpointMessenger {
   /** Runs {@code task} on the owner's loop, in order with this endpoint's messages. */
   void executeOnOwner(Runnable task) {
     outboundQueue.executeInOrder(task);
+  }
+
+  /** Another node learns of a loss only from a closed connection. */
+  private void reportOutboundLoss() {
+    for (int nodeId : listKnownNodeIds()) {
+      if (nodeId != getLocalEndpoint().nodeId()) {
+        owner.getLoop().execute(() -> owner.disconnectNode(nodeId));
+        handleLinkEvent(nodeId, LinkEvent.DISCONNECTED);
+        handleLinkEvent(nodeId, LinkEvent.BULK_DISCONNECTED);
+      }
+    }
   }
 }

@@ -130,7 +130,7 @@ abstract sealed class EndpointMessenger implements Messenger
     if (queue == null) {
       EndpointMessenger target = process.endpoints().get(instance);
       if (target != null) {
-        queue = createQueue(target, localEndpoint.nodeId());
+        queue = createQueue(target, localEndpoint.nodeId(), () -> reportLocalLoss(target));
         localQueues.put(instance, queue);
       }
     }
@@ -138,7 +138,8 @@ abstract sealed class EndpointMessenger implements Messenger
   }
 
   /** Returns a new queue to {@code target}, for frames that originate on {@code sourceNodeId}. */
-  final FrameQueue createQueue(EndpointMessenger target, int sourceNodeId) {
+  final FrameQueue createQueue(
+      EndpointMessenger target, int sourceNodeId, Runnable overflowHandler) {
     return createQueue(
         target.getLoop(),
         frames -> {
@@ -146,11 +147,13 @@ abstract sealed class EndpointMessenger implements Messenger
             target.handleFrame(
                 sourceNodeId, requireNonNull(Frames.readFrame(frames, MAX_MESSAGE_BYTES)));
           }
-        });
+        },
+        overflowHandler);
   }
 
-  final FrameQueue createQueue(EventLoop targetLoop, Consumer<ByteBuffer> receiver) {
-    FrameQueue queue = new FrameQueue(this, targetLoop, receiver);
+  final FrameQueue createQueue(
+      EventLoop targetLoop, Consumer<ByteBuffer> receiver, Runnable overflowHandler) {
+    FrameQueue queue = new FrameQueue(this, targetLoop, receiver, overflowHandler);
     queues.add(queue);
     return queue;
   }
@@ -183,17 +186,12 @@ abstract sealed class EndpointMessenger implements Messenger
     if (event.isLoss()) {
       knownPeers.values().stream().filter(peer -> peer.nodeId() == nodeId).forEach(peers::add);
     }
-    for (Endpoint peer : peers) {
-      List.copyOf(listeners).forEach(listener -> event.notifyListener(listener, peer));
-    }
+    peers.forEach(peer -> notifyListeners(peer, event));
   }
 
-  /** Called when one of this endpoint's queues has overflowed. Any peer may be affected. */
-  void reportDiscardedFrames() {
-    for (int nodeId : knownPeers.values().stream().map(Endpoint::nodeId).distinct().toList()) {
-      handleLinkEvent(nodeId, LinkEvent.DISCONNECTED);
-      handleLinkEvent(nodeId, LinkEvent.BULK_DISCONNECTED);
-    }
+  /** Returns the nodes of the endpoints that this one has sent to or received from. */
+  final List<Integer> listKnownNodeIds() {
+    return knownPeers.values().stream().map(Endpoint::nodeId).distinct().toList();
   }
 
   final void countEvent(String name) {
@@ -223,6 +221,17 @@ abstract sealed class EndpointMessenger implements Messenger
 
   final void releaseBufferBytes(int bytes) {
     keptBufferBytes -= bytes;
+  }
+
+  private void notifyListeners(Endpoint peer, LinkEvent event) {
+    List.copyOf(listeners).forEach(listener -> event.notifyListener(listener, peer));
+  }
+
+  private void reportLocalLoss(EndpointMessenger target) {
+    for (LinkEvent loss : List.of(LinkEvent.DISCONNECTED, LinkEvent.BULK_DISCONNECTED)) {
+      target.getLoop().execute(() -> target.notifyListeners(localEndpoint, loss));
+      notifyListeners(target.localEndpoint, loss);
+    }
   }
 
   private <M> void callHandler(Registration<M> registration, Endpoint sender, ByteBuffer frame) {

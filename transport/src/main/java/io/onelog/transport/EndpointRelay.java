@@ -17,6 +17,11 @@ final class EndpointRelay {
   /** A connection is not read while more of its node's bytes wait for the endpoint's loop. */
   private static final int MAX_TRANSIT_BYTES = 4 << 20;
 
+  /** The same while all nodes' waiting bytes exceed their share of {@code maxQueuedBytes}. */
+  private static final int MAX_CONGESTED_TRANSIT_BYTES = 64 << 10;
+
+  private static final int TOTAL_TRANSIT_DIVISOR = 8;
+
   private final NetworkMessenger owner;
   private final AttachedMessenger endpoint;
   private final Int2ObjectHashMap<FrameQueue> inboundQueuesByNode = new Int2ObjectHashMap<>();
@@ -52,7 +57,7 @@ final class EndpointRelay {
   void forwardFrame(PeerConnection source, int nodeId, ByteBuffer frame) {
     FrameQueue queue = getInboundQueue(nodeId);
     queue.startFrame().writeRaw(frame);
-    if (queue.getTransitBytes() > MAX_TRANSIT_BYTES) {
+    if (isFull(queue)) {
       source.setReadEnabled(false);
       queue.executeInOrder(() -> owner.getLoop().execute(() -> source.setReadEnabled(true)));
     }
@@ -77,10 +82,23 @@ final class EndpointRelay {
     endpoint.getLoop().execute(() -> endpoint.setRefusingConnections(nodeId, isRefusing));
   }
 
+  private boolean isFull(FrameQueue queue) {
+    long transitBytes = queue.getTransitBytes();
+    if (transitBytes <= MAX_CONGESTED_TRANSIT_BYTES) {
+      return false;
+    }
+    long totalBytes = 0;
+    for (FrameQueue inboundQueue : inboundQueuesByNode.values()) {
+      totalBytes += inboundQueue.getTransitBytes();
+    }
+    return transitBytes > MAX_TRANSIT_BYTES
+        || totalBytes > owner.getConfig().maxQueuedBytes() / TOTAL_TRANSIT_DIVISOR;
+  }
+
   private FrameQueue getInboundQueue(int nodeId) {
     FrameQueue queue = inboundQueuesByNode.get(nodeId);
     if (queue == null) {
-      queue = owner.createQueue(endpoint, nodeId);
+      queue = owner.createQueue(endpoint, nodeId, () -> owner.disconnectNode(nodeId));
       inboundQueuesByNode.put(nodeId, queue);
     }
     return queue;

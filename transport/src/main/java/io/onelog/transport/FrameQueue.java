@@ -33,6 +33,7 @@ final class FrameQueue {
   private final EndpointMessenger sender;
   private final EventLoop targetLoop;
   private final Consumer<ByteBuffer> receiver;
+  private final Runnable overflowHandler;
   private final Runnable flusher = this::flush;
   private final List<Transfer> keptTransfers = new ArrayList<>();
   private @Nullable Transfer openTransfer;
@@ -40,11 +41,19 @@ final class FrameQueue {
   private long sentBytes;
   private volatile long handledBytes;
 
-  /** {@code receiver} gets borrowed bytes on {@code targetLoop}. */
-  FrameQueue(EndpointMessenger sender, EventLoop targetLoop, Consumer<ByteBuffer> receiver) {
+  /**
+   * {@code receiver} gets borrowed bytes on {@code targetLoop}. {@code overflowHandler} runs after
+   * frames were discarded, and must tell their sender and their receiver.
+   */
+  FrameQueue(
+      EndpointMessenger sender,
+      EventLoop targetLoop,
+      Consumer<ByteBuffer> receiver,
+      Runnable overflowHandler) {
     this.sender = sender;
     this.targetLoop = targetLoop;
     this.receiver = receiver;
+    this.overflowHandler = overflowHandler;
   }
 
   /** Returns the buffer to which the caller appends one frame. */
@@ -56,9 +65,9 @@ final class FrameQueue {
     return openTransfer.frames;
   }
 
-  /** Returns the size of the earlier cycles' frames that the receiver has yet to handle. */
+  /** Returns the size of the frames that the receiver has yet to handle. */
   long getTransitBytes() {
-    return sentBytes - handledBytes;
+    return sentBytes - handledBytes + (openTransfer == null ? 0 : openTransfer.frames.getSize());
   }
 
   /** Runs {@code task} on the target loop, after the frames so far and before all later ones. */
@@ -97,7 +106,7 @@ final class FrameQueue {
     }
     if (getTransitBytes() > sender.getConfig().maxQueuedBytes()) {
       sender.countEvent("overflows");
-      sender.reportDiscardedFrames();
+      overflowHandler.run();
       return;
     }
     recentPeakBytes = Math.max(recentPeakBytes, transfer.frames.getSize());

@@ -107,13 +107,6 @@ public final class NetworkMessenger extends EndpointMessenger {
         .forEach(PeerConnection::abort);
   }
 
-  /** The frames may be another node's, which learns of a loss only from a closed connection. */
-  @Override
-  void reportDiscardedFrames() {
-    connections.forEach(PeerConnection::abort);
-    handleLinkEvent(getLocalEndpoint().nodeId(), LinkEvent.DISCONNECTED);
-  }
-
   /** Passes a frame of {@code nodeId} to the endpoint that it names. */
   void routeFrame(PeerConnection source, int nodeId, ByteBuffer frame) {
     int instance = Frames.getTargetInstance(frame);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.TypeId;
+import io.onelog.testkit.SimulatedLoop;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
 import java.nio.ByteBuffer;
@@ -32,6 +33,7 @@ class AttachedMessengerTest {
     final Endpoint counterpart;
     final List<Numbered> received = new ArrayList<>();
     final List<Endpoint> senders = new ArrayList<>();
+    final List<Endpoint> disconnectedPeers = new ArrayList<>();
     int lossCount;
     int nextSequence;
 
@@ -55,6 +57,7 @@ class AttachedMessengerTest {
 
     @Override
     public void onDisconnected(Endpoint peer) {
+      disconnectedPeers.add(peer);
       if (peer.equals(counterpart)) {
         lossCount++;
       }
@@ -134,6 +137,66 @@ class AttachedMessengerTest {
   }
 
   @Test
+  void shouldLimitWhatAllNodesTogetherQueueForAStalledLoop() {
+    int senderCount = 20;
+    Node target = startNode(simulator, 0, 1);
+    SimulatedLoop stalledLoop = target.process().createLoop("stalled");
+    ShardLoop receiver =
+        new ShardLoop(target.main().attachEndpoint(stalledLoop.getEnvironment(), 1));
+    ShardLoop observer = target.loops().getFirst();
+    stalledLoop.setStalled(true);
+
+    for (int nodeId = 1; nodeId <= senderCount; nodeId++) {
+      ShardLoop sender = startNode(simulator, nodeId, 1).loops().getFirst();
+      sender.messenger.setAddress(0, target.process().getHost().getAddress(PORT));
+      for (int count = 0; count < 3; count++) {
+        sender.sendTo(receiver.messenger.getLocalEndpoint(), 1 << 20);
+        // Its arrival shows that the connection was read beyond the preceding MiB.
+        sender.sendTo(observer.messenger.getLocalEndpoint(), 0);
+      }
+    }
+    simulator.runFor(Duration.ofSeconds(2));
+    int queuedMib = observer.received.size();
+    stalledLoop.setStalled(false);
+    simulator.runFor(TIMEOUT);
+
+    assertThat(queuedMib).isBetween(1, 16);
+    assertThat(receiver.received).hasSize(3 * senderCount);
+  }
+
+  @Test
+  void shouldReportALocalOverflowToBothEndsAndNoOtherLoss() {
+    Node node = startNode(simulator, 0, 1);
+    startNode(simulator, 1, 1);
+    ShardLoop sender = node.loops().getFirst();
+    SimulatedLoop stalledLoop = node.process().createLoop("stalled");
+    ShardLoop receiver = new ShardLoop(node.main().attachEndpoint(stalledLoop.getEnvironment(), 1));
+    sender.sendTo(sender.counterpart, 0);
+
+    overflowQueue(sender, receiver.messenger.getLocalEndpoint(), stalledLoop);
+
+    assertThat(receiver.disconnectedPeers).containsOnly(sender.messenger.getLocalEndpoint());
+    assertThat(sender.disconnectedPeers).containsOnly(receiver.messenger.getLocalEndpoint());
+  }
+
+  @Test
+  void shouldReportAnOverflowBeforeTheMainLoopToOtherNodes() {
+    Node node = startNode(simulator, 0, 1);
+    ShardLoop receiver = startNode(simulator, 1, 1).loops().getFirst();
+    ShardLoop sender =
+        new ShardLoop(
+            node.main().attachEndpoint(node.process().createLoop("sender").getEnvironment(), 1));
+    sender.sendTo(receiver.messenger.getLocalEndpoint(), 0);
+    simulator.runFor(TIMEOUT);
+
+    // The queue holds the frames for all nodes, so any of them may be affected.
+    overflowQueue(sender, Endpoint.ofNode(2), node.process());
+
+    assertThat(sender.disconnectedPeers).contains(receiver.messenger.getLocalEndpoint());
+    assertThat(receiver.disconnectedPeers).contains(sender.messenger.getLocalEndpoint());
+  }
+
+  @Test
   void shouldSpreadTheShardsThatOneOfThreeNodesLeads() {
     Messenger messenger = startNode(simulator, 0, LOOP_COUNT).main();
 
@@ -172,6 +235,17 @@ class AttachedMessengerTest {
       previous = message;
     }
     assertThat(previous.sequence()).isEqualTo(sender.nextSequence - 1);
+  }
+
+  private void overflowQueue(ShardLoop sender, Endpoint peer, SimulatedLoop consumingLoop) {
+    int payloadBytes = 4 << 20;
+    consumingLoop.setStalled(true);
+    for (int bytes = 0; bytes <= TransportConfig.DEFAULT.maxQueuedBytes(); bytes += payloadBytes) {
+      sender.sendTo(peer, payloadBytes);
+      simulator.runFor(Duration.ofMillis(10));
+    }
+    consumingLoop.setStalled(false);
+    simulator.runFor(TIMEOUT);
   }
 
   private static Node startNode(Simulator simulator, int nodeId, int loopCount) {
