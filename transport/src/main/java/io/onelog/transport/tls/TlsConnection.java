@@ -210,7 +210,11 @@ final class TlsConnection implements Connection, ConnectionHandler {
 
   @Override
   public int prefetchState() {
-    return handler == null ? 0 : handler.prefetchState();
+    return session == null
+        ? 0
+        : session.prefetchState()
+            + receiveBuffer.prefetchState()
+            + requireNonNull(handler).prefetchState();
   }
 
   @Override

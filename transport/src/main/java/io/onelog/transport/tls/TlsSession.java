@@ -1,5 +1,6 @@
 package io.onelog.transport.tls;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.unix.Buffer;
@@ -7,6 +8,7 @@ import io.netty.internal.tcnative.CertificateVerifier;
 import io.netty.internal.tcnative.SSL;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -23,6 +25,12 @@ final class TlsSession {
 
   /** Holds what BoringSSL writes while it is given input: an alert, or the start of a flight. */
   private static final int INTERNAL_OUTPUT_BYTES = 64;
+
+  /** Lies within BoringSSL's {@code SSL} and {@code BIO}, near the pointers to their state. */
+  private static final int PREFETCH_OFFSET = 40;
+
+  @SuppressWarnings("restricted") // The launcher enables native access.
+  private static final MemorySegment NATIVE_MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
   private static final ThreadLocal<StepContext> STEP_CONTEXT =
       ThreadLocal.withInitial(StepContext::new);
@@ -160,6 +168,12 @@ final class TlsSession {
    */
   @Nullable VerifiedPeer getPeer() {
     return peer;
+  }
+
+  /** Loads the cache lines with which a record's processing begins. The values do not matter. */
+  int prefetchState() {
+    return NATIVE_MEMORY.get(JAVA_BYTE, ssl + PREFETCH_OFFSET)
+        + NATIVE_MEMORY.get(JAVA_BYTE, bio + PREFETCH_OFFSET);
   }
 
   /** Consumes {@code input} until it is empty or {@code plaintext} has no room for a record. */
