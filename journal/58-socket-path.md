@@ -145,7 +145,7 @@ A review of the messenger of [entry 51](51-virtual-loops.md) found two faults wh
 
 - **The limit of 4 MiB applied per sending node**, so a slow loop's memory grew with the cluster. `shouldLimitWhatAllNodesTogetherQueueForAStalledLoop` saw all 60 MiB of 20 nodes queued.
   Above an eighth of `max_queued_bytes` in all, the limit per node is now 64 KiB. It is not 0, so that a node which sends little is still read, heartbeats included.
-- **An overflow was reported only to the sender, and for all of its peers.** A session shard then dropped every gateway's connections, and no gateway knew. In
+- **An overflow was reported only to the sender, and for all of its peers.** A session shard would then treat every gateway as disconnected, and no gateway would know. In
   `shouldReportALocalOverflowToBothEndsAndNoOtherLoss` and `shouldReportAnOverflowBeforeTheMainLoopToOtherNodes` the receiver got no event. A local queue now tells exactly its two ends, and the others close the affected connections.
 
 The first fix adds a sum over the nodes for each frame behind a backlog of 64 KiB; its cost was not measured.
