@@ -15,6 +15,7 @@ import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicationConfig;
 import io.onelog.stream.StreamCluster.Connection;
 import io.onelog.stream.client.PublishClient;
+import io.onelog.stream.client.PublishConfig;
 import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
@@ -146,6 +147,26 @@ class PublishClientTest {
       case 3 -> cluster.getProcess(FIRST_GATEWAY).resetConnections();
       default -> cluster.restartAllAfterPowerLoss();
     }
+  }
+
+  @Test
+  void shouldSendFewFramesPerRoundTripForPipeliningClient() {
+    StreamCluster cluster = new StreamCluster(1, PublishConfig.DEFAULT);
+    Connection connection = cluster.new Connection(FIRST_GATEWAY, NO_SESSION, 0);
+    connection.publish("connect", NO_PACKET_ID);
+    cluster.simulator.getNetwork().setDelay(Duration.ofMillis(2), Duration.ofMillis(2));
+    List<PublishOutcome> outcomes = new ArrayList<>();
+
+    for (int count = 0; count < 2000; count++) {
+      connection.submitPublish("a", NO_PACKET_ID, outcomes::add);
+      cluster.simulator.runFor(Duration.ofNanos(10_000));
+    }
+    cluster.waitUntil(() -> outcomes.size() == 2000);
+
+    MeterRegistry metrics = cluster.getProcess(cluster.waitForLeader()).getEnvironment().metrics();
+    assertThat(metrics.get("onelog.stream.received.frames").functionCounter().count())
+        .isLessThan(100);
+    assertThat(cluster.readValues()).hasSize(2001);
   }
 
   @Test

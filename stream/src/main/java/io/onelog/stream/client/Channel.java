@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  * do not add to an overload.
  */
 final class Channel extends OperationQueue {
+  /** With no more unanswered operations than this, a channel sends every new one at once. */
+  private static final int PIPELINE_OPERATION_COUNT = 32;
+
+  private static final int BATCHES_PER_ROUND_TRIP = 4;
+
   private final WriteDispatcher dispatcher;
   private final Writer writer;
   private final int streamId;
@@ -88,7 +93,7 @@ final class Channel extends OperationQueue {
     if (isMetadataStale && !isClosed) {
       applyMetadata(metadata);
     }
-    if (isClosed || leaderFrame == null || backoffTimer != null || isEmpty()) {
+    if (isClosed || leaderFrame == null || backoffTimer != null || isEmpty() || isBatchTooSmall()) {
       return;
     }
     if (getSentBytes() == 0) {
@@ -103,6 +108,16 @@ final class Channel extends OperationQueue {
       writeUnsentRun(runBytes, output);
       dispatcher.sendStage.finishStage(this, getSendSequence() - 1, dispatcher.roundTripStage);
     }
+  }
+
+  /**
+   * Returns whether the unsent operations should wait for more, or for the next result. A client
+   * that pipelines its publishes would otherwise cause a frame for each read of its socket.
+   */
+  private boolean isBatchTooSmall() {
+    long unansweredCount = getSendSequence() - getFirstSequence();
+    long unsentCount = getEndSequence() - getSendSequence();
+    return unsentCount * BATCHES_PER_ROUND_TRIP < unansweredCount - PIPELINE_OPERATION_COUNT;
   }
 
   /**
