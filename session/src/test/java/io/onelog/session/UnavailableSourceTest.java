@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Subscribes while no replica of some stream shards answers. */
@@ -47,6 +48,45 @@ class UnavailableSourceTest {
     cluster.runForSeconds(3);
 
     assertThat(device.payloads).containsExactlyInAnyOrder("p0", "p1", "p2", "p3");
+  }
+
+  /** The sources still serve the previous poll, which lacks the key, when the message commits. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 500", "false, 0", "false, 500"})
+  void shouldMissNothingPublishedBetweenSubackAndADelayedBarrier(
+      boolean isKnownUnavailable, int phaseMs) {
+    int nodeCount = 5;
+    SessionCluster large =
+        new SessionCluster(
+            1, SessionConfig.DEFAULT, new SessionCluster.Shape(nodeCount, 0, nodeCount, 1));
+    ShardId source = new ShardId(COMMANDS, 0);
+    List<Integer> replicaIds = large.getMetadata().getShard(source).replicas();
+    int sessionNodeId =
+        IntStream.range(0, nodeCount)
+            .filter(id -> !replicaIds.contains(id))
+            .findFirst()
+            .orElseThrow();
+    Device subscriber = new Device(large, large.findClientIdOnNode(sessionNodeId)).connect(0);
+    subscriber.subscribe("devices/a/commands", 1);
+    large.getShard(new ShardId(COMMANDS, 1)).setAvailable(false, true);
+    if (isKnownUnavailable) {
+      IntStream.range(0, nodeCount)
+          .forEach(index -> large.getShard(new ShardId(COMMANDS, index)).setAvailable(false, true));
+    }
+    subscriber.handle.subscribe(List.of(Subscription.of("devices/b/commands", 1)), results::addAll);
+    large.getSimulator().runFor(Duration.ofMillis(4050 + phaseMs));
+
+    replicaIds.forEach(
+        id -> large.getSimulator().getNetwork().blockLink("host" + sessionNodeId, "host" + id));
+    subscriber.handle.subscribe(List.of(Subscription.of(TOPIC, 1)), results::addAll);
+    large.runUntil(() -> results.size() == 2);
+    large.getShard(source).setAvailable(true, true);
+    large.produce(source, List.of(createMessage(TOPIC, 1, "after")));
+    large.getSimulator().runFor(Duration.ofMillis(10));
+    large.getSimulator().getNetwork().heal();
+    large.runForSeconds(10);
+
+    assertThat(subscriber.payloads).containsExactly("after");
   }
 
   @Test
