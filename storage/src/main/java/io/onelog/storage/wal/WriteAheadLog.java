@@ -36,6 +36,10 @@ public final class WriteAheadLog {
   public interface Listener {
     void onSyncStarted();
 
+    /**
+     * Runs before any loop can learn of {@code position}, so that the loop's reaction to a sync
+     * never precedes the listener's.
+     */
     void onDurable(long position);
   }
 
@@ -277,8 +281,10 @@ public final class WriteAheadLog {
   }
 
   private void completeSync(long position) {
+    listener.onDurable(position);
     List<WalClient> syncedClients = new ArrayList<>();
     synchronized (this) {
+      syncing = false;
       durablePosition = position;
       for (WalClient client : clients) {
         if (client.recordSync(position)) {
@@ -288,10 +294,6 @@ public final class WriteAheadLog {
       releaseSpace();
     }
     syncedClients.forEach(WalClient::notifyLoop);
-    listener.onDurable(position);
-    synchronized (this) {
-      syncing = false;
-    }
     resumeSync();
   }
 
