@@ -81,13 +81,25 @@ public final class WireReader {
   }
 
   public long readUnsignedVarint() {
-    byte firstByte = readByte();
-    return firstByte >= 0 ? firstByte : readVarintContinuation(firstByte);
+    int index = buffer.position();
+    if (buffer.limit() - index >= Long.BYTES) {
+      long bytes = Long.reverseBytes(buffer.getLong(index));
+      long endBits = ~bytes & WireWriter.CONTINUATION_BITS;
+      if (endBits != 0) {
+        buffer.position(index + Long.numberOfTrailingZeros(endBits) / Byte.SIZE + 1);
+        // Drops the bytes after the first end bit, and joins neighboring groups three times.
+        long groups = bytes & (endBits ^ (endBits - 1));
+        groups = (groups & 0x007F007F_007F007FL) | ((groups & 0x7F007F00_7F007F00L) >>> 1);
+        groups = (groups & 0x00003FFF_00003FFFL) | ((groups & 0x3FFF0000_3FFF0000L) >>> 2);
+        return (groups & 0xFFFFFFFL) | ((groups & 0x0FFFFFFF_00000000L) >>> 4);
+      }
+    }
+    return readVarintByBytes();
   }
 
-  private long readVarintContinuation(byte firstByte) {
-    long value = firstByte & 0x7FL;
-    for (int shift = 7; shift < Long.SIZE; shift += 7) {
+  private long readVarintByBytes() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte next = readByte();
       value |= (next & 0x7FL) << shift;
       if (next >= 0) {

@@ -2,7 +2,10 @@ package io.onelog.core.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.UUID;
 
@@ -11,6 +14,12 @@ import java.util.UUID;
  * first; signed ones are zigzag-encoded, as in Kafka records.
  */
 public final class WireWriter {
+  /** The bit of each varint byte that is set if another byte follows. */
+  static final long CONTINUATION_BITS = 0x80808080_80808080L;
+
+  private static final VarHandle LITTLE_ENDIAN_LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private static final int DEFAULT_CAPACITY = 256;
   private static final int MAX_VARINT_BYTES = 10;
 
@@ -135,16 +144,25 @@ public final class WireWriter {
     return writeLong(value.getMostSignificantBits()).writeLong(value.getLeastSignificantBits());
   }
 
+  /** Has no branch on the length below 9 bytes, which the CPU would often mispredict. */
   public WireWriter writeUnsignedVarint(long value) {
     ByteBuffer target = reserve(MAX_VARINT_BYTES);
     int index = target.position();
-    long remaining = value;
-    while ((remaining & ~0x7FL) != 0) {
-      array[index++] = (byte) (remaining | 0x80);
-      remaining >>>= 7;
+    int size = getUnsignedVarintSize(value);
+    // Spreads the low 56 bits over 8 bytes, by halving the groups three times.
+    long groups = (value & 0xFFFFFFFL) | ((value << 4) & 0x0FFFFFFF_00000000L);
+    groups = (groups & 0x00003FFF_00003FFFL) | ((groups << 2) & 0x3FFF0000_3FFF0000L);
+    groups = (groups & 0x007F007F_007F007FL) | ((groups << 1) & 0x7F007F00_7F007F00L);
+    if (size <= Long.BYTES) {
+      long lastByteBit = 1L << (Byte.SIZE * (size - 1));
+      LITTLE_ENDIAN_LONGS.set(array, index, groups | (CONTINUATION_BITS & (lastByteBit - 1)));
+    } else {
+      LITTLE_ENDIAN_LONGS.set(array, index, groups | CONTINUATION_BITS);
+      // Bit 63 is both the continuation bit of the ninth byte and the value of the tenth.
+      array[index + 8] = (byte) (value >>> 56);
+      array[index + 9] = 1;
     }
-    array[index] = (byte) remaining;
-    target.position(index + 1);
+    target.position(index + size);
     return this;
   }
 
