@@ -1,10 +1,11 @@
 # shellcheck shell=bash
-# Sourced by the launcher. The JDK's ahead-of-time cache holds a node's linked classes and method
-# profiles, which shortens a start and a failover. It fits one JDK build only, so it is created by
+# Sourced by the launcher. The JDK's ahead-of-time cache holds a node's linked classes and
+# lambdas, which shortens a start and a failover. It fits one JDK build only, so it is created by
 # the container image's build and at installation. See journal/59-jvm-and-codecs.md.
 
-# JDK 25 would run cached machine code on a CPU that lacks its instructions.
-readonly AOT_OPTIONS="-XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching"
+# JDK 25 would run cached machine code on a CPU that lacks its instructions. The demo's method
+# profiles would shorten the warm-up, but the code compiled from them takes 2% to 5% more CPU.
+readonly AOT_OPTIONS="-XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching -XX:-AOTReplayTraining"
 
 # Prints class path $1 with its final wildcard expanded. The cache needs a fixed order, and the JVM
 # would use that of the file system.
