@@ -21,6 +21,7 @@ final class PendingBatches {
   private final KafkaRequest request;
   private final List<PartitionWrite> writes;
   private final CompletionCounter completion;
+  private final Runnable onForwarded;
 
   /** The image in which the request's shards were found. */
   private final ClusterMetadata initialImage;
@@ -36,11 +37,13 @@ final class PendingBatches {
       ProduceContext context,
       KafkaRequest request,
       List<PartitionWrite> writes,
-      CompletionCounter completion) {
+      CompletionCounter completion,
+      Runnable onForwarded) {
     this.context = context;
     this.request = request;
     this.writes = writes;
     this.completion = completion;
+    this.onForwarded = onForwarded;
     this.initialImage = context.directory().getMetadata();
     this.tasks = new ShardTasks<>(context.dispatchers());
     for (PartitionWrite write : writes) {
@@ -48,7 +51,7 @@ final class PendingBatches {
     }
   }
 
-  /** Seals the completion counter once every batch is on its way. */
+  /** Runs {@code onForwarded} once every batch is on its way. */
   void processBatches() {
     while (validatedCount < writes.size() && !context.loop().getWorkBudget().isExhausted()) {
       PartitionWrite write = writes.get(validatedCount);
@@ -64,7 +67,7 @@ final class PendingBatches {
     }
     forwardBatches(
         validatedCount == writes.size()
-            ? completion::seal
+            ? onForwarded
             : () -> request.awaitTurn(this::processBatches));
   }
 

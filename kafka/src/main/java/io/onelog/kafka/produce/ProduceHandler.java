@@ -103,8 +103,14 @@ final class ProduceHandler {
           }
         }
       }
-      new PendingBatches(context, request, writes, completion).processBatches();
-      checkProgress(loop.getMonotonicNanos() + Duration.ofMillis(body.timeoutMs()).toNanos());
+      long deadlineNanos = loop.getMonotonicNanos() + Duration.ofMillis(body.timeoutMs()).toNanos();
+      // The timeout waits too, because a completed request is neither charged nor told of a close.
+      Runnable onForwarded =
+          () -> {
+            completion.seal();
+            checkProgress(deadlineNanos);
+          };
+      new PendingBatches(context, request, writes, completion, onForwarded).processBatches();
     }
 
     /**

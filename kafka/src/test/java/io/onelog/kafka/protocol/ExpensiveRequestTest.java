@@ -135,6 +135,21 @@ class ExpensiveRequestTest {
   }
 
   @Test
+  void shouldKeepNoWaitingBatchOfResetConnectionWhoseTimeoutHadPassed() {
+    produce(bystander, 0, EXPENSIVE_BATCH);
+    List<WireClient> clients = connectClients();
+    clients.forEach(
+        client -> client.send(createProduce(0, EXPENSIVE_BATCH).setTimeoutMs(1), PRODUCE_VERSION));
+    cluster.runFor(Duration.ofMillis(30));
+    clients.forEach(WireClient::close);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(
+            cluster.getCount(cluster.getShard(0).leaderId(), "onelog.kafka.expensive.operations"))
+        .isEqualTo(1);
+  }
+
+  @Test
   void shouldServeOtherProducerBetweenRequestsWithManyElements() {
     MetadataRequestData request = createMetadata(KafkaCluster.TOPIC);
     request
