@@ -38,7 +38,7 @@ final class ServerCommand implements Callable<Integer> {
         NodeConfigReader.readConfig(configFile, System.getenv(), NodeResources.measureProcess());
     StartupChecks.checkHost(config);
     if (config.hasRole(NodeRole.STORAGE)) {
-      CompilerThreads.lowerPriorityAfterWarmUp();
+      CompilerThreads.lowerPriority();
     }
     LogConfigurator.configureNodeLog(config.log());
     OwnerOnlyFiles.restrictNewFiles();

@@ -8,8 +8,6 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,12 +25,6 @@ public final class CompilerThreads {
   /** Leaves a compiler thread a tenth of a core that it shares with a busy loop. */
   private static final int NICE_INCREMENT = 10;
 
-  /**
-   * A node that starts without spare CPU would starve the compiler, and keep running slow code. See
-   * journal/59-jvm-and-codecs.md.
-   */
-  private static final int WARM_UP_SECONDS = 30;
-
   private static final NativeFunction GET_PRIORITY =
       new NativeFunction("getpriority", List.of(JAVA_INT, JAVA_INT));
   private static final NativeFunction SET_PRIORITY =
@@ -41,9 +33,8 @@ public final class CompilerThreads {
   private CompilerThreads() {}
 
   /** Affects the existing threads; the launcher's options make the JVM start no further ones. */
-  public static void lowerPriorityAfterWarmUp() {
-    CompletableFuture.delayedExecutor(WARM_UP_SECONDS, TimeUnit.SECONDS)
-        .execute(() -> lowerPriority("C2 Compiler"));
+  public static void lowerPriority() {
+    lowerPriority("C2 Compiler");
   }
 
   static void lowerPriority(String threadNamePrefix) {
