@@ -65,7 +65,6 @@ final class LogScanner {
   }
 
   private static final int RECORDS_PER_WORK_UNIT = 16;
-  private static final int READER_LIFETIME_TICKS = 100;
 
   /** A scan checks the work budget after this many records. */
   private static final int RECORDS_PER_SLICE = 2048;
@@ -73,15 +72,13 @@ final class LogScanner {
   private final int maxReplyBytes;
   private final WorkBudget workBudget;
   private final MetadataView metadataView;
-  private final Decompressor decompressor;
   private final Counter scannedRecords;
   private final Counter skippedRecords;
   private final Counter unmappableRecords;
-  private int tickCount;
-  private RecordReader smallEntryReader;
+  private final RecordReader smallEntryReader;
 
   /** Keeps a batch decompressed between its slices, while other shards' batches are scanned. */
-  private RecordReader largeEntryReader;
+  private final RecordReader largeEntryReader;
 
   LogScanner(
       Environment environment,
@@ -90,7 +87,6 @@ final class LogScanner {
       Decompressor decompressor) {
     this.maxReplyBytes = config.maxReplyBytes();
     this.metadataView = metadataView;
-    this.decompressor = decompressor;
     workBudget = environment.loop().getWorkBudget();
     smallEntryReader = new RecordReader(decompressor);
     largeEntryReader = new RecordReader(decompressor);
@@ -98,14 +94,6 @@ final class LogScanner {
     scannedRecords = metrics.counter("onelog.session.records.scanned");
     skippedRecords = metrics.counter("onelog.session.records.skipped", "reason", "deleted");
     unmappableRecords = metrics.counter("onelog.session.records.skipped", "reason", "no-topic");
-  }
-
-  /** Replaces the readers periodically, because each keeps the buffer of its largest batch. */
-  void onTick() {
-    if (++tickCount % READER_LIFETIME_TICKS == 0) {
-      smallEntryReader = new RecordReader(decompressor);
-      largeEntryReader = new RecordReader(decompressor);
-    }
   }
 
   Budget createBudget() {

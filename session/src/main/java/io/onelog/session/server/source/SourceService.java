@@ -98,7 +98,6 @@ public final class SourceService {
 
   /** Reports the progress of each poll once per {@code maxPollWait}. */
   public void onTick() {
-    scanner.onTick();
     long nowNanos = loop.getMonotonicNanos();
     sourcesByStreamId.values().removeIf(source -> !source.checkDeadlines(nowNanos));
   }
