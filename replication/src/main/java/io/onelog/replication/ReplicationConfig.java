@@ -8,6 +8,8 @@ import java.time.Duration;
  * @param groupCommitInterval the time between the commit rounds of a busy node; a lightly loaded
  *     node commits at once
  * @param maxFlushDeferral the greatest time for which a busy node defers a flush
+ * @param roundTokenInterval the time in which a node gains one token, of which each round and
+ *     request takes one; a node without tokens is busy
  * @param limits the sizes of messages, windows and snapshot intervals
  * @param timeouts the durations of failure detection and maintenance
  * @param scrub the rate of the background verification of stored entries
@@ -15,6 +17,7 @@ import java.time.Duration;
 public record ReplicationConfig(
     Duration groupCommitInterval,
     Duration maxFlushDeferral,
+    Duration roundTokenInterval,
     Limits limits,
     Timeouts timeouts,
     Scrub scrub) {
@@ -25,6 +28,8 @@ public record ReplicationConfig(
       new ReplicationConfig(
           Duration.ofNanos(1_250_000),
           Duration.ofMillis(10),
+          // One closed-loop client never needs more than these 2,500 tokens a second.
+          Duration.ofNanos(400_000),
           new Limits(MIB, 32 * MIB, 8 * MIB, 256, 2 * MIB, 256 * KIB, 4, 16 * MIB),
           new Timeouts(
               Duration.ofMillis(100),
@@ -97,6 +102,7 @@ public record ReplicationConfig(
   public record Scrub(int readBytes, Duration passDelay) {}
 
   public ReplicationConfig withLimits(Limits newLimits) {
-    return new ReplicationConfig(groupCommitInterval, maxFlushDeferral, newLimits, timeouts, scrub);
+    return new ReplicationConfig(
+        groupCommitInterval, maxFlushDeferral, roundTokenInterval, newLimits, timeouts, scrub);
   }
 }

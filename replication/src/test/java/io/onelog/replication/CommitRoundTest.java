@@ -68,6 +68,23 @@ class CommitRoundTest {
   }
 
   @Test
+  void shouldFlushDeferrableWriteOfIdleShardWithinMaxDeferral() {
+    List<Replica> busyLeaders = cluster.listLeaders(0).subList(0, 12);
+    Replica idleLeader = cluster.listLeaders(0).getLast();
+    long deferredRoundCount = ReplicationConfig.DEFAULT.maxFlushDeferral().dividedBy(INTERVAL);
+    writeFor(10, busyLeaders, cluster::tryDeferrableWrite);
+
+    for (int writeCount = 1; writeCount <= 10; writeCount++) {
+      // The extra interval moves each write to another phase of the deferred rounds.
+      writeFor(1, busyLeaders, cluster::tryDeferrableWrite);
+      cluster.tryDeferrableWrite(idleLeader);
+      writeFor(deferredRoundCount, busyLeaders, cluster::tryDeferrableWrite);
+
+      assertThat(idleLeader.getEndOffset()).isEqualTo(writeCount);
+    }
+  }
+
+  @Test
   void shouldSyncOncePerRoundForEntriesOfAllNodes() {
     // A follower waits only a sixth of the interval for the second frame.
     cluster.getSimulator().getNetwork().setDelay(INTERVAL.dividedBy(24), INTERVAL.dividedBy(6));

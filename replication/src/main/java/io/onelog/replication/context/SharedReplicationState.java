@@ -16,7 +16,9 @@ public final class SharedReplicationState {
 
   public SharedReplicationState(ReplicationConfig config) {
     transfersPerPeer = config.limits().transfersPerPeer();
-    roundClock = new RoundClock(config.groupCommitInterval(), config.maxFlushDeferral());
+    roundClock =
+        new RoundClock(
+            config.groupCommitInterval(), config.maxFlushDeferral(), config.roundTokenInterval());
   }
 
   public RoundClock getRoundClock() {

@@ -15,22 +15,22 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>Parameters and results whose names end in {@code Nanos} are monotonic times or durations.
  */
 public final class RoundClock {
-  /** The bucket gains 2,500 tokens a second, so one closed-loop client never empties it. */
-  private static final long NANOS_PER_TOKEN = 400_000;
-
-  private static final long CAPACITY_NANOS = 128 * NANOS_PER_TOKEN;
+  /** The bucket holds the tokens that it gains in this time, which are 128 by default. */
+  private static final long CAPACITY_NANOS = 51_200_000;
 
   /** A node stays paced for at most this long after its load has ended. */
   private static final long MAX_DEFICIT_NANOS = 50_000_000;
 
   private final long intervalNanos;
   private final long maxDeferredRoundCount;
+  private final long nanosPerToken;
   private final AtomicLong roundTimeOffset = new AtomicLong();
 
   /** The time at which the bucket holds exactly zero tokens. */
   private final AtomicLong zeroTokensNanos = new AtomicLong(-CAPACITY_NANOS);
 
-  public RoundClock(Duration interval, Duration maxDeferral) {
+  public RoundClock(Duration interval, Duration maxDeferral, Duration tokenInterval) {
+    nanosPerToken = tokenInterval.toNanos();
     intervalNanos = Math.max(1, interval.toNanos());
     maxDeferredRoundCount = Math.max(1, maxDeferral.toNanos() / intervalNanos);
   }
@@ -44,7 +44,7 @@ public final class RoundClock {
     zeroTokensNanos.updateAndGet(
         zeroNanos ->
             Math.min(
-                Math.max(zeroNanos, nowNanos - CAPACITY_NANOS) + tokenCount * NANOS_PER_TOKEN,
+                Math.max(zeroNanos, nowNanos - CAPACITY_NANOS) + tokenCount * nanosPerToken,
                 nowNanos + MAX_DEFICIT_NANOS));
   }
 

@@ -48,7 +48,9 @@ class RoundClockTest {
   }
 
   private static RoundClock createPacedClock(long nowNanos) {
-    RoundClock clock = new RoundClock(Duration.ofNanos(INTERVAL_NANOS), Duration.ofMillis(10));
+    RoundClock clock =
+        new RoundClock(
+            Duration.ofNanos(INTERVAL_NANOS), Duration.ofMillis(10), Duration.ofNanos(400_000));
     clock.takeTokens(nowNanos, 1_000_000);
     return clock;
   }

@@ -36,6 +36,7 @@ final class Tuning {
           new Choice("storage.min_free_bytes", "64KiB", "4KiB"),
           new Choice("replication.group_commit_interval", "2ms", "100us", "10ms"),
           new Choice("replication.max_flush_deferral", "3ms", "20ms", "0ms"),
+          new Choice("replication.round_token_interval", "400us", "10ms", "100ms"),
           new Choice("replication.limits.frame_bytes", "8KiB", "512"),
           new Choice("replication.limits.peer_window_bytes", "32KiB", "4KiB"),
           new Choice("replication.limits.uncommitted_bytes", "16KiB", "2KiB"),
