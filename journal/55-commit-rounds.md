@@ -96,3 +96,36 @@ frozen peer does not hold the barrier. `ShardLoopTest` covers ownership, gauges,
 so only `RoundClockTest` has different origins. 200 simulator seeds passed with the first version, and 600 with the last.
 
 Alignment was measured only over loopback. Where the network's delay or jitter exceeds about 0.2 ms, frames will miss the barrier and cause further syncs.
+
+## Independent review
+
+**The simulator hardly reached paced rounds.** Its clients need far fewer than 2,500 tokens a second, so its seeds said little about deferral and the
+barrier under faults. More load would have made every seed slower. The constant became `replication.round_token_interval` instead, and each seed draws one of
+three values. A temporary counter gave these shares in 45 seeds:
+
+| Token interval | Rounds | Paced |
+|---|---|---|
+| 400 µs, the default | 95,938 | 0.3% |
+| 10 ms | 54,140 | 52% |
+| 100 ms | 84,310 | 91% |
+
+**One bound had lost its test.** A busy node used to flush an idle shard's deferrable write within one interval. It now shares the deferred round by design,
+and `shouldFlushDeferrableWriteOfIdleShardWithinMaxDeferral` checks that bound.
+
+**A sync could count as its own successor.** A loop on another thread could require two successor frames before the writer thread had counted the sync, and an idle
+log then wrote only one. `SuccessorFramesTest` saw 2 syncs instead of 3. Notifying the loops later would not suffice, because a loop that an earlier sync
+notified also reads the durable position. So the listener now runs before that position is published.
+
+Light loads keep most loops on one thread, which hides data races. So some of these runs used a temporary `LoopBalancer` that assigned every loop to a random thread every 100 ms.
+The benchmark was `dense --rate 20000 --devices 4000 --qos2-percent 50 --kill-nodes`.
+
+| Run | Threads | Result |
+|---|---|---|
+| 1,500 seeds from 7,900,000, at 60dabc3 | Simulated | All passed. |
+| 400 seeds from 7,910,000, with the drawn token interval | Simulated | All passed. |
+| Fault test, `--secure --seed 1301`, 24 kinds | Balanced | No violation. |
+| Fault test, `--seed 1302`, 24 kinds | Random | No violation. |
+| Benchmark: plain, `--secure` and `--scanners 2`, each with about 2 million readings | Random | The audits were clean, and no node logged an exception. |
+
+In the fault tests, only Ratis logged stack traces, on full disks and damaged controller files. A first attempt at the three benchmarks shared eight cores with the
+simulator, and its loads ended before the kills did, so it gave no audit.
