@@ -31,7 +31,7 @@ public final class NodeConfigReader {
   private static final int MAX_NODE_ID = 65_535;
   private static final int MAX_DEFAULT_KAFKA_THREADS = 2;
   private static final int MAX_THREADS = 256;
-  private static final int MAX_DEFAULT_GATEWAY_THREADS = 4;
+  private static final int MAX_DEFAULT_GATEWAY_THREADS = 8;
 
   private final Settings settings;
   private final Path baseDirectory;
@@ -141,7 +141,7 @@ public final class NodeConfigReader {
   /** Gateway-only nodes scale by processes. */
   private static int getDefaultGatewayThreadCount(List<NodeRole> roles) {
     return roles.contains(NodeRole.STORAGE)
-        ? Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_GATEWAY_THREADS)
+        ? Math.clamp(Runtime.getRuntime().availableProcessors(), 1, MAX_DEFAULT_GATEWAY_THREADS)
         : 1;
   }
 
