@@ -9,9 +9,12 @@ import io.onelog.core.Environment;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRefusedException;
@@ -65,6 +68,7 @@ public final class IdentityManager {
   private final long requestId;
   private final Counter replacedDisks;
   private @Nullable MetadataClient client;
+  private MetadataView savedView = new MutableMetadataView();
   private @Nullable IdentityVerifier verifier;
   private Consumer<DiskIdentity> verificationCallback = _ -> {};
   private LongSupplier walPosition;
@@ -152,6 +156,11 @@ public final class IdentityManager {
   /** Returns whether a process of {@code nodeId} runs, and may still register with its votes. */
   public boolean isNodeStarting(int nodeId) {
     return nodeId == node.id() ? incarnation == 0 : witness.isStarting(nodeId);
+  }
+
+  /** Sets the metadata by which this node answers others until it has registered. */
+  public void setSavedView(MetadataView view) {
+    savedView = view;
   }
 
   /** Sets the source of the write-ahead log's durable position, which each generation records. */
@@ -258,6 +267,8 @@ public final class IdentityManager {
 
   private void onRequest(Endpoint sender, IdentityRequest request) {
     witness.recordRequest(sender.nodeId(), request.awaitedNodeIds());
+    MetadataClient metadata = requireNonNull(client);
+    ClusterMetadata image = (metadata.getIncarnation() == 0 ? savedView : metadata).getMetadata();
     messenger.send(
         sender,
         new IdentityResponse(
@@ -267,7 +278,9 @@ public final class IdentityManager {
             voterTracker.getVoters(),
             witness.listInterruptedNodeIds(sender.nodeId()),
             loop.getMonotonicNanos() < acceptedLossEndNanos ? acceptedLossNodeIds : List.of(),
-            isrPeers.findPeers(requireNonNull(client), sender.nodeId())));
+            isrPeers.listPeers(image, sender.nodeId()),
+            image.getMembership().removedIds(),
+            metadata.isControllerReachable()));
   }
 
   private void onResponse(Endpoint sender, IdentityResponse response) {

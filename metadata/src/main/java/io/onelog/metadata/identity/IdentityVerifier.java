@@ -76,9 +76,10 @@ final class IdentityVerifier {
     responseNanos.put(nodeId, loop.getMonotonicNanos());
     if (response.getClusterId() == stored.clusterId()) {
       acceptLoss(response.acceptedLossNodeIds());
-      Map<Integer, HostPort> currentPeers = response.isrPeers();
-      if (currentPeers != null) {
-        setIsrPeers(currentPeers);
+      if (response.isImageCurrent()) {
+        setIsrPeers(response.isrPeers());
+      } else if (!isExcluded.test(nodeId)) {
+        replaceRemovedPeers(response);
       }
     }
   }
@@ -246,6 +247,19 @@ final class IdentityVerifier {
     witnesses.values().removeIf(response -> response.getClusterId() == 0);
     witnesses.keySet().removeIf(id -> isInAnotherCluster(id) || isExcluded.test(id));
     return new VouchingRule(stored, getVoters(), isrPeerIds, witnesses, this::isAbsent);
+  }
+
+  /**
+   * A removal is final, so even an old image proves it. The peers in that image have taken over the
+   * removed node's replicas, and with them its role as a possible holder.
+   */
+  private void replaceRemovedPeers(IdentityResponse response) {
+    Set<Integer> peerIds = new TreeSet<>(isrPeerIds);
+    if (peerIds.removeIf(response.removedNodeIds()::contains)) {
+      response.isrPeers().forEach(voterTracker::setAddress);
+      peerIds.addAll(response.isrPeers().keySet());
+      isrPeerIds = peerIds;
+    }
   }
 
   private void setIsrPeers(Map<Integer, HostPort> peers) {

@@ -18,10 +18,10 @@ final class IsrPeers {
 
   /** Returns the peers of {@code nodeId} with their addresses, or null without current metadata. */
   @Nullable Map<Integer, HostPort> findPeers(MetadataClient client, int nodeId) {
-    if (!client.isControllerReachable()) {
-      return null;
-    }
-    ClusterMetadata metadata = client.getMetadata();
+    return client.isControllerReachable() ? listPeers(client.getMetadata(), nodeId) : null;
+  }
+
+  Map<Integer, HostPort> listPeers(ClusterMetadata metadata, int nodeId) {
     if (metadata.getVersion() != cachedVersion) {
       cachedVersion = metadata.getVersion();
       cachedPeers.clear();

@@ -6,7 +6,6 @@ import io.onelog.metadata.VoterSet;
 import io.onelog.transport.Message;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to {@link IdentityRequest}. It needs no consensus leader.
@@ -16,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param interruptedNodeIds the nodes with which the asking node may have committed while the
  *     answering process was paused or received only delayed announcements
  * @param acceptedLossNodeIds the nodes of a recent {@link LossAcceptance}
- * @param isrPeers the nodes that share an ISR with the asking node, with their addresses; null
- *     unless the answering node reaches the controller
+ * @param isrPeers the nodes that share an ISR with the asking node, with their addresses, in the
+ *     latest image that the answering node has
+ * @param removedNodeIds the removed nodes in that image
+ * @param isImageCurrent whether the answering node reaches the controller
  */
 @TypeId(106)
 public record IdentityResponse(
@@ -27,7 +28,9 @@ public record IdentityResponse(
     VoterSet voters,
     List<Integer> interruptedNodeIds,
     List<Integer> acceptedLossNodeIds,
-    @Nullable Map<Integer, HostPort> isrPeers)
+    Map<Integer, HostPort> isrPeers,
+    List<Integer> removedNodeIds,
+    boolean isImageCurrent)
     implements Message {
   /** Returns 0 if the answering node belongs to no cluster yet. */
   public long getClusterId() {

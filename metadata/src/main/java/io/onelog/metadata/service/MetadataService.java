@@ -149,6 +149,7 @@ public final class MetadataService {
   public void start() {
     if (savedImage != null) {
       savedImage.start();
+      requireNonNull(identityManager).setSavedView(savedImage.getView());
     }
     if (identityManager == null) {
       client.start();
