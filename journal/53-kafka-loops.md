@@ -63,8 +63,13 @@ These are single runs of 8 s after 26 s of warm-up, on a quiet 32-vCPU machine. 
 | with rounds 7 ms apart | 1.65 | 17.0 | 6,850 | 3,427 | 655 |
 | the same without shard loops, and with one I/O loop | 1.60 | 17.5 | 6,856 | 856 | 474 |
 
-The guess that fetches dominate `stream` was wrong: the number of commit rounds does. Producers' batches take the prompt flush
+The guess that fetches dominate `stream` was wrong: the number of commit rounds does. Producers' batches took the prompt flush
 that commands need, whatever their rate. Even with 7 ms rounds, the target of 1.15 cores is far away.
+
+A busy node now defers the flush of a shard that receives over 0.5 MB/s from producers by up to 7 ms (`ProduceRate`). At 150,000/s on
+8 vCPUs, one run each, that build took 2.07 cores where da1f956 took 2.89. Entries fell from 17,546 to 7,544 per second and syncs from
+2,353 to 1,094, with a p99 of 28 ms instead of 30. The builds also differ by unrelated commits. A producer that is limited by its five
+requests in flight should lose throughput to the delay, which was not measured.
 
 At 600,000/s, da1f956 acknowledged 598,814/s on 6.1 cores with a clean audit, but missed the gates: the acknowledgment p99 was
 141 ms, with syncs of 11 ms on average, and consumers were 6 s behind. Why they fell behind was not established.

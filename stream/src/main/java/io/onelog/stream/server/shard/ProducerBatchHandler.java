@@ -26,6 +26,7 @@ final class ProducerBatchHandler {
   private final RetainedQuota retainedQuota;
   private final ProducerAdmission producerAdmission;
   private final FirstSequenceGate firstSequences = new FirstSequenceGate();
+  private final ProduceRate rate = new ProduceRate();
   private final long epochStartLoggedTimeMs;
   private final long epochStartUptimeMs;
 
@@ -222,7 +223,8 @@ final class ProducerBatchHandler {
     if (needsAppendTime) {
       appender.startEntryWithAppendTime();
     }
-    EntryBuffer entry = appender.getOpenEntry();
+    long delayNanos = rate.recordBatch(source.remaining(), context.loop().getCycleNanos());
+    EntryBuffer entry = appender.getOpenEntry(delayNanos);
     long baseOffset = entry.batches().getEndOffset();
     long appendTimeMillis = batch.hasLogAppendTime() ? maxTimestamp : RecordBatch.NO_TIMESTAMP;
     if (produced.hasRetainedRecord()) {
