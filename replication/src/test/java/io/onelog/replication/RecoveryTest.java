@@ -286,16 +286,13 @@ class RecoveryTest {
   private void damageObsoleteStartOfLeaderSegment() {
     cluster.writeBatches(COLD_BATCH_COUNT);
     for (int nodeId : cluster.getFollowerIds()) {
-      cluster.runFor(Duration.ofSeconds(1));
-      cluster.crashNode(nodeId);
-      cluster.getCluster().startNode(nodeId);
-      cluster.getCluster().waitUntilHealthy();
+      restartUntilSegmentsDiffer(nodeId);
     }
+    long restartOffset = cluster.getReplica(leaderId).getEndOffset();
     cluster.writeBatches(COLD_BATCH_COUNT);
     long startOffset =
-        cluster.getNode(followerId).store().openLog(TestCluster.SHARD).getSegments().stream()
-            .mapToLong(SegmentSummary::baseOffset)
-            .filter(offset -> offset > 10 * COLD_BATCH_COUNT)
+        listSegmentOffsets(followerId).stream()
+            .filter(offset -> offset > restartOffset)
             .findFirst()
             .orElseThrow();
     cluster.getReplica(leaderId).advanceLogStart(startOffset, isCommitted -> {});
@@ -304,6 +301,27 @@ class RecoveryTest {
         .isLessThan(startOffset);
     String path = cluster.listFiles(leaderId, ".segment").getFirst();
     cluster.getHost(leaderId).getDisk().flipBit(path, 8L * Entry.HEADER_BYTES);
+  }
+
+  /** The new segment starts at the last checkpoint, which may be a boundary of the leader's too. */
+  private void restartUntilSegmentsDiffer(int nodeId) {
+    for (int attempt = 0; attempt < 10; attempt++) {
+      cluster.runFor(Duration.ofSeconds(1));
+      cluster.crashNode(nodeId);
+      cluster.getCluster().startNode(nodeId);
+      cluster.getCluster().waitUntilHealthy();
+      if (!listSegmentOffsets(nodeId).equals(listSegmentOffsets(leaderId))) {
+        return;
+      }
+      cluster.writeBatches(COLD_BATCH_COUNT / 10);
+    }
+    throw new AssertionError("nodeId=" + nodeId + " still has the leader's segment boundaries");
+  }
+
+  private List<Long> listSegmentOffsets(int nodeId) {
+    return cluster.getNode(nodeId).store().openLog(TestCluster.SHARD).getSegments().stream()
+        .map(SegmentSummary::baseOffset)
+        .toList();
   }
 
   @Test
