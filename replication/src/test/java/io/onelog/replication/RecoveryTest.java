@@ -290,15 +290,17 @@ class RecoveryTest {
     }
     long restartOffset = cluster.getReplica(leaderId).getEndOffset();
     cluster.writeBatches(COLD_BATCH_COUNT);
+    long damagedOffset = findNextSegmentOffset(leaderId, restartOffset);
     long startOffset =
-        listSegmentOffsets(followerId).stream()
-            .filter(offset -> offset > restartOffset)
-            .findFirst()
-            .orElseThrow();
+        Math.max(
+            findNextSegmentOffset(followerId, damagedOffset),
+            findNextSegmentOffset(otherFollowerId, damagedOffset));
     cluster.getReplica(leaderId).advanceLogStart(startOffset, isCommitted -> {});
     cluster.runFor(Duration.ofSeconds(15));
     assertThat(cluster.getNode(leaderId).store().openLog(TestCluster.SHARD).getStartOffset())
-        .isLessThan(startOffset);
+        .isLessThan(startOffset)
+        .isLessThan(listSegmentOffsets(followerId).getFirst())
+        .isLessThan(listSegmentOffsets(otherFollowerId).getFirst());
     String path = cluster.listFiles(leaderId, ".segment").getFirst();
     cluster.getHost(leaderId).getDisk().flipBit(path, 8L * Entry.HEADER_BYTES);
   }
@@ -316,6 +318,13 @@ class RecoveryTest {
       cluster.writeBatches(COLD_BATCH_COUNT / 10);
     }
     throw new AssertionError("nodeId=" + nodeId + " still has the leader's segment boundaries");
+  }
+
+  private long findNextSegmentOffset(int nodeId, long offset) {
+    return listSegmentOffsets(nodeId).stream()
+        .filter(baseOffset -> baseOffset > offset)
+        .findFirst()
+        .orElseThrow();
   }
 
   private List<Long> listSegmentOffsets(int nodeId) {
