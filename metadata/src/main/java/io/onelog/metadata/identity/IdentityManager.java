@@ -278,7 +278,7 @@ public final class IdentityManager {
             voterTracker.getVoters(),
             witness.listInterruptedNodeIds(sender.nodeId()),
             loop.getMonotonicNanos() < acceptedLossEndNanos ? acceptedLossNodeIds : List.of(),
-            isrPeers.listPeers(image, sender.nodeId()),
+            IsrPeers.computePeers(image, sender.nodeId()),
             image.getMembership().removedIds(),
             metadata.isControllerReachable()));
   }

@@ -18,10 +18,10 @@ final class IsrPeers {
 
   /** Returns the peers of {@code nodeId} with their addresses, or null without current metadata. */
   @Nullable Map<Integer, HostPort> findPeers(MetadataClient client, int nodeId) {
-    return client.isControllerReachable() ? listPeers(client.getMetadata(), nodeId) : null;
-  }
-
-  Map<Integer, HostPort> listPeers(ClusterMetadata metadata, int nodeId) {
+    if (!client.isControllerReachable()) {
+      return null;
+    }
+    ClusterMetadata metadata = client.getMetadata();
     if (metadata.getVersion() != cachedVersion) {
       cachedVersion = metadata.getVersion();
       cachedPeers.clear();
@@ -29,7 +29,8 @@ final class IsrPeers {
     return cachedPeers.computeIfAbsent(nodeId, _ -> computePeers(metadata, nodeId));
   }
 
-  private static Map<Integer, HostPort> computePeers(ClusterMetadata metadata, int nodeId) {
+  /** Uses no cache, because a saved image may differ from the current one of the same version. */
+  static Map<Integer, HostPort> computePeers(ClusterMetadata metadata, int nodeId) {
     Set<Integer> peerIds = new HashSet<>();
     metadata.forEachShard(
         (_, shard) -> {
