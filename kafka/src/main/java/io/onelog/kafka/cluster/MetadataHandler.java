@@ -178,10 +178,7 @@ public final class MetadataHandler {
               .setPartitionIndex(index)
               .setLeaderEpoch(shard.leaderEpoch())
               .setReplicaNodes(shard.replicas())
-              .setIsrNodes(
-                  shard.isr().stream()
-                      .filter(id -> metadata.isAlive(id) && shard.isIntactIsrMember(id))
-                      .toList())
+              .setIsrNodes(metadata.listLiveInSyncReplicas(shard))
               .setOfflineReplicas(
                   shard.replicas().stream().filter(id -> !metadata.isAlive(id)).toList());
       topic.partitions().add(partition);

@@ -9,6 +9,7 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.ReadableReplicas;
 import io.onelog.replication.Replica;
+import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -135,15 +136,7 @@ public final class ShardResolver {
 
   /** Returns the only live intact ISR member, or {@link ShardInfo#NO_NODE} unless there is one. */
   private int findSoleSurvivorId(ShardInfo shard) {
-    int survivorId = ShardInfo.NO_NODE;
-    for (int nodeId : shard.isr()) {
-      if (cluster.getMetadata().isAlive(nodeId) && shard.isIntactIsrMember(nodeId)) {
-        if (survivorId != ShardInfo.NO_NODE) {
-          return ShardInfo.NO_NODE;
-        }
-        survivorId = nodeId;
-      }
-    }
-    return survivorId;
+    List<Integer> survivorIds = cluster.getMetadata().listLiveInSyncReplicas(shard);
+    return survivorIds.size() == 1 ? survivorIds.getFirst() : ShardInfo.NO_NODE;
   }
 }
