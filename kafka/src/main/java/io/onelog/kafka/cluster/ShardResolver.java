@@ -6,7 +6,6 @@ import io.onelog.kafka.cluster.ShardAccess.Denied;
 import io.onelog.kafka.cluster.ShardAccess.Granted;
 import io.onelog.kafka.cluster.ShardAccess.LeaderHint;
 import io.onelog.metadata.ShardInfo;
-import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.ReadableReplicas;
 import io.onelog.replication.Replica;
 import java.util.List;
@@ -51,11 +50,10 @@ public final class ShardResolver {
    * matches.
    */
   public ShardAccess resolveShard(ShardId shardId, int clientEpoch) {
-    StreamInfo stream = cluster.getMetadata().getStream(shardId.streamId());
-    if (stream == null || shardId.index() < 0 || shardId.index() >= stream.getShardCount()) {
+    ShardInfo shard = cluster.getMetadata().getShard(shardId);
+    if (shard == null) {
       return new Denied(Errors.UNKNOWN_TOPIC_OR_PARTITION, null, false);
     }
-    ShardInfo shard = stream.shards().get(shardId.index());
     if (clientEpoch > shard.leaderEpoch()) {
       return new Denied(Errors.UNKNOWN_LEADER_EPOCH, null, !cluster.isIsolated());
     }

@@ -149,7 +149,7 @@ final class FetchOperation {
     for (FetchPartition query : topic.partitions()) {
       int index = query.partition();
       ShardId shardId = new ShardId(stream == null ? UNKNOWN_STREAM_ID : stream.id(), index);
-      boolean exists = stream != null && index >= 0 && index < stream.getShardCount();
+      boolean exists = stream != null && stream.getShard(index) != null;
       FetchCursor cursor = exists ? history.getCursor(shardId) : new FetchCursor();
       PartitionRead read = new PartitionRead(query, shardId, cursor, acceptedNanos, receivedNanos);
       reads.add(read);
