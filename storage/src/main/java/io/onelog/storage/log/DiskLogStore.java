@@ -4,11 +4,8 @@ import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
-import io.onelog.core.disk.FileSystem;
-import io.onelog.core.net.Listener;
 import io.onelog.storage.LogStore;
 import io.onelog.storage.ShardLog;
-import io.onelog.storage.StorageConfig;
 import io.onelog.storage.WriteCapacity;
 import io.onelog.storage.log.LogChange.ClearLogDamage;
 import io.onelog.storage.log.LogChange.CreateLog;
@@ -22,7 +19,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's view of a {@link SharedStore}. */
-public final class DiskLogStore implements LogStore {
+final class DiskLogStore implements LogStore {
   private final SharedStore store;
   private final SharedJournal sharedJournal;
   private final Predicate<ShardId> ownsShard;
@@ -52,21 +49,6 @@ public final class DiskLogStore implements LogStore {
     shared
         .disk()
         .addFailureHandler(cause -> environment.loop().execute(() -> reportFailure(cause)));
-  }
-
-  /** Opens a store for a single loop, without a {@code minPosition}. */
-  public static LogStore open(Environment environment, FileSystem fileSystem, StorageConfig config)
-      throws IOException {
-    return open(environment, fileSystem, config, 0);
-  }
-
-  /** Opens a store for a single loop. See {@link SharedStore#open}. */
-  public static LogStore open(
-      Environment environment, FileSystem fileSystem, StorageConfig config, long minPosition)
-      throws IOException {
-    return SharedStore.open(
-            environment, fileSystem, config, minPosition, List.of(environment), _ -> 0)
-        .getView(0);
   }
 
   @Override

@@ -9,7 +9,7 @@ import io.onelog.storage.EntryType;
 import io.onelog.storage.LogStore;
 import io.onelog.storage.ShardLog;
 import io.onelog.storage.StorageConfig;
-import io.onelog.storage.log.DiskLogStore;
+import io.onelog.storage.log.SingleLoopStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -111,7 +111,7 @@ public final class CommitDesignBenchmark {
   private static Store openWalStore(CallerThreadLoop loop, FileSystem fileSystem, int shardCount)
       throws IOException {
     LogStore store =
-        DiskLogStore.open(
+        SingleLoopStore.open(
             new Environment(loop, new SimpleMeterRegistry()), fileSystem, StorageConfig.DEFAULT);
     return new WalStore(
         store,

@@ -17,7 +17,7 @@ import io.onelog.storage.TestCallbacks;
 import io.onelog.storage.TestCallbacks.Entries;
 import io.onelog.storage.TestCallbacks.ReadResult;
 import io.onelog.storage.TestEntry;
-import io.onelog.storage.log.DiskLogStore;
+import io.onelog.storage.log.SingleLoopStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -149,7 +149,7 @@ class LocalFileSystemTest {
   void shouldHoldLogStoreAcrossRestart() throws IOException, InterruptedException {
     Environment environment = new Environment(loop, new SimpleMeterRegistry());
     List<TestEntry> entries = TestEntry.createSequence(1, 1, 0, 300, 3000);
-    try (LogStore store = DiskLogStore.open(environment, fileSystem, StorageConfig.SMALL)) {
+    try (LogStore store = SingleLoopStore.open(environment, fileSystem, StorageConfig.SMALL)) {
       ShardLog log = store.openLog(new ShardId(1, 0));
       entries.forEach(entry -> log.append(entry.encode()));
       store.sync();
@@ -158,7 +158,7 @@ class LocalFileSystemTest {
     closeFileSystem();
     openFileSystem();
 
-    try (LogStore store = DiskLogStore.open(environment, fileSystem, StorageConfig.SMALL)) {
+    try (LogStore store = SingleLoopStore.open(environment, fileSystem, StorageConfig.SMALL)) {
       ShardLog log = store.openLog(new ShardId(1, 0));
       for (TestEntry entry : entries) {
         List<ReadResult> results = new ArrayList<>();

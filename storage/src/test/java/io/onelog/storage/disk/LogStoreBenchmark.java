@@ -11,7 +11,7 @@ import io.onelog.storage.ReadCallback;
 import io.onelog.storage.ShardLog;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.TestCallbacks;
-import io.onelog.storage.log.DiskLogStore;
+import io.onelog.storage.log.SingleLoopStore;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -73,7 +73,7 @@ public final class LogStoreBenchmark {
     Environment environment = new Environment(loop, new SimpleMeterRegistry());
     long startNanos = System.nanoTime();
     try (LocalFileSystem fileSystem = LocalFileSystem.open(Path.of(arguments[0]), loop);
-        LogStore store = DiskLogStore.open(environment, fileSystem, StorageConfig.DEFAULT)) {
+        LogStore store = SingleLoopStore.open(environment, fileSystem, StorageConfig.DEFAULT)) {
       System.out.printf("open=%dms ", (System.nanoTime() - startNanos) / TICK_NANOS);
       new LogStoreBenchmark(loop, store, numbers[0])
           .runLoad(numbers[1], numbers[2], numbers[3], numbers[4]);

@@ -47,7 +47,7 @@ class DurablePositionTest {
   private LogStore reopenStore(StorageConfig config, long minPosition) throws IOException {
     fixture.losePower();
     SimulatedProcess process = fixture.startProcess();
-    return DiskLogStore.open(
+    return SingleLoopStore.open(
         process.getEnvironment(), process.getFileSystem(), config, minPosition);
   }
 }

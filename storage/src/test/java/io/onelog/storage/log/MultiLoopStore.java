@@ -1,7 +1,6 @@
 package io.onelog.storage.log;
 
 import io.onelog.core.ShardId;
-import io.onelog.core.net.Listener;
 import io.onelog.storage.LogStore;
 import io.onelog.storage.ShardLog;
 import io.onelog.storage.StorageConfig;
