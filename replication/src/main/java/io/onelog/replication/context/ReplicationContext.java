@@ -61,7 +61,6 @@ public final class ReplicationContext {
         new SyncScheduler(loop, store, sharedState.getRoundClock(), sharedState.getSyncBarrier());
     this.slices =
         new SliceScheduler(loop, Math.ceilDiv(config.limits().chunkBytes(), SLICES_PER_CHUNK));
-
     this.unreadDeletions = new UnreadRecordTotals(loop);
     this.appendedEntries =
         LoopCounter.register(environment.metrics(), "onelog.replication.appended.entries");

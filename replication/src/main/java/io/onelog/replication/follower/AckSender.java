@@ -59,7 +59,6 @@ public final class AckSender {
 
   private void flush() {
     flushScheduled = false;
-
     sendFrames();
   }
 

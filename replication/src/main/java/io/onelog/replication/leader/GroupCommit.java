@@ -101,7 +101,6 @@ public final class GroupCommit {
   void requestCommitPropagation(LeaderState leader) {
     propagatingLeaders.add(leader);
     if (propagationDeadlineNanos == NEVER) {
-
       propagationDeadlineNanos =
           clock.findPeriodicRoundStart(
               loop.getMonotonicNanos(), context.getTimeouts().commitPropagationDelay());

@@ -26,7 +26,6 @@ public final class PeerChannel {
   private final TransferSlots transferSlots;
   private final int windowBytes;
   private long inFlightBytes;
-
   private WriteCapacity writeCapacity = WriteCapacity.NORMAL;
   private boolean blockedByWindow;
 

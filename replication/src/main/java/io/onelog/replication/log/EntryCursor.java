@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 
 /** Iterates over entries that lie back to back in a buffer, whose position it does not change. */
 public final class EntryCursor {
-
   private final Entry entry = new Entry();
   private ByteBuffer entries;
   private int nextPosition;

@@ -66,7 +66,6 @@ public final class SyncScheduler {
   /** The thread's other loops first handle their frames and flushes of this cycle. */
   private void releaseBarrierIfComplete(long roundTime) {
     if (barrier.isReleasable(clock.getRoundNumber(roundTime))) {
-
       loop.executeInNextCycle(barrierReleaser);
     }
   }

@@ -54,7 +54,6 @@ final class ThreadIoExecutor implements IoExecutor {
 
   /** Waits for queued tasks, and drops their callbacks and all later tasks. */
   void close() {
-
     thread.close();
   }
 

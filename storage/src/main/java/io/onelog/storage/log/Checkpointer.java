@@ -170,7 +170,6 @@ final class Checkpointer {
     }
 
     void start() {
-
       int usefulCount = Math.max(MIN_WORKER_COUNT, unwrittenRuns.size() / RUNS_PER_WORKER);
       busyWorkerCount = Math.min(workers.size(), usefulCount);
       workers.subList(0, busyWorkerCount).forEach(this::writeNextBatch);
@@ -222,7 +221,6 @@ final class Checkpointer {
     }
 
     private void complete() {
-
       withheldBytes = 0;
       timer.record(loop.getEventLoop().getMonotonicNanos() - startNanos, TimeUnit.NANOSECONDS);
       wal.completeCheckpoint(manifest.cursor());

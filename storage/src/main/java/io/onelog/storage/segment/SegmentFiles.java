@@ -86,7 +86,6 @@ public final class SegmentFiles {
 
   /** Returns a run for each file with entries that only the write-ahead log holds. */
   public List<SegmentRun> takeWalRuns(WalBuffer buffer, int blockSize) {
-
     List<SegmentRun> runs = new ArrayList<>();
     for (SegmentFile file : activeFiles) {
       if (file.hasUnwrittenEntries()) {

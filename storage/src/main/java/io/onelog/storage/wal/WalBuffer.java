@@ -47,7 +47,6 @@ public final class WalBuffer implements TailCache {
   WalBuffer(ByteBuffer ring, long releasedPosition, long endPosition) {
     this.ring = ring;
     this.capacity = ring.capacity();
-
     this.releasedPosition = releasedPosition;
     this.endPosition = endPosition;
   }
