@@ -5,7 +5,7 @@ import io.onelog.transport.Message;
 import java.util.List;
 
 /**
- * A gateway's requests to the session shards that one storage node leads.
+ * A gateway's requests to the session shards that one shard loop leads.
  *
  * <p>A <em>channel</em> joins one gateway to one leader of one session shard. It numbers its
  * batches in each direction, so it either delivers everything in order or ends; the gateway then

@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * A batch whose only event is a large {@link SessionEvent.Deliver}. A gateway keeps the latest such
- * payload of each node, so that the deliveries to further subscribers need not carry it.
+ * payload of each shard loop, so that the deliveries to further subscribers need not carry it.
  *
  * @param omitsPayload whether the payload is that of an earlier frame with {@code payloadId}
  */

@@ -4,7 +4,7 @@ import io.onelog.core.codec.TypeId;
 import io.onelog.transport.Message;
 import java.util.List;
 
-/** The events for one gateway from the session shards that one storage node leads. */
+/** The events for one gateway from the session shards that one shard loop leads. */
 @TypeId(401)
 public record ShardFrame(List<EventBatch> batches) implements Message {
   private static final int MAX_WINDOW_STEP_BYTES = 4096;

@@ -1,4 +1,4 @@
-/** Assembles the session module on a storage node. Owned by the node's main loop. */
+/** Assembles the session module on each shard loop of a storage node. */
 @NullMarked
 package io.onelog.session.server;
 

@@ -17,7 +17,7 @@ import java.util.Objects;
 import java.util.Queue;
 
 /**
- * Repeats each {@link ReadIntent} of this node's session shards until a majority of voters has it.
+ * Repeats each {@link ReadIntent} of this loop's session shards until a majority of voters has it.
  */
 final class ReadIntents {
   private record Key(int sessionShardIndex, int streamId) {}

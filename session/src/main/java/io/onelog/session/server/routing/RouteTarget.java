@@ -6,7 +6,7 @@ import io.onelog.session.server.state.IndexEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A session shard that this node leads, as the {@link Router} sees it. */
+/** A session shard that this shard loop leads, as the {@link Router} sees it. */
 public interface RouteTarget {
   /** Returns whether the shard can take references now. If not, it is routed to later. */
   boolean isWritable();

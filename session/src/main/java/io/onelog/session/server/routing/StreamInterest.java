@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of one stream that a node's subscriptions name, and the session shards that hold them.
+ * The keys of one stream that a shard loop's subscriptions name, and the session shards that hold
+ * them.
  */
 public final class StreamInterest {
   private static final int MAX_SESSION_FILTER_BIT_COUNT = 16_384;

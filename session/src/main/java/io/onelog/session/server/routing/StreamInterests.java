@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a {@link StreamInterest} per stream in step with the node's subscriptions and metadata. */
+/** Keeps a {@link StreamInterest} per stream in step with the loop's subscriptions and metadata. */
 public final class StreamInterests {
   private final SubscriptionCounter counter;
   private final int keyBucketCount;

@@ -37,7 +37,7 @@ final class SubscriptionCounter {
   private Iterator<SessionShardState> remainingShards = Collections.emptyIterator();
   private Iterator<Session> remainingSessions = Collections.emptyIterator();
 
-  /** Creates a counter for {@code interests}, which is a view of the node's current ones. */
+  /** Creates a counter for {@code interests}, which is a view of the loop's current ones. */
   SubscriptionCounter(
       EventLoop loop, SubscriptionIndex index, Collection<StreamInterest> interests) {
     this.index = index;

@@ -1,6 +1,7 @@
 /**
- * Brings committed records from stream shards to the session shards that a node leads: long polls
- * that follow the logs, and reads for redelivery. Owned by the main loop of a storage node.
+ * Brings committed records from stream shards to the session shards that a shard loop leads: long
+ * polls that follow the logs, and reads for redelivery. Owned by that loop, unless a class is
+ * marked as thread-safe.
  */
 @NullMarked
 package io.onelog.session.server.routing;

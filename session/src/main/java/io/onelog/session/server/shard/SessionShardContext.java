@@ -12,7 +12,7 @@ import io.onelog.session.server.shard.sharing.ShareTransport;
 import io.onelog.session.server.state.SubscriptionIndex;
 import io.onelog.stream.client.FenceClient;
 
-/** What all session shards of a node share. */
+/** What all session shards of a shard loop share. */
 public record SessionShardContext(
     EventLoop loop,
     SessionConfig config,

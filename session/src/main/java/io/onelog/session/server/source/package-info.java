@@ -1,7 +1,7 @@
 /**
  * The stream shard's side of routing: it answers polls and reads with the committed records whose
- * keys are asked for, and asks session shards before retention deletes records. Owned by the main
- * loop of a storage node.
+ * keys are asked for, and asks session shards before retention deletes records. Owned by a shard
+ * loop, except for the {@code UnreadRecordGuard}, which the main loop owns.
  */
 @NullMarked
 package io.onelog.session.server.source;

@@ -124,7 +124,7 @@ public final class FilterQueues {
     }
   }
 
-  /** Adds {@code subscription} to the node's index. A new one starts at the end of its queue. */
+  /** Adds {@code subscription} to the loop's index. A new one starts at the end of its queue. */
   void addSubscription(ActiveSubscription subscription) {
     updateSubscription(subscription);
     index.addSubscription(subscription);

@@ -18,7 +18,7 @@ public final class FilterShapeLimit {
   private final Object2IntCounterMap<FilterShape> filterCounts = new Object2IntCounterMap<>(0);
 
   /**
-   * Adds {@code delta} to the number of the node's subscriptions, pending or not, to {@code
+   * Adds {@code delta} to the number of the loop's subscriptions, pending or not, to {@code
    * filter}.
    */
   public void countFilter(String filter, int delta) {

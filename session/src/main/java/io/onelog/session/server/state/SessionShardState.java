@@ -38,7 +38,7 @@ public final class SessionShardState {
   private int snapshotNumber;
   private @Nullable SessionEncoder encoder;
 
-  /** Creates an empty shard that keeps its subscriptions in the node's {@code index}. */
+  /** Creates an empty shard that keeps its subscriptions in the loop's {@code index}. */
   public SessionShardState(int shardIndex, SubscriptionIndex index) {
     this.shardIndex = shardIndex;
     this.index = index;
@@ -169,7 +169,7 @@ public final class SessionShardState {
   }
 
   /**
-   * Begins to take the shard's subscriptions out of the node's index. The state is unusable
+   * Begins to take the shard's subscriptions out of the loop's index. The state is unusable
    * afterwards.
    */
   public void close() {

@@ -16,8 +16,8 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The subscriptions of every session shard replica on a node, followers included, so that a new
- * leader routes at once. There is one hash table per {@link FilterShape}, with one {@link
+ * The subscriptions of every session shard replica on a shard loop, followers included, so that a
+ * new leader routes at once. There is one hash table per {@link FilterShape}, with one {@link
  * IndexEntry} per filter and session shard. A match costs one lookup per shape that has no more
  * levels than the topic, however many subscriptions there are.
  */

@@ -14,7 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Sends the events of all of a node's session shards as one frame per gateway and loop cycle. */
+/** Sends the events of all of a loop's session shards as one frame per gateway and loop cycle. */
 public final class EventSender {
   private final SessionFrameBatcher<ShardFrame.EventBatch> batcher;
   private final Messenger messenger;

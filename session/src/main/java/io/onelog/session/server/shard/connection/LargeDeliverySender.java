@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Sends a node's latest large payload once to each gateway. See {@link LargeDeliveryFrame}. */
+/** Sends a loop's latest large payload once to each gateway. See {@link LargeDeliveryFrame}. */
 final class LargeDeliverySender {
   private static final byte[] NO_PAYLOAD = {};
 
