@@ -21,10 +21,6 @@ public record Endpoint(int nodeId, int instance) implements Comparable<Endpoint>
     return instance == MAIN_INSTANCE;
   }
 
-  public boolean isGateway() {
-    return instance > MAIN_INSTANCE;
-  }
-
   @Override
   public int compareTo(Endpoint other) {
     return nodeId != other.nodeId
