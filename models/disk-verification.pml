@@ -207,7 +207,7 @@ inline finish_boot(node, is_older, is_equivalent) {
       assert(!informed || is_equivalent);
       is_exempt = HAS_RULE(CRASH_EXEMPTION) && is_equivalent
     :: node == SUSPECT && suspect_disk == TAIL_LOST ->
-      /* DiskLogStore.open. A tail that no generation has recorded equals a torn write. */
+      /* SharedStore.open. A tail that no generation has recorded equals a torn write. */
       is_exempt = HAS_RULE(CRASH_EXEMPTION) && IS_SUBSET(recorded_log, logs[node]);
       voting = (HAS_RULE(WAL_POSITION) && !IS_SUBSET(recorded_log, logs[node])
                 -> voting & ~BIT(node) : voting)
