@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Frames {
   /** "OLG" and the format version. */
-  static final int MAGIC = 0x4F4C4703;
+  static final int MAGIC = 0x4F4C4704;
 
   static final int MAX_HELLO_BYTES = 1024;
 
