@@ -73,10 +73,15 @@ public final class ControllerSizes {
   public static long measureMembers(
       @Nullable GroupMembership membership, @Nullable GroupProtection protection) {
     long sizeBytes = membership == null ? 0 : measureMembership(membership);
-    for (String name : protection == null ? Set.<String>of() : protection.subscribedStreamNames()) {
-      sizeBytes += SET_ENTRY_BYTES + measureString(name);
-    }
-    return sizeBytes;
+    return protection == null
+        ? sizeBytes
+        : sizeBytes
+            + measureNames(protection.subscribedStreamNames())
+            + measureNames(protection.deletionTimesMsByName().keySet());
+  }
+
+  private static long measureNames(Set<String> names) {
+    return names.stream().mapToLong(name -> SET_ENTRY_BYTES + measureString(name)).sum();
   }
 
   public static long measureAccessControl(AccessControl access) {

@@ -1,5 +1,6 @@
 package io.onelog.metadata;
 
+import io.onelog.core.codec.AddedIn;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param instanceId the id of a static member
  * @param subscription the member's metadata for the group's protocol
+ * @param streamIdLimit in the classic protocol, the member's positions refer only to streams with a
+ *     lower id. If it is -1, {@link GroupMembership#streamIdLimit} applies.
  */
 public record GroupMember(
     String memberId,
@@ -16,4 +19,26 @@ public record GroupMember(
     int sessionTimeoutMs,
     int rebalanceTimeoutMs,
     byte[] subscription,
-    byte[] assignment) {}
+    byte[] assignment,
+    @AddedIn(formatVersion = 5, defaultValue = -1) int streamIdLimit) {
+  public GroupMember(
+      String memberId,
+      @Nullable String instanceId,
+      String clientId,
+      String clientHost,
+      int sessionTimeoutMs,
+      int rebalanceTimeoutMs,
+      byte[] subscription,
+      byte[] assignment) {
+    this(
+        memberId,
+        instanceId,
+        clientId,
+        clientHost,
+        sessionTimeoutMs,
+        rebalanceTimeoutMs,
+        subscription,
+        assignment,
+        -1);
+  }
+}

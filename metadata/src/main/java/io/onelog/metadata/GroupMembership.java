@@ -7,8 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One generation of a consumer group.
  *
- * @param streamIdLimit in the classic protocol, the next stream id when the generation began. Its
- *     assignments name topics, and refer only to streams with a lower id.
+ * @param streamIdLimit in format version 4, the {@link GroupMember#streamIdLimit} of all members
  */
 public record GroupMembership(
     int generation,

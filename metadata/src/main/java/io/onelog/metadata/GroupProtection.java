@@ -2,8 +2,11 @@ package io.onelog.metadata;
 
 import io.onelog.core.codec.AddedIn;
 import java.util.Collections;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * What decides which records are kept for a group, and whether the group expires. A group from
@@ -15,30 +18,74 @@ import java.util.TreeSet;
  * @param subscribedStreamNames the streams to which members have subscribed, with or without a
  *     commit
  * @param releasedStreamIds the streams in which an operator has ended the group's retention hold
+ * @param resumableStreamIds the released streams since whose release the group has been empty. The
+ *     next subscription ends their release.
+ * @param deletionTimesMsByName the controller's running time at the deletion of each stream that
+ *     the group read while it had members. The group gets offset 0 in a new stream of that name.
  */
 public record GroupProtection(
     @AddedIn(formatVersion = 4) boolean isProvisional,
     @AddedIn(formatVersion = 4) long firstActiveMs,
     @AddedIn(formatVersion = 4) Set<String> subscribedStreamNames,
-    @AddedIn(formatVersion = 4) Set<Integer> releasedStreamIds) {
+    @AddedIn(formatVersion = 4) Set<Integer> releasedStreamIds,
+    @AddedIn(formatVersion = 5) Set<Integer> resumableStreamIds,
+    @AddedIn(formatVersion = 5) Map<String, Long> deletionTimesMsByName) {
   public GroupProtection {
     subscribedStreamNames = Collections.unmodifiableSet(new TreeSet<>(subscribedStreamNames));
     releasedStreamIds = Collections.unmodifiableSet(new TreeSet<>(releasedStreamIds));
+    resumableStreamIds = Collections.unmodifiableSet(new TreeSet<>(resumableStreamIds));
+    deletionTimesMsByName = Collections.unmodifiableMap(new TreeMap<>(deletionTimesMsByName));
   }
 
   public static GroupProtection createProvisional(long firstActiveMs) {
-    return new GroupProtection(true, firstActiveMs, Set.of(), Set.of());
+    return new GroupProtection(true, firstActiveMs, Set.of(), Set.of(), Set.of(), Map.of());
   }
 
   public GroupProtection toEstablished() {
-    return new GroupProtection(false, firstActiveMs, subscribedStreamNames, releasedStreamIds);
+    return new GroupProtection(
+        false,
+        firstActiveMs,
+        subscribedStreamNames,
+        releasedStreamIds,
+        resumableStreamIds,
+        deletionTimesMsByName);
   }
 
   public GroupProtection withSubscribedStreamNames(Set<String> names) {
-    return new GroupProtection(isProvisional, firstActiveMs, names, releasedStreamIds);
+    return new GroupProtection(
+        isProvisional,
+        firstActiveMs,
+        names,
+        releasedStreamIds,
+        resumableStreamIds,
+        deletionTimesMsByName);
   }
 
-  public GroupProtection withReleasedStreamIds(Set<Integer> streamIds) {
-    return new GroupProtection(isProvisional, firstActiveMs, subscribedStreamNames, streamIds);
+  /** Ignores those of {@code resumableIds} that are not in {@code releasedIds}. */
+  public GroupProtection withReleases(Set<Integer> releasedIds, Set<Integer> resumableIds) {
+    Set<Integer> retainedIds = new TreeSet<>(resumableIds);
+    retainedIds.retainAll(releasedIds);
+    return new GroupProtection(
+        isProvisional,
+        firstActiveMs,
+        subscribedStreamNames,
+        releasedIds,
+        retainedIds,
+        deletionTimesMsByName);
+  }
+
+  /**
+   * Returns this protection with a copy of {@link #deletionTimesMsByName} changed by {@code edit}.
+   */
+  public GroupProtection editDeletionTimes(Consumer<Map<String, Long>> edit) {
+    Map<String, Long> timesMs = new TreeMap<>(deletionTimesMsByName);
+    edit.accept(timesMs);
+    return new GroupProtection(
+        isProvisional,
+        firstActiveMs,
+        subscribedStreamNames,
+        releasedStreamIds,
+        resumableStreamIds,
+        timesMs);
   }
 }

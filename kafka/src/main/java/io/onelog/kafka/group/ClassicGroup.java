@@ -10,6 +10,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.kafka.group.MemberPositions.Remedy;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.GroupMember;
 import io.onelog.metadata.GroupMembership;
@@ -36,8 +37,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The state machine of one classic group. Protocols, subscriptions and assignments are opaque, so
- * eager and cooperative rebalancing are the same to it.
+ * The state machine of one classic group. Eager and cooperative rebalancing are the same to it,
+ * except for {@link MemberPositions}.
  *
  * <pre>
  * any state            -- a member joins, changes, leaves or expires --> PREPARING_REBALANCE
@@ -63,7 +64,6 @@ final class ClassicGroup implements CoordinatedGroup {
   private final MemberTable members = new MemberTable();
   private GroupState state;
   private int generation;
-  private int streamIdLimit;
   private String protocolType;
   private @Nullable String protocolName;
   private @Nullable String leaderId;
@@ -84,12 +84,11 @@ final class ClassicGroup implements CoordinatedGroup {
             result -> failRequests(GroupWriter.toError(result)));
     GroupMembership membership = saved.membership();
     generation = membership.generation();
-    streamIdLimit = membership.streamIdLimit();
     protocolType = membership.protocolType();
     protocolName = saved.hasMembers() ? membership.protocolName() : null;
     leaderId = membership.leaderMemberId();
     for (GroupMember member : membership.members()) {
-      members.addMember(Member.fromSaved(member, requireNonNull(protocolName)));
+      members.addMember(Member.fromSaved(member, membership));
     }
     state = members.hasMembers() ? STABLE : EMPTY;
     extendSessions();
@@ -109,8 +108,7 @@ final class ClassicGroup implements CoordinatedGroup {
   public GroupMembership getMembership() {
     List<GroupMember> saved =
         members.getMembers().stream().map(member -> member.toSaved(protocolName)).toList();
-    return new GroupMembership(
-        generation, protocolType, protocolName, leaderId, saved, streamIdLimit);
+    return new GroupMembership(generation, protocolType, protocolName, leaderId, saved);
   }
 
   @Override
@@ -178,9 +176,26 @@ final class ClassicGroup implements CoordinatedGroup {
 
   Errors heartbeat(HeartbeatRequestData body) {
     Errors error = checkMember(body.memberId(), body.groupInstanceId(), body.generationId());
-    return error == Errors.NONE && state == PREPARING_REBALANCE
-        ? Errors.REBALANCE_IN_PROGRESS
-        : error;
+    if (error != Errors.NONE || state == COMPLETING_REBALANCE) {
+      return error;
+    }
+    Member member = requireNonNull(members.findMember(body.memberId()));
+    Remedy remedy =
+        member.isAwaitingJoin() || !protocolType.equals(ConsumerGroup.PROTOCOL_TYPE)
+            ? Remedy.NONE
+            : member
+                .getPositions()
+                .findRemedy(
+                    member.getSubscription(protocolName),
+                    member.getAssignment(),
+                    client.getMetadata());
+    if (remedy != Remedy.NONE && state == STABLE) {
+      rebalance();
+    }
+    if (remedy == Remedy.LOSE_GENERATION) {
+      return Errors.ILLEGAL_GENERATION;
+    }
+    return state == STABLE ? Errors.NONE : Errors.REBALANCE_IN_PROGRESS;
   }
 
   @Override
@@ -209,6 +224,9 @@ final class ClassicGroup implements CoordinatedGroup {
     }
     Errors error =
         checkMember(body.memberId(), body.groupInstanceId(), body.generationIdOrMemberEpoch());
+    if (error == Errors.NONE) {
+      requireNonNull(members.findMember(body.memberId())).getPositions().recordCommit(body);
+    }
     return error == Errors.NONE && state == COMPLETING_REBALANCE
         ? Errors.REBALANCE_IN_PROGRESS
         : error;
@@ -221,7 +239,8 @@ final class ClassicGroup implements CoordinatedGroup {
 
   @Override
   public boolean mayBeAssigned(String memberId, ShardId shardId) {
-    return shardId.streamId() < streamIdLimit;
+    Member member = members.findMember(memberId);
+    return member != null && shardId.streamId() < member.getPositions().getStreamIdLimit();
   }
 
   @Override
@@ -354,6 +373,7 @@ final class ClassicGroup implements CoordinatedGroup {
       rebalance();
       return;
     }
+    renewPositions(member);
     JoinGroupResponseData response = describeGeneration(member);
     if (attempt.canSkipAssignment()) {
       response.setSkipAssignment(member.getId().equals(leaderId));
@@ -405,8 +425,8 @@ final class ClassicGroup implements CoordinatedGroup {
   private void startGeneration(List<Member> joined) {
     state = COMPLETING_REBALANCE;
     generation++;
-    streamIdLimit = client.getMetadata().getNextStreamId();
     protocolName = members.selectProtocol();
+    joined.forEach(this::renewPositions);
     if (!joined.contains(members.findMember(leaderId))) {
       leaderId = joined.getFirst().getId();
     }
@@ -414,6 +434,12 @@ final class ClassicGroup implements CoordinatedGroup {
     initialDelayEndNanos = 0;
     phaseDeadlineNanos = getNowNanos() + members.getMaxRebalanceTimeout().toNanos();
     joined.forEach(member -> sendGeneration(member, describeGeneration(member)));
+  }
+
+  private void renewPositions(Member member) {
+    member
+        .getPositions()
+        .startGeneration(member.getSubscription(protocolName), client.getMetadata());
   }
 
   private JoinGroupResponseData describeGeneration(Member recipient) {

@@ -128,10 +128,10 @@ final class ConsumerGroupHandler {
     }
     Set<ShardId> owned = new HashSet<>();
     for (var topic : body.topicPartitions()) {
-      StreamInfo stream = cluster.findStream(topic.topicId());
-      if (stream != null) {
-        topic.partitions().forEach(index -> owned.add(new ShardId(stream.id(), index)));
-      }
+      // A topic id ends with the stream id. A deleted stream counts too: a client that got its
+      // successor in the same step would keep its position, which it stores by name.
+      int streamId = (int) topic.topicId().getLeastSignificantBits();
+      topic.partitions().forEach(index -> owned.add(new ShardId(streamId, index)));
     }
     return owned;
   }

@@ -1,9 +1,11 @@
 package io.onelog.kafka.group;
 
 import static io.onelog.metadata.ControllerSizes.measureString;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.metadata.GroupMember;
+import io.onelog.metadata.GroupMembership;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -37,6 +39,7 @@ final class Member {
   private int sessionTimeoutMs;
   private int rebalanceTimeoutMs;
   private byte[] assignment = NO_BYTES;
+  private MemberPositions positions = new MemberPositions(0);
   private long sessionDeadlineNanos;
   private @Nullable Consumer<JoinGroupResponseData> pendingJoin;
   private @Nullable Consumer<SyncGroupResponseData> pendingSync;
@@ -48,10 +51,13 @@ final class Member {
     this.clientHost = clientHost;
   }
 
-  static Member fromSaved(GroupMember saved, String protocolName) {
+  static Member fromSaved(GroupMember saved, GroupMembership membership) {
     Member member =
         new Member(saved.memberId(), saved.instanceId(), saved.clientId(), saved.clientHost());
-    member.subscriptions.put(protocolName, saved.subscription());
+    member.subscriptions.put(requireNonNull(membership.protocolName()), saved.subscription());
+    member.positions =
+        new MemberPositions(
+            saved.streamIdLimit() < 0 ? membership.streamIdLimit() : saved.streamIdLimit());
     member.sessionTimeoutMs = saved.sessionTimeoutMs();
     member.rebalanceTimeoutMs = saved.rebalanceTimeoutMs();
     member.assignment = saved.assignment();
@@ -67,7 +73,8 @@ final class Member {
         sessionTimeoutMs,
         rebalanceTimeoutMs,
         getSubscription(protocolName),
-        assignment);
+        assignment,
+        positions.getStreamIdLimit());
   }
 
   long measureBytes() {
@@ -101,6 +108,10 @@ final class Member {
 
   byte[] getSubscription(@Nullable String protocolName) {
     return subscriptions.getOrDefault(protocolName, NO_BYTES);
+  }
+
+  MemberPositions getPositions() {
+    return positions;
   }
 
   byte[] getAssignment() {

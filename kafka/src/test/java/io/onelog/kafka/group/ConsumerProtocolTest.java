@@ -253,14 +253,7 @@ class ConsumerProtocolTest {
   @Test
   void shouldRefuseCommitUntilMemberIsAssignedTheRecreatedTopic() {
     first.sendHeartbeat();
-    StreamInfo oldStream = cluster.getStream();
-    var metadata = cluster.getNodes().getMetadataCluster();
-    metadata.executeCommand(coordinatorId, new Command.DeleteStream(oldStream.id()));
-    metadata.executeCommand(
-        coordinatorId,
-        new Command.CreateStream(
-            oldStream.name(), oldStream.getShardCount(), oldStream.config(), false));
-    cluster.waitUntilWritable();
+    recreateTopic(() -> {});
     Requests.appendValues(
         cluster.connectToLeader(0), Collections.nCopies(100, "new").toArray(String[]::new));
 
@@ -271,6 +264,41 @@ class ConsumerProtocolTest {
     first.sendHeartbeat();
     first.sendHeartbeat();
     assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void shouldAssignRecreatedTopicOnlyAfterMemberHasGivenUpTheDeletedOne() {
+    first.sendHeartbeat();
+    first.sendHeartbeat();
+    recreateTopic(() -> {});
+
+    ConsumerGroupHeartbeatResponseData response = callCoordinator(first.request, 1);
+
+    assertThat(response.assignment().topicPartitions()).isEmpty();
+  }
+
+  @Test
+  void shouldStartAtOffsetZeroOfTopicThatWasAbsentForSeveralHeartbeats() {
+    first.sendHeartbeat();
+
+    recreateTopic(
+        () -> {
+          cluster.runFor(Duration.ofSeconds(1));
+          callCoordinator(first.request.setTopicPartitions(List.of()), 1);
+        });
+
+    assertThat(new GroupClient(cluster, null).fetchOffset(0).committedOffset()).isZero();
+  }
+
+  private void recreateTopic(Runnable whileAbsent) {
+    StreamInfo deleted = cluster.getStream();
+    var metadata = cluster.getNodes().getMetadataCluster();
+    metadata.executeCommand(coordinatorId, new Command.DeleteStream(deleted.id()));
+    whileAbsent.run();
+    metadata.executeCommand(
+        coordinatorId,
+        new Command.CreateStream(deleted.name(), deleted.getShardCount(), deleted.config(), false));
+    cluster.waitUntilWritable();
   }
 
   private void replaceCoordinator() {

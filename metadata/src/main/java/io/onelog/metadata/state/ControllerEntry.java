@@ -13,14 +13,26 @@ import java.util.List;
  *     before format version 4, which makes the groups of those entries established.
  * @param activityTimeMs as {@code runningTimeMs}, but it also advances while the clocks disagree.
  *     One monotonic clock can raise it, so it establishes groups and expires nothing.
+ * @param rulesVersion selects the rules that apply the records, so that an entry of an older
+ *     release is replayed to the state that it gave then
  */
 public record ControllerEntry(
     long runningTimeMs,
     List<ControllerRecord> records,
     @AddedIn(formatVersion = 4) long groupProtectionAgeMs,
-    @AddedIn(formatVersion = 4) long activityTimeMs) {
+    @AddedIn(formatVersion = 4) long activityTimeMs,
+    @AddedIn(formatVersion = 5, defaultValue = 4) int rulesVersion) {
+  private static final int FORMAT_VERSION = 5;
   public static final VersionedCodec<ControllerEntry> CODEC =
-      new VersionedCodec<>(ControllerEntry.class, 3, 4);
+      new VersionedCodec<>(ControllerEntry.class, 3, FORMAT_VERSION);
+
+  public ControllerEntry(
+      long runningTimeMs,
+      List<ControllerRecord> records,
+      long groupProtectionAgeMs,
+      long activityTimeMs) {
+    this(runningTimeMs, records, groupProtectionAgeMs, activityTimeMs, FORMAT_VERSION);
+  }
 
   public ControllerEntry(long runningTimeMs, List<ControllerRecord> records) {
     this(

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** The controller's tables. It builds an immutable image of them at most once per change. */
 final class ControllerState {
   private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
-      new VersionedCodec<>(Snapshot.class, 3, 4);
+      new VersionedCodec<>(Snapshot.class, 3, 5);
 
   /** The index of the last applied log entry. */
   long version;
@@ -42,6 +42,9 @@ final class ControllerState {
 
   /** That of the entry being applied, so no snapshot holds it. */
   long groupProtectionAgeMs;
+
+  /** The {@link ControllerEntry#rulesVersion} of the entry being applied. */
+  int rulesVersion;
 
   /** The greatest leader epoch of any deleted stream. */
   int retiredLeaderEpoch;

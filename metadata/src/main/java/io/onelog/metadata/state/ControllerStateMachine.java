@@ -94,6 +94,7 @@ public final class ControllerStateMachine {
       return;
     }
     state.version = index;
+    state.rulesVersion = entry.rulesVersion();
     state.groupProtectionAgeMs = entry.groupProtectionAgeMs();
     state.runningTimeMs = Math.max(state.runningTimeMs, entry.runningTimeMs());
     state.activityTimeMs = Math.max(state.activityTimeMs, entry.activityTimeMs());

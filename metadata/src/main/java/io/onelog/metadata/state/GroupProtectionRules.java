@@ -7,6 +7,7 @@ import io.onelog.metadata.GroupProtection;
 import io.onelog.metadata.StreamInfo;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** Changes of {@link GroupProtection}, and the expiry of groups that lack it. */
 final class GroupProtectionRules {
@@ -20,21 +21,29 @@ final class GroupProtectionRules {
 
   /**
    * Returns the protection of {@code group} after {@code save}. A stream stays subscribed when its
-   * readers leave, since members stop one at a time.
+   * readers leave, since members stop one at a time. They also start one at a time, so any save
+   * after the group was empty may end a release.
    */
   static GroupProtection addSubscriptions(
       ControllerState state, GroupInfo group, Command.SaveGroup save) {
     Set<String> names = new TreeSet<>(save.subscribedStreamNames());
+    GroupProtection protection = group.protection();
+    names.addAll(protection.deletionTimesMsByName().keySet());
+    Set<Integer> resumableIds =
+        group.hasMembers() ? protection.resumableStreamIds() : protection.releasedStreamIds();
     Set<Integer> releasedIds = new TreeSet<>();
     for (StreamInfo stream : group.listStreams(state.getMetadata())) {
       boolean isResumed =
-          !group.hasMembers() && save.subscribedStreamNames().contains(stream.name());
+          resumableIds.contains(stream.id())
+              && save.subscribedStreamNames().contains(stream.name());
       if (!group.holdsStream(stream) && !isResumed) {
         releasedIds.add(stream.id());
       }
       names.add(stream.name());
     }
-    return group.protection().withSubscribedStreamNames(names).withReleasedStreamIds(releasedIds);
+    return protection
+        .withSubscribedStreamNames(names)
+        .withReleases(releasedIds, state.rulesVersion < 5 ? Set.of() : resumableIds);
   }
 
   static GroupInfo removeSubscription(GroupInfo group, StreamInfo stream) {
@@ -43,7 +52,10 @@ final class GroupProtectionRules {
     names.remove(stream.name());
     releasedIds.remove(stream.id());
     return group.withProtection(
-        group.protection().withSubscribedStreamNames(names).withReleasedStreamIds(releasedIds));
+        group
+            .protection()
+            .withSubscribedStreamNames(names)
+            .withReleases(releasedIds, group.protection().resumableStreamIds()));
   }
 
   static CommandResult protectGroup(ControllerState state, Command.ProtectGroup command) {
@@ -52,7 +64,7 @@ final class GroupProtectionRules {
       return GroupRules.createNotFound(command);
     }
     state.putGroup(
-        group.withProtection(group.protection().toEstablished().withReleasedStreamIds(Set.of())));
+        group.withProtection(group.protection().toEstablished().withReleases(Set.of(), Set.of())));
     return CommandResult.OK;
   }
 
@@ -72,17 +84,20 @@ final class GroupProtectionRules {
           CommandResult.Status.NOT_FOUND,
           "group '%s' does not read stream '%s'".formatted(group.groupId(), command.streamName()));
     }
+    Set<Integer> resumableIds = new TreeSet<>(group.protection().resumableStreamIds());
+    resumableIds.removeAll(releasedIds);
     releasedIds.addAll(group.protection().releasedStreamIds());
     // The expiry starts again, so that the group is still there when its deletions are counted.
     state.putGroup(
         group
             .withOffsets(group.offsets(), state.runningTimeMs)
-            .withProtection(group.protection().withReleasedStreamIds(releasedIds)));
+            .withProtection(group.protection().withReleases(releasedIds, resumableIds)));
     return CommandResult.OK;
   }
 
   /** An established group stays even if it has read everything, since more may be written. */
   static void expireGroups(ControllerState state, ControllerRecord.ExpireGroups record) {
+    expireDeletionTimes(state, state.runningTimeMs - record.retentionMs());
     for (GroupInfo group : state.getGroups().getGroups()) {
       if (group.hasMembers()) {
         if (isDue(state, group.protection())) {
@@ -91,6 +106,18 @@ final class GroupProtectionRules {
       } else if (state.runningTimeMs - group.lastActiveMs() >= record.retentionMs()
           && !(record.keepsEstablished() && isProtected(state, group))) {
         state.removeGroup(group.groupId());
+      }
+    }
+  }
+
+  private static void expireDeletionTimes(ControllerState state, long maxTimeMs) {
+    Predicate<Long> isExpired = timeMs -> timeMs <= maxTimeMs;
+    for (GroupInfo group : state.getGroups().getGroups()) {
+      GroupProtection protection = group.protection();
+      if (protection.deletionTimesMsByName().values().stream().anyMatch(isExpired)) {
+        state.putGroup(
+            group.withProtection(
+                protection.editDeletionTimes(times -> times.values().removeIf(isExpired))));
       }
     }
   }

@@ -123,10 +123,40 @@ final class GroupRules {
         GroupInfo changed =
             group.withOffsets(
                 group.getOffsetTable().withoutStream(stream.id()), group.lastActiveMs());
+        if (!group.hasMembers()) {
+          changed = GroupProtectionRules.removeSubscription(changed, stream);
+        } else if (state.rulesVersion >= 5) {
+          changed =
+              changed.withProtection(
+                  group
+                      .protection()
+                      .editDeletionTimes(times -> times.put(stream.name(), state.runningTimeMs)));
+        }
+        state.putGroup(changed);
+      }
+    }
+  }
+
+  /**
+   * Gives offset 0 to the groups that were reading a deleted stream of this name. Without an
+   * offset, {@code auto.offset.reset} would skip what is written before the members notice {@code
+   * stream}.
+   */
+  static void addStream(ControllerState state, StreamInfo stream) {
+    Map<ShardId, CommittedOffset> offsets = new LinkedHashMap<>();
+    for (int index = 0; index < stream.getShardCount(); index++) {
+      offsets.put(new ShardId(stream.id(), index), new CommittedOffset(0, -1, ""));
+    }
+    OffsetTable initialOffsets = OffsetTable.copyOf(offsets);
+    for (GroupInfo group : state.getGroups().getGroups()) {
+      GroupProtection protection = group.protection();
+      if (protection.deletionTimesMsByName().containsKey(stream.name())) {
         state.putGroup(
-            group.hasMembers()
-                ? changed
-                : GroupProtectionRules.removeSubscription(changed, stream));
+            group
+                .withOffsets(
+                    group.getOffsetTable().withOffsets(initialOffsets), group.lastActiveMs())
+                .withProtection(
+                    protection.editDeletionTimes(times -> times.remove(stream.name()))));
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.onelog.metadata.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.metadata.CleanupConfig;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ClusterSettings;
@@ -298,6 +300,7 @@ final class StreamRules {
             shards,
             state.retiredProducerIdLimit,
             state.deletedStreamNames.mayContainName(name) ? state.retiredLeaderEpoch : 0));
+    GroupRules.addStream(state, requireNonNull(state.getStream(streamId)));
     return streamId;
   }
 

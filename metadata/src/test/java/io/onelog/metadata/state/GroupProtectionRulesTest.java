@@ -15,6 +15,7 @@ import io.onelog.metadata.StreamInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,6 +102,46 @@ class GroupProtectionRulesTest extends StateMachineTestBase {
   }
 
   @Test
+  void shouldEndReleaseWhenLaterSaveOfRestartedGroupSubscribes() {
+    executeCommand(0, createCommit());
+    executeCommand(0, new Command.ReleaseGroup(GROUP_ID, null));
+    saveGroup(ONE_MEMBER);
+    assertThat(listHeldStreams()).isEmpty();
+
+    saveGroup(ONE_MEMBER, "readings");
+
+    assertThat(listHeldStreams()).containsExactly("readings");
+  }
+
+  @Test
+  void shouldKeepReleaseThatIsRepeatedAfterRestart() {
+    executeCommand(0, createCommit());
+    executeCommand(0, new Command.ReleaseGroup(GROUP_ID, null));
+    saveGroup(ONE_MEMBER);
+    executeCommand(0, new Command.ReleaseGroup(GROUP_ID, null));
+
+    saveGroup(ONE_MEMBER, "readings");
+
+    assertThat(listHeldStreams()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, true", "0, false"})
+  void shouldAwaitDeletedStreamForGroupRetention(long excessMs, boolean hasOffset) {
+    StreamInfo stream = requireNonNull(stateMachine.getMetadata().getStreamByName("readings"));
+    saveGroup(ONE_MEMBER, "readings");
+    executeCommand(0, new Command.DeleteStream(stream.id()));
+    saveGroup(ONE_MEMBER);
+    runningTimeMs += RETENTION_MS + excessMs;
+    applyRecord(new ControllerRecord.ExpireGroups(RETENTION_MS, true));
+
+    long streamId =
+        executeCommand(0, new Command.CreateStream("readings", 2, stream.config(), false)).value();
+
+    assertThat(getGroup().hasOffsetIn(Math.toIntExact(streamId))).isEqualTo(hasOffset);
+  }
+
+  @Test
   void shouldRefuseUnknownGroupAndStream() {
     executeCommand(0, createCommit());
 
@@ -132,16 +173,49 @@ class GroupProtectionRulesTest extends StateMachineTestBase {
   }
 
   @Test
+  void shouldReplayFormatVersion4EntriesByTheirRules() {
+    record Version4Entry(
+        long runningTimeMs,
+        List<ControllerRecord> records,
+        long groupProtectionAgeMs,
+        long activityTimeMs) {}
+    StreamInfo stream = requireNonNull(stateMachine.getMetadata().getStreamByName("readings"));
+    saveGroup(ONE_MEMBER, "readings");
+    var entry =
+        new Version4Entry(0, List.of(createBatch(0, new Command.DeleteStream(stream.id()))), 0, 0);
+
+    stateMachine.apply(
+        stateMachine.getVersion() + 1,
+        ControllerEntry.CODEC.decode(new VersionedCodec<>(Version4Entry.class, 4).encode(entry)),
+        (_, _) -> {});
+
+    assertThat(stateMachine.getMetadata().getStream(stream.id())).isNull();
+    assertThat(getGroup().protection().deletionTimesMsByName()).isEmpty();
+  }
+
+  @Test
   void shouldEstablishGroupsOfFormatVersion3Snapshots() {
+    record Version3Membership(
+        int generation,
+        String protocolType,
+        @Nullable String protocolName,
+        @Nullable String leaderMemberId,
+        List<GroupMember> members) {}
     record Version3Group(
         String groupId,
         long version,
-        GroupMembership membership,
+        Version3Membership membership,
         Map<ShardId, CommittedOffset> offsets,
         long lastActiveMs) {}
     byte[] bytes =
         new VersionedCodec<>(Version3Group.class, 3)
-            .encode(new Version3Group(GROUP_ID, 1, ONE_MEMBER, Map.of(), 5));
+            .encode(
+                new Version3Group(
+                    GROUP_ID,
+                    1,
+                    new Version3Membership(1, "consumer", null, null, List.of()),
+                    Map.of(),
+                    5));
 
     assertThat(
             new VersionedCodec<>(GroupInfo.class, 3, 4).decode(bytes).protection().isProvisional())

@@ -1,0 +1,85 @@
+package io.onelog.kafka.group;
+
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.StreamInfo;
+import java.util.List;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+
+/**
+ * Tracks whether a classic member, which knows topics only by name, may have a position in a
+ * deleted topic whose name is in use again.
+ */
+final class MemberPositions {
+  /** What the member must do to drop such positions. */
+  enum Remedy {
+    NONE,
+    /** An eager member drops all positions when it rejoins. */
+    REJOIN,
+    /** A cooperative member drops them only when it has lost its generation. */
+    LOSE_GENERATION
+  }
+
+  private static final int UNCHECKED = -1;
+
+  private int streamIdLimit;
+  private boolean hasLeaderEpochs;
+  private int checkedNextStreamId = UNCHECKED;
+  private Remedy remedy = Remedy.NONE;
+
+  MemberPositions(int streamIdLimit) {
+    this.streamIdLimit = streamIdLimit;
+  }
+
+  /** The positions refer only to streams with a lower id. */
+  int getStreamIdLimit() {
+    return streamIdLimit;
+  }
+
+  /** Raises the limit, unless {@code subscription} carries a stale position into the generation. */
+  void startGeneration(byte[] subscription, ClusterMetadata metadata) {
+    checkedNextStreamId = UNCHECKED;
+    if (hasLeaderEpochs
+        || !containsRecreatedTopic(ClassicSubscriptions.listOwnedTopics(subscription), metadata)) {
+      streamIdLimit = metadata.getNextStreamId();
+    }
+  }
+
+  /** A consumer whose positions have leader epochs finds the start of a new topic by itself. */
+  void recordCommit(OffsetCommitRequestData commit) {
+    hasLeaderEpochs =
+        commit.topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .mapToInt(partition -> partition.committedLeaderEpoch())
+                .min()
+                .orElse(0)
+            > 0;
+  }
+
+  Remedy findRemedy(byte[] subscription, byte[] assignment, ClusterMetadata metadata) {
+    if (hasLeaderEpochs) {
+      return Remedy.NONE;
+    }
+    if (checkedNextStreamId != metadata.getNextStreamId()) {
+      checkedNextStreamId = metadata.getNextStreamId();
+      if (containsRecreatedTopic(ClassicSubscriptions.listOwnedTopics(subscription), metadata)) {
+        remedy = Remedy.LOSE_GENERATION;
+      } else {
+        remedy =
+            containsRecreatedTopic(ClassicSubscriptions.listAssignedTopics(assignment), metadata)
+                ? Remedy.REJOIN
+                : Remedy.NONE;
+      }
+    }
+    return remedy;
+  }
+
+  private boolean containsRecreatedTopic(List<String> names, ClusterMetadata metadata) {
+    for (String name : names) {
+      StreamInfo stream = metadata.getStreamByName(name);
+      if (stream != null && stream.id() >= streamIdLimit && stream.inheritedLeaderEpoch() > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,128 @@
+package io.onelog.kafka.group;
+
+import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
+import static io.onelog.kafka.testing.Requests.appendValues;
+import static io.onelog.kafka.testing.Requests.assertError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.kafka.testing.GroupClient;
+import io.onelog.kafka.testing.KafkaCluster;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.StreamInfo;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A classic member outlives its topic. */
+class RecreatedTopicMembersTest {
+  private static final List<TopicPartition> PARTITIONS = List.of(new TopicPartition(TOPIC, 0));
+
+  private final KafkaCluster cluster = KafkaCluster.createWithSeparateController();
+  private final int coordinatorId = GroupClient.findCoordinator(cluster, 0);
+  private final GroupClient client = new GroupClient(cluster, null);
+  private final StreamInfo oldStream = cluster.getStream();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldRefuseCooperativeMemberUntilItHasLostItsPartitions(boolean losesCoordinator) {
+    rebalance(List.of(), PARTITIONS);
+    deleteTopic();
+    createTopic();
+    rebalance(PARTITIONS, PARTITIONS);
+    if (losesCoordinator) {
+      cluster.crashNode(coordinatorId);
+      cluster.runFor(Duration.ofSeconds(3));
+      client.connectVia((coordinatorId + 1) % KafkaCluster.NODE_COUNT);
+    }
+
+    assertThat(client.commitOffset(42)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(client.heartbeat()).isEqualTo(Errors.ILLEGAL_GENERATION);
+
+    rebalance(List.of(), PARTITIONS);
+    assertThat(client.fetchOffset(0).committedOffset()).isZero();
+    rebalance(PARTITIONS, PARTITIONS);
+    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
+    assertThat(client.commitOffset(42)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void shouldRebalanceMemberThatCommitsNothing() {
+    rebalance(List.of(), PARTITIONS);
+    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
+    deleteTopic();
+    createTopic();
+
+    assertThat(client.heartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+
+    rebalance(List.of(), PARTITIONS);
+    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void shouldNotRebalanceMemberThatValidatesLeaderEpochs() {
+    rebalance(List.of(), PARTITIONS);
+    var commit = client.createCommit(42);
+    commit.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(1);
+    client.getConnection().call(commit, 8);
+    deleteTopic();
+    createTopic();
+
+    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void shouldStartAtOffsetZeroAfterRebalanceWithoutTheTopic() {
+    rebalance(List.of(), PARTITIONS);
+    deleteTopic();
+    rebalance(List.of(), List.of());
+
+    createTopic();
+
+    assertThat(client.fetchOffset(0).committedOffset()).isZero();
+    assertThat(client.fetchOffset(2).committedOffset()).isZero();
+  }
+
+  private void rebalance(List<TopicPartition> owned, List<TopicPartition> assigned) {
+    List<String> topics = assigned.stream().map(TopicPartition::topic).toList();
+    client.setSubscription(
+        Utils.toArray(
+            ConsumerProtocol.serializeSubscription(new Subscription(topics, null, owned))));
+    assertError(client.join().errorCode(), Errors.NONE);
+    SyncGroupRequestData sync = client.createSync(client);
+    sync.assignments()
+        .getFirst()
+        .setAssignment(
+            Utils.toArray(ConsumerProtocol.serializeAssignment(new Assignment(assigned))));
+    SyncGroupResponseData response = client.getConnection().call(sync, 5);
+    assertError(response.errorCode(), Errors.NONE);
+  }
+
+  private void deleteTopic() {
+    executeCommand(new Command.DeleteStream(oldStream.id()));
+  }
+
+  private void createTopic() {
+    executeCommand(
+        new Command.CreateStream(TOPIC, oldStream.getShardCount(), oldStream.config(), false));
+    cluster.waitUntilWritable();
+    appendValues(cluster.connectToLeader(0), Collections.nCopies(50, "new").toArray(String[]::new));
+    cluster.runFor(Duration.ofMillis(100));
+  }
+
+  private void executeCommand(Command command) {
+    assertThat(
+            cluster.getNodes().getMetadataCluster().executeCommand(coordinatorId, command).isOk())
+        .isTrue();
+  }
+}
