@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -14,12 +15,14 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** One Ratis server's outgoing RPCs. It sends nothing until the server's storage is verified. */
@@ -28,8 +31,8 @@ final class MessengerRpc implements RaftServerRpc {
   private final VoterStorage storage;
   private final CommittedEntryGuard guard;
   private volatile boolean isEnabled;
-  private volatile CompletableFuture<AppendEntriesReplyProto> appendReply =
-      new CompletableFuture<>();
+  private volatile BooleanSupplier isSuspended = () -> false;
+  private volatile CompletableFuture<?> pendingWrite = new CompletableFuture<>();
 
   MessengerRpc(RpcChannel channel, VoterStorage storage, CommittedEntryGuard guard) {
     this.guard = guard;
@@ -50,7 +53,7 @@ final class MessengerRpc implements RaftServerRpc {
           case REQUEST_VOTE -> server.requestVote(RequestVoteRequestProto.parseFrom(body));
           case APPEND_ENTRIES -> appendEntries(server, AppendEntriesRequestProto.parseFrom(body));
           case INSTALL_SNAPSHOT ->
-              server.installSnapshot(InstallSnapshotRequestProto.parseFrom(body));
+              installSnapshot(server, InstallSnapshotRequestProto.parseFrom(body));
           case START_LEADER_ELECTION ->
               server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(body));
         };
@@ -63,6 +66,11 @@ final class MessengerRpc implements RaftServerRpc {
 
   void enable() {
     isEnabled = true;
+  }
+
+  /** Fails every outgoing request while {@code condition} holds. */
+  void suspendWhile(BooleanSupplier condition) {
+    isSuspended = condition;
   }
 
   @Override
@@ -121,22 +129,61 @@ final class MessengerRpc implements RaftServerRpc {
   @Override
   public void close() {
     isEnabled = false;
-    appendReply.cancel(false);
+    pendingWrite.cancel(false);
+  }
+
+  private AppendEntriesReplyProto appendEntries(
+      RaftServer server, AppendEntriesRequestProto request) throws IOException {
+    guard.checkRequest(getDivision(server, request.getServerRequest()), request);
+    return awaitWrite(server.appendEntriesAsync(request));
+  }
+
+  private InstallSnapshotReplyProto installSnapshot(
+      RaftServer server, InstallSnapshotRequestProto request) throws IOException {
+    if (request.getSnapshotChunk().getRequestIndex() == 0) {
+      truncateConflictingEntries(server, request);
+    }
+    return server.installSnapshot(request);
   }
 
   /**
-   * A server that closes itself never completes a running append, which would block all later RPCs.
+   * Ratis 3.2.2 keeps a log that extends beyond an installed snapshot, without comparing terms. So
+   * a heartbeat first makes this voter a follower, and compares the snapshot's last entry. A
+   * matching log is thereby committed and needs no snapshot. A conflicting one is truncated at that
+   * index, and Ratis purges the rest once the snapshot is stored.
    */
-  private AppendEntriesReplyProto appendEntries(
-      RaftServer server, AppendEntriesRequestProto request) throws IOException {
-    guard.checkRequest(
-        server.getDivision(
-            RaftGroupId.valueOf(request.getServerRequest().getRaftGroupId().getId())),
-        request);
-    CompletableFuture<AppendEntriesReplyProto> reply = server.appendEntriesAsync(request);
-    appendReply = reply;
+  private void truncateConflictingEntries(RaftServer server, InstallSnapshotRequestProto request)
+      throws IOException {
+    TermIndexProto last = request.getSnapshotChunk().getTermIndex();
+    AppendEntriesRequestProto heartbeat =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(request.getServerRequest())
+            .setLeaderTerm(request.getLeaderTerm())
+            .setPreviousLog(last)
+            .setLeaderCommit(last.getIndex())
+            .setInitializing(true)
+            .build();
+    RaftLog log = getDivision(server, request.getServerRequest()).getRaftLog();
+    if (log.getTermIndex(last.getIndex()) != null
+        && appendEntries(server, heartbeat).getResult()
+            == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
+      awaitWrite(log.truncate(last.getIndex()));
+      storage.syncLog();
+    }
+  }
+
+  private static RaftServer.Division getDivision(RaftServer server, RaftRpcRequestProto header)
+      throws IOException {
+    return server.getDivision(RaftGroupId.valueOf(header.getRaftGroupId().getId()));
+  }
+
+  /**
+   * A server that closes itself never completes a running write, which would block all later RPCs.
+   */
+  private <T> T awaitWrite(CompletableFuture<T> write) throws IOException {
+    pendingWrite = write;
     requireEnabled();
-    return reply.join();
+    return write.join();
   }
 
   private void requireEnabled() throws IOException {
@@ -148,6 +195,9 @@ final class MessengerRpc implements RaftServerRpc {
   private byte[] call(RaftRpcRequestProto header, Method method, MessageLite request)
       throws IOException {
     requireEnabled();
+    if (isSuspended.getAsBoolean()) {
+      throw new IOException("the local voter waits for its disk");
+    }
     storage.syncLog();
     RaftPeerId target = RaftPeerId.valueOf(header.getReplyId());
     return channel.call(

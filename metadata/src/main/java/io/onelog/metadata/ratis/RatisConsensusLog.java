@@ -36,6 +36,12 @@ public final class RatisConsensusLog implements ConsensusLog {
   /** The election timeouts for which one joining voter may keep another change waiting. */
   private static final int MAX_JOIN_TIMEOUTS = 16;
 
+  /** The election timeouts by which a leader's disk may lag behind a majority of followers. */
+  private static final int MAX_FLUSH_TIMEOUTS = 3;
+
+  /** The election timeouts for which a leader may complete none of its pending appends. */
+  private static final int MAX_COMMIT_TIMEOUTS = 16;
+
   private final EventLoop loop;
   private final ListenerExecutor listenerExecutor;
   private final Messenger messenger;
@@ -54,6 +60,7 @@ public final class RatisConsensusLog implements ConsensusLog {
 
   private @Nullable Run run;
   private int pendingAppendCount;
+  private long completedAppendCount;
   private @Nullable PeerChange peerChange;
   private long peerChangeStartNanos;
   private boolean isClosed;
@@ -112,6 +119,7 @@ public final class RatisConsensusLog implements ConsensusLog {
         running -> running.append(entry),
         isSuccess -> {
           pendingAppendCount--;
+          completedAppendCount++;
           if (!isSuccess) {
             failedAppends.increment();
           }
@@ -314,6 +322,10 @@ public final class RatisConsensusLog implements ConsensusLog {
   private final class Run implements ListenerStateMachine.Events {
     private final Membership membership;
     private final Listener listener;
+    private final LagTimer flushTimer =
+        new LagTimer(config.electionTimeout().multipliedBy(MAX_FLUSH_TIMEOUTS));
+    private final LagTimer commitTimer =
+        new LagTimer(config.electionTimeout().multipliedBy(MAX_COMMIT_TIMEOUTS));
     private long readyTerm;
     private long leadingTerm;
     private boolean isRestarting;
@@ -366,15 +378,29 @@ public final class RatisConsensusLog implements ConsensusLog {
         listener.onLeadershipAcquired(leadingTerm);
       }
       RatisVoter current = voter;
-      if (current != null
-          && leadingTerm != 0
-          && !current.hasResponsiveMajority(
-              config.electionTimeout().multipliedBy(3).dividedBy(2))) {
-        stepDown("a majority is silent");
+      if (current != null) {
+        checkProgress(current);
       }
       if (current != null && !isRestarting && !current.getInfo().isAlive()) {
         LOG.warn("The voter has stopped and will restart");
         scheduleRestart();
+      }
+    }
+
+    /** Ratis commits only what the leader has flushed, but its heartbeats need no disk. */
+    private void checkProgress(RatisVoter current) {
+      long nowNanos = loop.getMonotonicNanos();
+      long majorityIndex = current.getFollowerMajorityIndex();
+      long submittedCount = completedAppendCount + (leadingTerm == 0 ? 0 : pendingAppendCount);
+      if (flushTimer.checkOverdue(current.getFlushIndex(), majorityIndex, nowNanos)) {
+        current.suspendUntilFlushed(majorityIndex);
+        stepDown("the local disk has not flushed index=" + majorityIndex);
+      } else if (commitTimer.checkOverdue(completedAppendCount, submittedCount, nowNanos)) {
+        stepDown("no entry commits");
+      } else if (leadingTerm != 0
+          && !current.hasResponsiveMajority(
+              config.electionTimeout().multipliedBy(3).dividedBy(2))) {
+        stepDown("a majority is silent");
       }
     }
 

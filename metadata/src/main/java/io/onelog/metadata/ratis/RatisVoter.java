@@ -1,8 +1,11 @@
 package io.onelog.metadata.ratis;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.onelog.metadata.consensus.ConsensusLog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +120,28 @@ final class RatisVoter {
                         && follower.getLastRpcElapsedTimeMs() < timeout.toMillis())
             .count();
     return followerCount + 1 > peerIds.size() / 2;
+  }
+
+  long getFlushIndex() {
+    return division.getRaftLog().getFlushIndex();
+  }
+
+  /** Returns the greatest index that a majority has stored without this leader, or -1. */
+  long getFollowerMajorityIndex() {
+    long[] indexes = requireNonNullElse(getInfo().getFollowerMatchIndices(), new long[0]);
+    Arrays.sort(indexes);
+    int majorityCount = getPeers().size() / 2 + 1;
+    return indexes.length < majorityCount
+        ? RaftLog.INVALID_LOG_INDEX
+        : indexes[indexes.length - majorityCount];
+  }
+
+  /**
+   * Sends neither heartbeats nor vote requests until {@code index} is flushed, so that the others
+   * elect a leader among themselves. Does not block.
+   */
+  void suspendUntilFlushed(long index) {
+    rpc.suspendWhile(() -> getFlushIndex() < index);
   }
 
   /** Returns the end of the log, which may lie in the snapshot. */

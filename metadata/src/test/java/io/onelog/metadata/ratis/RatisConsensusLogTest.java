@@ -187,6 +187,57 @@ class RatisConsensusLogTest {
   }
 
   @Test
+  void shouldDiscardUncommittedEntriesAroundIndexOfInstalledSnapshot() throws IOException {
+    commitEntries(12);
+    waitForConvergence();
+    int oldLeaderId = waitForLeader();
+    TestVoter oldLeader = requireNonNull(voters.get(oldLeaderId));
+    oldLeader.dropOutgoingMessages();
+    IntStream.range(0, 20).forEach(index -> oldLeader.append("u" + index));
+    waitUntil(() -> !oldLeader.isLeader);
+    stopVoter(oldLeaderId);
+    commitEntries(10);
+    List<Path> purgeableSegments = listFiles(waitForLeader(), "log_0-");
+    waitUntil(() -> purgeableSegments.stream().noneMatch(Files::exists));
+
+    TestVoter returned = startVoter(oldLeaderId, oldLeader.voterId, 0);
+
+    waitUntil(() -> returned.isDiverged || returned.state.entries().equals(expectedEntries));
+    assertThat(returned.isDiverged).isFalse();
+    assertThat(returned.hasLoadedSnapshot).isTrue();
+    startVoter(oldLeaderId, oldLeader.voterId, stopVoter(oldLeaderId).state.index());
+    commitEntries(1);
+    waitForConvergence();
+  }
+
+  @Test
+  void shouldElectAnotherLeaderWhileLeadersDiskIsStalled() throws ReflectiveOperationException {
+    commitEntries(1);
+    TestVoter leader = requireNonNull(voters.get(waitForLeader()));
+
+    leader.runWithStalledDisk(() -> commitEntries(5));
+
+    waitForConvergence();
+  }
+
+  @Test
+  void shouldLoseLeadershipIfNothingCommits() throws ReflectiveOperationException {
+    int leaderId = waitForLeader();
+    TestVoter leader = requireNonNull(voters.get(leaderId));
+    stopVoter((leaderId + 1) % FOUNDERS.size());
+    // The stall begins after the first entry is flushed.
+    leader.runWithStalledDisk(
+        () -> {
+          leader.append("flushed");
+          LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+          IntStream.range(0, MAX_SEGMENT_ENTRIES).forEach(index -> leader.append("u" + index));
+          waitUntil(() -> !leader.isLeader);
+        });
+
+    commitEntries(1);
+  }
+
+  @Test
   void shouldLoseLeadershipWithoutMajorityWhileAppendsContinue() {
     int leaderId = waitForLeader();
     TestVoter leader = requireNonNull(voters.get(leaderId));

@@ -14,6 +14,7 @@ import io.onelog.transport.TransportConfig;
 import io.onelog.transport.netty.LoopGroup;
 import io.onelog.transport.netty.NativeEventLoop;
 import io.onelog.transport.netty.NettyNetwork;
+import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.ratis.server.RaftServer;
 
 /** A Ratis voter on its own loop and loopback socket, whose state is the list of its entries. */
 final class TestVoter implements ConsensusLog.Listener {
@@ -92,6 +94,20 @@ final class TestVoter implements ConsensusLog.Listener {
 
   void dropOutgoingMessages() {
     isMuted = true;
+  }
+
+  /** Runs {@code action} while holding a monitor that Ratis's log worker takes after each write. */
+  void runWithStalledDisk(Runnable action) throws ReflectiveOperationException {
+    var division = (RaftServer.Division) readField(readField(log, "voter"), "division");
+    synchronized (readField(readField(division.getRaftLog(), "fileLogWorker"), "writeTasks")) {
+      action.run();
+    }
+  }
+
+  private static Object readField(Object owner, String name) throws ReflectiveOperationException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(owner);
   }
 
   private Messenger wrapMessenger(Messenger messenger) {
