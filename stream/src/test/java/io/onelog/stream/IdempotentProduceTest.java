@@ -78,7 +78,7 @@ class IdempotentProduceTest {
 
     assertThat(produce(createIdempotentBatch(PRODUCER_ID, 0, 1, "value")))
         .isEqualTo(new Result(ProduceError.DUPLICATE_SEQUENCE_NUMBER, -1));
-    assertThat(produce(createIdempotentBatch(PRODUCER_ID, 0, 1, "value", "overlap")))
+    assertThat(produceWithRetries(createIdempotentBatch(PRODUCER_ID, 0, 1, "value", "overlap")))
         .isEqualTo(new Result(ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1));
     assertThat(cluster.readValues()).hasSize(7);
   }
@@ -185,9 +185,33 @@ class IdempotentProduceTest {
     ByteBuffer corrupt = createIdempotentBatch(PRODUCER_ID, 0, 0, "a").put(62, (byte) 1);
 
     assertThat(produce(corrupt)).isEqualTo(new Result(ProduceError.CORRUPT_MESSAGE, -1));
-    assertThat(produce(createIdempotentBatch(PRODUCER_ID, 0, 1, "b")))
+    assertThat(produceWithRetries(createIdempotentBatch(PRODUCER_ID, 0, 1, "b")))
         .isEqualTo(new Result(ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1));
     assertThat(cluster.readValues()).isEmpty();
+  }
+
+  @Test
+  void shouldRefuseGapRetriablyUntilRetryFillsIt() {
+    for (int sequence = 0; sequence < 20; sequence += 2) {
+      ByteBuffer second = createIdempotentBatch(PRODUCER_ID, 0, sequence + 1, "second");
+      assertThat(produce(second).error()).isEqualTo(ProduceError.NOT_ENOUGH_REPLICAS);
+      cluster.simulator.runFor(Duration.ofSeconds(11));
+      assertThat(produce(second).error()).isEqualTo(ProduceError.NOT_ENOUGH_REPLICAS);
+
+      produce(createIdempotentBatch(PRODUCER_ID, 0, sequence, "first"));
+
+      assertThat(produce(second)).isEqualTo(Result.createSuccess(sequence + 1));
+    }
+  }
+
+  /** Resends {@code batch} once a second after {@code NOT_ENOUGH_REPLICAS}, for up to 11 s. */
+  private Result produceWithRetries(ByteBuffer batch) {
+    Result result = produce(batch);
+    for (int retry = 0; retry < 11 && result.error() == ProduceError.NOT_ENOUGH_REPLICAS; retry++) {
+      cluster.simulator.runFor(Duration.ofSeconds(1));
+      result = produce(batch);
+    }
+    return result;
   }
 
   private Result produce(ByteBuffer batch) {

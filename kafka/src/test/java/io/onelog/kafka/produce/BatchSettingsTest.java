@@ -20,9 +20,11 @@ import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The topic settings that decide which batches are accepted and how they are stored. */
 class BatchSettingsTest {
@@ -50,6 +52,28 @@ class BatchSettingsTest {
         .allMatch(batch -> batch.isValid() && batch.compressionType() == codec);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "old and longer"})
+  void shouldKeepConvertedBatchThatFlushesTheOpenEntry(String oldValue) {
+    cluster.setTopicSetting(TOPIC, "compression.type", "lz4");
+    long nowMillis = getLeaderTimeMillis();
+
+    cluster.getProcess(cluster.getShard(0).leaderId()).pause();
+    for (SimpleRecord record :
+        List.of(
+            new SimpleRecord(nowMillis, Utils.utf8("new")),
+            new SimpleRecord(nowMillis - 5_000, Utils.utf8(oldValue)))) {
+      leader.send(
+          Requests.createProduce(0, MemoryRecords.withRecords(Compression.lz4().build(), record)),
+          Requests.PRODUCE_VERSION);
+    }
+    cluster.runFor(Duration.ofMillis(20));
+    cluster.getProcess(cluster.getShard(0).leaderId()).resume();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(Requests.getValues(Requests.fetch(leader, 0))).containsExactly("new", oldValue);
+  }
+
   @Test
   void shouldLimitBatchAsSentAndAsStored() {
     cluster.setTopicSetting(TOPIC, "max.message.bytes", "1000");
@@ -65,14 +89,7 @@ class BatchSettingsTest {
   @Test
   void shouldStampLogAppendTimeAndRepeatItForDuplicateAfterFailover() {
     cluster.setTopicSetting(TOPIC, "message.timestamp.type", "LogAppendTime");
-    long startMillis =
-        cluster
-            .getNodes()
-            .getNode(cluster.getShard(0).leaderId())
-            .getEnvironment()
-            .loop()
-            .getClock()
-            .getHostMillis();
+    long startMillis = getLeaderTimeMillis();
     MemoryRecords batch =
         MemoryRecords.withIdempotentRecords(
             GZIP,
@@ -127,6 +144,16 @@ class BatchSettingsTest {
         .map(BatchIndexAndErrorMessage::batchIndex)
         .containsExactly(1, 3);
     assertThat(Requests.listOffset(leader, Requests.LATEST).offset()).isZero();
+  }
+
+  private long getLeaderTimeMillis() {
+    return cluster
+        .getNodes()
+        .getNode(cluster.getShard(0).leaderId())
+        .getEnvironment()
+        .loop()
+        .getClock()
+        .getHostMillis();
   }
 
   private static MemoryRecords fetchBatches(WireClient client) {

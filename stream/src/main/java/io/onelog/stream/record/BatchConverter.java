@@ -22,8 +22,7 @@ public final class BatchConverter {
    * is valid until the next call. A batch that has been converted does not change again.
    */
   public ByteBuffer convertBatches(ByteBuffer batches, BatchConfig config, long appendTimeMillis) {
-    if (config.compression() == BatchConfig.CompressionType.PRODUCER
-        && !config.useLogAppendTime()) {
+    if (isDefaultFormat(config)) {
       return batches;
     }
     output.clear();
@@ -43,6 +42,21 @@ public final class BatchConverter {
       }
     }
     return output.getView();
+  }
+
+  /** As {@link #convertBatches}, but a converted copy stays valid after later calls. */
+  public ByteBuffer convertToOwnedBatches(
+      ByteBuffer batches, BatchConfig config, long appendTimeMillis) {
+    if (isDefaultFormat(config)) {
+      return batches;
+    }
+    ByteBuffer borrowed = convertBatches(batches, config, appendTimeMillis);
+    return ByteBuffer.allocate(borrowed.remaining()).put(borrowed).flip();
+  }
+
+  private static boolean isDefaultFormat(BatchConfig config) {
+    return config.compression() == BatchConfig.CompressionType.PRODUCER
+        && !config.useLogAppendTime();
   }
 
   /** Returns whether {@code config} prescribes another codec than that of {@code batch}. */

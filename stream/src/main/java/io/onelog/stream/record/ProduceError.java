@@ -8,7 +8,7 @@ public enum ProduceError {
   /** This node does not lead the shard, or stopped leading it. The batch may still commit. */
   NOT_LEADER_OR_FOLLOWER(6),
   MESSAGE_TOO_LARGE(10),
-  /** The shard refuses writes for now. Nothing was appended. */
+  /** The shard refuses writes for now, or awaits an earlier batch. Nothing was appended. */
   NOT_ENOUGH_REPLICAS(19),
   INVALID_TIMESTAMP(32),
   UNSUPPORTED_FOR_MESSAGE_FORMAT(43),

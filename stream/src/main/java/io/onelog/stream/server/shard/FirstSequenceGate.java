@@ -4,10 +4,11 @@ import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
 import java.util.LinkedHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Finds the next sequence of a producer whose state has expired, or was deleted with a stream of
- * the same name.
+ * the same name, or who has left a gap in its sequences.
  *
  * <p>Its first batch to arrive may have overtaken one that was refused. But after a retriable error
  * a client resends from its oldest open batch, so the lowest sequence that arrives twice is the
@@ -16,7 +17,13 @@ import java.util.LinkedHashMap;
 final class FirstSequenceGate {
   private static final int MAX_PRODUCER_COUNT = 1_024;
 
-  private record Candidate(int epoch, int sequence) {}
+  /** The batch that fills a gap may be refused several times before it reaches the shard. */
+  private static final int LASTING_GAP_ATTEMPT_COUNT = 5;
+
+  private static final long LASTING_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A producer's lowest refused sequence. */
+  private record Candidate(int epoch, int sequence, long firstAttemptNanos, int attemptCount) {}
 
   private final LinkedHashMap<Long, Candidate> candidatesByProducer = new LinkedHashMap<>();
 
@@ -24,25 +31,51 @@ final class FirstSequenceGate {
    * Throws a retriable {@link InvalidBatchException} unless {@code batch} may be its producer's
    * first.
    */
-  void checkFirstBatch(RecordBatch batch) {
-    Candidate received = new Candidate(batch.getProducerEpoch(), batch.getBaseSequence());
-    Candidate lowest = candidatesByProducer.get(batch.getProducerId());
-    if (lowest == null
-        || received.epoch() > lowest.epoch()
-        || (received.epoch() == lowest.epoch() && received.sequence() < lowest.sequence())) {
-      candidatesByProducer.put(batch.getProducerId(), received);
-      if (candidatesByProducer.size() > MAX_PRODUCER_COUNT) {
-        candidatesByProducer.pollFirstEntry();
-      }
-    }
-    if (received.sequence() != 0 && !received.equals(lowest)) {
+  void checkFirstBatch(RecordBatch batch, long nowNanos) {
+    Candidate received = recordAttempt(batch, nowNanos);
+    if (received.sequence() != 0 && received.attemptCount() == 1) {
       throw new InvalidBatchException(
           ProduceError.NOT_ENOUGH_REPLICAS,
           "producerId=" + batch.getProducerId() + " is unknown; resend from its oldest open batch");
     }
   }
 
+  /**
+   * Records that {@code batch} is out of sequence, and returns whether the gap is lasting: its
+   * producer keeps resending it, and no earlier batch.
+   */
+  boolean recordGap(RecordBatch batch, long nowNanos) {
+    Candidate received = recordAttempt(batch, nowNanos);
+    return received.attemptCount() >= LASTING_GAP_ATTEMPT_COUNT
+        && nowNanos - received.firstAttemptNanos() >= LASTING_GAP_NANOS;
+  }
+
   void removeProducer(long producerId) {
     candidatesByProducer.remove(producerId);
+  }
+
+  /** Counts the attempts of each producer's lowest sequence. Any other one has a count of 1. */
+  private Candidate recordAttempt(RecordBatch batch, long nowNanos) {
+    Candidate received =
+        new Candidate(batch.getProducerEpoch(), batch.getBaseSequence(), nowNanos, 1);
+    Candidate lowest = candidatesByProducer.get(batch.getProducerId());
+    if (lowest != null && received.epoch() <= lowest.epoch()) {
+      if (received.epoch() < lowest.epoch() || received.sequence() > lowest.sequence()) {
+        return received;
+      }
+      if (received.sequence() == lowest.sequence()) {
+        received =
+            new Candidate(
+                lowest.epoch(),
+                lowest.sequence(),
+                lowest.firstAttemptNanos(),
+                lowest.attemptCount() + 1);
+      }
+    }
+    candidatesByProducer.putLast(batch.getProducerId(), received);
+    if (candidatesByProducer.size() > MAX_PRODUCER_COUNT) {
+      candidatesByProducer.pollFirstEntry();
+    }
+    return received;
   }
 }

@@ -104,8 +104,7 @@ public final class ProducedBatchValidator {
     if (!BatchConverter.changesCodec(sent, format)) {
       return sent;
     }
-    ByteBuffer borrowed =
-        converter.convertBatches(sent, format.withLogAppendTime(false), RecordBatch.NO_TIMESTAMP);
-    return ByteBuffer.allocate(borrowed.remaining()).put(borrowed).flip();
+    return converter.convertToOwnedBatches(
+        sent, format.withLogAppendTime(false), RecordBatch.NO_TIMESTAMP);
   }
 }

@@ -120,7 +120,9 @@ final class ProducerBatchHandler {
 
   /** Returns {@code produced} as it is to be stored, which {@link #batch} then views. */
   private ByteBuffer convertNewBatch(ProducedBatch produced, BatchConfig format, long nowMillis) {
-    ByteBuffer stored = context.converter().convertBatches(produced.converted(), format, nowMillis);
+    // A flush of the open entry may precede the append, and uses the same converter.
+    ByteBuffer stored =
+        context.converter().convertToOwnedBatches(produced.converted(), format, nowMillis);
     int sizeBytes = Math.max(produced.sent().remaining(), stored.remaining());
     if (sizeBytes > format.maxBatchBytes()) {
       throw new InvalidBatchException(
@@ -139,10 +141,11 @@ final class ProducerBatchHandler {
     }
     if (!mayHaveLostState(producerId)) {
       state.getProducers().checkSequence(batch);
+      firstSequences.removeProducer(producerId);
       return;
     }
     // The gate comes first, so that no newer batch overtakes a refused retry.
-    firstSequences.checkFirstBatch(batch);
+    firstSequences.checkFirstBatch(batch, context.loop().getCycleNanos());
     if (state.getProducers().getExpiredProducers().mayContainBatch(producerId, sentMaxTimestamp)) {
       // After UNKNOWN_PRODUCER_ID, the Java client would resend the batch in a new epoch.
       throw new InvalidBatchException(
@@ -163,18 +166,25 @@ final class ProducerBatchHandler {
   }
 
   /**
-   * A deposed leader lacks the batches that its successor has acknowledged, and would report a gap
-   * where there is none. The client would then start a new epoch and write its open batches twice.
+   * After {@code OUT_OF_ORDER_SEQUENCE_NUMBER}, a client stops or writes its open batches again in
+   * a new epoch. So a gap gets a retriable error while a retry may fill it, and on a deposed
+   * leader, which lacks the batches that its successor has acknowledged.
    */
   private void refuseInvalidBatch(InvalidBatchException cause, ProduceCallback callback) {
     if (cause.getError() != ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER) {
       context.refuseBatch(callback, cause);
       return;
     }
+    InvalidBatchException refusal =
+        replica.isWritable() && firstSequences.recordGap(batch, context.loop().getCycleNanos())
+            ? cause
+            : new InvalidBatchException(
+                ProduceError.NOT_ENOUGH_REPLICAS,
+                cause.getMessage() + "; resend from the oldest open batch");
     replica.confirmLeadership(
         isLeader -> {
           if (isLeader) {
-            context.refuseBatch(callback, cause);
+            context.refuseBatch(callback, refusal);
           } else {
             context.refuseBatch(
                 callback,
