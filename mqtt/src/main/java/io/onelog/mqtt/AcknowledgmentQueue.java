@@ -90,8 +90,12 @@ final class AcknowledgmentQueue {
     return getType(headToken);
   }
 
+  ReasonCode getReason(int token) {
+    return REASONS[(int) (getEntry(token) >>> 24) & 0xFF];
+  }
+
   ReasonCode getHeadReason() {
-    return REASONS[(int) (head >>> 24) & 0xFF];
+    return getReason(headToken);
   }
 
   int getHeadPacketId() {

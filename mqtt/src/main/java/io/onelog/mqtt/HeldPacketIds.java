@@ -1,32 +1,40 @@
 package io.onelog.mqtt;
 
 import io.onelog.core.ShardId;
+import io.onelog.stream.mapping.MessageFingerprint;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The shard of each QoS 2 packet id of a connection that awaits PUBREL. A device with one publish
- * in flight, the usual case, needs no map.
+ * The shard and the message fingerprint of each QoS 2 packet id of a connection that awaits PUBREL.
+ * A device with one publish in flight, the usual case, needs no map.
  */
 final class HeldPacketIds {
   private static final int NO_PACKET_ID = 0;
 
   private int size;
   private int inlinePacketId = NO_PACKET_ID;
+  private long inlineFingerprint;
 
   /** Stays set after its packet id is removed. */
   private @Nullable ShardId inlineShard;
 
   private @Nullable Int2ObjectHashMap<ShardId> otherShardsByPacketId;
+  private @Nullable Long2LongHashMap otherFingerprintsByPacketId;
 
   int getSize() {
     return size;
   }
 
-  boolean contains(int packetId) {
-    return size > 0
-        && (packetId == inlinePacketId
-            || (otherShardsByPacketId != null && otherShardsByPacketId.containsKey(packetId)));
+  /** Returns {@link MessageFingerprint#ABSENT} if {@code packetId} is not held. */
+  long getFingerprint(int packetId) {
+    if (packetId == inlinePacketId) {
+      return inlineFingerprint;
+    }
+    return otherFingerprintsByPacketId == null
+        ? MessageFingerprint.ABSENT
+        : otherFingerprintsByPacketId.get(packetId);
   }
 
   /** Returns true for at most one of the shards that were passed to {@link #add}. */
@@ -35,20 +43,23 @@ final class HeldPacketIds {
   }
 
   /** Adds {@code packetId}, which must not be held. */
-  void add(int packetId, ShardId shard) {
+  void add(int packetId, ShardId shard, long fingerprint) {
     size++;
     if (inlinePacketId == NO_PACKET_ID) {
       inlinePacketId = packetId;
+      inlineFingerprint = fingerprint;
       // Storing a reference in an old object makes the collector scan the memory around it.
       if (!shard.equals(inlineShard)) {
         inlineShard = shard;
       }
       return;
     }
-    if (otherShardsByPacketId == null) {
+    if (otherShardsByPacketId == null || otherFingerprintsByPacketId == null) {
+      otherFingerprintsByPacketId = new Long2LongHashMap(MessageFingerprint.ABSENT);
       otherShardsByPacketId = new Int2ObjectHashMap<>();
     }
     otherShardsByPacketId.put(packetId, shard);
+    otherFingerprintsByPacketId.put(packetId, fingerprint);
   }
 
   /** Removes {@code packetId} and returns its shard, or null if it was not held. */
@@ -57,7 +68,8 @@ final class HeldPacketIds {
     if (packetId == inlinePacketId) {
       inlinePacketId = NO_PACKET_ID;
       shard = inlineShard;
-    } else if (otherShardsByPacketId != null) {
+    } else if (otherShardsByPacketId != null && otherFingerprintsByPacketId != null) {
+      otherFingerprintsByPacketId.remove(packetId);
       shard = otherShardsByPacketId.remove(packetId);
     }
     size -= shard == null ? 0 : 1;

@@ -16,6 +16,7 @@ import io.onelog.session.SessionInfo;
 import io.onelog.session.protocol.ClientKeys;
 import io.onelog.stream.client.PublishListener;
 import io.onelog.stream.client.PublishOutcome;
+import io.onelog.stream.mapping.MessageFingerprint;
 import io.onelog.stream.mapping.Publication;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -60,6 +61,9 @@ final class InboundPublisher implements PublishListener {
 
   /** The shards in which the durable session may hold packet ids, sorted. */
   private ShardId[] usedShards;
+
+  /** The shards that may hold the first attempt of a PUBLISH that is resent without DUP. */
+  private ShardId[] shardsAwaitingResends;
 
   /** Null until the first QoS 2 publish. */
   private @Nullable HeldPacketIds heldPacketIds;
@@ -107,6 +111,7 @@ final class InboundPublisher implements PublishListener {
     this.isDurable = info.sessionPresent() || info.expirySeconds() > 0;
     this.usedShards = info.usedShards().toArray(NO_SHARDS);
     Arrays.sort(usedShards);
+    this.shardsAwaitingResends = usedShards;
     this.lastPublishNanos = context.loop.getCycleNanos();
   }
 
@@ -155,14 +160,18 @@ final class InboundPublisher implements PublishListener {
     if (isFinishing && qos > 0) {
       return true;
     }
-    boolean isDuplicate = qos == 2 && heldPacketIds != null && heldPacketIds.contains(packetId);
-    if (qos > 0 && !isDuplicate) {
+    long heldFingerprint =
+        qos == 2 && heldPacketIds != null
+            ? heldPacketIds.getFingerprint(packetId)
+            : MessageFingerprint.ABSENT;
+    if (qos > 0 && heldFingerprint == MessageFingerprint.ABSENT) {
       checkReceiveMaximum();
     }
     if (!checkWindows(qos, packetBytes)) {
       return false;
     }
-    if (isDuplicate) {
+    if (heldFingerprint != MessageFingerprint.ABSENT
+        && heldFingerprint == publication.computeFingerprint()) {
       // The queue's order makes this PUBREC wait for the commit of the original.
       enqueueAcknowledgment(PacketType.PUBREC, packetId, SUCCESS, 0);
       return true;
@@ -181,7 +190,7 @@ final class InboundPublisher implements PublishListener {
     if (!context.capacityWaiters.checkOrAwaitCapacity(shard, connection)) {
       return false;
     }
-    if (qos == 2 && isDurable && context.publishDecoder.isResent()) {
+    if (qos == 2 && isDurable && needsProbe(shard, publication)) {
       return tryAppendResent(shard, publication, packetId);
     }
     append(shard, publication, packetId);
@@ -209,25 +218,32 @@ final class InboundPublisher implements PublishListener {
     return false;
   }
 
+  private boolean needsProbe(ShardId shard, Publication publication) {
+    return publication.isResent()
+        || resendProbe != null
+        || ResendProbe.hasCandidate(context, shard, shardsAwaitingResends);
+  }
+
   private boolean tryAppendResent(ShardId shard, Publication publication, int packetId) {
     if (resendProbe == null || !resendProbe.isFor(shard)) {
-      List<ShardId> candidates = ResendProbe.listCandidates(context, shard, usedShards);
+      List<ShardId> candidates =
+          ResendProbe.listCandidates(
+              context, shard, publication.isResent() ? usedShards : shardsAwaitingResends);
       if (!checkOrAwaitCapacity(candidates)) {
         return false;
       }
-      resendProbe = new ResendProbe(connection, shard);
-      for (ShardId other : candidates) {
-        context.publishClient.probe(
-            other, sessionId, connectionEpoch, packetId, resendProbe.addOperation(), 0);
-      }
+      resendProbe = new ResendProbe(connection, shard, candidates);
+      resendProbe.sendProbes(
+          context.publishClient, publication, sessionId, connectionEpoch, packetId);
     }
     if (resendProbe.isPending()) {
       return false;
     }
     boolean isFound = resendProbe.isFound();
+    shardsAwaitingResends = resendProbe.filterShardsAwaitingResends(shardsAwaitingResends);
     resendProbe = null;
     if (isFound) {
-      holdPacketId(packetId, ANY_USED_SHARD);
+      holdPacketId(packetId, ANY_USED_SHARD, publication);
       enqueueAcknowledgment(PacketType.PUBREC, packetId, SUCCESS, 0);
     } else {
       append(shard, publication, packetId);
@@ -240,11 +256,14 @@ final class InboundPublisher implements PublishListener {
         .allMatch(shard -> context.capacityWaiters.checkOrAwaitCapacity(shard, connection));
   }
 
-  private void holdPacketId(int packetId, ShardId shard) {
+  private void holdPacketId(int packetId, ShardId shard, Publication publication) {
     if (heldPacketIds == null) {
       heldPacketIds = new HeldPacketIds();
     }
-    heldPacketIds.add(packetId, shard);
+    // A replaced message may hold the packet id in another shard.
+    boolean isReused = heldPacketIds.remove(packetId) != null;
+    heldPacketIds.add(
+        packetId, isReused ? ANY_USED_SHARD : shard, publication.computeFingerprint());
   }
 
   boolean tryRelease(ByteBuffer packet, int packetBytes) {
@@ -291,7 +310,10 @@ final class InboundPublisher implements PublishListener {
     if (connection.isClosed()) {
       return;
     }
-    boolean isRelease = acknowledgments.getType(token) == PacketType.PUBCOMP;
+    // An acknowledgment that is negative already waits only for releases.
+    boolean isRelease =
+        acknowledgments.getType(token) == PacketType.PUBCOMP
+            || acknowledgments.getReason(token) != SUCCESS;
     if (outcome == PublishOutcome.STREAM_DELETED && !isRelease) {
       // The client resends after it has reconnected, to whichever stream covers the topic then.
       connection.close(CloseCause.STREAM_DELETED);
@@ -398,7 +420,7 @@ final class InboundPublisher implements PublishListener {
     if (qos == 1) {
       enqueueAcknowledgment(PacketType.PUBACK, packetId, SUCCESS, 1);
     } else if (qos == 2) {
-      holdPacketId(packetId, context.publishDecoder.isResent() ? ANY_USED_SHARD : shard);
+      holdPacketId(packetId, publication.isResent() ? ANY_USED_SHARD : shard, publication);
       enqueueAcknowledgment(PacketType.PUBREC, packetId, SUCCESS, 1);
     }
   }
@@ -465,7 +487,7 @@ final class InboundPublisher implements PublishListener {
     connection.checkAccess();
     if (qos == 0 || !isVersion5() || connection.isClosed()) {
       connection.close(CloseCause.PUBLISH_NOT_AUTHORIZED);
-    } else if (qos == 2 && isDurable && context.publishDecoder.isResent()) {
+    } else if (qos == 2 && isDurable) {
       // The first attempt may have been allowed. Its packet id, which the client will use again
       // without PUBREL, would make a shard drop that later message as a duplicate.
       if (!tryReleaseEverywhere(PacketType.PUBREC, packetId, ReasonCode.NOT_AUTHORIZED)) {

@@ -28,6 +28,7 @@ import io.onelog.security.Scram;
 import io.onelog.security.device.JwtConfig;
 import io.onelog.security.device.PasswordDigester;
 import io.onelog.session.CloseReason;
+import io.onelog.stream.client.PublishOutcome;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -218,8 +219,10 @@ class AuthenticationTest {
     assertThat(fixture.publisher.writes).isEmpty();
   }
 
-  @Test
-  void shouldReleasePacketIdOfResentPublishThatIsNoLongerAllowed() {
+  @ParameterizedTest
+  @CsvSource({"8, COMMITTED", "0, COMMITTED", "8, STREAM_DELETED"})
+  void shouldReleasePacketIdOfResentPublishThatIsNoLongerAllowed(
+      int duplicateFlag, PublishOutcome releaseOutcome) {
     ShardId usedShard = FakePublishClient.getShard(OWN_TOPIC);
     TestClient client =
         fixture.connect(MQTT_5, createLogin(MQTT_5, "d42", "d42", PASSWORD).build(), usedShard);
@@ -233,13 +236,13 @@ class AuthenticationTest {
                     "readings",
                     "{client_id}"))));
     ByteBuffer resent = client.codec.encode(TestClient.createPublish(OWN_TOPIC, 2, 7).build());
-    client.send(resent.put(0, (byte) (resent.get(0) | 0x08)));
+    client.send(resent.put(0, (byte) (resent.get(0) | duplicateFlag)));
     assertThat(client.takeEvents()).isEmpty();
 
     assertThat(fixture.publisher.writes)
         .singleElement()
         .matches(write -> write.message() == null && write.packetId() == 7);
-    fixture.publisher.writes.getFirst().commit();
+    fixture.publisher.writes.getFirst().complete(releaseOutcome);
     assertThat(client.takeEvents()).containsExactly("PUBREC 7 0x87");
   }
 

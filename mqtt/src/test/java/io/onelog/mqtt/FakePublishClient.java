@@ -122,6 +122,7 @@ final class FakePublishClient implements PublishClient {
   @Override
   public void probe(
       ShardId shard,
+      Publication publication,
       long sessionId,
       long connectionEpoch,
       int packetId,

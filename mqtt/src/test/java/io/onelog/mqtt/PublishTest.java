@@ -114,6 +114,25 @@ class PublishTest {
   }
 
   @Test
+  void shouldAppendDifferentMessageWithPacketIdThatAwaitsPubRel() {
+    TestClient client = fixture.connectDurably(MQTT_5, getShard("a"), getShard("b"));
+    client.publish("a", 2, 7);
+    client.publish("b", 2, 7);
+    client.publish("b", 2, 7);
+    assertThat(fixture.publisher.getTopics()).containsExactly("a", "b");
+
+    client.sendAcknowledgment(PUBREL, 7);
+    fixture.publisher.commitAll();
+
+    assertThat(writes)
+        .filteredOn(write -> write.message() == null)
+        .map(Write::shard)
+        .containsExactly(getShard("a"), getShard("b"));
+    assertThat(client.takeEvents())
+        .containsExactly("PUBREC 7", "PUBREC 7", "PUBREC 7", "PUBCOMP 7");
+  }
+
+  @Test
   void shouldDeduplicateInMemoryWhenSessionEndsWithConnection() {
     TestClient client = fixture.connect(MQTT_5);
     client.publish("a/original", 2, 7);

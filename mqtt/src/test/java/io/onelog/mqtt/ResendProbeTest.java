@@ -25,7 +25,7 @@ class ResendProbeTest {
   void resendBeforeNewPublish() {
     publisher.olderShards.add(getShard("a"));
     resendPublish("b/resent");
-    client.publish("b/new", 2, 8);
+    client.publish("b/new", 1, 8);
     assertThat(publisher.probes).map(Write::shard).containsExactly(getShard("a"));
     assertThat(publisher.writes).isEmpty();
   }
@@ -55,6 +55,47 @@ class ResendProbeTest {
 
     assertThat(publisher.writes).isEmpty();
     assertThat(client.takeEvents()).doesNotContain("PUBREC 7");
+  }
+
+  @Test
+  void shouldFindFirstAttemptOfPublishWithoutDuplicateFlag() {
+    finishFirstPublishes();
+
+    client.publish("b/resent-without-flag", 2, 9);
+    completeProbes(PublishOutcome.PACKET_ID_HELD);
+    client.sendAcknowledgment(PUBREL, 9);
+
+    assertThat(client.takeEvents()).containsExactly("PUBREC 9");
+    assertThat(publisher.getTopics()).isEmpty();
+    assertThat(publisher.writes).map(Write::shard).contains(getShard("a"));
+    client.publish("b/next", 2, 10);
+    assertThat(publisher.probes).isNotEmpty();
+  }
+
+  @Test
+  void shouldStopProbingShardThatAwaitsNoResend() {
+    finishFirstPublishes();
+
+    client.publish("b/first", 2, 9);
+    client.publish("b/second", 2, 10);
+    assertThat(publisher.writes).isEmpty();
+    completeProbes(PublishOutcome.COMMITTED);
+
+    assertThat(publisher.getTopics()).containsExactly("b/first", "b/second");
+    assertThat(publisher.probes).isEmpty();
+  }
+
+  private void finishFirstPublishes() {
+    completeProbes(PublishOutcome.COMMITTED);
+    publisher.commitAll();
+    publisher.writes.clear();
+    assertThat(client.takeEvents()).containsExactly("PUBREC 7", "PUBACK 8");
+  }
+
+  private void completeProbes(PublishOutcome outcome) {
+    for (int count = publisher.probes.size(); count > 0; count--) {
+      publisher.probes.removeFirst().complete(outcome);
+    }
   }
 
   private void resendPublish(String topic) {

@@ -122,6 +122,43 @@ class ExactlyOncePublishTest {
     return fault != Fault.LEADER_CRASH && fault != Fault.LEADER_PAUSE && fault != Fault.POWER_LOSS;
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldAppendDifferentMessageWithHeldPacketIdOnce(boolean hasDuplicateFlag) {
+    StreamCluster cluster = createCluster();
+    Connection older = cluster.new Connection(FIRST_GATEWAY, SESSION_ID, 1);
+    older.publish("a1", 1);
+    older.publish("a2", 2);
+    cluster.restartAllAfterPowerLoss();
+
+    for (long epoch = 2; epoch <= 3; epoch++) {
+      Connection newer = cluster.new Connection(SECOND_GATEWAY, SESSION_ID, epoch);
+      if (!hasDuplicateFlag) {
+        newer.clearDuplicateFlag();
+      }
+      assertThat(newer.publish("b1", 1)).isEqualTo(COMMITTED);
+      assertThat(newer.publish("b2", 2)).isEqualTo(COMMITTED);
+    }
+
+    assertThat(cluster.readValues()).containsExactly("a1", "a2", "b1", "b2");
+  }
+
+  @Test
+  void shouldAppendEqualMessageWithoutDuplicateFlagAfterNewMessage() {
+    StreamCluster cluster = createCluster();
+    Connection older = cluster.new Connection(FIRST_GATEWAY, SESSION_ID, 1);
+    older.publish("pulse", 2);
+    older.publish("resent", 3);
+    Connection newer = cluster.new Connection(SECOND_GATEWAY, SESSION_ID, 2);
+    newer.publish("new", 1);
+    cluster.getProcess(cluster.waitForLeader()).crash();
+
+    newer.publish("resent", 3);
+    newer.clearDuplicateFlag().publish("pulse", 2);
+
+    assertThat(cluster.readValues()).containsExactly("pulse", "resent", "new", "pulse");
+  }
+
   @Test
   void shouldFenceEveryWriteOfOlderConnection() {
     StreamCluster cluster = createCluster();
@@ -216,8 +253,12 @@ class ExactlyOncePublishTest {
     older.publish("held", 1);
     cluster.getProcess(cluster.waitForLeader()).crash();
 
-    assertThat(newer.probe(1)).isEqualTo(PublishOutcome.PACKET_ID_HELD);
-    assertThat(newer.probe(2)).isEqualTo(COMMITTED);
+    assertThat(newer.probe("held", 1)).isEqualTo(PublishOutcome.PACKET_ID_HELD);
+    assertThat(newer.probe("held", 2)).isEqualTo(COMMITTED);
+    assertThat(newer.probe("different", 1)).isEqualTo(COMMITTED);
+    assertThat(newer.probe("any", NO_PACKET_ID)).isEqualTo(PublishOutcome.PACKET_ID_HELD);
+    newer.release(1);
+    assertThat(newer.probe("any", NO_PACKET_ID)).isEqualTo(COMMITTED);
 
     assertThat(older.publish("late", 2)).isEqualTo(PublishOutcome.FENCED);
     assertThat(cluster.readValues()).containsExactly("held");

@@ -20,6 +20,7 @@ import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.protocol.WriteResponse;
 import io.onelog.stream.record.RecordBatch;
 import io.onelog.testkit.SimulatedProcess;
 import java.time.Duration;
@@ -290,6 +291,29 @@ class PublishClientTest {
     assertThat(connection.release(1)).isEqualTo(STREAM_DELETED);
     assertThat(connection.release(1)).isEqualTo(STREAM_DELETED);
     assertThat(outcomes).containsExactly(STREAM_DELETED);
+  }
+
+  @Test
+  void shouldIgnoreResultThatArrivesAfterStreamDeletion() {
+    StreamCluster cluster = new StreamCluster(1);
+    Connection connection = cluster.new Connection(FIRST_GATEWAY, 1, 1);
+    List<PublishOutcome> outcomes = new ArrayList<>();
+    cluster.publishGap = Duration.ofHours(1);
+    for (int count = 0; count < 200; count++) {
+      connection.publish("slow", NO_PACKET_ID);
+    }
+    cluster.droppedMessageType = WriteResponse.class;
+    connection.submitPublish("a", NO_PACKET_ID, outcomes::add);
+    connection.submitPublish("b", NO_PACKET_ID, outcomes::add);
+    cluster.simulator.runFor(Duration.ofMillis(100));
+    cluster.metadata.executeCommand(0, new Command.DeleteStream(cluster.shard.streamId()));
+    cluster.waitUntil(() -> outcomes.size() == 2);
+
+    connection.submitRelease(1, outcomes::add);
+    cluster.droppedResponses.forEach(Runnable::run);
+    cluster.simulator.runFor(Duration.ofMillis(100));
+
+    assertThat(outcomes).containsExactly(STREAM_DELETED, STREAM_DELETED, STREAM_DELETED);
   }
 
   @Test

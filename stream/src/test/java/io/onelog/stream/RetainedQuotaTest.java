@@ -137,7 +137,7 @@ class RetainedQuotaTest {
     publish("a", PAYLOAD_BYTES, 1);
     publish("b", PAYLOAD_BYTES, 2);
 
-    assertThat(publish("c", PAYLOAD_BYTES, 2)).isEqualTo(COMMITTED);
+    assertThat(publish("b", PAYLOAD_BYTES, 2)).isEqualTo(COMMITTED);
     assertThat(publish("c", PAYLOAD_BYTES, 3)).isEqualTo(RETAINED_QUOTA_EXCEEDED);
     assertThat(publish("a", 0, 3)).isEqualTo(COMMITTED);
     assertThat(cluster.readValues()).hasSize(3);
@@ -210,6 +210,7 @@ class RetainedQuotaTest {
     Publication publication =
         new Publication()
             .setSender(clientKey, 1)
+            .setResent(true)
             .setMessage(new MqttMessage(topic, 1, true, new byte[payloadBytes], properties));
     assertThat(client.resolve(publication)).isEqualTo(cluster.shard);
     boolean isAccepted =

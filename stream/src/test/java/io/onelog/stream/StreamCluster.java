@@ -23,14 +23,17 @@ import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.protocol.WriteResponse;
 import io.onelog.stream.server.StreamService;
 import io.onelog.stream.server.StreamServiceConfig;
 import io.onelog.stream.server.compaction.CompactionConfig;
 import io.onelog.stream.server.shard.ShardConfig;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
+import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,8 +58,14 @@ final class StreamCluster {
   final SimulatedMetadataCluster metadata;
   final ShardId shard;
 
+  /** The gap that publishes report, which sets how long a gateway batches. */
+  Duration publishGap = Duration.ZERO;
+
   /** Stream services do not send messages of this type. */
   Class<?> droppedMessageType = Void.class;
+
+  /** Each sends one dropped {@link WriteResponse}. */
+  final List<Runnable> droppedResponses = new ArrayList<>();
 
   private final PublishConfig gatewayConfig;
   private final ShardConfig shardConfig;
@@ -107,11 +116,18 @@ final class StreamCluster {
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {Messenger.class},
-            (_, method, arguments) ->
-                method.getName().equals("send")
-                        && droppedMessageType.isInstance(arguments[arguments.length - 1])
-                    ? null
-                    : method.invoke(messenger, arguments));
+            (_, method, arguments) -> {
+              if (!method.getName().equals("send")
+                  || !droppedMessageType.isInstance(arguments[arguments.length - 1])) {
+                return method.invoke(messenger, arguments);
+              }
+              if (arguments[arguments.length - 1] instanceof WriteResponse(ByteBuffer results)) {
+                ByteBuffer copy = ByteBuffer.allocate(results.remaining()).put(results).flip();
+                droppedResponses.add(
+                    () -> messenger.send((Endpoint) arguments[0], new WriteResponse(copy)));
+              }
+              return null;
+            });
   }
 
   /** Starts or restarts a gateway, and runs until it has registered. */
@@ -192,6 +208,7 @@ final class StreamCluster {
     private final long sessionId;
     private final long epoch;
     private long clientKey = Publication.NO_CLIENT;
+    private boolean isResent = true;
 
     Connection(int gatewayId, long sessionId, long epoch) {
       this.client = getClient(gatewayId);
@@ -204,17 +221,28 @@ final class StreamCluster {
       return this;
     }
 
+    /** Makes the later publishes and probes lack the DUP flag. */
+    Connection clearDuplicateFlag() {
+      isResent = false;
+      return this;
+    }
+
+    private Publication createPublication(String value, int packetId) {
+      return new Publication()
+          .setSender(clientKey, epoch)
+          .setResent(isResent)
+          .setGapNanos(publishGap.toNanos())
+          .setMessage(
+              new MqttMessage(
+                  "devices/d42/readings",
+                  packetId == PublishClient.NO_PACKET_ID ? 1 : 2,
+                  false,
+                  value.getBytes(UTF_8),
+                  MessageProperties.NONE));
+    }
+
     void submitPublish(String value, int packetId, Consumer<PublishOutcome> callback) {
-      Publication publication =
-          new Publication()
-              .setSender(clientKey, epoch)
-              .setMessage(
-                  new MqttMessage(
-                      "devices/d42/readings",
-                      packetId == PublishClient.NO_PACKET_ID ? 1 : 2,
-                      false,
-                      value.getBytes(UTF_8),
-                      MessageProperties.NONE));
+      Publication publication = createPublication(value, packetId);
       assertThat(client.resolve(publication)).isEqualTo(shard);
       boolean isAccepted =
           client.publish(
@@ -237,11 +265,17 @@ final class StreamCluster {
       return waitForResult(callback -> submitPublish(value, packetId, callback));
     }
 
-    PublishOutcome probe(int packetId) {
+    PublishOutcome probe(String value, int packetId) {
       return waitForResult(
           callback ->
               client.probe(
-                  shard, sessionId, epoch, packetId, (_, outcome) -> callback.accept(outcome), 0));
+                  shard,
+                  createPublication(value, packetId),
+                  sessionId,
+                  epoch,
+                  packetId,
+                  (_, outcome) -> callback.accept(outcome),
+                  0));
     }
 
     PublishOutcome release(int packetId) {

@@ -31,7 +31,6 @@ public final class PublishDecoder {
   private final Publication publication = new Publication();
   private final TopicSyntax topicSyntax;
   private int packetId;
-  private boolean isResent;
 
   public PublishDecoder(TopicSyntax topicSyntax) {
     this.topicSyntax = topicSyntax;
@@ -45,7 +44,7 @@ public final class PublishDecoder {
     fields.wrap(packet, packetBytes);
     int headerByte = fields.getHeaderByte();
     int qos = (headerByte >>> QOS_SHIFT) & 0x03;
-    isResent = (headerByte & DUPLICATE_FLAG) != 0;
+    boolean isResent = (headerByte & DUPLICATE_FLAG) != 0;
     if (qos == 3 || (qos == 0 && isResent)) {
       throw createMalformed("PUBLISH flags 0x" + Integer.toHexString(headerByte) + " are invalid");
     }
@@ -65,6 +64,7 @@ public final class PublishDecoder {
         .setTopic(packet, topicOffset, topicLength)
         .setPayload(packet, fields.getIndex(), fields.getRemainingBytes())
         .setQos(qos)
+        .setResent(isResent)
         .setRetain((headerByte & RETAIN_FLAG) != 0)
         .setProperties(MessagePropertiesCodec.decode(properties));
   }
@@ -72,11 +72,6 @@ public final class PublishDecoder {
   /** Returns the packet id of the last packet, or 0 at QoS 0. */
   public int getPacketId() {
     return packetId;
-  }
-
-  /** Returns the DUP flag of the last packet. */
-  public boolean isResent() {
-    return isResent;
   }
 
   /** Returns the topic alias of the last packet, or {@link #NO_TOPIC_ALIAS}. */

@@ -172,6 +172,7 @@ public final class InMemoryStreams {
       @Override
       public void probe(
           ShardId shard,
+          Publication publication,
           long sessionId,
           long connectionEpoch,
           int packetId,

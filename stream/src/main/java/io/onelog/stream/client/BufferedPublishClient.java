@@ -77,6 +77,7 @@ final class BufferedPublishClient implements PublishClient {
     WriteOperationType type =
         publication.isRetain() ? WriteOperationType.PUBLISH_RETAINED : WriteOperationType.PUBLISH;
     WriteOperation.writeHeader(output, type, sessionId, connectionEpoch, packetId);
+    WriteOperation.writeIdentity(output, publication, packetId);
     WriteOperation.writeSender(output, publication, connectionEpoch);
     int bodyStart = WriteOperation.startBody(output, getTimestampMillis());
     encoder.writeBody(publication, output);
@@ -122,14 +123,17 @@ final class BufferedPublishClient implements PublishClient {
   @Override
   public void probe(
       ShardId shard,
+      Publication publication,
       long sessionId,
       long connectionEpoch,
       int packetId,
       PublishListener listener,
       int token) {
     Channel channel = writer.getOrCreateChannel(shard);
+    WireWriter output = channel.startOperation();
     WriteOperation.writeHeader(
-        channel.startOperation(), WriteOperationType.PROBE, sessionId, connectionEpoch, packetId);
+        output, WriteOperationType.PROBE, sessionId, connectionEpoch, packetId);
+    WriteOperation.writeIdentity(output, publication, packetId);
     channel.finishOperation(listener, token);
   }
 }

@@ -51,6 +51,7 @@ final class Channel extends OperationQueue {
   private long backoffNanos;
   private @Nullable Cancellable backoffTimer;
   private boolean isQueuedForSend;
+  private boolean hasSentBatch;
   private boolean isClosed;
 
   Channel(WriteDispatcher dispatcher, Writer writer, OperationStore store, ShardId shard) {
@@ -106,6 +107,7 @@ final class Channel extends OperationQueue {
       ChannelHeader.writeChannel(output, streamId, shardIndex, writer.getId(), writer.getEpoch());
       ShardBatch.writeHeader(output, attempt, getFirstSequence(), getSendSequence(), runBytes);
       writeUnsentRun(runBytes, output);
+      hasSentBatch = true;
       dispatcher.sendStage.finishStage(this, getSendSequence() - 1, dispatcher.roundTripStage);
     }
   }
@@ -162,6 +164,10 @@ final class Channel extends OperationQueue {
   }
 
   void onCommitted(ShardBatchResult result, long nowNanos) {
+    if (!hasSentBatch) {
+      // The result is for a predecessor, which was removed when the stream was deleted.
+      return;
+    }
     long endSequence = result.getEndSequence();
     checkInvariant(
         endSequence <= getEndSequence(),

@@ -49,8 +49,8 @@ public interface PublishClient {
    * #hasCapacity} first.
    *
    * @param shard the result of {@link #resolve} for the current topic of {@code publication}
-   * @param packetId the QoS 2 packet id to hold, or {@link #NO_PACKET_ID}. An id that is already
-   *     held appends nothing. An id for a session that is not open in the shard is fenced.
+   * @param packetId the QoS 2 packet id to hold, or {@link #NO_PACKET_ID}. A resend of the message
+   *     that holds it appends nothing. An id for a session that is not open in the shard is fenced.
    * @return false, with no later completion, if the record exceeds {@link
    *     PublishConfig#maxRecordBytes}
    */
@@ -82,11 +82,14 @@ public interface PublishClient {
   boolean mayShareTopic(ShardId shard, ShardId otherShard);
 
   /**
-   * Asks whether {@code packetId} is held in {@code shard}, and fences older connections there. The
-   * outcome is {@link PublishOutcome#PACKET_ID_HELD} if it is, and otherwise as for a release.
+   * Asks whether {@code publication} is a resend of the message that holds {@code packetId} in
+   * {@code shard}, and fences older connections there. With {@link #NO_PACKET_ID}, it asks whether
+   * any later publish without DUP can be such a resend. The outcome is {@link
+   * PublishOutcome#PACKET_ID_HELD} if so, and otherwise as for a release.
    */
   void probe(
       ShardId shard,
+      Publication publication,
       long sessionId,
       long connectionEpoch,
       int packetId,

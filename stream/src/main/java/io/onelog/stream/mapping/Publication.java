@@ -19,6 +19,7 @@ public final class Publication {
   private final Slice subtopic = new Slice();
   private int qos;
   private boolean retain;
+  private boolean isResent;
   private long clientKey = NO_CLIENT;
   private long ownershipEpoch;
   private long gapNanos;
@@ -42,6 +43,12 @@ public final class Publication {
 
   public Publication setRetain(boolean retain) {
     this.retain = retain;
+    return this;
+  }
+
+  /** Sets the DUP flag. */
+  public Publication setResent(boolean isResent) {
+    this.isResent = isResent;
     return this;
   }
 
@@ -102,6 +109,15 @@ public final class Publication {
 
   public boolean isRetain() {
     return retain;
+  }
+
+  public boolean isResent() {
+    return isResent;
+  }
+
+  /** Returns the {@link MessageFingerprint}. */
+  public long computeFingerprint() {
+    return MessageFingerprint.computeFingerprint(this);
   }
 
   public MessageProperties getProperties() {

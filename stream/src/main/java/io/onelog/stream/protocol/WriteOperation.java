@@ -10,6 +10,7 @@ import io.onelog.stream.record.Slice;
  *
  * <pre>
  * int8 type, unsigned varints: sessionId, connectionEpoch, packetId
+ * publishes and probes with a packetId: int64 fingerprint, int8 DUP flag
  * publishes only: int64 clientKey, unsigned varint (ownershipEpoch - connectionEpoch),
  *                 int64 timestamp, int32 bodyLength, Kafka record body (key, value, headers)
  * </pre>
@@ -22,11 +23,13 @@ public final class WriteOperation {
   private long sessionId;
   private long connectionEpoch;
   private int packetId;
+  private long fingerprint;
+  private boolean isResent;
   private long clientKey;
   private long ownershipEpoch;
   private long timestamp;
 
-  /** Writes the fields that all types have. A publish continues with {@link #writeSender}. */
+  /** Writes the fields that all types have. */
   public static void writeHeader(
       WireWriter output,
       WriteOperationType type,
@@ -38,6 +41,13 @@ public final class WriteOperation {
         .writeUnsignedVarint(sessionId)
         .writeUnsignedVarint(connectionEpoch)
         .writeUnsignedVarint(packetId);
+  }
+
+  /** Follows the header of a publish or a probe. A publish continues with {@link #writeSender}. */
+  public static void writeIdentity(WireWriter output, Publication publication, int packetId) {
+    if (packetId != 0) {
+      output.writeLong(publication.computeFingerprint()).writeByte(publication.isResent() ? 1 : 0);
+    }
   }
 
   /** Writes the sender of {@code publication}. The publish continues with {@link #startBody}. */
@@ -65,6 +75,10 @@ public final class WriteOperation {
     sessionId = input.readUnsignedVarint();
     connectionEpoch = input.readUnsignedVarint();
     packetId = (int) input.readUnsignedVarint();
+    if (packetId != 0 && (type.isPublish() || type == WriteOperationType.PROBE)) {
+      fingerprint = input.readLong();
+      isResent = input.readByte() != 0;
+    }
     if (type.isPublish()) {
       clientKey = input.readLong();
       ownershipEpoch = connectionEpoch + input.readUnsignedVarint();
@@ -89,6 +103,16 @@ public final class WriteOperation {
   /** Returns the QoS 2 packet id, or 0 for a publish that holds none. */
   public int getPacketId() {
     return packetId;
+  }
+
+  /** Requires a publish or a probe with a packet id. */
+  public long getFingerprint() {
+    return fingerprint;
+  }
+
+  /** Returns the DUP flag. Requires a publish or a probe with a packet id. */
+  public boolean isResent() {
+    return isResent;
   }
 
   public long getClientKey() {

@@ -10,7 +10,10 @@ public enum WriteOperationType {
   CLOSE_SESSION(3),
   /** A publish with the RETAIN flag. It is the only type whose record the leader parses. */
   PUBLISH_RETAINED(4),
-  /** Passes the fence and changes nothing else. It is refused if its packet id is held. */
+  /**
+   * Passes the fence and changes nothing else. It is refused if the shard holds its message;
+   * without a packet id, if the shard awaits any resend.
+   */
   PROBE(5);
 
   private static final WriteOperationType[] BY_CODE = values();

@@ -56,6 +56,10 @@ public final class Slice {
     return buffer.get(offset + index);
   }
 
+  public long getLong(int index) {
+    return buffer.getLong(offset + index);
+  }
+
   /** Returns the first index of {@code value} at or after {@code start}, or else the length. */
   public int findByte(char value, int start) {
     int index = start;

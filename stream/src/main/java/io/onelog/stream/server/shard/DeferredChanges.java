@@ -49,13 +49,15 @@ final class DeferredChanges {
     while (input.hasRemaining()) {
       byte type = input.readByte();
       if (type != StateChanges.WRITER
-          && type != StateChanges.ID_HELD
+          && type != StateChanges.MESSAGE_HELD
           && type != StateChanges.ID_RELEASED) {
         return false;
       }
       input.readUnsignedVarint();
       input.readUnsignedVarint();
-      if (type == StateChanges.WRITER) {
+      if (type == StateChanges.MESSAGE_HELD) {
+        input.skip(Long.BYTES);
+      } else if (type == StateChanges.WRITER) {
         input.readUnsignedVarint();
         if (input.readLength() > 0) {
           return false;

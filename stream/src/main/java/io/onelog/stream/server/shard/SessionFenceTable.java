@@ -4,21 +4,23 @@ import static io.onelog.core.Invariants.checkInvariant;
 import static io.onelog.stream.server.shard.LongRowTable.NO_ROW;
 
 import io.onelog.core.codec.WireWriter;
-import java.util.stream.IntStream;
-import org.agrona.collections.IntHashSet;
+import io.onelog.stream.mapping.MessageFingerprint;
+import java.util.stream.LongStream;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sessions that are open in one shard, with their connection epochs and held QoS 2 packet ids.
- * A session's row holds one packet id, so a device with one publish in flight needs no object.
+ * Each packet id has the fingerprint of its message. A session's row holds one packet id, so a
+ * device with one publish in flight needs no object.
  */
 final class SessionFenceTable {
   /** The connection epoch of a session that is not open. */
   static final long NOT_OPEN = -1;
 
   private static final int NO_PACKET_ID = 0;
-  private static final int SET_BYTES = 56;
+  private static final int SET_BYTES = 64;
 
   /** An empty set up to this capacity may be kept for the next publishes. */
   private static final int MAX_IDLE_CAPACITY = 32;
@@ -28,18 +30,25 @@ final class SessionFenceTable {
 
   private static final int EPOCH = 0;
 
-  /** One packet id in the low 16 bits, and above them the size of the session's set. */
+  /**
+   * One packet id in the low 16 bits, then {@link #RESENDS_ENDED}, then the size of the session's
+   * set.
+   */
   private static final int PACKET_IDS = 1;
 
-  private static final long ONE_IN_SET = 1L << Character.SIZE;
+  /** The fingerprint that belongs to the packet id in the row. */
+  private static final int FINGERPRINT = 2;
 
-  private final LongRowTable rows = new LongRowTable(2);
+  private static final long RESENDS_ENDED = 1L << Character.SIZE;
+  private static final long ONE_IN_SET = RESENDS_ENDED << 1;
 
-  /** The packet ids that do not fit in the rows. */
-  private final Long2ObjectHashMap<IntHashSet> setsBySessionId = new Long2ObjectHashMap<>();
+  private final LongRowTable rows = new LongRowTable(3);
+
+  /** The packet ids that do not fit in the rows, with their fingerprints. */
+  private final Long2ObjectHashMap<Long2LongHashMap> setsBySessionId = new Long2ObjectHashMap<>();
 
   /** The sets that a snapshot has yet to encode. They are copied before a change. */
-  private @Nullable Long2ObjectHashMap<IntHashSet> setsOfSnapshot;
+  private @Nullable Long2ObjectHashMap<Long2LongHashMap> setsOfSnapshot;
 
   private long packetIdBytes;
 
@@ -55,10 +64,45 @@ final class SessionFenceTable {
   }
 
   boolean isPacketIdHeld(long sessionId, int packetId) {
+    return getFingerprint(sessionId, packetId) != MessageFingerprint.ABSENT;
+  }
+
+  /**
+   * Returns whether a publish repeats the message that holds its {@code packetId}. A client that
+   * has lost its state reuses the id for a new message, and some clients resend without DUP.
+   */
+  boolean isResend(long sessionId, int packetId, long fingerprint, boolean hasDuplicateFlag) {
+    long heldFingerprint = getFingerprint(sessionId, packetId);
+    return hasDuplicateFlag
+        ? heldFingerprint == fingerprint || heldFingerprint == MessageFingerprint.UNKNOWN
+        : heldFingerprint == fingerprint && !haveResendsEnded(sessionId);
+  }
+
+  /**
+   * Returns whether the session's connection has appended a QoS 2 message. A client resends in its
+   * original order, so no message after that one has been appended before.
+   */
+  boolean haveResendsEnded(long sessionId) {
+    return (getPacketIds(sessionId) & RESENDS_ENDED) != 0;
+  }
+
+  /** Returns whether {@link #isResend} can be true for a publish without DUP. */
+  boolean awaitsResend(long sessionId) {
+    return getPacketIds(sessionId) != NO_PACKET_ID && !haveResendsEnded(sessionId);
+  }
+
+  void endResends(long sessionId) {
+    int row = getRow(sessionId);
+    rows.setValue(row, PACKET_IDS, rows.getValue(row, PACKET_IDS) | RESENDS_ENDED);
+  }
+
+  private long getFingerprint(long sessionId, int packetId) {
     long packetIds = getPacketIds(sessionId);
-    IntHashSet set = packetIds < ONE_IN_SET ? null : setsBySessionId.get(sessionId);
-    return packetId != NO_PACKET_ID
-        && (packetId == (char) packetIds || (set != null && set.contains(packetId)));
+    if (packetId != NO_PACKET_ID && packetId == (char) packetIds) {
+      return rows.getValue(getRow(sessionId), FINGERPRINT);
+    }
+    Long2LongHashMap set = packetIds < ONE_IN_SET ? null : setsBySessionId.get(sessionId);
+    return set == null ? MessageFingerprint.ABSENT : set.get(packetId);
   }
 
   /** Returns whether holding {@code packetId} takes no further memory. */
@@ -69,7 +113,10 @@ final class SessionFenceTable {
   /** Opens the session if necessary. */
   void raiseEpoch(long sessionId, long connectionEpoch) {
     int row = rows.addRow(sessionId);
-    rows.setValue(row, EPOCH, Math.max(rows.getValue(row, EPOCH), connectionEpoch));
+    if (connectionEpoch > rows.getValue(row, EPOCH)) {
+      rows.setValue(row, EPOCH, connectionEpoch);
+      rows.setValue(row, PACKET_IDS, rows.getValue(row, PACKET_IDS) & ~RESENDS_ENDED);
+    }
   }
 
   void removeSession(long sessionId) {
@@ -80,17 +127,17 @@ final class SessionFenceTable {
     }
   }
 
-  void addPacketId(long sessionId, int packetId) {
+  /** Replaces the fingerprint if {@code packetId} is held. */
+  void addPacketId(long sessionId, int packetId, long fingerprint) {
     int row = getRow(sessionId);
     long packetIds = rows.getValue(row, PACKET_IDS);
-    if (packetIds != 0 && isPacketIdHeld(sessionId, packetId)) {
-      return;
-    }
-    if ((char) packetIds == NO_PACKET_ID) {
-      rows.setValue(row, PACKET_IDS, packetIds + packetId);
+    if ((char) packetIds == packetId
+        || ((char) packetIds == NO_PACKET_ID && !isPacketIdHeld(sessionId, packetId))) {
+      rows.setValue(row, PACKET_IDS, packetIds | packetId);
+      rows.setValue(row, FINGERPRINT, fingerprint);
     } else {
-      IntHashSet set = startSetChange(sessionId);
-      set.add(packetId);
+      Long2LongHashMap set = startSetChange(sessionId);
+      set.put(packetId, fingerprint);
       finishSetChange(row, set);
     }
   }
@@ -101,7 +148,7 @@ final class SessionFenceTable {
     if (packetId == (char) packetIds) {
       rows.setValue(row, PACKET_IDS, packetIds - packetId);
     } else if (packetIds >= ONE_IN_SET) {
-      IntHashSet set = startSetChange(sessionId);
+      Long2LongHashMap set = startSetChange(sessionId);
       set.remove(packetId);
       finishSetChange(row, set);
     }
@@ -117,12 +164,16 @@ final class SessionFenceTable {
     long[] sessionIds = rows.copyKeys();
     long[] epochs = rows.copyColumn(EPOCH);
     long[] packetIds = rows.copyColumn(PACKET_IDS);
-    Long2ObjectHashMap<IntHashSet> sets = new Long2ObjectHashMap<>(setsBySessionId);
+    long[] fingerprints = rows.copyColumn(FINGERPRINT);
+    Long2ObjectHashMap<Long2LongHashMap> sets = new Long2ObjectHashMap<>(setsBySessionId);
     snapshot.addTableEntries(
         sessionIds,
         index -> {
           StateChanges.writeSessionEpoch(sessionIds[index], epochs[index], log);
-          writePacketIds(sessionIds[index], packetIds[index], sets, log);
+          writePacketIds(sessionIds[index], packetIds[index], fingerprints[index], sets, log);
+          if ((packetIds[index] & RESENDS_ENDED) != 0) {
+            StateChanges.startChange(StateChanges.RESENDS_ENDED, sessionIds[index], log);
+          }
         });
     if (isSliced) {
       setsOfSnapshot = sets;
@@ -132,15 +183,23 @@ final class SessionFenceTable {
 
   /** Writes them in ascending order, so that equal states give equal bytes. */
   private static void writePacketIds(
-      long sessionId, long packetIds, Long2ObjectHashMap<IntHashSet> sets, WireWriter log) {
-    IntHashSet set = packetIds < ONE_IN_SET ? null : sets.get(sessionId);
+      long sessionId,
+      long packetIds,
+      long rowFingerprint,
+      Long2ObjectHashMap<Long2LongHashMap> sets,
+      WireWriter log) {
+    Long2LongHashMap set = packetIds < ONE_IN_SET ? null : sets.get(sessionId);
     if (set != null) {
-      IntStream.concat(IntStream.of((char) packetIds), set.stream().mapToInt(Integer::intValue))
+      LongStream.concat(
+              LongStream.of((char) packetIds), set.keySet().stream().mapToLong(Long::longValue))
           .filter(packetId -> packetId != NO_PACKET_ID)
           .sorted()
-          .forEach(packetId -> StateChanges.writeHeldPacketId(sessionId, packetId, log));
-    } else if (packetIds != NO_PACKET_ID) {
-      StateChanges.writeHeldPacketId(sessionId, (char) packetIds, log);
+          .forEach(
+              packetId ->
+                  StateChanges.writeHeldPacketId(
+                      sessionId, (int) packetId, set.getOrDefault(packetId, rowFingerprint), log));
+    } else if ((char) packetIds != NO_PACKET_ID) {
+      StateChanges.writeHeldPacketId(sessionId, (char) packetIds, rowFingerprint, log);
     }
   }
 
@@ -148,29 +207,31 @@ final class SessionFenceTable {
    * Returns a set that no snapshot shares, and stops charging it until {@link #finishSetChange}.
    */
   @SuppressWarnings("ReferenceEquality") // An equal copy is not shared.
-  private IntHashSet startSetChange(long sessionId) {
-    IntHashSet set = setsBySessionId.computeIfAbsent(sessionId, (long _) -> new IntHashSet());
+  private Long2LongHashMap startSetChange(long sessionId) {
+    Long2LongHashMap set =
+        setsBySessionId.computeIfAbsent(
+            sessionId, (long _) -> new Long2LongHashMap(MessageFingerprint.ABSENT));
     packetIdBytes -= getSizeBytes(set);
     if (setsOfSnapshot == null || setsOfSnapshot.get(sessionId) != set) {
       return set;
     }
-    IntHashSet copy = new IntHashSet(set.capacity());
-    copy.addAll(set);
+    Long2LongHashMap copy = new Long2LongHashMap(set);
     setsBySessionId.put(sessionId, copy);
     return copy;
   }
 
-  private void finishSetChange(int row, IntHashSet set) {
+  private void finishSetChange(int row, Long2LongHashMap set) {
     packetIdBytes += getSizeBytes(set);
-    rows.setValue(row, PACKET_IDS, set.size() * ONE_IN_SET + (char) rows.getValue(row, PACKET_IDS));
+    rows.setValue(
+        row, PACKET_IDS, set.size() * ONE_IN_SET + rows.getValue(row, PACKET_IDS) % ONE_IN_SET);
     if (set.isEmpty()
         && (set.capacity() > MAX_IDLE_CAPACITY || setsBySessionId.size() > MAX_IDLE_SET_COUNT)) {
       setsBySessionId.remove(rows.getKey(row));
     }
   }
 
-  private static int getSizeBytes(@Nullable IntHashSet set) {
-    return set == null || set.isEmpty() ? 0 : SET_BYTES + set.capacity() * Integer.BYTES;
+  private static int getSizeBytes(@Nullable Long2LongHashMap set) {
+    return set == null || set.isEmpty() ? 0 : SET_BYTES + set.capacity() * 2 * Long.BYTES;
   }
 
   private long getPacketIds(long sessionId) {

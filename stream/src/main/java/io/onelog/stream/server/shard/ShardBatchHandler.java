@@ -149,11 +149,11 @@ final class ShardBatchHandler {
       return false;
     }
     switch (type) {
-      case PUBLISH -> appendUnlessHeld(operation, entry);
+      case PUBLISH -> appendUnlessHeld(operation, entry, channel);
       case PUBLISH_RETAINED -> {
-        if (isPacketIdHeld(operation) || reserveRetainedSpace(operation, entry, channel)) {
+        if (isResend(operation, channel) || reserveRetainedSpace(operation, entry, channel)) {
           appender.markRetainedRecord();
-          appendUnlessHeld(operation, entry);
+          appendUnlessHeld(operation, entry, channel);
         } else {
           context.metrics().refusedRetainedMessages.increment();
           newlyRefused.addLong(sequence);
@@ -161,7 +161,11 @@ final class ShardBatchHandler {
         }
       }
       case PROBE -> {
-        if (isPacketIdHeld(operation)) {
+        if (operation.getPacketId() == 0 && state.getSessions().awaitsResend(sessionId)) {
+          newlyRefused.addLong(sequence);
+          return false;
+        }
+        if (isResend(operation, channel)) {
           context.metrics().duplicatePacketIds.increment();
           newlyRefused.addLong(sequence);
           return false;
@@ -178,8 +182,18 @@ final class ShardBatchHandler {
     return true;
   }
 
-  private boolean isPacketIdHeld(WriteOperation operation) {
-    return state.getSessions().isPacketIdHeld(operation.getSessionId(), operation.getPacketId());
+  /** A session shard never reuses the packet id of a will, so that id identifies the message. */
+  private boolean isResend(WriteOperation operation, ChannelHeader channel) {
+    SessionFenceTable sessions = state.getSessions();
+    int packetId = operation.getPacketId();
+    return packetId != 0
+        && (channel.isFromSessionShard()
+            ? sessions.isPacketIdHeld(operation.getSessionId(), packetId)
+            : sessions.isResend(
+                operation.getSessionId(),
+                packetId,
+                operation.getFingerprint(),
+                operation.isResent()));
   }
 
   private boolean reserveRetainedSpace(
@@ -258,13 +272,21 @@ final class ShardBatchHandler {
     return false;
   }
 
-  private void appendUnlessHeld(WriteOperation operation, EntryBuffer entry) {
-    int packetId = operation.getPacketId();
-    if (packetId == 0
-        || state.getMutator().holdPacketId(operation.getSessionId(), packetId, entry.changes())) {
-      entry.batches().appendRecord(operation.getTimestamp(), operation.getBody());
-    } else {
+  private void appendUnlessHeld(
+      WriteOperation operation, EntryBuffer entry, ChannelHeader channel) {
+    if (isResend(operation, channel)) {
       context.metrics().duplicatePacketIds.increment();
+      return;
     }
+    if (operation.getPacketId() != 0) {
+      state
+          .getMutator()
+          .holdPacketId(
+              operation.getSessionId(),
+              operation.getPacketId(),
+              operation.getFingerprint(),
+              entry.changes());
+    }
+    entry.batches().appendRecord(operation.getTimestamp(), operation.getBody());
   }
 }

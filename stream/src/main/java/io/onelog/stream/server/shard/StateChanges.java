@@ -20,7 +20,7 @@ import java.nio.ByteBuffer;
  * 1 WRITER            writerId, epoch, endSequence, SequenceList fenced
  * 2 SESSION_EPOCH     sessionId, connectionEpoch (opens the session if necessary)
  * 3 SESSION_CLOSED    sessionId
- * 4 ID_HELD           sessionId, packetId
+ * 4 ID_HELD           sessionId, packetId (only in the data of earlier releases)
  * 5 ID_RELEASED       sessionId, packetId
  * 6 PRODUCER_BATCH    producerId, epoch, baseSequence, recordCount, baseOffset,
  *                     appendTimeMillis + 1, loggedTimeMs
@@ -29,6 +29,8 @@ import java.nio.ByteBuffer;
  * 9 RETAINED_TABLE    0, the table's own encoding (only in snapshots of version 0.1.0)
  * 10 WRITER_REFUSALS  as WRITER, then SequenceList refused (used only if that is not empty)
  * 12 UNRETAINED_WILL   offset (a retained record of the entry for which there is no memory)
+ * 13 MESSAGE_HELD      as ID_HELD, which it replaces, then int64 fingerprint
+ * 14 RESENDS_ENDED     sessionId (its current connection has appended a QoS 2 message)
  * 15 CLIENT_FENCE      floorEpoch, minEpoch, int64 clientKey
  * 16 FENCES_COLLECTED  0
  * 20 CHUNK            length, then record batches that compaction has kept (changes nothing)
@@ -58,6 +60,8 @@ final class StateChanges {
   static final byte RETAINED_TABLE = 9;
   static final byte WRITER_REFUSALS = 10;
   static final byte UNRETAINED_WILL = 12;
+  static final byte MESSAGE_HELD = 13;
+  static final byte RESENDS_ENDED = 14;
   static final byte CLIENT_FENCE = 15;
   static final byte FENCES_COLLECTED = 16;
   static final byte CHUNK = 20;
@@ -132,8 +136,11 @@ final class StateChanges {
     return startChange(SESSION_EPOCH, sessionId, log).writeUnsignedVarint(connectionEpoch);
   }
 
-  static WireWriter writeHeldPacketId(long sessionId, int packetId, WireWriter log) {
-    return startChange(ID_HELD, sessionId, log).writeUnsignedVarint(packetId);
+  static WireWriter writeHeldPacketId(
+      long sessionId, int packetId, long fingerprint, WireWriter log) {
+    return startChange(MESSAGE_HELD, sessionId, log)
+        .writeUnsignedVarint(packetId)
+        .writeLong(fingerprint);
   }
 
   static WireWriter writeReleasedPacketId(long sessionId, int packetId, WireWriter log) {

@@ -50,13 +50,14 @@ final class StateMutator {
     }
   }
 
-  /** Holds {@code packetId} for an open session, and returns whether it was free. */
-  boolean holdPacketId(long sessionId, int packetId, WireWriter log) {
-    boolean isFree = !state.getSessions().isPacketIdHeld(sessionId, packetId);
-    if (isFree) {
-      logAndApply(StateChanges.writeHeldPacketId(sessionId, packetId, scratch.clear()), log);
+  /** Holds {@code packetId} of an open session for a new message, in place of any earlier one. */
+  void holdPacketId(long sessionId, int packetId, long fingerprint, WireWriter log) {
+    logAndApply(
+        StateChanges.writeHeldPacketId(sessionId, packetId, fingerprint, scratch.clear()), log);
+    if (!state.getSessions().haveResendsEnded(sessionId)) {
+      logAndApply(
+          StateChanges.startChange(StateChanges.RESENDS_ENDED, sessionId, scratch.clear()), log);
     }
-    return isFree;
   }
 
   void releasePacketId(long sessionId, int packetId, WireWriter log) {

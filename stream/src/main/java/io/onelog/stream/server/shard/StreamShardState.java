@@ -6,6 +6,7 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.Replica;
 import io.onelog.replication.SlicedTask;
+import io.onelog.stream.mapping.MessageFingerprint;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.record.RecordReader;
@@ -171,10 +172,10 @@ final class StreamShardState {
               input.readUnsignedVarint(),
               SequenceList.read(input),
               type == StateChanges.WRITER ? SequenceList.EMPTY : SequenceList.read(input));
-      case StateChanges.ID_HELD, StateChanges.ID_RELEASED -> {
+      case StateChanges.MESSAGE_HELD, StateChanges.ID_RELEASED -> {
         long previousBytes = sessions.getPacketIdBytes();
-        if (type == StateChanges.ID_HELD) {
-          sessions.addPacketId(id, readPacketId(input));
+        if (type == StateChanges.MESSAGE_HELD) {
+          sessions.addPacketId(id, readPacketId(input), input.readLong());
         } else {
           sessions.removePacketId(id, readPacketId(input));
         }
@@ -189,6 +190,9 @@ final class StreamShardState {
     hasSizeChange = true;
     switch (type) {
       case StateChanges.SESSION_EPOCH -> sessions.raiseEpoch(id, input.readUnsignedVarint());
+      case StateChanges.ID_HELD ->
+          sessions.addPacketId(id, readPacketId(input), MessageFingerprint.UNKNOWN);
+      case StateChanges.RESENDS_ENDED -> sessions.endResends(id);
       case StateChanges.SESSION_CLOSED -> sessions.removeSession(id);
 
       case StateChanges.PRODUCER_BATCH, StateChanges.PRODUCER_TIMESTAMPED_BATCH ->

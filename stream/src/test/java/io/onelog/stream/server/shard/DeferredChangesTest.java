@@ -40,7 +40,7 @@ class DeferredChangesTest {
       mutator.closeSession(1, log);
       mutator.raiseSessionEpoch(1, index, log);
     }
-    mutator.holdPacketId(1, random.nextInt(1, 9), log);
+    mutator.holdPacketId(1, random.nextInt(1, 9), random.nextLong(), log);
     mutator.releasePacketId(1, random.nextInt(1, 9), log);
     SequenceList fenced =
         SequenceList.EMPTY.withAppended(index % 700 == 0 ? new long[] {1} : new long[0]);

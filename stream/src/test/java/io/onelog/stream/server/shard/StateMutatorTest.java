@@ -7,6 +7,7 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.protocol.SequenceList;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -24,13 +25,20 @@ class StateMutatorTest {
     mutator.raiseSessionEpoch(SESSION_ID, 8, log);
     mutator.releasePacketId(SESSION_ID, 0, log);
     mutator.releasePacketId(SESSION_ID, 9, log);
-    assertThat(mutator.holdPacketId(SESSION_ID, 9, log)).isTrue();
-    assertThat(mutator.holdPacketId(SESSION_ID, 9, log)).isFalse();
+    mutator.holdPacketId(SESSION_ID, 9, 1, log);
+    mutator.holdPacketId(SESSION_ID, 9, 2, log);
     mutator.releasePacketId(SESSION_ID, 9, log);
     mutator.closeSession(SESSION_ID, log);
 
     assertThat(HexFormat.of().formatHex(log.toByteArray()))
-        .isEqualTo("01" + "020708" + "040709" + "050709" + "0307");
+        .isEqualTo(
+            "01"
+                + "020708"
+                + "0d07090000000000000001"
+                + "0e07"
+                + "0d07090000000000000002"
+                + "050709"
+                + "0307");
   }
 
   @Test
@@ -38,7 +46,7 @@ class StateMutatorTest {
     SequenceList fenced = SequenceList.EMPTY.withAppended(LongStream.range(0, 1000).toArray());
     mutator.raiseSessionEpoch(SESSION_ID, 1, log);
     mutator.putWriter(1, 1, 1000, fenced, SequenceList.EMPTY, log);
-    mutator.holdPacketId(SESSION_ID, 9, log);
+    mutator.holdPacketId(SESSION_ID, 9, 1, log);
     StreamShardState follower = new StreamShardState(TopicTemplate.NONE);
 
     follower.apply(log.getView());
@@ -49,6 +57,18 @@ class StateMutatorTest {
   }
 
   @Test
+  void shouldRecognizeResendByDuplicateFlagIfEarlierReleaseHeldPacketId() {
+    state.apply(ByteBuffer.wrap(HexFormat.of().parseHex("01" + "020708" + "040709" + "04070a")));
+    StreamShardState restored = new StreamShardState(TopicTemplate.NONE);
+    restored.apply(ByteBuffer.wrap(state.takeSnapshot()));
+
+    for (int packetId = 9; packetId <= 10; packetId++) {
+      assertThat(restored.getSessions().isResend(SESSION_ID, packetId, 1, true)).isTrue();
+      assertThat(restored.getSessions().isResend(SESSION_ID, packetId, 1, false)).isFalse();
+    }
+  }
+
+  @Test
   void shouldNotAllocateForQos2Publish() {
     int publishCount = 100_000;
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -56,7 +76,7 @@ class StateMutatorTest {
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
     for (int index = 0; index < publishCount; index++) {
-      mutator.holdPacketId(SESSION_ID, 9, log.clear());
+      mutator.holdPacketId(SESSION_ID, 9, 1, log.clear());
       mutator.releasePacketId(SESSION_ID, 9, log);
     }
 

@@ -127,7 +127,7 @@ class StreamShardStateTest {
     for (int i = 0; i < 2000; i++) {
       int packetId = random.nextInt(65_531, 65_536);
       if (random.nextBoolean()) {
-        sessions.addPacketId(1, packetId);
+        sessions.addPacketId(1, packetId, i);
         expected.add(packetId);
       } else {
         sessions.removePacketId(1, packetId);
@@ -170,11 +170,11 @@ class StreamShardStateTest {
     FirstSequenceGate gate = new FirstSequenceGate();
 
     for (int sequence : List.of(10, 9, 10)) {
-      assertThatThrownBy(() -> gate.checkFirstBatch(wrapBatch(5, 0, sequence)))
+      assertThatThrownBy(() -> gate.checkFirstBatch(wrapBatch(5, 0, sequence), 0))
           .hasMessageContaining("resend");
     }
-    gate.checkFirstBatch(wrapBatch(5, 0, 9));
-    gate.checkFirstBatch(wrapBatch(6, 0, 0));
+    gate.checkFirstBatch(wrapBatch(5, 0, 9), 0);
+    gate.checkFirstBatch(wrapBatch(6, 0, 0), 0);
   }
 
   @Test
@@ -245,7 +245,7 @@ class StreamShardStateTest {
         leader.getMutator().adoptProducer(number, log);
       }
       case 5, 6 -> leader.getMutator().releasePacketId(id, number, log);
-      default -> leader.getMutator().holdPacketId(id, number, log);
+      default -> leader.getMutator().holdPacketId(id, number, number + 1L, log);
     }
   }
 
