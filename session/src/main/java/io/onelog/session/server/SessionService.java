@@ -78,7 +78,7 @@ public final class SessionService {
             new SessionAccess(new Authorizer(metadataView)),
             index,
             new Router(environment, config, messenger, metadataView, index),
-            new LogReader(environment, config, messenger, metadataView),
+            new LogReader(environment, config, messenger, metadataView, index),
             new EventSender(environment, messenger),
             shareTransport,
             fenceClients,
@@ -90,8 +90,7 @@ public final class SessionService {
             new StateBudget(HeapShare.INBOXES, StreamInfo::isInternal, metadataView, environment));
 
     source =
-        new SourceService(
-            environment, config.routing(), messenger, metadataView, replicas, decompressor);
+        new SourceService(environment, config, messenger, metadataView, replicas, decompressor);
 
     environment.gauges().registerSum("onelog.session.stored", sessionCount::get);
     environment.gauges().registerSum("onelog.session.credentials.stored", credentialCount::get);

@@ -14,6 +14,7 @@ import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.ReadFrame;
 import io.onelog.session.server.protocol.Selection;
+import io.onelog.session.server.state.SubscriptionIndex;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
@@ -28,11 +29,13 @@ import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads committed records from stream shards on any node, in order of request and with a limit on
- * reads in flight. A read is retried until it succeeds; retries also try the followers, so that
- * inboxes are delivered while a shard has no leader.
+ * Reads committed records from stream shards on any node, with a limit on reads in flight. The
+ * reads of backlog scans have their own queue, and at most half of that limit. A read is retried
+ * until it succeeds; retries also try the followers, so that inboxes are delivered while a shard
+ * has no leader.
  */
 public final class LogReader {
   private record Task(
@@ -40,8 +43,19 @@ public final class LogReader {
       Selection selection,
       BooleanSupplier isNeeded,
       Consumer<MessagePage> callback,
+      @Nullable Runnable onScanFailure,
       int attemptCount,
-      boolean isLarge) {}
+      boolean isLarge) {
+
+    boolean isScan() {
+      return onScanFailure != null;
+    }
+
+    Task withAttempt(int newAttemptCount, boolean isNowLarge) {
+      return new Task(
+          source, selection, isNeeded, callback, onScanFailure, newAttemptCount, isNowLarge);
+    }
+  }
 
   private record Attempt(Task task, Endpoint replica, long deadlineNanos) {}
 
@@ -64,9 +78,11 @@ public final class LogReader {
   private final Counter reads;
   private final Counter retries;
   private final Queue<Task> waiting = new ArrayDeque<>();
+  private final Queue<Task> waitingScans = new ArrayDeque<>();
   private final List<Task> failed = new ArrayList<>();
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final ReadCache cache;
+  private final BacklogScanner scanner;
   private final SupersededMessageFilter supersededFilter;
 
   /** The reads that have met a large message. One of them at a time continues. */
@@ -76,6 +92,7 @@ public final class LogReader {
   private final LargeReadPermit largeReadPermit;
   private final int maxReadsInFlight;
   private long lastReadId;
+  private boolean wasLastReadScan;
   private PermitState permitState = PermitState.RELEASED;
 
   /** Creates the reader and registers it with {@code messenger} and {@code metadataView}. */
@@ -83,7 +100,8 @@ public final class LogReader {
       Environment environment,
       SessionConfig config,
       Messenger messenger,
-      MetadataView metadataView) {
+      MetadataView metadataView,
+      SubscriptionIndex index) {
     this.loop = environment.loop();
     this.config = config;
     this.messenger = messenger;
@@ -98,6 +116,7 @@ public final class LogReader {
     batcher = new SessionFrameBatcher<>(messenger, ReadFrame::new);
     sendJob = new BudgetedJob(loop, this::startNextRead);
     sendTimer = new CoalescingTimer(loop, Duration.ZERO, sendJob::runSteps);
+    scanner = new BacklogScanner(loop, index, this, sendTimer::request);
     frameTimer = new CoalescingTimer(loop, Duration.ZERO, batcher::sendFrames);
     reads = environment.metrics().counter("onelog.session.reads");
     retries = environment.metrics().counter("onelog.session.reads.retried");
@@ -138,7 +157,23 @@ public final class LogReader {
       BooleanSupplier isNeeded,
       Consumer<MessagePage> callback) {
 
-    waiting.add(new Task(source, selection, isNeeded, callback, 0, false));
+    waiting.add(new Task(source, selection, isNeeded, callback, null, 0, false));
+    sendTimer.request();
+  }
+
+  /** Answers {@code search} from reads that it shares with other sessions, after this call. */
+  public void searchBacklog(ShardId source, BacklogSearch search) {
+    scanner.addSearch(source, search);
+  }
+
+  /** As {@link #readRecords}, and calls {@code onFailure} before each retry. */
+  void readScanPage(
+      ShardId source,
+      Selection selection,
+      BooleanSupplier isNeeded,
+      Consumer<MessagePage> callback,
+      Runnable onFailure) {
+    waitingScans.add(new Task(source, selection, isNeeded, callback, onFailure, 0, false));
     sendTimer.request();
   }
 
@@ -147,10 +182,31 @@ public final class LogReader {
     long nowNanos = loop.getMonotonicNanos();
     failAttempts(attempt -> nowNanos >= attempt.deadlineNanos());
     if (!failed.isEmpty()) {
-      failed.forEach(task -> (task.isLarge() ? waitingLarge : waiting).add(task));
+      failed.forEach(task -> getQueue(task).add(task));
       failed.clear();
       sendTimer.request();
     }
+  }
+
+  private Queue<Task> getQueue(Task task) {
+    if (task.isLarge()) {
+      return waitingLarge;
+    }
+    return task.isScan() ? waitingScans : waiting;
+  }
+
+  /** Scans and other reads alternate. No scan reads while the pages of others await processing. */
+  private Queue<Task> selectNextQueue() {
+    if (permitState == PermitState.GRANTED) {
+      return waitingLarge;
+    }
+    boolean isScanNext =
+        !waitingScans.isEmpty()
+            && (waiting.isEmpty() || !wasLastReadScan)
+            && scanner.isIdle()
+            && 2 * attempts.values().stream().filter(attempt -> attempt.task().isScan()).count()
+                < maxReadsInFlight;
+    return isScanNext ? waitingScans : waiting;
   }
 
   private boolean startNextRead() {
@@ -163,11 +219,12 @@ public final class LogReader {
             sendTimer.request();
           });
     }
-    Queue<Task> queue = permitState == PermitState.GRANTED ? waitingLarge : waiting;
+    Queue<Task> queue = selectNextQueue();
     if (queue.isEmpty() || attempts.size() >= maxReadsInFlight) {
       return false;
     }
     Task task = queue.remove();
+    wasLastReadScan = task.isScan();
     if (task.isNeeded().getAsBoolean()) {
       MessagePage cached = cache.findPage(task.source(), task.selection());
       if (cached == null) {
@@ -237,14 +294,7 @@ public final class LogReader {
     finishLargeRead(task);
     MessagePage page = result.page();
     if (result.hasLargeMessage()) {
-      waitingLarge.add(
-          new Task(
-              task.source(),
-              task.selection(),
-              task.isNeeded(),
-              task.callback(),
-              task.attemptCount(),
-              true));
+      waitingLarge.add(task.withAttempt(task.attemptCount(), true));
     } else if (page == null) {
       retryLater(attempt.task());
     } else if (attempt.task().isNeeded().getAsBoolean()) {
@@ -266,13 +316,9 @@ public final class LogReader {
 
   private void retryLater(Task task) {
     retries.increment();
-    failed.add(
-        new Task(
-            task.source(),
-            task.selection(),
-            task.isNeeded(),
-            task.callback(),
-            task.attemptCount() + 1,
-            task.isLarge()));
+    failed.add(task.withAttempt(task.attemptCount() + 1, task.isLarge()));
+    if (task.onScanFailure() != null) {
+      task.onScanFailure().run();
+    }
   }
 }

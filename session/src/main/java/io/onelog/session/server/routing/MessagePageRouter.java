@@ -20,7 +20,7 @@ final class MessagePageRouter {
   private static final Comparator<IndexEntry> BY_SHARD =
       Comparator.comparingInt(IndexEntry::getShardIndex);
 
-  private static final int SHAPES_PER_WORK_UNIT = 16;
+  static final int SHAPES_PER_WORK_UNIT = 16;
 
   private final WorkBudget budget;
   private final SubscriptionIndex index;

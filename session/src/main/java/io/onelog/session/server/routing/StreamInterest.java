@@ -1,14 +1,15 @@
 package io.onelog.session.server.routing;
 
-import io.onelog.session.server.protocol.KeyFilter;
 import io.onelog.session.server.protocol.KeyHashes;
 import io.onelog.session.server.protocol.KeyRegistration;
 import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.stream.mapping.KeyEncoding;
 import io.onelog.stream.mapping.Partitioner;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * them.
  */
 public final class StreamInterest {
-  private static final int MAX_SESSION_FILTER_BIT_COUNT = 16_384;
 
   private final int streamId;
   private final int shardCount;
@@ -53,20 +53,22 @@ public final class StreamInterest {
     return counting || keys.hasFilters(shardIndex);
   }
 
-  /** Returns a filter for the keys of one session's {@code subscriptions}. */
-  public KeyFilter createKeyFilter(List<ActiveSubscription> subscriptions) {
-    KeyFilter keyFilter = KeyFilter.createEmpty(subscriptions.size(), MAX_SESSION_FILTER_BIT_COUNT);
+  /** Returns the filters of one session's {@code subscriptions} that overlap the stream. */
+  public BacklogSearch.Filters selectFilters(List<ActiveSubscription> subscriptions) {
+    List<String> filters = new ArrayList<>();
+    IntArrayList keyHashes = new IntArrayList();
     for (ActiveSubscription subscription : subscriptions) {
       String[] levels = StreamMatcher.splitLevels(subscription.getFilter());
       if (matcher.overlapsFilter(levels)) {
+        filters.add(subscription.getFilter());
         String keyText = matcher.findKeyText(subscription.getFilter(), levels);
-        if (keyText == null) {
-          return KeyFilter.ALL_KEYS;
+        if (keyText != null) {
+          keyHashes.addInt(KeyHashes.hashKeyText(matcher.getTemplate(), keyText));
         }
-        keyFilter.addKey(KeyHashes.hashKeyText(matcher.getTemplate(), keyText));
       }
     }
-    return keyFilter;
+    return new BacklogSearch.Filters(
+        List.copyOf(filters), keyHashes.size() == filters.size() ? keyHashes.toIntArray() : null);
   }
 
   /** Returns the indexes of the shards that the keys of an overlapping {@code filter} hash to. */

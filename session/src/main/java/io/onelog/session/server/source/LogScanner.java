@@ -3,6 +3,7 @@ package io.onelog.session.server.source;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.Environment;
+import io.onelog.core.ShardId;
 import io.onelog.core.loop.WorkBudget;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamConfig;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Picks the records of a {@link Selection} out of a replica's log. Only those are decoded. */
@@ -64,10 +66,31 @@ final class LogScanner {
     boolean selectRecord(RecordReader record, TopicTemplate template);
   }
 
+  /** Rules out offsets without reading their records. */
+  private interface CandidateFinder {
+    CandidateFinder ALL_OFFSETS = (fromOffset, _) -> fromOffset;
+
+    /** Returns the first offset of a range that may be selected, or else {@code endOffset}. */
+    long findCandidateOffset(long fromOffset, long endOffset);
+  }
+
   private static final int RECORDS_PER_WORK_UNIT = 16;
 
   /** A scan checks the work budget after this many records. */
   private static final int RECORDS_PER_SLICE = 2048;
+
+  /** The most cached key hashes that one search checks. */
+  private static final int MAX_SKIPPED_RECORDS = 1 << 17;
+
+  private static final int SKIPPED_RECORDS_PER_WORK_UNIT = 256;
+
+  /** A read grows by this size as long as each further part has a record that it may select. */
+  private static final int READ_STEP_BYTES = 32 << 10;
+
+  private final KeyHashCache keyHashes;
+
+  /** The mean size of the records in the entry that was last scanned. */
+  private final Int2IntHashMap recordBytesByStreamId = new Int2IntHashMap(0);
 
   private final int maxReplyBytes;
   private final WorkBudget workBudget;
@@ -84,7 +107,11 @@ final class LogScanner {
       Environment environment,
       SessionConfig.Routing config,
       MetadataView metadataView,
-      Decompressor decompressor) {
+      Decompressor decompressor,
+      KeyHashCache keyHashes) {
+    this.keyHashes = keyHashes;
+    metadataView.addListener(
+        metadata -> recordBytesByStreamId.keySet().removeIfInt(metadata::isStreamDeleted));
     this.maxReplyBytes = config.maxReplyBytes();
     this.metadataView = metadataView;
     workBudget = environment.loop().getWorkBudget();
@@ -109,7 +136,30 @@ final class LogScanner {
       Selection selection,
       Budget budget,
       Consumer<@Nullable MessagePage> callback) {
-    startScan(replica, selection, (record, _) -> isSelected(selection, record), budget, callback);
+    long[] offsets = selection.offsets();
+    KeyFilter filter = selection.filter();
+    RecordSelector selector;
+    CandidateFinder candidates = CandidateFinder.ALL_OFFSETS;
+    if (offsets.length > 0) {
+      selector = (record, _) -> Arrays.binarySearch(offsets, record.getOffset()) >= 0;
+      candidates = (fromOffset, endOffset) -> findListedOffset(offsets, fromOffset, endOffset);
+    } else if (filter.acceptsAllKeys()) {
+      selector = (_, _) -> true;
+    } else if (replica.isLeader()) {
+      KeyHashCache.ShardView hashes =
+          keyHashes.openShard(replica.getShardId(), replica.getLeaderEpoch());
+      selector =
+          (record, _) -> {
+            int keyHash = KeyHashes.hashKey(record.getKey());
+            hashes.putHash(record.getOffset(), keyHash);
+            return filter.acceptsKey(keyHash);
+          };
+      candidates =
+          (fromOffset, endOffset) -> hashes.findCandidateOffset(filter, fromOffset, endOffset);
+    } else {
+      selector = (record, _) -> filter.acceptsKey(KeyHashes.hashKey(record.getKey()));
+    }
+    startScan(replica, selection, selector, candidates, budget, callback);
   }
 
   /** As {@link #scanLog}, for the records of a range that {@code selector} accepts. */
@@ -122,21 +172,34 @@ final class LogScanner {
       Consumer<@Nullable MessagePage> callback) {
     Selection range =
         Selection.ofRange(fromOffset, endOffset, KeyFilter.ALL_KEYS, Integer.MAX_VALUE);
-    startScan(replica, range, selector, budget, callback);
+    startScan(replica, range, selector, CandidateFinder.ALL_OFFSETS, budget, callback);
   }
 
-  private static boolean isSelected(Selection selection, RecordReader record) {
-    if (selection.offsets().length > 0) {
-      return Arrays.binarySearch(selection.offsets(), record.getOffset()) >= 0;
+  private static long findListedOffset(long[] offsets, long fromOffset, long endOffset) {
+    int match = Arrays.binarySearch(offsets, fromOffset);
+    int index = match < 0 ? ~match : match;
+    return index < offsets.length ? Math.min(offsets[index], endOffset) : endOffset;
+  }
+
+  /** Returns the size of a read from {@code startOffset}. One byte reads exactly one entry. */
+  private int computeReadBytes(int streamId, CandidateFinder candidates, long startOffset) {
+    int stepLength =
+        Math.ceilDiv(READ_STEP_BYTES, Math.max(1, recordBytesByStreamId.get(streamId)));
+    long readBytes = 0;
+    long offset = startOffset + 1;
+    while (readBytes < maxReplyBytes
+        && candidates.findCandidateOffset(offset, offset + stepLength) < offset + stepLength) {
+      offset += stepLength;
+      readBytes += READ_STEP_BYTES;
     }
-    KeyFilter filter = selection.filter();
-    return filter.acceptsAllKeys() || filter.acceptsKey(KeyHashes.hashKey(record.getKey()));
+    return Math.clamp(readBytes, 1, maxReplyBytes);
   }
 
   private void startScan(
       Replica replica,
       Selection selection,
       RecordSelector selector,
+      CandidateFinder candidates,
       Budget budget,
       Consumer<@Nullable MessagePage> callback) {
     StreamInfo stream = metadataView.getMetadata().getStream(replica.getShardId().streamId());
@@ -147,22 +210,29 @@ final class LogScanner {
     long startOffset =
         Math.clamp(replica.getLogStartOffset(), selection.fromOffset(), selection.endOffset());
     skippedRecords.increment((double) (startOffset - selection.fromOffset()));
+    long skipEndOffset =
+        Math.clamp(
+            Math.min(replica.getCommitOffset(), startOffset + MAX_SKIPPED_RECORDS),
+            startOffset,
+            selection.endOffset());
+    long readOffset = candidates.findCandidateOffset(startOffset, skipEndOffset);
+    workBudget.charge((readOffset - startOffset) / SKIPPED_RECORDS_PER_WORK_UNIT);
     Scan scan =
         new Scan(
-            replica.getShardId().index(),
+            replica.getShardId(),
             stream.config(),
             selection,
             selector,
             budget,
-            startOffset,
+            readOffset,
             callback);
-    if (startOffset == selection.endOffset()) {
-      scan.onReadCompleted(startOffset);
+    if (readOffset == selection.endOffset()
+        || (readOffset > startOffset && readOffset == skipEndOffset)) {
+      scan.onReadCompleted(readOffset);
       return;
     }
-    // A limit of one byte reads exactly one entry.
-    int maxBytes = selection.offsets().length == 1 ? 1 : maxReplyBytes;
-    long nextOffset = replica.readCachedRecords(startOffset, maxBytes, scan);
+    int maxBytes = computeReadBytes(stream.id(), candidates, readOffset);
+    long nextOffset = replica.readCachedRecords(readOffset, maxBytes, scan);
     if (nextOffset != Replica.CACHE_MISS) {
       scan.onReadCompleted(nextOffset);
     } else {
@@ -170,12 +240,12 @@ final class LogScanner {
       boolean isSearch =
           selection.maxMessages() < Integer.MAX_VALUE && selection.offsets().length == 0;
       replica.readRecords(
-          startOffset, maxBytes, isSearch ? IoClass.HISTORICAL : IoClass.REDELIVERY, scan);
+          readOffset, maxBytes, isSearch ? IoClass.HISTORICAL : IoClass.REDELIVERY, scan);
     }
   }
 
   private final class Scan implements ReadListener {
-    private final int shardIndex;
+    private final ShardId shardId;
     private final StreamConfig config;
     private final Selection selection;
     private final RecordSelector selector;
@@ -190,14 +260,14 @@ final class LogScanner {
     private int recordCount;
 
     Scan(
-        int shardIndex,
+        ShardId shardId,
         StreamConfig config,
         Selection selection,
         RecordSelector selector,
         Budget budget,
         long startOffset,
         Consumer<@Nullable MessagePage> callback) {
-      this.shardIndex = shardIndex;
+      this.shardId = shardId;
       this.config = config;
       this.selection = selection;
       this.selector = selector;
@@ -209,6 +279,8 @@ final class LogScanner {
 
     @Override
     public boolean visitEntry(Entry entry) {
+      recordBytesByStreamId.put(
+          shardId.streamId(), 1 + entry.getLength() / Math.max(1, entry.getRecordCount()));
       long appendTimeMillis = AppendTimes.readAppendTime(entry);
       RecordReader records =
           entry.getRecordCount() > RECORDS_PER_SLICE ? largeEntryReader : smallEntryReader;
@@ -233,7 +305,7 @@ final class LogScanner {
       scannedRecords.increment(recordCount);
       callback.accept(
           new MessagePage(
-              shardIndex, selection.fromOffset(), Math.min(nextOffset, stopOffset), messages));
+              shardId.index(), selection.fromOffset(), Math.min(nextOffset, stopOffset), messages));
     }
 
     @Override

@@ -56,16 +56,21 @@ public final class SourceService {
   /** Creates the service and registers it with {@code messenger} and {@code replicas}. */
   public SourceService(
       Environment environment,
-      SessionConfig.Routing config,
+      SessionConfig sessionConfig,
       Messenger messenger,
       MetadataView metadataView,
       ReplicaManager replicas,
       Decompressor decompressor) {
     this.loop = environment.loop();
-    this.config = config;
+    this.config = sessionConfig.routing();
 
     this.replicas = replicas;
-    scanner = new LogScanner(environment, config, metadataView, decompressor);
+    KeyHashCache keyHashes =
+        new KeyHashCache(
+            sessionConfig.limits().messageCacheBytes()
+                / 2
+                / Math.max(1, messenger.getShardLoopCount()));
+    scanner = new LogScanner(environment, config, metadataView, decompressor, keyHashes);
     StageSampler pollStage = new StageSampler(environment, Stage.DELIVERY_POLL);
     Counter pollReplies = environment.metrics().counter("onelog.session.polls.replies");
     streamContext =

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.replication.Replica;
-import io.onelog.session.server.protocol.KeyFilter;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.session.server.routing.BacklogSearch;
 import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.routing.SupersededMessageFilter.Scan;
 import io.onelog.session.server.shard.OperationLog;
@@ -171,7 +171,7 @@ public final class BacklogReader<T extends InboxOwner> {
     } else if (cursor.offset() >= cursors.getPosition(source)) {
       appendRefill(session, source, List.of(), cursor.offset());
     } else {
-      readLog(owner, cursor, interest, freeCount / maxReadCount);
+      searchLog(owner, cursor, interest, findEndOffset(session, cursor), freeCount / maxReadCount);
     }
     refillInbox(owner);
   }
@@ -216,26 +216,53 @@ public final class BacklogReader<T extends InboxOwner> {
         });
   }
 
-  private void readLog(T owner, BacklogCursor cursor, StreamInterest interest, int maxMessages) {
+  /** Returns the offset that {@code cursor} must not pass at present. */
+  private long findEndOffset(Session session, BacklogCursor cursor) {
+    // A queued record that the cursor had passed would be delivered twice.
+    return Math.min(
+        Math.min(cursors.getPosition(cursor.source()), cursor.getNextScanOffset()),
+        FilterQueues.findFirstQueuedOffset(session, cursor.source()));
+  }
+
+  private void searchLog(
+      T owner, BacklogCursor cursor, StreamInterest interest, long endOffset, int maxMessages) {
     Session session = owner.session;
     ShardId source = cursor.source();
     List<ActiveSubscription> subscriptions = session.getSubscriptions();
-    KeyFilter filter = interest.createKeyFilter(subscriptions);
-    // The read has no end offset, because the position moves on while it runs.
-    Selection selection = Selection.ofRange(cursor.offset(), Long.MAX_VALUE, filter, maxMessages);
-    startRead(
-        owner,
-        source,
-        selection,
+    Consumer<MessagePage> onPage =
         page -> {
+          owner.endRead(source);
           BacklogCursor current = session.findBacklogCursor(source);
-          // A subscription added meanwhile may name keys that the read did not ask for.
+          // A subscription added meanwhile may match messages that the search did not ask for.
           if (current != null
               && current.offset() == page.fromOffset()
               && subscriptions.equals(session.getSubscriptions())) {
             appendPage(owner, current, page);
+            BacklogCursor next = session.findBacklogCursor(source);
+            // A search that starts during this callback does not wait for the scan's next pass.
+            if (next != null
+                && next.offset() == page.nextOffset()
+                && next.offset() < endOffset
+                && page.messages().size() < maxMessages
+                && policy.getFreeCount(session) > 0
+                && replica.isWritable()) {
+              searchLog(owner, next, interest, endOffset, maxMessages);
+            }
           }
-        });
+          onRefilled.accept(owner);
+        };
+    owner.beginRead(source);
+    context
+        .logReader()
+        .searchBacklog(
+            source,
+            new BacklogSearch(
+                interest.selectFilters(subscriptions),
+                cursor.offset(),
+                endOffset,
+                maxMessages,
+                owner::isActive,
+                onPage));
   }
 
   private void readRetained(T owner, ShardId source, RetainedScan scan, int maxMessages) {
@@ -327,11 +354,7 @@ public final class BacklogReader<T extends InboxOwner> {
   private void appendPage(T owner, BacklogCursor cursor, MessagePage page) {
     Session session = owner.session;
     ShardId source = cursor.source();
-    long nextOffset =
-        Math.min(
-            Math.min(page.nextOffset(), cursors.getPosition(source)), cursor.getNextScanOffset());
-    // A queued record that the cursor had passed would be delivered twice.
-    nextOffset = Math.min(nextOffset, FilterQueues.findFirstQueuedOffset(session, source));
+    long nextOffset = Math.min(page.nextOffset(), findEndOffset(session, cursor));
     long firstSequence = session.getInbox().getEndSequence();
     int freeCount = policy.getFreeCount(session);
     List<InboxEntry> entries = new ArrayList<>();

@@ -192,7 +192,10 @@ public final class Dispatcher {
       context.loop().getWorkBudget().charge(1);
     }
     queues.requestTurn(attachment);
-    backlogs.refillInbox(attachment);
+    // Messages that wait behind a payload read would fill the cache, and then be read twice.
+    if (!attachment.readingPayloads) {
+      backlogs.refillInbox(attachment);
+    }
   }
 
   /** Sends or skips one entry, and returns false if it has to wait. */

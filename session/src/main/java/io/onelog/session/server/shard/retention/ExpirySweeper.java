@@ -7,6 +7,7 @@ import io.onelog.session.server.protocol.KeyFilter;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.session.server.routing.BacklogSearch;
 import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
@@ -26,11 +27,13 @@ import io.onelog.session.server.state.SessionShardState;
 import io.onelog.stream.mapping.TopicFilter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -39,8 +42,8 @@ import org.agrona.collections.Long2ObjectHashMap;
 /**
  * Drops the expired messages with which offline sessions, share groups and filter queues hold back
  * retention. A reference does not store its expiry, which a stream's default may change at any
- * time, so the sweeper reads the records. It has one read in flight, and ends in each stream shard
- * at the first message that is still needed.
+ * time, so the sweeper reads the records. It has one read in flight besides the shared scans for
+ * cursors, and ends in each stream shard at the first message that is still needed.
  */
 public final class ExpirySweeper {
   private static final int MAX_MESSAGES_PER_READ = 1024;
@@ -60,6 +63,8 @@ public final class ExpirySweeper {
     }
   }
 
+  private record CursorId(long sessionId, ShardId source) {}
+
   private final SessionShardContext context;
   private final Replica replica;
   private final SessionShardState state;
@@ -69,6 +74,9 @@ public final class ExpirySweeper {
 
   /** They take turns, one read each. */
   private final SequencedMap<ShardId, Sweep> sweeps = new LinkedHashMap<>();
+
+  /** The cursors whose search is running. */
+  private final Set<CursorId> searchedCursors = new HashSet<>();
 
   private boolean reading;
   private long readDeadlineNanos;
@@ -142,25 +150,45 @@ public final class ExpirySweeper {
     if (offsets.length > 0) {
       startRead(
           sweep, Selection.ofOffsets(offsets), page -> dropEntries(sweep, session, offsets, page));
-    } else if (cursor != null
-        && stream != null
-        && cursor.offset() < Math.min(sweep.endOffset, findCursorLimit(session, sweep.source))) {
-      List<ActiveSubscription> subscriptions = session.getSubscriptions();
-      startRead(
-          sweep,
-          Selection.ofRange(
-              cursor.offset(),
-              sweep.endOffset,
-              stream.createKeyFilter(subscriptions),
-              MAX_MESSAGES_PER_READ),
-          page -> {
-            if (hasNoConnection(session)
-                && cursor.equals(session.findBacklogCursor(sweep.source))
-                && subscriptions.equals(session.getSubscriptions())) {
-              advanceCursor(sweep, session, cursor, page);
-            }
-          });
+    } else if (cursor != null && stream != null) {
+      searchBacklog(sweep, session, cursor, stream);
     }
+  }
+
+  /** Moves {@code cursor} to the first message that is still needed. */
+  private void searchBacklog(
+      Sweep sweep, Session session, BacklogCursor cursor, StreamInterest stream) {
+    CursorId cursorId = new CursorId(session.getSessionId(), sweep.source);
+    long endOffset = Math.min(sweep.endOffset, findCursorLimit(session, sweep.source));
+    if (cursor.offset() >= endOffset || !searchedCursors.add(cursorId)) {
+      return;
+    }
+    List<ActiveSubscription> subscriptions = session.getSubscriptions();
+    Consumer<MessagePage> onPage =
+        page -> {
+          searchedCursors.remove(cursorId);
+          if (hasNoConnection(session)
+              && context.router().getInterests().findInterest(sweep.source.streamId()) != null
+              && cursor.equals(session.findBacklogCursor(sweep.source))
+              && subscriptions.equals(session.getSubscriptions())) {
+            advanceCursor(sweep, session, cursor, page);
+            BacklogCursor next = session.findBacklogCursor(sweep.source);
+            if (next != null && replica.isAvailableForRemovals()) {
+              searchBacklog(sweep, session, next, stream);
+            }
+          }
+        };
+    context
+        .logReader()
+        .searchBacklog(
+            sweep.source,
+            new BacklogSearch(
+                stream.selectFilters(subscriptions),
+                cursor.offset(),
+                endOffset,
+                MAX_MESSAGES_PER_READ,
+                () -> !closed,
+                onPage));
   }
 
   private void examineQueue(Sweep sweep, String filter) {

@@ -1,0 +1,85 @@
+package io.onelog.session.server.routing;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.session.server.state.SubscriptionIndex;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+
+/**
+ * Groups the backlog searches of a shard loop into {@link SharedScan}s, and runs their steps. See
+ * journal/100-backlog-scans-starve-commands.md.
+ */
+final class BacklogScanner {
+
+  /** Searches of fewer offsets have the length class 0. */
+  private static final int SHORT_SEARCH_LENGTH = 4096;
+
+  /** Each further class has searches of up to 16 times the length. */
+  private static final int BITS_PER_LENGTH_CLASS = 4;
+
+  /**
+   * Searches share a scan only with those of a similar cost. A session that is slightly behind
+   * therefore never waits for a pass over a long log.
+   */
+  private record ScanKey(ShardId source, boolean readsAllKeys, int lengthClass) {}
+
+  private final EventLoop loop;
+  private final SubscriptionIndex index;
+  private final LogReader reader;
+  private final Runnable onIdle;
+  private final BudgetedJob job;
+  private final Map<ScanKey, SharedScan> scans = new HashMap<>();
+
+  /** The scans that do not wait for a read. */
+  private final Queue<ScanKey> runnableKeys = new ArrayDeque<>();
+
+  BacklogScanner(EventLoop loop, SubscriptionIndex index, LogReader reader, Runnable onIdle) {
+    this.loop = loop;
+    this.index = index;
+    this.reader = reader;
+    this.onIdle = onIdle;
+    job = new BudgetedJob(loop, this::runNextStep);
+  }
+
+  void addSearch(ShardId source, BacklogSearch search) {
+    long relativeLength = (search.endOffset - search.fromOffset) / SHORT_SEARCH_LENGTH;
+    int lengthClass =
+        Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(relativeLength), BITS_PER_LENGTH_CLASS);
+    ScanKey key = new ScanKey(source, search.filters.keyHashes() == null, lengthClass);
+    scans.computeIfAbsent(key, this::startScan).addSearch(search);
+  }
+
+  /** Returns whether every page that was read has been passed to its searches. */
+  boolean isIdle() {
+    return runnableKeys.isEmpty();
+  }
+
+  private SharedScan startScan(ScanKey key) {
+    scheduleScan(key);
+    return new SharedScan(loop, index, reader, key.source(), () -> scheduleScan(key));
+  }
+
+  private void scheduleScan(ScanKey key) {
+    runnableKeys.add(key);
+    job.scheduleSteps();
+  }
+
+  private boolean runNextStep() {
+    ScanKey key = runnableKeys.peek();
+    if (key == null) {
+      onIdle.run();
+      return false;
+    }
+    switch (Objects.requireNonNull(scans.get(key)).runStep()) {
+      case RUNNABLE -> {}
+      case READING -> runnableKeys.remove();
+      case FINISHED -> scans.remove(runnableKeys.remove());
+    }
+    return true;
+  }
+}
