@@ -82,7 +82,26 @@ class BroadcastTest {
   }
 
   @Test
-  void shouldMergeOverlappingFiltersIntoOneDelivery() {
+  void shouldDeliverCommandsAfterUnsubscribeDuringBroadcast() {
+    List<Device> devices = subscribeDevices(1000, 1);
+    startProducing(TOPIC, 100);
+    for (int index = 0; index < devices.size(); index++) {
+      SessionHandle handle = devices.get(index).handle;
+      handle.subscribe(
+          List.of(Subscription.of("devices/d" + index + "/commands", 1)),
+          _ -> handle.unsubscribe(List.of(FILTER), _ -> {}));
+    }
+    cluster.runForSeconds(5);
+
+    for (int index = 0; index < devices.size(); index++) {
+      cluster.produce(SOURCE, List.of(createMessage("devices/d" + index + "/commands", 1, "own")));
+    }
+    cluster.runForSeconds(5);
+
+    assertThat(devices.stream().filter(device -> device.payloads.contains("own")).count()).isEqualTo(devices.size());
+  }
+
+  @Test void shouldMergeOverlappingFiltersIntoOneDelivery() {
     List<Device> devices = subscribeDevices(40, 1);
     devices.getFirst().subscribe(new Subscription(TOPIC, 2, false, false, 0, 7));
     disconnectDevices(devices);

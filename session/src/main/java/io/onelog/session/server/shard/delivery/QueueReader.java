@@ -66,9 +66,10 @@ final class QueueReader {
    */
   void requestTurn(Attachment attachment) {
     if (canTakeRecords(attachment)) {
-      attachment.channel.getQueueReaders().add(attachment);
-      resumeChannel(attachment.channel);
-    }
+      addReader(attachment); } }
+
+  private void addReader(Attachment attachment) {
+    attachment.channel.getQueueReaders().add(attachment); resumeChannel(attachment.channel);
   }
 
   /** Must be called when the gateway has confirmed deliveries, or the shard has become writable. */
@@ -83,7 +84,7 @@ final class QueueReader {
   void retryWaitingConnections() {
     policy.getMemoryAdmission().releaseReadRanges();
     for (int count = 0; count < SLICE_RECORDS && !waitingForMemory.isEmpty(); count++) {
-      requestTurn(waitingForMemory.removeFirst());
+      addReader(waitingForMemory.removeFirst());
     }
   }
 
@@ -106,7 +107,9 @@ final class QueueReader {
         readyChannels.add(channel);
       }
       if (canTakeRecords(attachment)) {
-        takeRecords(attachment, readyChannels.isEmpty() ? SLICE_RECORDS : TURN_RECORDS);
+        takeRecords(attachment, readyChannels.isEmpty() ? SLICE_RECORDS : TURN_RECORDS); } else if (!attachment.session.getBacklog().isEmpty()) {
+        // The queued records that a cursor was waiting for may have expired.
+        onTaken.accept(attachment);
       }
     }
     return true;

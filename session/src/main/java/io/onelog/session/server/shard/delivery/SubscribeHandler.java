@@ -123,9 +123,7 @@ public final class SubscribeHandler {
                         attachment,
                         new SessionEvent.Subscribed(
                             attachment.connectionId, results, session.hasNoLocalSubscription()));
-                    if (!session.getBacklog().isEmpty()) {
-                      dispatcher.dispatchAfterCommit(attachment);
-                    }
+                    resumeBacklog(attachment);
                   });
             })
         .start();
@@ -146,6 +144,12 @@ public final class SubscribeHandler {
         attachment,
         new SessionEvent.Unsubscribed(
             attachment.connectionId, existed, session.hasNoLocalSubscription()));
+    // A cursor may have been waiting for a queued record or a retained scan of a removed filter.
+    resumeBacklog(attachment);
+  }
+
+  private void resumeBacklog(Attachment attachment) {
+    if (!attachment.session.getBacklog().isEmpty()) { dispatcher.dispatchAfterCommit(attachment); }
   }
 
   private boolean hasSubscription(Session session, String filter) {
