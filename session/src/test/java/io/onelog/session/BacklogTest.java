@@ -1,5 +1,7 @@
 package io.onelog.session;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.onelog.session.testing.SessionCluster.READINGS;
 import static io.onelog.session.testing.SessionCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -78,8 +80,25 @@ class BacklogTest {
     assertThat(device.payloads).isEqualTo(expected);
   }
 
-  @Test
-  void shouldKeepRetentionBehindInboxAndBacklog() {
+  @ParameterizedTest
+  @CsvSource({"8, 3600, 10", "3600, 5, 1"})
+  void shouldApplyChangedDefaultExpiryToCachedMessages(int initialSeconds, int changedSeconds, int expectedCount) {
+    cluster.setMessageExpiry(READINGS, initialSeconds);
+    device.receiveMaximum = 1;
+    device.acknowledging = false;
+    device.connect(0);
+    List<String> payloads = produce(TOPIC, "m", 10);
+
+    cluster.setMessageExpiry(READINGS, changedSeconds);
+    cluster.runForSeconds(12);
+    device.acknowledging = true;
+    device.handle.acknowledge(device.deliveries.getFirst().packetId());
+    cluster.runForSeconds(2);
+
+    assertThat(device.payloads).isEqualTo(payloads.subList(0, expectedCount));
+  }
+
+  @Test void shouldKeepRetentionBehindInboxAndBacklog() {
     produce(TOPIC, "read", 3);
     device.disconnect();
     produce(TOPIC, "unread", 10);

@@ -1,5 +1,7 @@
 package io.onelog.session.server.protocol;
 
+import org.jspecify.annotations.Nullable;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
@@ -12,23 +14,20 @@ import io.onelog.stream.mapping.MqttMessage;
  */
 public record SourceMessage(
     long offset, long timestampMs, MqttMessage message, boolean hasContent) {
-  /** Gives {@code message} the default expiry of its {@code stream}, unless it has its own. */
-  public static SourceMessage of(
-      StreamConfig stream, long offset, long timestampMs, MqttMessage message) {
+  /**
+   * Returns a copy with the default expiry of its {@code stream}, unless it has its own or the stream is deleted.
+   * The default may change at any time, so the result must not be cached.
+   */
+  public SourceMessage withDefaultExpiry(@Nullable StreamInfo stream) {
     MessageProperties properties = message.properties();
-    boolean takesDefault =
-        stream.messageExpirySeconds() != StreamConfig.UNLIMITED
-            && properties.expirySeconds() == MessageProperties.NO_EXPIRY;
-    return new SourceMessage(
-        offset,
-        timestampMs,
-        takesDefault
-            ? message.withProperties(properties.withExpirySeconds(stream.messageExpirySeconds()))
-            : message,
-        true);
+    long defaultSeconds = stream == null ? StreamConfig.UNLIMITED : stream.config().messageExpirySeconds();
+    if (defaultSeconds == StreamConfig.UNLIMITED || properties.expirySeconds() != MessageProperties.NO_EXPIRY) {
+      return this;
+    }
+    return new SourceMessage(offset, timestampMs, message.withProperties(properties.withExpirySeconds(defaultSeconds)), hasContent);
   }
 
-  /** Returns a copy without the payload and the properties of variable size. */
+/** Returns a copy without the payload and the properties of variable size. */
   public SourceMessage withoutContent() {
     MessageProperties properties =
         MessageProperties.NONE

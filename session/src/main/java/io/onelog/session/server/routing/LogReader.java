@@ -131,8 +131,7 @@ public final class LogReader {
         });
     metadataView.addListener(
         metadata -> {
-          // A cached message has the default expiry of its stream, which may have changed or be
-          // deleted.
+          // A stream may have been deleted, or have lost records.
           cache.clear();
           failAttempts(attempt -> !metadata.isAlive(attempt.replica().nodeId()));
         });
@@ -140,6 +139,11 @@ public final class LogReader {
 
   public SupersededMessageFilter getSupersededFilter() {
     return supersededFilter;
+  }
+
+  /** Returns {@code message} with the expiry that applies to it now. */
+  public SourceMessage resolveExpiry(ShardId source, SourceMessage message) {
+    return message.withDefaultExpiry(metadataView.getMetadata().getStream(source.streamId()));
   }
 
   public ReadCache getCache() {

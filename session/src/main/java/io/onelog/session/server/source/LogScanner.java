@@ -329,7 +329,7 @@ final class LogScanner {
         return;
       }
       messages.add(
-          budget.admitMessage(SourceMessage.of(config, records.getOffset(), timestampMs, message)));
+          budget.admitMessage(new SourceMessage(records.getOffset(), timestampMs, message, true)));
     }
   }
 }

@@ -57,8 +57,7 @@ final class RetainedReader {
         retained -> {
           budget.chargeMessage(retained.message());
           messages.add(
-              SourceMessage.of(
-                  stream.config(), retained.offset(), retained.timestampMs(), retained.message()));
+              new SourceMessage(retained.offset(), retained.timestampMs(), retained.message(), true));
           return !budget.isSpent() && messages.size() < selection.maxMessages();
         };
     int shardIndex = replica.getShardId().index();

@@ -229,6 +229,7 @@ public final class Dispatcher {
       cache.offerMessage(attachment, sequence, message);
       return false;
     }
+    message = context.logReader().resolveExpiry(entry.source(), message);
     return switch (guard.checkDelivery(attachment, sequence, entry, message.message().topic())) {
       case SEND -> {
         sendMessage(attachment, sequence, entry.options(), message);

@@ -263,7 +263,7 @@ public final class ExpirySweeper {
       SourceMessage message = messagesByOffset.get(entry.offset());
       if (message == null) {
         PayloadReader.dropDeletedEntry(context, log, session, sequence);
-      } else if (hasExpired(message) && !session.isStartedExchange(sequence)) {
+      } else if (hasExpired(sweep, message) && !session.isStartedExchange(sequence)) {
         context.metrics().expiredMessages.increment();
         log.appendOperation(
             new SessionOperation.CompleteDelivery(session.getSessionId(), sequence));
@@ -296,7 +296,7 @@ public final class ExpirySweeper {
       Sweep sweep, MessagePage page, Predicate<SourceMessage> isSubscribed) {
     for (SourceMessage message : page.messages()) {
       if (message.message().qos() > 0 && isSubscribed.test(message)) {
-        if (!hasExpired(message)) {
+        if (!hasExpired(sweep, message)) {
           sweep.endOffset = Math.min(sweep.endOffset, message.offset());
           return message.offset();
         }
@@ -311,8 +311,7 @@ public final class ExpirySweeper {
         cursors.getPosition(source), FilterQueues.findFirstQueuedOffset(session, source));
   }
 
-  private boolean hasExpired(SourceMessage message) {
-    return message.hasExpired(context.loop().getClock().getAgreedMillis());
+  private boolean hasExpired(Sweep sweep, SourceMessage message) { return context.logReader().resolveExpiry(sweep.source, message).hasExpired(context.loop().getClock().getAgreedMillis());
   }
 
   /** A connection drops expired messages when their turn comes. */
