@@ -1,7 +1,5 @@
 package io.onelog.session;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.onelog.session.testing.SessionCluster.READINGS;
 import static io.onelog.session.testing.SessionCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Inboxes hold four references here, so most messages come from a session's own cursor. */
 class BacklogTest {
@@ -82,7 +82,8 @@ class BacklogTest {
 
   @ParameterizedTest
   @CsvSource({"8, 3600, 10", "3600, 5, 1"})
-  void shouldApplyChangedDefaultExpiryToCachedMessages(int initialSeconds, int changedSeconds, int expectedCount) {
+  void shouldApplyChangedDefaultExpiryToCachedMessages(
+      int initialSeconds, int changedSeconds, int expectedCount) {
     cluster.setMessageExpiry(READINGS, initialSeconds);
     device.receiveMaximum = 1;
     device.acknowledging = false;
@@ -98,7 +99,8 @@ class BacklogTest {
     assertThat(device.payloads).isEqualTo(payloads.subList(0, expectedCount));
   }
 
-  @Test void shouldKeepRetentionBehindInboxAndBacklog() {
+  @Test
+  void shouldKeepRetentionBehindInboxAndBacklog() {
     produce(TOPIC, "read", 3);
     device.disconnect();
     produce(TOPIC, "unread", 10);

@@ -98,10 +98,41 @@ class BroadcastTest {
     }
     cluster.runForSeconds(5);
 
-    assertThat(devices.stream().filter(device -> device.payloads.contains("own")).count()).isEqualTo(devices.size());
+    assertThat(devices.stream().filter(device -> device.payloads.contains("own")).count())
+        .isEqualTo(devices.size());
   }
 
-  @Test void shouldMergeOverlappingFiltersIntoOneDelivery() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldDeliverPendingMessagesWithTheOptionsOfAReplacedSubscription(
+      boolean exceedsQueueCapacity) {
+    cluster =
+        new SessionCluster(
+            1, exceedsQueueCapacity ? SessionCluster.TINY_CONFIG : SessionConfig.DEFAULT);
+    Device device = disconnectDevices(subscribeDevices(40, 1)).getFirst();
+    List<String> expected = produceMessages(TOPIC, 300);
+    device.receiveMaximum = 1;
+    device.acknowledging = false;
+    device
+        .connect(0)
+        .subscribe(FILTER, 0)
+        .subscribe(new Subscription(FILTER, 0, true, false, 0, 0));
+    device.disconnect();
+    failOverToRestoredReplicas();
+
+    device.payloads.clear();
+    device.acknowledging = true;
+    device.connect(0);
+    cluster.runForSeconds(10);
+
+    assertThat(device.payloads).isEqualTo(expected);
+    assertThat(device.deliveries).allMatch(delivery -> delivery.qos() == 1);
+    produceMessages(TOPIC, 1);
+    assertThat(device.deliveries.getLast().qos()).isZero();
+  }
+
+  @Test
+  void shouldMergeOverlappingFiltersIntoOneDelivery() {
     List<Device> devices = subscribeDevices(40, 1);
     devices.getFirst().subscribe(new Subscription(TOPIC, 2, false, false, 0, 7));
     disconnectDevices(devices);

@@ -1,10 +1,10 @@
 package io.onelog.session.server.protocol;
 
-import org.jspecify.annotations.Nullable;
-import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A committed record of a stream shard, in its MQTT view.
@@ -15,19 +15,25 @@ import io.onelog.stream.mapping.MqttMessage;
 public record SourceMessage(
     long offset, long timestampMs, MqttMessage message, boolean hasContent) {
   /**
-   * Returns a copy with the default expiry of its {@code stream}, unless it has its own or the stream is deleted.
-   * The default may change at any time, so the result must not be cached.
+   * Returns a copy with the default expiry of its {@code stream}, unless it has its own or the
+   * stream is deleted. The default may change at any time, so the result must not be cached.
    */
   public SourceMessage withDefaultExpiry(@Nullable StreamInfo stream) {
     MessageProperties properties = message.properties();
-    long defaultSeconds = stream == null ? StreamConfig.UNLIMITED : stream.config().messageExpirySeconds();
-    if (defaultSeconds == StreamConfig.UNLIMITED || properties.expirySeconds() != MessageProperties.NO_EXPIRY) {
+    long defaultSeconds =
+        stream == null ? StreamConfig.UNLIMITED : stream.config().messageExpirySeconds();
+    if (defaultSeconds == StreamConfig.UNLIMITED
+        || properties.expirySeconds() != MessageProperties.NO_EXPIRY) {
       return this;
     }
-    return new SourceMessage(offset, timestampMs, message.withProperties(properties.withExpirySeconds(defaultSeconds)), hasContent);
+    return new SourceMessage(
+        offset,
+        timestampMs,
+        message.withProperties(properties.withExpirySeconds(defaultSeconds)),
+        hasContent);
   }
 
-/** Returns a copy without the payload and the properties of variable size. */
+  /** Returns a copy without the payload and the properties of variable size. */
   public SourceMessage withoutContent() {
     MessageProperties properties =
         MessageProperties.NONE

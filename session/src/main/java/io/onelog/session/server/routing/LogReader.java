@@ -14,6 +14,7 @@ import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.ReadFrame;
 import io.onelog.session.server.protocol.Selection;
+import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.state.SubscriptionIndex;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;

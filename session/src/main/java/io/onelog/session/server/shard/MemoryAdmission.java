@@ -55,9 +55,6 @@ public final class MemoryAdmission {
   private static final int MIN_LIMITED_CURSOR_BYTES = 32 << 10;
   private static final int MAX_ORDINARY_SUBSCRIPTIONS = 4;
 
-  /** A session with fewer subscriptions may always repeat one that scans a single shard. */
-  private static final int MAX_UNCHECKED_SUBSCRIPTIONS = 64;
-
   private final SessionShardState state;
   private final StateBudget.Account account;
   private final SessionShardContext context;
@@ -83,24 +80,6 @@ public final class MemoryAdmission {
     return admitGrowth(
         willBytes - existing.getWillReserveBytes(),
         willBytes <= MAX_ESSENTIAL_WILL_BYTES ? ESSENTIAL_PERCENT : NEW_SESSION_PERCENT);
-  }
-
-  /**
-   * Returns the growth of {@code session} by a subscription with {@code scanCount} retained scans.
-   * A new one also adds a cursor in each of {@code queuedSourceCount} shards.
-   */
-  public static long estimateSubscribeBytes(
-      Session session, String filter, boolean isNew, int scanCount, long queuedSourceCount) {
-    long scanBytes = (long) scanCount * (StateSize.CURSOR_BYTES + StateSize.CURSOR_ITEM_BYTES);
-    if (!isNew) {
-      return scanCount <= 1 && session.getSubscriptions().size() < MAX_UNCHECKED_SUBSCRIPTIONS
-          ? 0
-          : scanBytes;
-    }
-    return StateSize.estimateSubscriptionBytes(filter)
-        + scanBytes
-        + queuedSourceCount * (StateSize.CURSOR_BYTES + StateSize.CURSOR_ITEM_BYTES)
-        + (long) session.getBacklog().size() * StateSize.CURSOR_ITEM_BYTES;
   }
 
   /** {@code subscriptionCount} is that of the session after the growth. */

@@ -57,7 +57,8 @@ final class RetainedReader {
         retained -> {
           budget.chargeMessage(retained.message());
           messages.add(
-              new SourceMessage(retained.offset(), retained.timestampMs(), retained.message(), true));
+              new SourceMessage(
+                  retained.offset(), retained.timestampMs(), retained.message(), true));
           return !budget.isSpent() && messages.size() < selection.maxMessages();
         };
     int shardIndex = replica.getShardId().index();

@@ -1,5 +1,6 @@
 package io.onelog.session.server.state;
 
+import io.onelog.core.ShardId;
 import io.onelog.session.Subscription;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ public final class ActiveSubscription extends IndexEntry {
    * The records of the filter's queue below this sequence are taken, or predate the subscription.
    */
   long queuePosition = NOT_READING;
+
+  /** Null unless records that were routed under earlier options may be pending. */
+  @Nullable ReplacedOptions replaced;
 
   private int countedVersion;
 
@@ -56,13 +60,31 @@ public final class ActiveSubscription extends IndexEntry {
     return options;
   }
 
+  /** Returns the options that the subscription had when the record at {@code offset} was routed. */
+  public Subscription getOptionsAt(ShardId source, long offset) {
+    return replaced != null && replaced.coversRecord(source, offset) ? replaced.options() : options;
+  }
+
+  /** Returns the options that the subscription had when {@code sequence} was queued. */
+  Subscription getQueuedOptions(long sequence) {
+    return replaced != null && sequence < replaced.endSequence() ? replaced.options() : options;
+  }
+
   /** Returns the filter's queue if it may have records that this subscription has yet to take. */
   @Nullable FilterQueue findUnreadQueue() {
     FilterQueue queue = set == null ? null : set.queue;
     return queue != null && queuePosition < queue.getEndSequence() ? queue : null;
   }
 
-  void setOptions(Subscription options) {
-    this.options = options;
+  /** Keeps the instance of the filter, which the index and the session's cursors share. */
+  void setOptions(Subscription updated) {
+    options =
+        new Subscription(
+            getFilter(),
+            updated.qos(),
+            updated.noLocal(),
+            updated.retainAsPublished(),
+            updated.retainHandling(),
+            updated.identifier());
   }
 }

@@ -39,7 +39,8 @@ public final class Backlog extends AbstractCollection<BacklogCursor> {
 
   static boolean isPackable(BacklogCursor cursor) {
     return (cursor.offset() & ~OFFSET_MASK) == 0
-        && cursor.equals(BacklogCursor.of(cursor.source(), cursor.offset()));
+        && cursor.startOffsets().isEmpty()
+        && cursor.retainedScans().isEmpty();
   }
 
   @Override

@@ -2,11 +2,13 @@ package io.onelog.session.server.state;
 
 import io.onelog.core.ShardId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,14 +16,25 @@ import org.jspecify.annotations.Nullable;
  * its session shard because its inbox was full, or has retained messages to get. Live routing skips
  * the session meanwhile, so a retained message never follows a newer one.
  *
+ * <p>A change costs the same for any number of filters, because its result takes over the maps of
+ * this cursor and modifies them. Stored cursors are therefore changed through {@link
+ * Session#updateBacklogCursor}.
+ *
  * @param offset the first record that has not been matched against the session's subscriptions
  * @param startOffsets by filter, the first offset of each subscription that was added meanwhile
- * @param retainedScans in order; each runs once {@code offset} has reached its end offset
+ * @param retainedScans by filter, in order; each runs once {@code offset} has reached its end
+ *     offset
  */
 public record BacklogCursor(
-    ShardId source, long offset, Map<String, Long> startOffsets, List<RetainedScan> retainedScans) {
+    ShardId source,
+    long offset,
+    Map<String, Long> startOffsets,
+    SequencedMap<String, RetainedScan> retainedScans) {
+
+  private static final SequencedMap<String, RetainedScan> NO_SCANS = Collections.emptySortedMap();
+
   static BacklogCursor of(ShardId source, long offset) {
-    return new BacklogCursor(source, offset, Map.of(), List.of());
+    return new BacklogCursor(source, offset, Map.of(), NO_SCANS);
   }
 
   /** Returns whether the subscription to {@code filter} had started at {@code recordOffset}. */
@@ -29,12 +42,17 @@ public record BacklogCursor(
     return recordOffset >= startOffsets.getOrDefault(filter, 0L);
   }
 
+  public @Nullable RetainedScan findFirstScan() {
+    return retainedScans.isEmpty() ? null : retainedScans.firstEntry().getValue();
+  }
+
   /**
    * Returns the offset before whose record the next scan runs, or {@link Long#MAX_VALUE}. The
    * backlog below it goes first, since it may hold older messages of the scanned topics.
    */
   public long getNextScanOffset() {
-    return retainedScans.isEmpty() ? Long.MAX_VALUE : retainedScans.getFirst().endOffset();
+    RetainedScan first = findFirstScan();
+    return first == null ? Long.MAX_VALUE : first.endOffset();
   }
 
   BacklogCursor withOffset(long newOffset) {
@@ -42,27 +60,32 @@ public record BacklogCursor(
   }
 
   BacklogCursor withStartOffset(String filter, long startOffset) {
-    Map<String, Long> updated = new LinkedHashMap<>(startOffsets);
+    Map<String, Long> updated =
+        startOffsets.isEmpty() ? LinkedHashMap.newLinkedHashMap(1) : startOffsets;
     updated.put(filter, startOffset);
     return new BacklogCursor(source, offset, updated, retainedScans);
   }
 
   BacklogCursor withoutFilter(String filter) {
-    Map<String, Long> updated = new LinkedHashMap<>(startOffsets);
-    updated.remove(filter);
-    return new BacklogCursor(source, offset, updated, copyScansExcept(filter));
+    if (!startOffsets.isEmpty()) {
+      startOffsets.remove(filter);
+    }
+    if (!retainedScans.isEmpty()) {
+      retainedScans.remove(filter);
+    }
+    return this;
   }
 
   /** Starts the subscription of the first scan, which must be deferred, at {@code startOffset}. */
   BacklogCursor withResolvedStart(long startOffset) {
-    List<RetainedScan> updated = new ArrayList<>(retainedScans);
-    RetainedScan first = updated.removeFirst();
+    RetainedScan first = retainedScans.pollFirstEntry().getValue();
     if (Objects.requireNonNull(first.deferredStart()).sendsRetained()) {
-      updated.addFirst(new RetainedScan(first.filter(), "", startOffset, null));
-      updated.sort(Comparator.comparingLong(RetainedScan::endOffset));
+      List<RetainedScan> sorted = new ArrayList<>(retainedScans.values());
+      sorted.addFirst(new RetainedScan(first.filter(), "", startOffset, null));
+      sorted.sort(Comparator.comparingLong(RetainedScan::endOffset));
+      sorted.forEach(scan -> retainedScans.putLast(scan.filter(), scan));
     }
-    return new BacklogCursor(source, offset, startOffsets, updated)
-        .withStartOffset(first.filter(), startOffset);
+    return withStartOffset(first.filter(), startOffset);
   }
 
   /**
@@ -70,39 +93,25 @@ public record BacklogCursor(
    * deferred, it stays and sends the retained messages instead.
    */
   BacklogCursor withScan(RetainedScan scan) {
-    for (int index = 0; index < retainedScans.size(); index++) {
-      RetainedScan existing = retainedScans.get(index);
-      RetainedScan.DeferredStart start = existing.deferredStart();
-      if (start != null && existing.filter().equals(scan.filter())) {
-        List<RetainedScan> merged = new ArrayList<>(retainedScans);
-        merged.set(
-            index,
-            new RetainedScan(
-                scan.filter(),
-                "",
-                existing.endOffset(),
-                new RetainedScan.DeferredStart(start.position(), true)));
-        return new BacklogCursor(source, offset, startOffsets, merged);
-      }
+    SequencedMap<String, RetainedScan> updated =
+        retainedScans.isEmpty() ? LinkedHashMap.newLinkedHashMap(1) : retainedScans;
+    RetainedScan existing = updated.get(scan.filter());
+    if (existing == null || existing.deferredStart() == null) {
+      updated.putLast(scan.filter(), scan);
+    } else {
+      var start = new RetainedScan.DeferredStart(existing.deferredStart().position(), true);
+      updated.put(scan.filter(), new RetainedScan(scan.filter(), "", existing.endOffset(), start));
     }
-    List<RetainedScan> updated = copyScansExcept(scan.filter());
-    updated.add(scan);
     return new BacklogCursor(source, offset, startOffsets, updated);
   }
 
   /** Moves the first scan past {@code afterTopic}, or removes it if that is null. */
   BacklogCursor withScanProgress(@Nullable String afterTopic) {
-    List<RetainedScan> updated = new ArrayList<>(retainedScans);
-    RetainedScan first = updated.removeFirst();
+    RetainedScan first = retainedScans.pollFirstEntry().getValue();
     if (afterTopic != null) {
-      updated.addFirst(new RetainedScan(first.filter(), afterTopic, first.endOffset(), null));
+      retainedScans.putFirst(
+          first.filter(), new RetainedScan(first.filter(), afterTopic, first.endOffset(), null));
     }
-    return new BacklogCursor(source, offset, startOffsets, updated);
-  }
-
-  private List<RetainedScan> copyScansExcept(String filter) {
-    List<RetainedScan> copy = new ArrayList<>(retainedScans);
-    copy.removeIf(scan -> scan.filter().equals(filter));
-    return copy;
+    return this;
   }
 }

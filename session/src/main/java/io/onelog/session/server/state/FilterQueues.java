@@ -117,7 +117,9 @@ public final class FilterQueues {
       set.removeMember(subscription);
       set.addMember(subscription);
     }
-    if (!subscription.getSession().isConnected() && subscription.getOptions().qos() == 0) {
+    if (!subscription.getSession().isConnected()
+        && subscription.getOptions().qos() == 0
+        && subscription.getQueuedOptions(subscription.queuePosition).qos() == 0) {
       movePosition(subscription, ActiveSubscription.NOT_READING);
     } else if (subscription.queuePosition == ActiveSubscription.NOT_READING) {
       movePosition(subscription, nextSequence);
@@ -168,6 +170,7 @@ public final class FilterQueues {
         movePosition(subscription, position);
       }
     }
+    session.removeUnusedReplacedOptions();
   }
 
   void applyCompact(SessionOperation.CompactQueue compact) {
@@ -253,7 +256,10 @@ public final class FilterQueues {
       queueCount++;
     }
     QueuedRecord taken = next.first();
-    DeliveryOptions options = taken.options().mergeSubscriptions(matches);
+    DeliveryOptions options =
+        taken
+            .options()
+            .mergeSubscriptions(matches, match -> match.getQueuedOptions(taken.sequence()));
     if (options != null
         && (options.qos() > 0 || session.getConnectionEpoch() <= taken.connectionEpoch())
         && !isInBacklog(session, next.source(), taken.offset())) {

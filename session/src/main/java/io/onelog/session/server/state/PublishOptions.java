@@ -4,6 +4,7 @@ import io.onelog.session.Subscription;
 import io.onelog.stream.mapping.MqttMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The properties of a message that, with a session's subscriptions, decide how it is delivered. */
@@ -17,11 +18,17 @@ public record PublishOptions(int qos, boolean retain, long publisherId) {
    * Merges one session's {@code matches} into a single delivery, or returns null if none applies.
    */
   public @Nullable DeliveryOptions mergeSubscriptions(List<ActiveSubscription> matches) {
+    return mergeSubscriptions(matches, ActiveSubscription::getOptions);
+  }
+
+  /** Merges {@code matches} with the options that {@code optionsLookup} gives for each. */
+  public @Nullable DeliveryOptions mergeSubscriptions(
+      List<ActiveSubscription> matches, Function<ActiveSubscription, Subscription> optionsLookup) {
     int deliveryQos = -1;
     boolean keepsRetain = false;
     List<Integer> identifiers = new ArrayList<>(0);
     for (ActiveSubscription match : matches) {
-      Subscription options = match.getOptions();
+      Subscription options = optionsLookup.apply(match);
       if (options.noLocal() && publisherId == match.getSession().getSessionId()) {
         continue;
       }

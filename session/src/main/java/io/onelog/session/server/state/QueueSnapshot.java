@@ -21,6 +21,7 @@ final class QueueSnapshot {
   @TypeId(1)
   record Start(FilterQueue.Image image) implements Part {}
 
+  /** Belongs to the preceding {@link Start}, whose {@code filter} it repeats before version 5. */
   @TypeId(2)
   record Records(String filter, ShardId source, List<QueuedRecord> records) implements Part {}
 
@@ -34,8 +35,7 @@ final class QueueSnapshot {
         List<QueuedRecord> records = queue.getRecords(source);
         for (int start = 0; start < records.size(); start += MAX_PART_RECORDS) {
           int end = Math.min(start + MAX_PART_RECORDS, records.size());
-          parts.add(
-              new Records(queue.getFilter(), source, new ArrayList<>(records.subList(start, end))));
+          parts.add(new Records("", source, new ArrayList<>(records.subList(start, end))));
         }
       }
     }
@@ -45,8 +45,11 @@ final class QueueSnapshot {
   static void restorePart(WireReader reader, FilterQueues queues) {
     switch (CODEC.read(reader)) {
       case Start start -> queues.addQueue(start.image());
-      case Records part ->
-          part.records().forEach(queued -> queues.addRecord(part.filter(), part.source(), queued));
+      case Records part -> {
+        // Queues are encoded in the order of their filters.
+        String filter = queues.getQueuesByFilter().lastKey();
+        part.records().forEach(queued -> queues.addRecord(filter, part.source(), queued));
+      }
     }
   }
 

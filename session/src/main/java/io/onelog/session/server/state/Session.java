@@ -8,8 +8,13 @@ import io.onelog.session.Subscription;
 import io.onelog.session.Will;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,8 +244,26 @@ public final class Session {
   void removeSubscription(ActiveSubscription removed) {
     List<ActiveSubscription> updated = new ArrayList<>(subscriptions);
     updated.remove(removed);
-    addBytes(-StateSize.estimateSubscriptionBytes(removed.getFilter()));
+    addBytes(-StateSize.estimateActiveSubscriptionBytes(removed));
     subscriptions = List.copyOf(updated);
+  }
+
+  void setReplacedOptions(ActiveSubscription subscription, @Nullable ReplacedOptions replaced) {
+    addBytes(-StateSize.estimateActiveSubscriptionBytes(subscription));
+    subscription.replaced = replaced;
+    addBytes(StateSize.estimateActiveSubscriptionBytes(subscription));
+  }
+
+  void removeUnusedReplacedOptions() {
+    for (ActiveSubscription subscription : subscriptions) {
+      ReplacedOptions replaced = subscription.replaced;
+      if (replaced != null
+          && backlog == null
+          && (subscription.queuePosition >= replaced.endSequence()
+              || subscription.findUnreadQueue() == null)) {
+        setReplacedOptions(subscription, null);
+      }
+    }
   }
 
   void addUsedShard(ShardId shard, boolean open) {
@@ -267,11 +290,17 @@ public final class Session {
   }
 
   void putBacklogCursor(BacklogCursor cursor) {
+    updateBacklogCursor(cursor, UnaryOperator.identity());
+  }
+
+  /** Stores the result of applying {@code change} to {@code base}, which may be a new cursor. */
+  void updateBacklogCursor(BacklogCursor base, UnaryOperator<BacklogCursor> change) {
     if (backlog == null) {
       backlog = new Backlog();
     }
     long previousBytes = backlog.getOverheadBytes();
-    chargeCursor(backlog.findCursor(cursor.source()), -1);
+    chargeCursor(backlog.findCursor(base.source()), -1);
+    BacklogCursor cursor = change.apply(base);
     chargeCursor(cursor, 1);
     backlog.putCursor(cursor);
     addBytes(backlog.getOverheadBytes() - previousBytes);
@@ -300,7 +329,20 @@ public final class Session {
     }
   }
 
+  private List<CursorImage> indexFilters(Stream<CursorImage.Named> cursors) {
+    Map<String, Integer> indexesByFilter = new HashMap<>();
+    subscriptions.forEach(each -> indexesByFilter.put(each.getFilter(), indexesByFilter.size()));
+    return cursors.map(cursor -> cursor.indexFilters(indexesByFilter)).toList();
+  }
+
   Image takeImage() {
+    Map<Integer, ReplacedOptions> replacedOptions = new TreeMap<>();
+    for (int index = 0; index < subscriptions.size(); index++) {
+      ReplacedOptions replaced = subscriptions.get(index).replaced;
+      if (replaced != null) {
+        replacedOptions.put(index, replaced);
+      }
+    }
     return new Image(
         new SessionOperation.Connect(
             clientId,
@@ -318,9 +360,11 @@ public final class Session {
         subscriptions.stream().map(ActiveSubscription::getOptions).toList(),
         usedShards,
         inbox.takeImage(),
-        List.copyOf(getBacklog()),
+        List.of(),
         subscriptions.stream().mapToLong(subscription -> subscription.queuePosition).toArray(),
-        willReserveBytes);
+        willReserveBytes,
+        backlog == null ? List.of() : indexFilters(backlog.stream().map(CursorImage.Named::of)),
+        replacedOptions);
   }
 
   static Session restoreImage(Image image) {
@@ -336,11 +380,26 @@ public final class Session {
     }
     session.usedShards = image.usedShards().length == 0 ? UsedShards.NONE : image.usedShards();
     session.inbox.restoreImage(image.inbox());
-    image.backlog().forEach(session::putBacklogCursor);
+    List<CursorImage> cursors =
+        image.namedCursors().isEmpty()
+            ? image.cursors()
+            : session.indexFilters(image.namedCursors().stream());
+    cursors.forEach(
+        cursor -> session.putBacklogCursor(cursor.restoreCursor(session.subscriptions)));
+    image
+        .replacedOptions()
+        .forEach(
+            (index, replaced) ->
+                session.setReplacedOptions(session.subscriptions.get(index), replaced));
     return session;
   }
 
-  /** A session in a snapshot. */
+  /**
+   * A session in a snapshot.
+   *
+   * @param namedCursors empty from version 5 on, which has {@code cursors}
+   * @param replacedOptions by index of the subscription
+   */
   public record Image(
       SessionOperation.Connect connect,
       long disconnectedAtMs,
@@ -349,7 +408,9 @@ public final class Session {
       List<Subscription> subscriptions,
       long[] usedShards,
       Inbox.Image inbox,
-      List<BacklogCursor> backlog,
+      List<CursorImage.Named> namedCursors,
       @AddedIn(formatVersion = 4) long[] queuePositions,
-      @AddedIn(formatVersion = 4) int willReserveBytes) {}
+      @AddedIn(formatVersion = 4) int willReserveBytes,
+      @AddedIn(formatVersion = 5) List<CursorImage> cursors,
+      @AddedIn(formatVersion = 5) Map<Integer, ReplacedOptions> replacedOptions) {}
 }

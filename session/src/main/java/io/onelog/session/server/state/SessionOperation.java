@@ -51,7 +51,10 @@ public sealed interface SessionOperation {
   record CompleteWill(long connectionEpoch, List<ShardId> openedShards)
       implements SessionOperation {}
 
-  /** Adds a subscription that starts at the shard's cursors, or replaces its options. */
+  /**
+   * Adds a subscription that starts at the shard's cursors, or replaces its options, also for
+   * pending records. Only earlier releases log it for a replacement.
+   */
   @TypeId(6)
   record Subscribe(long sessionId, Subscription subscription) implements SessionOperation {}
 
@@ -187,4 +190,9 @@ public sealed interface SessionOperation {
   /** Consumes a connection epoch, which is later than every connection that has ended so far. */
   @TypeId(40)
   record SkipEpoch() implements SessionOperation {}
+
+  /** Replaces the options of a subscription for the records from the shard's cursors on. */
+  @TypeId(41)
+  record ReplaceSubscription(long sessionId, Subscription subscription)
+      implements SessionOperation {}
 }

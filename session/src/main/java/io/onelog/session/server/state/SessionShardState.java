@@ -151,6 +151,8 @@ public final class SessionShardState {
       case SessionOperation.CompleteWill complete -> completeWill(complete);
       case SessionOperation.Subscribe subscribe ->
           subscribe(getSession(subscribe.sessionId()), subscribe.subscription());
+      case SessionOperation.ReplaceSubscription replace ->
+          replaceSubscription(getSession(replace.sessionId()), replace.subscription());
       case SessionOperation.Unsubscribe unsubscribe ->
           unsubscribe(getSession(unsubscribe.sessionId()), unsubscribe.filter());
       case SessionOperation.UseShard use ->
@@ -332,26 +334,27 @@ public final class SessionShardState {
   private void startRetainedScan(SessionOperation.StartRetainedScan start) {
     Session session = getSession(start.sessionId());
     session.setRetainedCallNumber(start.callNumber());
-    addScans(session, start.filter(), start.sources(), null);
+    addScans(session, getSubscription(session, start.filter()), start.sources(), null);
   }
 
   private void deferStart(SessionOperation.DeferStart defer) {
     Session session = getSession(defer.sessionId());
+    ActiveSubscription subscription = getSubscription(session, defer.filter());
     for (var source : defer.positionsBySource().entrySet()) {
       var start = new RetainedScan.DeferredStart(source.getValue(), false);
-      addScans(session, defer.filter(), List.of(source.getKey()), start);
+      addScans(session, subscription, List.of(source.getKey()), start);
     }
   }
 
   private void resolveStart(SessionOperation.ResolveStart resolve) {
     Session session = getSession(resolve.sessionId());
     BacklogCursor cursor = Objects.requireNonNull(session.findBacklogCursor(resolve.source()));
-    session.putBacklogCursor(cursor.withResolvedStart(resolve.offset()));
+    session.updateBacklogCursor(cursor, base -> base.withResolvedStart(resolve.offset()));
   }
 
   private void addScans(
       Session session,
-      String filter,
+      ActiveSubscription subscription,
       List<ShardId> sources,
       RetainedScan.@Nullable DeferredStart deferredStart) {
     for (ShardId source : sources) {
@@ -359,8 +362,10 @@ public final class SessionShardState {
       BacklogCursor cursor =
           Objects.requireNonNullElse(
               session.findBacklogCursor(source), BacklogCursor.of(source, offset));
-      session.putBacklogCursor(
-          cursor.withScan(new RetainedScan(filter, "", offset, deferredStart)));
+      session.updateBacklogCursor(
+          cursor,
+          base ->
+              base.withScan(new RetainedScan(subscription.getFilter(), "", offset, deferredStart)));
     }
     trackUnreadMessages(session, session.getInbox().getSpan());
   }
@@ -368,7 +373,7 @@ public final class SessionShardState {
   private void refillRetained(SessionOperation.RefillRetained refill) {
     Session session = getSession(refill.sessionId());
     BacklogCursor cursor = Objects.requireNonNull(session.findBacklogCursor(refill.source()));
-    session.putBacklogCursor(cursor.withScanProgress(refill.afterTopic()));
+    session.updateBacklogCursor(cursor, base -> base.withScanProgress(refill.afterTopic()));
     refill.entries().forEach(entry -> addEntry(session, entry));
   }
 
@@ -383,16 +388,41 @@ public final class SessionShardState {
     queues.addSubscription(session.addSubscription(options));
     for (BacklogCursor cursor : List.copyOf(session.getBacklog())) {
       long startOffset = getCursor(cursor.source());
-      session.putBacklogCursor(cursor.withStartOffset(options.filter(), startOffset));
+      session.updateBacklogCursor(
+          cursor, base -> base.withStartOffset(options.filter(), startOffset));
     }
   }
 
+  private static ActiveSubscription getSubscription(Session session, String filter) {
+    return Objects.requireNonNull(session.findSubscription(filter));
+  }
+
+  private void replaceSubscription(Session session, Subscription options) {
+    ActiveSubscription existing = getSubscription(session, options.filter());
+    FilterQueue queue = existing.findUnreadQueue();
+    SortedMap<ShardId, Long> endOffsets = new TreeMap<>();
+    session
+        .getBacklog()
+        .forEach(cursor -> endOffsets.put(cursor.source(), getCursor(cursor.source())));
+    if (queue != null) {
+      // Queued records may become a range, which the session reads through a cursor.
+      queue.getSources().stream()
+          .filter(this::hasCursor)
+          .forEach(source -> endOffsets.put(source, getCursor(source)));
+    }
+    if (!endOffsets.isEmpty()) {
+      long endSequence = queue == null ? 0 : queues.getNextSequence();
+      session.setReplacedOptions(existing, ReplacedOptions.of(existing, endSequence, endOffsets));
+    }
+    subscribe(session, options);
+  }
+
   private void unsubscribe(Session session, String filter) {
-    ActiveSubscription subscription = Objects.requireNonNull(session.findSubscription(filter));
+    ActiveSubscription subscription = getSubscription(session, filter);
     session.removeSubscription(subscription);
     queues.removeSubscription(subscription);
     for (BacklogCursor cursor : List.copyOf(session.getBacklog())) {
-      session.putBacklogCursor(cursor.withoutFilter(filter));
+      session.updateBacklogCursor(cursor, base -> base.withoutFilter(filter));
     }
   }
 

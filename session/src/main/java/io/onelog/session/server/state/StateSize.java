@@ -19,11 +19,13 @@ public final class StateSize {
   /** A cursor that its {@link Backlog} cannot pack. */
   public static final int CURSOR_BYTES = 240;
 
-  /** A start offset or a retained scan of a {@link BacklogCursor}. */
+  /** A start offset of a {@link BacklogCursor}. */
   public static final int CURSOR_ITEM_BYTES = 56;
 
-  /** A {@link RetainedScan.DeferredStart} with its position. */
-  public static final int DEFERRED_START_BYTES = 48;
+  /** A {@link RetainedScan} with its table entry and its deferred start. */
+  public static final int SCAN_BYTES = 136;
+
+  private static final int REPLACED_OPTIONS_BYTES = 96;
 
   /** It includes a connection, and the first used shard. */
   private static final int SESSION_BYTES = 450;
@@ -74,18 +76,32 @@ public final class StateSize {
   }
 
   static long estimateCursorBytes(@Nullable BacklogCursor cursor) {
-    if (cursor != null && Backlog.isPackable(cursor)) {
+    if (cursor == null) {
+      return 0;
+    }
+    if (Backlog.isPackable(cursor)) {
       return Backlog.PACKED_CURSOR_BYTES;
     }
-    return cursor == null
-        ? 0
-        : CURSOR_BYTES
-            + (long) CURSOR_ITEM_BYTES
-                * (cursor.startOffsets().size() + cursor.retainedScans().size())
-            + DEFERRED_START_BYTES
-                * cursor.retainedScans().stream()
-                    .filter(scan -> scan.deferredStart() != null)
-                    .count();
+    // Only the first scan can have started.
+    RetainedScan firstScan = cursor.findFirstScan();
+    return CURSOR_BYTES
+        + (long) CURSOR_ITEM_BYTES * cursor.startOffsets().size()
+        + (long) SCAN_BYTES * cursor.retainedScans().size()
+        + (firstScan == null ? 0 : 2L * firstScan.afterTopic().length());
+  }
+
+  /**
+   * Estimates the {@link ReplacedOptions} of a session that is behind in {@code sourceCount}
+   * shards.
+   */
+  public static long estimateReplacedOptionsBytes(long sourceCount) {
+    return sourceCount == 0 ? 0 : REPLACED_OPTIONS_BYTES + 2 * Long.BYTES * sourceCount;
+  }
+
+  static long estimateActiveSubscriptionBytes(ActiveSubscription subscription) {
+    ReplacedOptions replaced = subscription.replaced;
+    return estimateSubscriptionBytes(subscription.getFilter())
+        + estimateReplacedOptionsBytes(replaced == null ? 0 : replaced.endOffsets().length);
   }
 
   /** Estimates the parts of {@code session} that a connect or a newly used shard changes. */
@@ -99,7 +115,7 @@ public final class StateSize {
   static long estimateTotalBytes(Session session) {
     long sizeBytes = estimateSessionBytes(session.getClientId()) + estimateConnectionBytes(session);
     for (ActiveSubscription subscription : session.getSubscriptions()) {
-      sizeBytes += estimateSubscriptionBytes(subscription.getFilter());
+      sizeBytes += estimateActiveSubscriptionBytes(subscription);
     }
     for (BacklogCursor cursor : session.getBacklog()) {
       sizeBytes += estimateCursorBytes(cursor);

@@ -162,7 +162,7 @@ public final class BacklogReader<T extends InboxOwner> {
       return;
     }
     if (cursor.offset() >= cursor.getNextScanOffset()) {
-      RetainedScan scan = cursor.retainedScans().getFirst();
+      RetainedScan scan = requireNonNull(cursor.findFirstScan());
       if (scan.deferredStart() == null) {
         readRetained(owner, source, scan, freeCount / maxReadCount);
       } else {
@@ -200,7 +200,7 @@ public final class BacklogReader<T extends InboxOwner> {
         Selection.ofRecordsBefore(fromOffset, requireNonNull(scan.deferredStart()).position()),
         page -> {
           BacklogCursor current = owner.session.findBacklogCursor(source);
-          if (current == null || current.retainedScans().indexOf(scan) != 0) {
+          if (current == null || !scan.equals(current.findFirstScan())) {
             return;
           }
           if (page.nextOffset() > getPositionOrZero(source)) {
@@ -277,7 +277,7 @@ public final class BacklogReader<T extends InboxOwner> {
         selection,
         page -> {
           BacklogCursor current = owner.session.findBacklogCursor(source);
-          if (current != null && current.retainedScans().indexOf(scan) == 0) {
+          if (current != null && scan.equals(current.findFirstScan())) {
             appendRetained(owner, current, page);
           }
         });
@@ -329,7 +329,8 @@ public final class BacklogReader<T extends InboxOwner> {
     messages.sort(Comparator.comparingLong(SourceMessage::offset));
     List<ActiveSubscription> subscription =
         List.of(
-            requireNonNull(session.findSubscription(cursor.retainedScans().getFirst().filter())));
+            requireNonNull(
+                session.findSubscription(requireNonNull(cursor.findFirstScan()).filter())));
     List<InboxEntry> entries = new ArrayList<>();
     for (SourceMessage message : messages) {
       DeliveryOptions options =
@@ -390,6 +391,8 @@ public final class BacklogReader<T extends InboxOwner> {
         matches.add(subscription);
       }
     }
-    return PublishOptions.of(message.message()).mergeSubscriptions(matches);
+    return PublishOptions.of(message.message())
+        .mergeSubscriptions(
+            matches, match -> match.getOptionsAt(cursor.source(), message.offset()));
   }
 }

@@ -66,10 +66,13 @@ final class QueueReader {
    */
   void requestTurn(Attachment attachment) {
     if (canTakeRecords(attachment)) {
-      addReader(attachment); } }
+      addReader(attachment);
+    }
+  }
 
   private void addReader(Attachment attachment) {
-    attachment.channel.getQueueReaders().add(attachment); resumeChannel(attachment.channel);
+    attachment.channel.getQueueReaders().add(attachment);
+    resumeChannel(attachment.channel);
   }
 
   /** Must be called when the gateway has confirmed deliveries, or the shard has become writable. */
@@ -107,7 +110,8 @@ final class QueueReader {
         readyChannels.add(channel);
       }
       if (canTakeRecords(attachment)) {
-        takeRecords(attachment, readyChannels.isEmpty() ? SLICE_RECORDS : TURN_RECORDS); } else if (!attachment.session.getBacklog().isEmpty()) {
+        takeRecords(attachment, readyChannels.isEmpty() ? SLICE_RECORDS : TURN_RECORDS);
+      } else if (!attachment.session.getBacklog().isEmpty()) {
         // The queued records that a cursor was waiting for may have expired.
         onTaken.accept(attachment);
       }

@@ -13,11 +13,9 @@ import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.sharing.ShareMembers;
 import io.onelog.session.server.state.ActiveSubscription;
-import io.onelog.session.server.state.FilterQueues;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
-import io.onelog.session.server.state.StateSize;
 import io.onelog.session.server.state.SubscriptionQuota;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -107,7 +105,7 @@ public final class SubscribeHandler {
             attachment::isActive,
             barrier -> {
               Set<String> refusedFilters =
-                  findFiltersWithoutMemory(session, granted.keySet(), barrier);
+                  findFiltersWithoutMemory(session, granted.values(), barrier);
               granted.keySet().removeAll(refusedFilters);
               for (int index = 0; index < results.size(); index++) {
                 if (refusedFilters.contains(request.subscriptions().get(index).filter())) {
@@ -149,7 +147,9 @@ public final class SubscribeHandler {
   }
 
   private void resumeBacklog(Attachment attachment) {
-    if (!attachment.session.getBacklog().isEmpty()) { dispatcher.dispatchAfterCommit(attachment); }
+    if (!attachment.session.getBacklog().isEmpty()) {
+      dispatcher.dispatchAfterCommit(attachment);
+    }
   }
 
   private boolean hasSubscription(Session session, String filter) {
@@ -161,34 +161,19 @@ public final class SubscribeHandler {
    * Runs after the barrier, so that no other request takes the memory before this one is logged.
    */
   private Set<String> findFiltersWithoutMemory(
-      Session session, Set<String> filters, SubscribeBarrier.Result barrier) {
+      Session session, Collection<Subscription> subscriptions, SubscribeBarrier.Result barrier) {
     Set<String> refusedFilters = new HashSet<>();
     int subscriptionCount =
         session.getSubscriptions().size() + state.getShares().getMemberships(session).size();
-    long queuedSourceCount = FilterQueues.countQueuedSourcesWithoutCursor(session);
-    long admittedBytes = 0;
-    long admittedReserveBytes = 0;
-    for (String filter : filters) {
-      int scanCount = listRetainedSources(filter, barrier).size();
-      int deferredCount = barrier.listSkippedSources(filter).size();
+    SubscribeAdmission admission = new SubscribeAdmission(memory, session, subscriptionCount);
+    for (Subscription subscription : subscriptions) {
+      String filter = subscription.filter();
       boolean isNew = !hasSubscription(session, filter);
-      subscriptionCount += isNew ? 1 : 0;
-      long growthBytes =
-          MemoryAdmission.estimateSubscribeBytes(
-                  session, filter, isNew, Math.max(scanCount, deferredCount), queuedSourceCount)
-              + (isNew ? (long) deferredCount * StateSize.DEFERRED_START_BYTES : 0);
-      long reserveBytes = isNew ? memory.estimateCursorReserveBytes(filter) : 0;
-      boolean hasReserve =
-          reserveBytes == 0
-              || memory.admitCursorReserve(admittedReserveBytes + reserveBytes, subscriptionCount);
-      if (growthBytes == 0
-          || (isNew
-              ? hasReserve
-                  && memory.admitSubscriptions(admittedBytes + growthBytes, subscriptionCount)
-              : memory.admitRepeatedSubscription(admittedBytes + growthBytes))) {
-        admittedBytes += growthBytes;
-        admittedReserveBytes += reserveBytes;
-      } else {
+      Set<ShardId> scanSources = new HashSet<>(barrier.listSkippedSources(filter));
+      if (requestsRetained(subscription, isNew)) {
+        scanSources.addAll(listRetainedSources(filter, barrier));
+      }
+      if (!admission.admitSubscription(subscription, isNew, scanSources)) {
         context.metrics().refusedSubscriptions.increment();
         refusedFilters.add(filter);
       }
@@ -208,18 +193,18 @@ public final class SubscribeHandler {
         continue;
       }
       ActiveSubscription existing = session.findSubscription(filter);
-      if (existing == null || !existing.getOptions().equals(subscription)) {
-        operations.add(new SessionOperation.Subscribe(session.getSessionId(), subscription));
+      if (existing != null && !existing.getOptions().equals(subscription)) {
+        operations.add(
+            new SessionOperation.ReplaceSubscription(session.getSessionId(), subscription));
       }
       if (existing == null) {
+        operations.add(new SessionOperation.Subscribe(session.getSessionId(), subscription));
         barrier
             .createDeferStart(context, session.getSessionId(), filter)
             .ifPresent(operations::add);
       }
-      boolean getsRetained =
-          subscription.retainHandling() == SEND_RETAINED_ALWAYS
-              || (subscription.retainHandling() == SEND_RETAINED_IF_NEW && existing == null);
-      if (getsRetained && callNumber > session.getRetainedCallNumber()) {
+      if (requestsRetained(subscription, existing == null)
+          && callNumber > session.getRetainedCallNumber()) {
         List<ShardId> sources = listRetainedSources(filter, barrier);
         // Unless its call number is logged, a replay would scan what has since arrived live.
         if (!sources.isEmpty() || existing == null) {
@@ -234,6 +219,11 @@ public final class SubscribeHandler {
       cursors.checkpointAllStreams();
       log.appendOperations(operations);
     }
+  }
+
+  private static boolean requestsRetained(Subscription subscription, boolean isNew) {
+    return subscription.retainHandling() == SEND_RETAINED_ALWAYS
+        || (subscription.retainHandling() == SEND_RETAINED_IF_NEW && isNew);
   }
 
   private List<ShardId> listRetainedSources(String filter, SubscribeBarrier.Result barrier) {

@@ -311,7 +311,11 @@ public final class ExpirySweeper {
         cursors.getPosition(source), FilterQueues.findFirstQueuedOffset(session, source));
   }
 
-  private boolean hasExpired(Sweep sweep, SourceMessage message) { return context.logReader().resolveExpiry(sweep.source, message).hasExpired(context.loop().getClock().getAgreedMillis());
+  private boolean hasExpired(Sweep sweep, SourceMessage message) {
+    return context
+        .logReader()
+        .resolveExpiry(sweep.source, message)
+        .hasExpired(context.loop().getClock().getAgreedMillis());
   }
 
   /** A connection drops expired messages when their turn comes. */

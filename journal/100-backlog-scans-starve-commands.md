@@ -1,0 +1,29 @@
+# Backlog scans starved commands
+
+**Found by** the tester of scale (a model). 300,000 devices resumed with 6 waiting commands each. After 120 s, 15% of those had
+arrived and no new command had. After 420 s, the nodes had scanned 3.6 billion records of a log of 2.6 million.
+
+**Cause.** Each session with its own cursor scanned its stream shard alone, for one key. Payload reads waited behind those scans
+in one queue, and a read of two offsets took 512 KiB. A filter such as `chargers/ID/#` was worse: it fetched every message of the shard.
+
+**Fix.**
+
+- A `SharedScan` serves all searches of a shard loop in one source, including those of the `ExpirySweeper`.
+- The source caches the key hash of each scanned record, and reads only batches that may match. That serves sessions that resume one after another.
+- Scans have their own queue, and at most half of the reads in flight.
+- A read's size follows the distance between the records that it may select.
+
+| Option (reasoned) | Verdict |
+|---|---|
+| Larger inboxes | They only move the threshold. |
+| Shared scans alone | Sessions that resume one at a time share nothing. |
+| The cache alone | It does not hold days of commands, and cannot serve wildcards. |
+| A key index on disk | It adds work to every append, and cannot serve wildcards either. |
+
+**Result.** In one run of the tester's script, at load average 79 on 32 cores, all 1.8 million commands and 133,201 new ones arrived in 78 s.
+The nodes scanned 60 million records.
+
+**Cost.** The cache takes up to 16 MiB per node, or 1% of a small heap. A search may wait for the rest of a pass. A wildcard search,
+or one beyond the cache, that runs alone still reads its whole range.
+
+**Test.** `BacklogScanCostTest`.

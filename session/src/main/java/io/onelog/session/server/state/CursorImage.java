@@ -1,0 +1,67 @@
+package io.onelog.session.server.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link BacklogCursor} in a snapshot. It names a filter by the index of its subscription,
+ * because a session may have each of its filters in thousands of cursors.
+ */
+public record CursorImage(
+    ShardId source, long offset, Map<Integer, Long> startOffsets, List<Scan> scans) {
+
+  /** A {@link RetainedScan}. */
+  public record Scan(
+      int filterIndex,
+      String afterTopic,
+      long endOffset,
+      RetainedScan.@Nullable DeferredStart deferredStart) {}
+
+  /** A cursor that names its filters, as snapshots did before version 5. */
+  public record Named(
+      ShardId source, long offset, Map<String, Long> startOffsets, List<RetainedScan> scans) {
+
+    static Named of(BacklogCursor cursor) {
+      return new Named(
+          cursor.source(),
+          cursor.offset(),
+          cursor.startOffsets(),
+          List.copyOf(cursor.retainedScans().values()));
+    }
+
+    CursorImage indexFilters(Map<String, Integer> indexesByFilter) {
+      Map<Integer, Long> indexedOffsets = new LinkedHashMap<>();
+      startOffsets.forEach(
+          (filter, start) ->
+              indexedOffsets.put(requireNonNull(indexesByFilter.get(filter)), start));
+      List<Scan> indexedScans = new ArrayList<>();
+      for (RetainedScan scan : scans) {
+        int filterIndex = requireNonNull(indexesByFilter.get(scan.filter()));
+        indexedScans.add(
+            new Scan(filterIndex, scan.afterTopic(), scan.endOffset(), scan.deferredStart()));
+      }
+      return new CursorImage(source, offset, indexedOffsets, indexedScans);
+    }
+  }
+
+  BacklogCursor restoreCursor(List<ActiveSubscription> subscriptions) {
+    BacklogCursor cursor = BacklogCursor.of(source, offset);
+    for (Map.Entry<Integer, Long> start : startOffsets.entrySet()) {
+      cursor =
+          cursor.withStartOffset(subscriptions.get(start.getKey()).getFilter(), start.getValue());
+    }
+    for (Scan scan : scans) {
+      String filter = subscriptions.get(scan.filterIndex()).getFilter();
+      cursor =
+          cursor.withScan(
+              new RetainedScan(filter, scan.afterTopic(), scan.endOffset(), scan.deferredStart()));
+    }
+    return cursor;
+  }
+}
