@@ -160,10 +160,11 @@ public final class SegmentList {
   private SegmentFile selectFile(Source source, long index) {
     if (!isEmpty()) {
       SegmentFile last = getLastSegment().getFile();
-
-      long maxBytes =
-          Math.clamp(
-              sizeBytes / TARGET_SEGMENT_COUNT, segmentBytes, MAX_SEGMENT_GROWTH * segmentBytes);
+      // Scales after clamping, so that no segmentBytes overflows.
+      long grownBytes =
+          Math.min(sizeBytes / TARGET_SEGMENT_COUNT / MAX_SEGMENT_GROWTH, segmentBytes)
+              * MAX_SEGMENT_GROWTH;
+      long maxBytes = Math.max(segmentBytes, grownBytes);
       if (last.canAppend(source, index, maxBytes)) {
         return last;
       }

@@ -58,6 +58,15 @@ class DiskLogStoreTest {
   }
 
   @Test
+  void shouldAppendWithLargestSegmentSize() {
+    log.setSegmentBytes(Long.MAX_VALUE);
+
+    appendDurably(3);
+
+    assertThat(log.getLastIndex()).isEqualTo(3);
+  }
+
+  @Test
   void shouldCutLastFrameSilentlyIfNoLaterFrameVouchesForIt() {
     appendDurably(1);
     appendDurably(1);
