@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * received, and it holds none between complete frames.
  */
 public final class ReceiveBuffer implements Prefetchable {
+  /** The most capacity per kept byte. A buffer that has just grown can reach it. */
+  private static final int MAX_CAPACITY_FACTOR = 3;
+
   private final ReceiveBufferPool pool;
   private @Nullable ByteBuffer remainder;
 
@@ -50,6 +53,8 @@ public final class ReceiveBuffer implements Prefetchable {
       if (!kept.limit(limit).hasRemaining()) {
         remainder = null;
         pool.releaseBuffer(kept);
+      } else if (kept.capacity() / MAX_CAPACITY_FACTOR > kept.remaining()) {
+        remainder = moveBytes(kept, kept.remaining());
       }
     }
   }
@@ -64,12 +69,17 @@ public final class ReceiveBuffer implements Prefetchable {
     if (kept == null) {
       kept = pool.acquireBuffer(length).limit(0);
     } else if (kept.capacity() - kept.limit() < length) {
-      ByteBuffer full = kept;
       // The spare half keeps the copying linear when a handler consumes little at a time.
-      kept = pool.acquireBuffer(full.remaining() * 3 / 2 + length).put(full).flip();
-      pool.releaseBuffer(full);
+      kept = moveBytes(kept, kept.remaining() * 3 / 2 + length);
     }
     int end = kept.limit();
     remainder = kept.limit(end + length).put(end, data, data.position(), length);
+  }
+
+  /** Returns a buffer for {@code minBytes} with the bytes of {@code source}, which it releases. */
+  private ByteBuffer moveBytes(ByteBuffer source, int minBytes) {
+    ByteBuffer target = pool.acquireBuffer(minBytes).put(source).flip();
+    pool.releaseBuffer(source);
+    return target;
   }
 }

@@ -51,10 +51,23 @@ class ReceiveBufferPoolTest {
     assertThat(pool.acquireBuffer(5 << 20)).isNotSameAs(large);
   }
 
+  @Test
+  void shouldNotKeepBufferOfLargeFrameForStartOfNextFrame() {
+    FrameCollector collector =
+        new FrameCollector(new ReceiveBufferPool(0), new SplittableRandom(1));
+    collector.deliverBytes(FRAME_BYTES - 1);
+    collector.deliverBytes(101);
+
+    collector.buffer.redeliver(collector);
+
+    assertThat(collector.offeredCapacity).isBetween(100, 1000);
+  }
+
   private static final class FrameCollector implements ConnectionHandler {
     final ByteBuffer sent = ByteBuffer.allocate(20 * FRAME_BYTES);
     final ByteBuffer received = ByteBuffer.allocate(sent.capacity());
     private final ReceiveBuffer buffer;
+    private int offeredCapacity;
 
     FrameCollector(ReceiveBufferPool pool, SplittableRandom random) {
       buffer = new ReceiveBuffer(pool);
@@ -69,6 +82,7 @@ class ReceiveBufferPoolTest {
 
     @Override
     public void onData(ByteBuffer data) {
+      offeredCapacity = data.capacity();
       int length = data.remaining() / FRAME_BYTES * FRAME_BYTES;
       received.put(data.slice(data.position(), length));
       data.position(data.position() + length);
