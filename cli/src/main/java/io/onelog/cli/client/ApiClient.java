@@ -45,8 +45,6 @@ public final class ApiClient {
     this.authorization = authorization;
     this.socketFactory = socketFactory;
     this.timeout = timeout;
-    // By default HttpURLConnection silently repeats a POST whose connection breaks.
-    System.setProperty("sun.net.http.retryPost", "false");
   }
 
   /** Replaces each {@code %s} of {@code pattern} with a percent-encoded value. */
@@ -80,9 +78,10 @@ public final class ApiClient {
       URI server = servers.get(index);
       boolean isSent = false;
       try {
-        HttpURLConnection connection = openConnection(server, method, path);
+        byte[] content = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
+        HttpURLConnection connection = openConnection(server, method, path, content.length);
         isSent = true;
-        byte[] response = exchangeBodies(connection, body);
+        byte[] response = exchangeBodies(connection, content);
         preferredIndex = index;
         return decodeResponse(server, connection.getResponseCode(), response, type);
       } catch (IOException e) {
@@ -98,7 +97,7 @@ public final class ApiClient {
         ExitCodes.UNAVAILABLE, "cannot reach " + String.join(" or ", failures));
   }
 
-  private HttpURLConnection openConnection(URI server, String method, String path)
+  private HttpURLConnection openConnection(URI server, String method, String path, int contentBytes)
       throws IOException {
     HttpURLConnection connection =
         (HttpURLConnection)
@@ -118,16 +117,18 @@ public final class ApiClient {
     if (!method.equals("GET")) {
       connection.setRequestProperty("Content-Type", "application/json");
       connection.setDoOutput(true);
+      // In any other mode, HttpURLConnection silently repeats a request whose connection breaks.
+      connection.setFixedLengthStreamingMode(contentBytes);
     }
     connection.connect();
     return connection;
   }
 
-  private static byte[] exchangeBodies(HttpURLConnection connection, @Nullable Object body)
+  private static byte[] exchangeBodies(HttpURLConnection connection, byte[] content)
       throws IOException {
     if (connection.getDoOutput()) {
       try (OutputStream output = connection.getOutputStream()) {
-        output.write(body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body));
+        output.write(content);
       }
     }
     boolean isError = connection.getResponseCode() >= HttpURLConnection.HTTP_BAD_REQUEST;
@@ -146,15 +147,23 @@ public final class ApiClient {
             .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .readValue(body);
       }
-      String message = Json.MAPPER.readTree(body).path("message").asText("HTTP status " + status);
-      boolean needsUser = status == HttpURLConnection.HTTP_UNAUTHORIZED && authorization == null;
-      throw new CommandException(
-          getExitCode(status), message + (needsUser ? "; use --user or ONELOG_CLI_USER" : ""));
+      // In streaming mode, HttpURLConnection discards the body of a response with status 401.
+      String message =
+          status == HttpURLConnection.HTTP_UNAUTHORIZED
+              ? describeRefusedLogin()
+              : Json.MAPPER.readTree(body).path("message").asText("HTTP status " + status);
+      throw new CommandException(getExitCode(status), message);
     } catch (JsonProcessingException _) {
       throw new CommandException(
           ExitCodes.UNAVAILABLE,
           server + " answered with HTTP status " + status + ", but not as Onelog's API does");
     }
+  }
+
+  private String describeRefusedLogin() {
+    return authorization == null
+        ? "this path needs a user name and a password, or a user's certificate; use --user or ONELOG_CLI_USER"
+        : "wrong user name, password or certificate";
   }
 
   private static int getExitCode(int status) {
