@@ -43,6 +43,14 @@ public record StreamConfig(
 
   public static final long DEFAULT_RETENTION_MS = Duration.ofDays(7).toMillis();
 
+  /** Maps a message expiry outside the valid range, which earlier versions stored, into it. */
+  public StreamConfig {
+    messageExpirySeconds =
+        messageExpirySeconds < 0
+            ? UNLIMITED
+            : Math.clamp(messageExpirySeconds, 1, MAX_MESSAGE_EXPIRY_SECONDS);
+  }
+
   /** Creates the settings of a stream that is not compacted. */
   public StreamConfig(
       TopicTemplate template, long retentionMs, long retentionBytes, boolean deleteUnread) {
@@ -112,7 +120,14 @@ public record StreamConfig(
     return createCopy(copy -> copy.batches = newBatches);
   }
 
+  /** Throws {@link IllegalArgumentException} if the value is outside the valid range. */
   public StreamConfig withMessageExpirySeconds(long newMessageExpirySeconds) {
+    if (newMessageExpirySeconds != UNLIMITED
+        && (newMessageExpirySeconds < 1 || newMessageExpirySeconds > MAX_MESSAGE_EXPIRY_SECONDS)) {
+      throw new IllegalArgumentException(
+          "mqtt.message.expiry.seconds must be -1 or from 1 to %d, got '%d'"
+              .formatted(MAX_MESSAGE_EXPIRY_SECONDS, newMessageExpirySeconds));
+    }
     return createCopy(copy -> copy.messageExpirySeconds = newMessageExpirySeconds);
   }
 

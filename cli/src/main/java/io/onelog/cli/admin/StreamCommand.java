@@ -150,7 +150,10 @@ public final class StreamCommand {
     private CleanupConfig.@Nullable Policy policy;
 
     StreamSettings toSettings(@Nullable String template) {
-      Long expirySeconds = messageExpiryMs == null ? null : Math.floorDiv(messageExpiryMs, 1000);
+      Long expirySeconds =
+          messageExpiryMs == null || messageExpiryMs < 0
+              ? messageExpiryMs
+              : Long.valueOf(Math.ceilDiv(messageExpiryMs, 1000));
       return new StreamSettings(
           shardCount,
           template,

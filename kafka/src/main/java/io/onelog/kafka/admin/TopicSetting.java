@@ -153,7 +153,7 @@ enum TopicSetting {
       case MAX_UNREAD_BYTES -> config.withMaxUnreadBytes(parseLimit(text));
       case PINNED -> config.withPinned(SettingValues.parseBoolean(key, text));
       case MQTT_TEMPLATE -> config.withTemplate(TopicTemplate.parse(text));
-      case MQTT_MESSAGE_EXPIRY -> config.withMessageExpirySeconds(parseMessageExpiry(text));
+      case MQTT_MESSAGE_EXPIRY -> config.withMessageExpirySeconds(parseLimit(text));
       case CLEANUP_POLICY ->
           config.withCleanup(cleanup.withPolicy(SettingValues.parsePolicy(key, text)));
       case SEGMENT_BYTES -> config.withSegments(segments.withSizeBytes(parseSegmentBytes(text)));
@@ -230,16 +230,6 @@ enum TopicSetting {
 
   private long parseLimit(String text) {
     return SettingValues.parseLong(key, text, StreamConfig.UNLIMITED);
-  }
-
-  private long parseMessageExpiry(String text) {
-    long seconds = parseLimit(text);
-    if (seconds == 0 || seconds > StreamConfig.MAX_MESSAGE_EXPIRY_SECONDS) {
-      throw new IllegalArgumentException(
-          "%s must be -1 or from 1 to %d, got '%s'"
-              .formatted(key, StreamConfig.MAX_MESSAGE_EXPIRY_SECONDS, text));
-    }
-    return seconds;
   }
 
   private long parseSegmentBytes(String text) {

@@ -24,24 +24,20 @@ public record StreamSettings(
     @Nullable Long maxUnreadBytes,
     @Nullable Long messageExpirySeconds) {
 
-  /** Returns {@code config} with these settings. The controller checks their ranges. */
+  /** Returns {@code config} with these settings. The controller checks the retention limits. */
   StreamConfig applyTo(StreamConfig config) {
     CleanupConfig cleanup = config.cleanup();
-    return config
-        .withTemplate(template == null ? config.template() : parseTemplate(template))
-        .withCleanup(cleanup.withPolicy(requireNonNullElse(cleanupPolicy, cleanup.policy())))
-        .withRetentionMs(requireNonNullElse(retentionMs, config.retentionMs()))
-        .withRetentionBytes(requireNonNullElse(retentionBytes, config.retentionBytes()))
-        .withDeleteUnread(requireNonNullElse(deleteUnread, config.deleteUnread()))
-        .withMaxUnreadMs(requireNonNullElse(maxUnreadMs, config.maxUnreadMs()))
-        .withMaxUnreadBytes(requireNonNullElse(maxUnreadBytes, config.maxUnreadBytes()))
-        .withMessageExpirySeconds(
-            requireNonNullElse(messageExpirySeconds, config.messageExpirySeconds()));
-  }
-
-  private static TopicTemplate parseTemplate(String text) {
     try {
-      return TopicTemplate.parse(text);
+      return config
+          .withTemplate(template == null ? config.template() : TopicTemplate.parse(template))
+          .withCleanup(cleanup.withPolicy(requireNonNullElse(cleanupPolicy, cleanup.policy())))
+          .withRetentionMs(requireNonNullElse(retentionMs, config.retentionMs()))
+          .withRetentionBytes(requireNonNullElse(retentionBytes, config.retentionBytes()))
+          .withDeleteUnread(requireNonNullElse(deleteUnread, config.deleteUnread()))
+          .withMaxUnreadMs(requireNonNullElse(maxUnreadMs, config.maxUnreadMs()))
+          .withMaxUnreadBytes(requireNonNullElse(maxUnreadBytes, config.maxUnreadBytes()))
+          .withMessageExpirySeconds(
+              requireNonNullElse(messageExpirySeconds, config.messageExpirySeconds()));
     } catch (IllegalArgumentException e) {
       throw new ApiException(Code.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }

@@ -72,6 +72,16 @@ class AdminCommandsIT {
   }
 
   @Test
+  void shouldRoundMessageExpiryUpToSeconds() throws Exception {
+    cli.readOutput("stream", "create", "alerts", "--shards=1", "--message-expiry=900ms");
+    assertThat(cli.readOutput("stream", "describe", "alerts")).containsPattern("expiry +1s\n");
+
+    cli.readOutput("stream", "alter", "alerts", "--message-expiry=unlimited");
+    assertThat(api.sendRequest("GET /v1/streams/alerts", "").body())
+        .contains("\"message_expiry_seconds\":-1");
+  }
+
+  @Test
   void shouldReadEveryRecordOnceAcrossPagesAndFilters() throws Exception {
     api.sendRequest("POST /v1/streams/paged", "{'shard_count': 2}").parseJson();
     int recordCount = 9000;
@@ -231,6 +241,9 @@ class AdminCommandsIT {
           POST /v1/streams/s                | {'shard_count': 1.5}      | 400 | shard_count
           POST /v1/streams/s                | {'shard_count': 0}        | 400 | invalid_request
           POST /v1/streams/s                | {'retention_ms': -2}      | 400 | invalid_request
+          POST /v1/streams/s | {'message_expiry_seconds': 0}            | 400 | from 1 to
+          POST /v1/streams/s | {'message_expiry_seconds': -2}           | 400 | from 1 to
+          POST /v1/streams/s | {'message_expiry_seconds': 4294967296}   | 400 | from 1 to
           POST /v1/streams/s                | {'template': 'a/+'}       | 400 | {key}
           POST /v1/streams/a%2Fb            | {}                        | 400 | invalid_request
           POST /v1/streams/readings         | {}                        | 409 | conflict
