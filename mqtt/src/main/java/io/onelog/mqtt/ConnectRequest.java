@@ -8,6 +8,7 @@ import io.onelog.mqtt.codec.ProtocolVersion;
 import io.onelog.mqtt.codec.ProtocolViolationException;
 import io.onelog.mqtt.codec.ReasonCode;
 import io.onelog.session.ConnectOptions;
+import io.onelog.session.InFlightLimits;
 import io.onelog.session.Login;
 import io.onelog.session.SessionInfo;
 import java.util.HexFormat;
@@ -16,7 +17,8 @@ import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 
 /** A CONNECT that the server's policy allows, with the values that the server has chosen for it. */
-record ConnectRequest(ConnectPacket packet, String clientId, int keepAliveSeconds) {
+record ConnectRequest(
+    ConnectPacket packet, String clientId, int keepAliveSeconds, int qos2Maximum) {
   /** The heap cost of a decoded user property, whose encoding can be as short as 5 bytes. */
   private static final int USER_PROPERTY_OVERHEAD_BYTES = 128;
 
@@ -50,7 +52,8 @@ record ConnectRequest(ConnectPacket packet, String clientId, int keepAliveSecond
       keepAliveSeconds = limits.maxKeepAliveSeconds();
     }
     String clientId = packet.clientId().isEmpty() ? generateClientId(random) : packet.clientId();
-    return new ConnectRequest(packet, clientId, keepAliveSeconds);
+    int qos2Maximum = isVersion5 ? packet.receiveMaximum() : limits.qos2SendMaximum();
+    return new ConnectRequest(packet, clientId, keepAliveSeconds, qos2Maximum);
   }
 
   /** Estimates the heap that this request holds, which was decoded from {@code packetBytes}. */
@@ -66,7 +69,7 @@ record ConnectRequest(ConnectPacket packet, String clientId, int keepAliveSecond
         packet.cleanStart(),
         packet.sessionExpirySeconds(),
         packet.will(),
-        packet.receiveMaximum(),
+        new InFlightLimits(packet.receiveMaximum(), qos2Maximum),
         login);
   }
 

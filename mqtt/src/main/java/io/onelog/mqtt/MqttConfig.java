@@ -25,6 +25,8 @@ public record MqttConfig(
    * @param maxTopicLevels the most levels in a topic name or topic filter
    * @param receiveMaximum the most unfinished QoS 1 and 2 publishes of a connection; an MQTT 3.1.1
    *     client, which cannot be told, is slowed down instead of disconnected
+   * @param qos2SendMaximum the most unfinished QoS 2 deliveries to an MQTT 3.1.1 client, which
+   *     cannot state its own limit. A Mosquitto bridge acknowledges and discards those above 20.
    * @param topicAliasMaximum the highest topic alias. An alias saves the topic's bytes in each
    *     PUBLISH. It is 0 by default, because Paho Java 1.2.5 resends a PUBLISH with the alias of an
    *     earlier connection and can then never resume its session. Raise it if no client does that;
@@ -41,6 +43,7 @@ public record MqttConfig(
       int maxTopicBytes,
       int maxTopicLevels,
       int receiveMaximum,
+      int qos2SendMaximum,
       int topicAliasMaximum,
       int maxKeepAliveSeconds,
       RateLimit rate,
@@ -53,6 +56,7 @@ public record MqttConfig(
             4096,
             64,
             1024,
+            20,
             0,
             1800,
             RateLimit.DEFAULT,
@@ -60,6 +64,7 @@ public record MqttConfig(
 
     public ClientLimits {
       checkRange("receiveMaximum", receiveMaximum, 1, MAX_UNSIGNED_SHORT);
+      checkRange("qos2SendMaximum", qos2SendMaximum, 1, MAX_UNSIGNED_SHORT);
       checkRange("topicAliasMaximum", topicAliasMaximum, 0, MAX_UNSIGNED_SHORT);
       checkRange("maxKeepAliveSeconds", maxKeepAliveSeconds, 1, MAX_UNSIGNED_SHORT);
     }

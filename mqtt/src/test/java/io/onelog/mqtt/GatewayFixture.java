@@ -43,6 +43,7 @@ final class GatewayFixture {
               40,
               5,
               RECEIVE_MAXIMUM,
+              20,
               2,
               600,
               RateLimit.DEFAULT,

@@ -24,7 +24,7 @@ class RateLimitTest {
   private final GatewayFixture fixture =
       new GatewayFixture(
           new MqttConfig(
-              new MqttConfig.ClientLimits(2000, 500, 20, 40, 5, 4, 2, 600, RATE, RATE),
+              new MqttConfig.ClientLimits(2000, 500, 20, 40, 5, 4, 20, 2, 600, RATE, RATE),
               CONFIG.capacity(),
               CONFIG.timeouts(),
               CONFIG.features()));

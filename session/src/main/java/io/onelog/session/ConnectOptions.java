@@ -9,14 +9,13 @@ import org.jspecify.annotations.Nullable;
  * @param cleanStart whether an existing session is discarded
  * @param expirySeconds how long the session outlives the connection, up to {@link #NEVER_EXPIRES}
  * @param will the message to publish if the connection ends abnormally
- * @param receiveMaximum the most QoS 1 and 2 deliveries that the device accepts in flight
  */
 public record ConnectOptions(
     String clientId,
     boolean cleanStart,
     long expirySeconds,
     @Nullable Will will,
-    int receiveMaximum,
+    InFlightLimits limits,
     Login login) {
   /** The expiry interval that asks for the longest lifetime that the server allows. */
   public static final long NEVER_EXPIRES = 0xFFFF_FFFFL;
@@ -24,6 +23,6 @@ public record ConnectOptions(
   public ConnectOptions withoutWill() {
     return will == null
         ? this
-        : new ConnectOptions(clientId, cleanStart, expirySeconds, null, receiveMaximum, login);
+        : new ConnectOptions(clientId, cleanStart, expirySeconds, null, limits, login);
   }
 }

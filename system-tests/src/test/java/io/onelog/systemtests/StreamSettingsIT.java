@@ -9,6 +9,7 @@ import io.onelog.systemtests.cluster.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,51 @@ class StreamSettingsIT {
           .isEqualTo("30060003632f6b32");
     }
     assertThat(kafka.readRecords("c", "k").getFirst().timestamp()).isEqualTo(slowMillis);
+  }
+
+  @Test
+  void shouldServeStreamWithLargestValueOfEverySetting() throws Exception {
+    Map<String, String> settings = new HashMap<>(Map.of("mqtt.topic.template", "d/{key}"));
+    for (String key :
+        List.of(
+            "segment.bytes",
+            "segment.ms",
+            "retention.ms",
+            "retention.bytes",
+            "retention.unread.max.ms",
+            "retention.unread.max.bytes",
+            "file.delete.delay.ms",
+            "delete.retention.ms",
+            "min.compaction.lag.ms",
+            "max.compaction.lag.ms")) {
+      settings.put(key, Long.toString(Long.MAX_VALUE));
+    }
+    createStream("d", settings);
+
+    try (KafkaProducer<String, String> producer = kafka.createProducer("none")) {
+      producer.send(new ProducerRecord<>("d", "k", "1")).get();
+    }
+
+    assertThat(kafka.readValues("d", "k")).containsExactly("1");
+  }
+
+  @Test
+  void shouldSendAtMostTwentyUnfinishedQos2Messages() throws Exception {
+    createStream("e", Map.of("mqtt.topic.template", "e/{key}"));
+
+    try (RawClient subscriber = connectClient("65", true);
+        KafkaProducer<String, String> producer = kafka.createProducer("none")) {
+      exchangePackets(subscriber, "82 08 0001 0003 652f6b 02", "9003000102");
+      for (int count = 0; count < 40; count++) {
+        producer.send(new ProducerRecord<>("e", "k", "1")).get();
+      }
+      for (int count = 0; count < 20; count++) {
+        assertThat(subscriber.readShortPacket()).startsWith(0x34);
+      }
+
+      exchangePackets(subscriber, "50 02 0001", "62020001");
+      exchangePackets(subscriber, "70 02 0001", "34080003652f6b001531");
+    }
   }
 
   /** Returns once the gateway of node 0 routes the topic NAME/w to the stream. */

@@ -357,7 +357,7 @@ final class SessionConnection implements SessionHandle {
         new SessionRequest.Attach(
             connectionId,
             options.clientId(),
-            options.receiveMaximum(),
+            options.limits(),
             inFlight.getNextSequence(),
             sequences));
     for (long sequence : sequences) {

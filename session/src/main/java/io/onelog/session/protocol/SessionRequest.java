@@ -4,6 +4,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.codec.TypeId;
 import io.onelog.session.ClientState;
 import io.onelog.session.ConnectOptions;
+import io.onelog.session.InFlightLimits;
 import io.onelog.session.Subscription;
 import java.time.Duration;
 import java.util.List;
@@ -45,7 +46,7 @@ public sealed interface SessionRequest {
   record Attach(
       long connectionId,
       String clientId,
-      int receiveMaximum,
+      InFlightLimits limits,
       long nextSequence,
       long[] inFlightSequences)
       implements SessionRequest {}

@@ -7,6 +7,7 @@ import io.onelog.session.ClientState;
 import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.Delivery;
+import io.onelog.session.InFlightLimits;
 import io.onelog.session.Login;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionInfo;
@@ -29,6 +30,7 @@ public final class Device {
   public long expirySeconds = 3600;
   public Will will;
   public Login login = Login.ANONYMOUS;
+  public int qos2Maximum = 65_535;
   public int receiveMaximum = 65_535;
 
   /** Whether PUBLISH and PUBREL are answered at once. */
@@ -78,7 +80,13 @@ public final class Device {
     closeReason = null;
     connection = new Connection(cluster.getGateway(gatewayIndex).process.getMonotonicNanos());
     ConnectOptions options =
-        new ConnectOptions(clientId, cleanStart, expirySeconds, will, receiveMaximum, login);
+        new ConnectOptions(
+            clientId,
+            cleanStart,
+            expirySeconds,
+            will,
+            new InFlightLimits(receiveMaximum, qos2Maximum),
+            login);
     handle = cluster.getGateway(gatewayIndex).client.connect(options, connection);
   }
 

@@ -1,5 +1,6 @@
 package io.onelog.session.server.shard.connection;
 
+import io.onelog.session.InFlightLimits;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.delivery.InboxOwner;
 import io.onelog.session.server.shard.delivery.MessageCache;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Attachment extends InboxOwner {
   public final GatewayChannel channel;
   public final long connectionId;
-  public final int receiveMaximum;
+  public final InFlightLimits limits;
 
   /** Inbox entries below this sequence have been sent on this connection, or skipped. */
   public long sendSequence;
@@ -26,7 +27,10 @@ public final class Attachment extends InboxOwner {
   public long dequeuedSequence;
 
   /** The QoS 1 and 2 entries below {@link #sendSequence} that are not complete. */
-  public int inFlightCount;
+  private int inFlightCount;
+
+  /** Those of {@link #inFlightCount} that have QoS 2. */
+  private int qos2InFlightCount;
 
   /** Whether the gateway considers the connection established. Nothing is delivered before. */
   public boolean established;
@@ -42,11 +46,11 @@ public final class Attachment extends InboxOwner {
   /** Messages for unsent entries, by sequence. Owned by {@link MessageCache}; null if empty. */
   public @Nullable Long2ObjectHashMap<SourceMessage> messages;
 
-  Attachment(Session session, GatewayChannel channel, long connectionId, int receiveMaximum) {
+  Attachment(Session session, GatewayChannel channel, long connectionId, InFlightLimits limits) {
     super(session);
     this.channel = channel;
     this.connectionId = connectionId;
-    this.receiveMaximum = receiveMaximum;
+    this.limits = limits;
     sendSequence = session.getInbox().getHeadSequence();
   }
 
@@ -58,6 +62,24 @@ public final class Attachment extends InboxOwner {
 
   /** Returns whether the connection would take a QoS 1 or 2 message now. */
   public boolean canSend() {
-    return writable && inFlightCount < receiveMaximum && channel.hasWindow();
+    return writable && hasRoomFor(2) && channel.hasWindow();
+  }
+
+  /** Returns whether the device's limits allow another message with {@code qos}. */
+  public boolean hasRoomFor(int qos) {
+    return (qos == 0 || inFlightCount < limits.receiveMaximum())
+        && (qos < 2 || qos2InFlightCount < limits.qos2Maximum());
+  }
+
+  /** Returns whether the unfinished messages have reached half of one of the device's limits. */
+  public boolean isHalfFull() {
+    return 2 * inFlightCount >= limits.receiveMaximum()
+        || 2 * qos2InFlightCount >= limits.qos2Maximum();
+  }
+
+  /** Adds {@code delta} to the count of unfinished messages with {@code qos}. */
+  public void addInFlightCount(int qos, int delta) {
+    inFlightCount += qos > 0 ? delta : 0;
+    qos2InFlightCount += qos == 2 ? delta : 0;
   }
 }

@@ -1,5 +1,6 @@
 package io.onelog.session.server.shard.connection;
 
+import io.onelog.session.InFlightLimits;
 import io.onelog.session.server.shard.delivery.MessageCache;
 import io.onelog.session.server.state.Session;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -28,9 +29,9 @@ public final class AttachmentTable {
 
   /** Attaches {@code session} to {@code channel}, in place of any earlier attachment. */
   Attachment attachSession(
-      Session session, GatewayChannel channel, long connectionId, int receiveMaximum) {
+      Session session, GatewayChannel channel, long connectionId, InFlightLimits limits) {
     detachSession(session);
-    Attachment attachment = new Attachment(session, channel, connectionId, receiveMaximum);
+    Attachment attachment = new Attachment(session, channel, connectionId, limits);
     attachments.put(session.getSessionId(), attachment);
     channel.addAttachment(attachment);
     return attachment;

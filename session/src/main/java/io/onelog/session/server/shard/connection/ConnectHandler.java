@@ -100,7 +100,7 @@ public final class ConnectHandler {
       session = connectSession(resumed, channel, request);
     }
     Attachment attachment =
-        attachments.attachSession(session, channel, connectionId, options.receiveMaximum());
+        attachments.attachSession(session, channel, connectionId, options.limits());
     dispatcher.dispatchAfterCommit(attachment);
     answerConnect(attachment);
   }
@@ -152,8 +152,7 @@ public final class ConnectHandler {
       return;
     }
     Attachment attachment =
-        attachments.attachSession(
-            session, channel, request.connectionId(), request.receiveMaximum());
+        attachments.attachSession(session, channel, request.connectionId(), request.limits());
     attachment.established = true;
     dispatcher.restorePosition(attachment, request.nextSequence(), request.inFlightSequences());
     members.requestReports(session);

@@ -109,11 +109,12 @@ public final class Dispatcher {
   public void restorePosition(Attachment attachment, long nextSequence, long[] inFlightSequences) {
     Inbox inbox = attachment.session.getInbox();
     for (long sequence = inbox.getHeadSequence(); sequence < nextSequence; sequence++) {
-      if (inbox.getEntry(sequence) == null) {
+      InboxEntry entry = inbox.getEntry(sequence);
+      if (entry == null) {
         continue;
       }
       if (Arrays.binarySearch(inFlightSequences, sequence) >= 0) {
-        attachment.inFlightCount++;
+        attachment.addInFlightCount(entry.options().qos(), 1);
       } else {
         completeEntry(attachment, sequence);
       }
@@ -128,7 +129,7 @@ public final class Dispatcher {
   public void handleComplete(Attachment attachment, long sequence) {
     InboxEntry entry = attachment.session.getInbox().getEntry(sequence);
     if (entry != null) {
-      attachment.inFlightCount -= entry.options().qos() > 0 ? 1 : 0;
+      attachment.addInFlightCount(entry.options().qos(), -1);
       completeEntry(attachment, sequence);
       dispatchInbox(attachment);
     }
@@ -205,11 +206,11 @@ public final class Dispatcher {
       return true;
     }
     if (entry.received()) {
-      attachment.inFlightCount++;
+      attachment.addInFlightCount(entry.options().qos(), 1);
       attachment.channel.sendEvent(new SessionEvent.Release(attachment.connectionId, sequence));
       return true;
     }
-    if (entry.options().qos() > 0 && attachment.inFlightCount >= attachment.receiveMaximum) {
+    if (!attachment.hasRoomFor(entry.options().qos())) {
       return false;
     }
     if (context.deliveryWindow().isWaiting(attachment)) {
@@ -272,7 +273,7 @@ public final class Dispatcher {
       message = message.withProperties(message.properties().withExpirySeconds(remainingSeconds));
     }
     boolean acknowledged = options.qos() > 0;
-    attachment.inFlightCount += acknowledged ? 1 : 0;
+    attachment.addInFlightCount(options.qos(), 1);
     context.metrics().deliveries.increment();
     Delivery delivery =
         new Delivery(
@@ -290,7 +291,7 @@ public final class Dispatcher {
   /** Returns whether the Receive Maximum or the inbox may soon hold back deliveries. */
   private boolean needsPromptCompletion(Attachment attachment) {
     Session session = attachment.session;
-    return 2 * attachment.inFlightCount >= attachment.receiveMaximum
+    return attachment.isHalfFull()
         || policy.getFreeCount(session) <= session.getInbox().getSpan()
         || !session.getBacklog().isEmpty();
   }

@@ -238,7 +238,7 @@ public final class ShareMembers {
             ? 0
             : Math.min(
                 policy.getFreeCount(attachment.session),
-                Math.min(attachment.receiveMaximum, MAX_HELD_LEASES) - held.size());
+                Math.min(attachment.limits.receiveMaximum(), MAX_HELD_LEASES) - held.size());
     return new ShareFrame.Report(
         membership.getSubscription().filter(),
         membership.getMemberId(),
