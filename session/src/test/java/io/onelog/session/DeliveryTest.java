@@ -74,6 +74,23 @@ class DeliveryTest {
   }
 
   @Test
+  void shouldKeepWithinQos2MaximumAcrossFailover() {
+    device.qos2Maximum = 1;
+    device.acknowledging = false;
+    device.connect(0);
+    produce(
+        createMessage(TOPIC, 2, "a"), createMessage(TOPIC, 1, "b"), createMessage(TOPIC, 2, "c"));
+    device.handle.markReceived(1, true);
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    cluster.settle();
+    assertThat(device.payloads).containsExactly("a", "b");
+
+    device.handle.complete(1);
+    cluster.settle();
+    assertThat(device.payloads).containsExactly("a", "b", "c");
+  }
+
+  @Test
   void shouldIgnoreAcknowledgmentsOfWrongTypeOrUnknownId() {
     device.acknowledging = false;
     produce(createMessage(TOPIC, 2, "a"));
@@ -125,6 +142,18 @@ class DeliveryTest {
     assertThat(device.payloads).containsExactly("fresh");
     assertThat(device.deliveries.getFirst().message().properties().expirySeconds()).isEqualTo(90);
     assertThat(cluster.getCount("onelog.session.messages.dropped", "reason", "expired")).isOne();
+  }
+
+  @Test
+  void shouldCountExpiryOfRecordWithoutTimestampFromItsAppend() {
+    device.disconnect();
+    cluster.produceWithoutTimestamp(SOURCE, createExpiringMessage(2, "stale", 5));
+    cluster.produceWithoutTimestamp(SOURCE, createExpiringMessage(2, "fresh", 100));
+    cluster.runForSeconds(10);
+    device.connect(0);
+    cluster.settle();
+
+    assertThat(device.payloads).containsExactly("fresh");
   }
 
   @Test

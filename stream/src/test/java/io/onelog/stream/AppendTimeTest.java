@@ -54,6 +54,18 @@ class AppendTimeTest {
     assertThat(getPublishTime(0)).isBetween(trueMillis, trueMillis + 1000);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 5})
+  void shouldExpireRecordWithoutTimestampFromItsAppend(long otherTimestamp) {
+    long startMillis = clock.getTimeMillis();
+    produceRetained(createRecord("a", -1), createRecord("b", otherTimestamp));
+
+    for (int boot = 0; boot < 2; boot++) {
+      assertThat(getPublishTime(0)).isBetween(startMillis, startMillis + 1000);
+      cluster.restartAllAfterPowerLoss();
+    }
+  }
+
   private static SimpleRecord createRecord(String key, long timestamp) {
     Header[] headers = {new RecordHeader("mqtt.retain", "1".getBytes(UTF_8))};
     return new SimpleRecord(timestamp, key.getBytes(UTF_8), new byte[1], headers);

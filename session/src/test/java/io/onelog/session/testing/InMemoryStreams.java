@@ -66,6 +66,11 @@ public final class InMemoryStreams {
 
   /** Appends {@code messages} to {@code shardId} as one batch. */
   void appendMessages(ShardId shardId, long timestampMs, List<MqttMessage> messages) {
+    appendMessages(shardId, timestampMs, timestampMs, messages);
+  }
+
+  void appendMessages(
+      ShardId shardId, long timestampMs, long entryTimestampMs, List<MqttMessage> messages) {
     InMemoryShard shard = shards.get(shardId);
     BatchWriter batch = new BatchWriter();
     batch.reset(shard.getEndOffset(shard.entries.size()), shard.leaderEpoch);
@@ -76,7 +81,7 @@ public final class InMemoryStreams {
       new RecordEncoder().writeBody(publication, body);
       batch.appendRecord(timestampMs, new Slice().wrap(body.toByteArray()));
     }
-    shard.appendEntry(ByteBuffer.allocate(0), batch.finish(), messages.size(), timestampMs);
+    shard.appendEntry(ByteBuffer.allocate(0), batch.finish(), messages.size(), entryTimestampMs);
   }
 
   FenceClient createFenceClient(EventLoop loop) {

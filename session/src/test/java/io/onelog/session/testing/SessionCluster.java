@@ -187,6 +187,12 @@ public final class SessionCluster {
         shardId, gateways.getFirst().process.getClock().getHostMillis(), messages);
   }
 
+  /** Appends {@code message} with the timestamp -1, as a Kafka producer may. */
+  public void produceWithoutTimestamp(ShardId shardId, MqttMessage message) {
+    long nowMs = gateways.getFirst().process.getClock().getHostMillis();
+    streams.appendMessages(shardId, -1, nowMs, List.of(message));
+  }
+
   public void createStream(int streamId, String name, String template) {
     metadata.addStream(streamId, name, template, shape.shardCount());
     publishMetadata();

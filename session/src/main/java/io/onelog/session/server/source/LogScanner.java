@@ -292,7 +292,7 @@ final class LogScanner {
           addMessage(
               records,
               appendTimeMillis == AppendTimes.NO_APPEND_TIME
-                  ? records.getTimestamp()
+                  ? AppendTimes.getRecordTime(records, entry.getMaxTimestamp())
                   : appendTimeMillis);
         }
       }

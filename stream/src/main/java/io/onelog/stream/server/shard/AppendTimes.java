@@ -1,6 +1,8 @@
 package io.onelog.stream.server.shard;
 
 import io.onelog.storage.Entry;
+import io.onelog.stream.record.RecordBatch;
+import io.onelog.stream.record.RecordReader;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,6 +45,16 @@ public final class AppendTimes {
    */
   public static long readAppendTime(Entry entry) {
     return StateChanges.readAppendTime(entry);
+  }
+
+  /**
+   * Returns the timestamp of {@code record}. If it has none, returns the maximum timestamp of its
+   * entry, which is then at least the time of the append.
+   */
+  public static long getRecordTime(RecordReader record, long entryMaxTimestamp) {
+    return record.getTimestamp() == RecordBatch.NO_TIMESTAMP
+        ? entryMaxTimestamp
+        : record.getTimestamp();
   }
 
   /** Adds the newest range, and removes those that end at or below {@code firstKeptOffset}. */

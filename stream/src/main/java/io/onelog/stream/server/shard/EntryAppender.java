@@ -11,7 +11,7 @@ import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ final class EntryAppender {
   private final Replica replica;
   private final StreamShardState state;
   private final Supplier<StreamConfig> config;
-  private final Consumer<ByteBuffer> onRecordsAppended;
+  private final ObjLongConsumer<ByteBuffer> onRecordsAppended;
   private final ArrayDeque<CommitWaiter> waiters = new ArrayDeque<>();
   private final LongArrayQueue waiterIndexes = new LongArrayQueue(-1);
   private @Nullable EntryBuffer openEntry;
@@ -31,13 +31,14 @@ final class EntryAppender {
   private long appendTimeMillis;
 
   private boolean expiresFromAppend;
+  private boolean hasRecordWithoutTimestamp;
 
   EntryAppender(
       StreamShardContext context,
       Replica replica,
       StreamShardState state,
       Supplier<StreamConfig> config,
-      Consumer<ByteBuffer> onRecordsAppended) {
+      ObjLongConsumer<ByteBuffer> onRecordsAppended) {
     this.state = state;
     this.config = config;
     this.onRecordsAppended = onRecordsAppended;
@@ -61,10 +62,11 @@ final class EntryAppender {
    * Flushes, and opens an entry whose retention counts from now. Its records expire by their
    * timestamps.
    */
-  void startEntryWithAppendTime() {
+  void startEntryWithAppendTime(long minTimestamp) {
     flush();
     replica.requestFlush();
     startEntry(false);
+    hasRecordWithoutTimestamp = minTimestamp < 0;
     appendTimeMillis = computeAppendTime();
   }
 
@@ -79,6 +81,7 @@ final class EntryAppender {
     openEntry = entry;
     appendTimeMillis = AppendTimes.NO_APPEND_TIME;
     expiresFromAppend = logsAppendTime;
+    hasRecordWithoutTimestamp = false;
     if (logsAppendTime) {
       appendTimeMillis = computeAppendTime();
       StateChanges.writeAppendTime(appendTimeMillis, entry.changes());
@@ -133,8 +136,8 @@ final class EntryAppender {
     long nowMillis = context.loop().getClock().getTimeMillis();
     ByteBuffer records = context.converter().convertBatches(batches.finish(), format, nowMillis);
     long maxTimestamp = batches.getMaxTimestamp();
-    // Retention would take records without timestamps for very old ones.
-    if ((maxTimestamp < 0 || format.useLogAppendTime()) && batches.getRecordCount() > 0) {
+    // Retention and message expiry would take records without timestamps for very old ones.
+    if ((hasRecordWithoutTimestamp || format.useLogAppendTime()) && batches.getRecordCount() > 0) {
       maxTimestamp = Math.max(maxTimestamp, nowMillis);
     }
     if (appendTimeMillis != AppendTimes.NO_APPEND_TIME && batches.getRecordCount() > 0) {
@@ -148,7 +151,7 @@ final class EntryAppender {
         state.getMutator().addRetentionRange(range, firstKeptOffset, entry.changes());
       }
     }
-    onRecordsAppended.accept(records);
+    onRecordsAppended.accept(records, maxTimestamp);
     replica.append(entry.changes().getView(), records, batches.getRecordCount(), maxTimestamp);
     ShardMetrics metrics = context.metrics();
     metrics.publishAppendStage.finishStage(

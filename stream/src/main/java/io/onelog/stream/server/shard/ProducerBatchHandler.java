@@ -231,7 +231,7 @@ final class ProducerBatchHandler {
             && (produced.minTimestamp() < nowMillis - AppendTimes.TOLERANCE_MILLIS
                 || maxTimestamp > nowMillis + AppendTimes.TOLERANCE_MILLIS);
     if (needsAppendTime) {
-      appender.startEntryWithAppendTime();
+      appender.startEntryWithAppendTime(produced.minTimestamp());
     }
     long delayNanos = rate.recordBatch(source.remaining(), context.loop().getCycleNanos());
     EntryBuffer entry = appender.getOpenEntry(delayNanos);

@@ -100,7 +100,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
     deferredChanges.applyTo(state);
     state.apply(changes);
     if (state.hasRetainedRecords()) {
-      applyRetainedRecords(entry.sliceRecords());
+      applyRetainedRecords(entry.sliceRecords(), entry.getMaxTimestamp());
     }
     updateAccounts();
   }
@@ -293,9 +293,9 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
     return config;
   }
 
-  private void applyRetainedRecords(ByteBuffer records) {
+  private void applyRetainedRecords(ByteBuffer records, long maxTimestamp) {
     if (state.hasRetainedRecords()) {
-      state.applyRetainedRecords(context.recordReader(), records);
+      state.applyRetainedRecords(context.recordReader(), records, maxTimestamp);
     }
   }
 

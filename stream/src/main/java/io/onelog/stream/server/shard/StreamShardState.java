@@ -94,14 +94,14 @@ final class StreamShardState {
     return retainedPolicy != null;
   }
 
-  void applyRetainedRecords(RecordReader reader, ByteBuffer records) {
+  void applyRetainedRecords(RecordReader reader, ByteBuffer records, long maxTimestamp) {
     retained.addRecords(
         reader.wrap(records, firstRetainedOffset),
         Objects.requireNonNull(retainedPolicy),
         record ->
             record.getOffset() < lastAppendRange.endOffset()
                 ? lastAppendRange.maxTimeMillis()
-                : record.getTimestamp(),
+                : AppendTimes.getRecordTime(record, maxTimestamp),
         unretainedOffsets::contains,
         publishersByOffset::get);
     publishersByOffset.clear();
