@@ -15,6 +15,7 @@ import io.onelog.cli.admin.StreamCommand;
 import io.onelog.cli.admin.TailCommand;
 import io.onelog.cli.client.CommandException;
 import io.onelog.cli.client.ExitCodes;
+import io.onelog.cli.client.Output;
 import io.onelog.cli.client.TerminalText;
 import io.onelog.cli.membership.NodeCommand;
 import io.onelog.cli.membership.VoterCommand;
@@ -66,8 +67,20 @@ public final class OnelogCommand implements CommandLine.IVersionProvider {
         root.setCaseInsensitiveEnumValuesAllowed(true)
             // A client id or a payload may start with @.
             .setExpandAtFiles(false)
+            .setExecutionStrategy(OnelogCommand::runCommand)
             .setExecutionExceptionHandler(OnelogCommand::reportFailure)
             .execute(arguments));
+  }
+
+  private static int runCommand(CommandLine.ParseResult arguments) {
+    int exitCode = new CommandLine.RunLast().execute(arguments);
+    try {
+      Output.checkWrites();
+    } catch (IOException e) {
+      throw new CommandLine.ExecutionException(
+          arguments.commandSpec().commandLine(), e.toString(), e);
+    }
+    return exitCode;
   }
 
   /** Returns only the named command if there is one, since picocli is slow to reflect on all. */

@@ -1,10 +1,19 @@
 package io.onelog.cli.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.onelog.cli.client.Output;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.kafka.KafkaDecompressor;
 import io.onelog.server.api.Bytes;
 import io.onelog.server.api.RecordView;
+import io.onelog.storage.Entry;
 import io.onelog.storage.log.OfflineStore;
+import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.mapping.RecordEncoder;
+import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.record.Slice;
+import io.onelog.stream.server.retained.RetainedMessage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +32,8 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
       @Nullable Bytes key,
       @Nullable Bytes value,
       List<RecordView.Header> headers,
-      boolean isKnownCommitted) {}
+      boolean isKnownCommitted,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String retainedTopic) {}
 
   @Option(
       names = "--offset",
@@ -34,21 +44,54 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
   @Override
   int runCommand(OfflineStore store, List<OfflineStore.LogSummary> logs, Output output)
       throws IOException {
-    return printEntries(
-        store,
-        logs,
-        firstOffset,
-        (log, entry, records) -> {
-          while (records.next()) {
-            if (records.getOffset() >= firstOffset) {
-              output.printJson(describeRecord(records, log, entry.getIndex()));
-            }
-          }
-        });
+    return printEntries(store, logs, firstOffset, new RecordPrinter(output));
+  }
+
+  private final class RecordPrinter implements LogCommand.EntryPrinter {
+    private final Output output;
+
+    RecordPrinter(Output output) {
+      this.output = output;
+    }
+
+    @Override
+    public void printEntry(
+        OfflineStore.LogSummary log, Entry entry, RecordReader records, long endOffset) {
+      while (records.next() && records.getOffset() < endOffset) {
+        if (records.getOffset() >= firstOffset) {
+          output.printJson(describeRecord(records, log, entry.getIndex(), null));
+        }
+      }
+    }
+
+    @Override
+    public void printRetainedMessages(OfflineStore.LogSummary log, List<RetainedMessage> messages) {
+      for (RetainedMessage retained : messages) {
+        if (retained.offset() >= firstOffset) {
+          output.printJson(describeRetainedMessage(retained, log));
+        }
+      }
+    }
+  }
+
+  /** The shard does not know its stream's template, so the topic stands in for the key. */
+  private static ExportedRecord describeRetainedMessage(
+      RetainedMessage retained, OfflineStore.LogSummary log) {
+    WireWriter body = new WireWriter();
+    new RecordEncoder().writeBody(new Publication().setMessage(retained.message()), body);
+    BatchWriter batch = new BatchWriter();
+    batch.reset(retained.offset(), 0);
+    batch.appendRecord(retained.timestampMs(), new Slice().wrap(body.toByteArray()));
+    RecordReader reader = new RecordReader(new KafkaDecompressor()).wrap(batch.finish());
+    reader.next();
+    return describeRecord(reader, log, 0, retained.message().topic());
   }
 
   private static ExportedRecord describeRecord(
-      RecordReader reader, OfflineStore.LogSummary log, long entryIndex) {
+      RecordReader reader,
+      OfflineStore.LogSummary log,
+      long entryIndex,
+      @Nullable String retainedTopic) {
     List<RecordView.Header> headers = new ArrayList<>();
     reader.rewindHeaders();
     while (reader.nextHeader()) {
@@ -63,6 +106,7 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
         LogCommand.encodeField(reader.getKey()),
         LogCommand.encodeField(reader.getValue()),
         headers,
-        entryIndex <= log.commitIndex());
+        reader.getOffset() < log.startOffset() || entryIndex <= log.commitIndex(),
+        retainedTopic);
   }
 }

@@ -16,11 +16,15 @@ import io.onelog.storage.disk.ReadOnlyFileSystem;
 import io.onelog.storage.log.OfflineStore;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.Slice;
+import io.onelog.stream.server.retained.RetainedMessage;
+import io.onelog.stream.server.shard.OfflineShard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,7 +45,12 @@ import picocli.CommandLine.Parameters;
 public final class LogCommand {
   @FunctionalInterface
   interface EntryPrinter {
-    void printEntry(OfflineStore.LogSummary log, Entry entry, RecordReader records);
+    /** Prints {@code entry} with those of its {@code records} that are below {@code endOffset}. */
+    void printEntry(OfflineStore.LogSummary log, Entry entry, RecordReader records, long endOffset);
+
+    /** Follows the entries with compacted records, and precedes those of the segments. */
+    default void printRetainedMessages(
+        OfflineStore.LogSummary log, List<RetainedMessage> messages) {}
   }
 
   /** Opens the directory for a subcommand. */
@@ -74,15 +83,24 @@ public final class LogCommand {
         long firstOffset,
         EntryPrinter printer)
         throws IOException {
-      List<String> problems = new ArrayList<>(store.listStoreProblems());
+      Set<String> problems = new LinkedHashSet<>(store.listStoreProblems());
       RecordReader reader = new RecordReader(new KafkaDecompressor());
       for (OfflineStore.LogSummary log : logs) {
+        OfflineShard shard = new OfflineShard(store, log);
+        if (firstOffset < log.startOffset()) {
+          shard.scanCompactedRecords(
+              reader,
+              (entry, records) -> printer.printEntry(log, entry, records, log.startOffset()));
+          printer.printRetainedMessages(log, shard.listRetainedMessages());
+        }
+        problems.addAll(shard.listProblems());
         problems.addAll(
             store.scanLog(
                 log.shardId(),
                 firstOffset,
                 entry -> {
-                  printer.printEntry(log, entry, reader.wrap(entry.sliceRecords()));
+                  printer.printEntry(
+                      log, entry, reader.wrap(entry.sliceRecords()), entry.getEndOffset());
                   return !output.isClosed();
                 }));
       }
@@ -146,7 +164,8 @@ public final class LogCommand {
           store,
           showsEntries ? logs : List.of(),
           firstOffset,
-          (log, entry, records) -> printEntry(describeEntry(entry, log, records), output));
+          (log, entry, records, endOffset) ->
+              printEntry(describeEntry(entry, log, records, endOffset), output));
     }
 
     private void printLogs(List<OfflineStore.LogSummary> logs, Output output) {
@@ -194,9 +213,9 @@ public final class LogCommand {
     }
 
     private static EntryView describeEntry(
-        Entry entry, OfflineStore.LogSummary log, RecordReader reader) {
+        Entry entry, OfflineStore.LogSummary log, RecordReader reader, long endOffset) {
       List<StoredRecord> records = new ArrayList<>();
-      while (reader.next()) {
+      while (reader.next() && reader.getOffset() < endOffset) {
         records.add(
             new StoredRecord(
                 reader.getOffset(),
@@ -210,7 +229,7 @@ public final class LogCommand {
           entry.getType(),
           entry.getIndex() <= log.commitIndex(),
           entry.getBaseOffset(),
-          entry.getRecordCount(),
+          records.size(),
           entry.getStateLength(),
           records);
     }
@@ -247,7 +266,7 @@ public final class LogCommand {
           "Checks every checksum, and that indexes and offsets have no gaps. Exits with 1 on damage.")
   static final class VerifyLog extends OfflineCommand {
     private record Report(
-        int logCount, long entryCount, long recordCount, long sizeBytes, List<String> problems) {}
+        int logCount, long entryCount, long recordCount, long sizeBytes, Set<String> problems) {}
 
     private long entryCount;
     private long recordCount;
@@ -256,9 +275,14 @@ public final class LogCommand {
     @Override
     int runCommand(OfflineStore store, List<OfflineStore.LogSummary> logs, Output output)
         throws IOException {
-      List<String> problems = new ArrayList<>(store.listStoreProblems());
+      Set<String> problems = new LinkedHashSet<>(store.listStoreProblems());
+      RecordReader reader = new RecordReader(new KafkaDecompressor());
       for (OfflineStore.LogSummary log : logs) {
         problems.addAll(store.verifyLog(log.shardId(), this::countEntry));
+        OfflineShard shard = new OfflineShard(store, log);
+        shard.scanCompactedRecords(
+            reader, (_, records) -> countRecords(records, log.startOffset()));
+        problems.addAll(shard.listProblems());
       }
       output.printResult(
           new Report(logs.size(), entryCount, recordCount, sizeBytes, problems),
@@ -274,6 +298,12 @@ public final class LogCommand {
                         problems.isEmpty() ? "no damage" : "DAMAGED"));
           });
       return problems.isEmpty() ? ExitCodes.OK : ExitCodes.FAILURE;
+    }
+
+    private void countRecords(RecordReader records, long endOffset) {
+      while (records.next() && records.getOffset() < endOffset) {
+        recordCount++;
+      }
     }
 
     private void countEntry(Entry entry) {

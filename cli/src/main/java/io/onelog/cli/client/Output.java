@@ -4,14 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.onelog.server.http.Json;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** A command's standard output: text for people, or JSON. All of it is escaped for a terminal. */
 public final class Output {
+  // S_IFMT and S_IFIFO of inode(7).
+  private static final int FILE_TYPE_MASK = 0xF000;
+  private static final int PIPE_TYPE = 0x1000;
+
   @Option(names = "--json", description = "Prints JSON instead of text, one document per line.")
   private boolean isJson;
 
@@ -70,7 +77,20 @@ public final class Output {
     System.err.println(TerminalText.escapeText(line));
   }
 
-  /** Returns whether the reader of standard output has gone, as {@code head} does. */
+  /**
+   * Throws if a write to standard output has failed. A pipe fails only once its reader has gone, as
+   * {@code head} does, and the reader's exit code then reports any failure.
+   */
+  public static void checkWrites() throws IOException {
+    if (System.out.checkError()
+        && ((int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE_MASK)
+            != PIPE_TYPE) {
+      throw new IOException(
+          "cannot write to standard output, so the output is incomplete; is its disk full?");
+    }
+  }
+
+  /** Returns whether a write has failed, so that further output is useless. */
   public boolean isClosed() {
     return System.out.checkError();
   }

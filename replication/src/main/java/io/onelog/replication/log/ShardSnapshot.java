@@ -89,7 +89,7 @@ public final class ShardSnapshot {
     return logStartOffset;
   }
 
-  byte @Nullable [] getState() {
+  public byte @Nullable [] getState() {
     return state;
   }
 }

@@ -4,6 +4,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.storage.Entry;
 import io.onelog.storage.SegmentSummary;
+import io.onelog.storage.Snapshot;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.segment.DataPaths;
 import io.onelog.storage.segment.Segment;
@@ -12,7 +13,6 @@ import io.onelog.storage.segment.SegmentReader;
 import io.onelog.storage.wal.WalBuffer;
 import io.onelog.storage.wal.WalFile;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -111,17 +111,28 @@ public final class OfflineStore {
               visitor.accept(entry);
               return true;
             });
-    if (!log.getSnapshot().equals(LogState.NO_SNAPSHOT)) {
-      String path = DataPaths.getSnapshotPath(shardId, log.getSnapshot().fileId());
-      byte[] contents = fileSystem.readFile(path);
-      if (contents == null || FileEnvelope.unwrap(ByteBuffer.wrap(contents)) == null) {
-        problems.add("shard " + shardId + ": " + path + " is missing or has a wrong checksum");
-      }
-    }
+    readSnapshot(shardId, problems);
     if (log.isDamaged()) {
       problems.add("shard " + shardId + ": flagged as damaged, and not repaired yet");
     }
     return problems;
+  }
+
+  /**
+   * Returns a log's snapshot. Its index is 0 if there is none, or if it is damaged, which is added
+   * to {@code problems}.
+   */
+  public Snapshot readSnapshot(ShardId shardId, List<String> problems) {
+    var reference = state.getLog(shardId).getSnapshot();
+    if (!reference.equals(LogState.NO_SNAPSHOT)) {
+      String path = DataPaths.getSnapshotPath(shardId, reference.fileId());
+      try {
+        return new Snapshot(reference.index(), SnapshotFiles.readFile(fileSystem, path));
+      } catch (IOException e) {
+        problems.add("shard " + shardId + ": cannot read " + path + ": " + e.getMessage());
+      }
+    }
+    return new Snapshot(0, new byte[0]);
   }
 
   /**

@@ -67,7 +67,7 @@ final class SnapshotFiles {
     String path = DataPaths.getSnapshotPath(log.getShardId(), current.fileId());
     loop.submit(
         executor,
-        () -> new Snapshot(current.index(), readFile(path)),
+        () -> new Snapshot(current.index(), readFile(fileSystem, path)),
         snapshot -> completeRead(log, current, snapshot, callback),
         cause -> {
           if (log.getSnapshot().equals(current)) {
@@ -99,7 +99,7 @@ final class SnapshotFiles {
     return path;
   }
 
-  private byte[] readFile(String path) throws IOException {
+  static byte[] readFile(FileSystem fileSystem, String path) throws IOException {
     byte[] contents = fileSystem.readFile(path);
     ByteBuffer payload = contents == null ? null : FileEnvelope.unwrap(ByteBuffer.wrap(contents));
     if (payload == null) {

@@ -34,10 +34,12 @@ public record CompactedChunkIndex(
     /** Gives {@code callback} the borrowed batches, or null if they cannot be read at present. */
     void readBatch(Replica replica, Consumer<@Nullable ByteBuffer> callback) {
       replica.readState(
-          entryIndex,
-          state ->
-              callback.accept(
-                  state == null ? null : state.slice(state.limit() - sizeBytes, sizeBytes)));
+          entryIndex, state -> callback.accept(state == null ? null : sliceBatches(state)));
+    }
+
+    /** Returns the batches within {@code state}, the state bytes of the chunk's entry. */
+    public ByteBuffer sliceBatches(ByteBuffer state) {
+      return state.slice(state.limit() - sizeBytes, sizeBytes);
     }
   }
 

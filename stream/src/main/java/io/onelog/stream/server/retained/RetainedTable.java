@@ -364,6 +364,14 @@ public final class RetainedTable {
     return null;
   }
 
+  /** Returns the committed messages below {@code endOffset}, in the order of their topics. */
+  public List<RetainedMessage> listMessages(long endOffset) {
+    return messagesByTopic.values().stream()
+        .filter(stored -> stored.offset() < endOffset)
+        .map(stored -> MESSAGE_CODEC.decode(stored.encoded()))
+        .toList();
+  }
+
   /** Returns whether the table holds neither a message nor an uncommitted change. */
   public boolean isUnused() {
     return messagesByTopic.isEmpty() && uncommittedChanges.isEmpty();
