@@ -15,7 +15,9 @@ import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.mapping.RecordEncoder;
 import io.onelog.stream.mapping.TopicResolver;
 import io.onelog.stream.record.BatchWriter;
+import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.Slice;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,13 +77,36 @@ public final class InMemoryStreams {
     BatchWriter batch = new BatchWriter();
     batch.reset(shard.getEndOffset(shard.entries.size()), shard.leaderEpoch);
     for (MqttMessage message : messages) {
-      Publication publication = new Publication().setMessage(message);
-      resolver.resolve(publication);
-      WireWriter body = new WireWriter();
-      new RecordEncoder().writeBody(publication, body);
-      batch.appendRecord(timestampMs, new Slice().wrap(body.toByteArray()));
+      batch.appendRecord(timestampMs, encodeBody(message));
     }
     shard.appendEntry(ByteBuffer.allocate(0), batch.finish(), messages.size(), entryTimestampMs);
+  }
+
+  /** Encodes {@code message} as a Kafka producer does, which writes no {@code mqtt.origin}. */
+  private Slice encodeBody(MqttMessage message) {
+    Publication publication = new Publication().setMessage(message);
+    resolver.resolve(publication);
+    WireWriter body = new WireWriter();
+    new RecordEncoder().writeBody(publication, body);
+    BatchWriter batch = new BatchWriter();
+    batch.appendRecord(0, new Slice().wrap(body.toByteArray()));
+    RecordReader record =
+        new RecordReader((_, _) -> InputStream.nullInputStream()).wrap(batch.finish());
+    record.next();
+
+    WireWriter headers = new WireWriter();
+    int headerCount = 0;
+    while (record.nextHeader()) {
+      if (!record.getHeaderName().toString().equals("mqtt.origin")) {
+        record.getHeaderName().writeFieldTo(headers);
+        record.getHeaderValue().writeFieldTo(headers);
+        headerCount++;
+      }
+    }
+    record.getKey().writeFieldTo(body.clear());
+    record.getValue().writeFieldTo(body);
+    return new Slice()
+        .wrap(body.writeVarint(headerCount).writeRaw(headers.getView()).toByteArray());
   }
 
   FenceClient createFenceClient(EventLoop loop) {

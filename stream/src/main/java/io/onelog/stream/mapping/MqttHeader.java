@@ -8,15 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The record headers that carry the parts of an MQTT message. Numbers are decimal text. */
 enum MqttHeader {
-  QOS("qos"),
-  TOPIC("topic"),
-  RETAIN("retain"),
-  PAYLOAD_FORMAT("payload-format"),
-  MESSAGE_EXPIRY("message-expiry"),
-  CONTENT_TYPE("content-type"),
-  RESPONSE_TOPIC("response-topic"),
-  CORRELATION_DATA("correlation-data"),
-  PUBLISHER("publisher");
+  QOS("qos", 0),
+  TOPIC("topic", 1),
+  RETAIN("retain", 2),
+  PAYLOAD_FORMAT("payload-format", 3),
+  MESSAGE_EXPIRY("message-expiry", 4),
+  CONTENT_TYPE("content-type", 5),
+  RESPONSE_TOPIC("response-topic", 6),
+  CORRELATION_DATA("correlation-data", 7),
+  PUBLISHER("publisher", 8),
+  ORIGIN("origin", 9);
 
   static final String RESERVED_PREFIX = "mqtt.";
 
@@ -31,7 +32,10 @@ enum MqttHeader {
   @SuppressWarnings("ImmutableEnumChecker") // The array is never changed or exposed.
   private final byte[] nameBytes;
 
-  MqttHeader(String suffix) {
+  private final int hashSeed;
+
+  MqttHeader(String suffix, int hashSeed) {
+    this.hashSeed = hashSeed;
     nameBytes = ("mqtt." + suffix).getBytes(US_ASCII);
   }
 
@@ -60,6 +64,11 @@ enum MqttHeader {
     return number;
   }
 
+  /** Returns the number that stands for the name in the hashes of {@link OriginHeader}. */
+  int getHashSeed() {
+    return hashSeed;
+  }
+
   /** Appends the name as a record field. */
   WireWriter writeName(WireWriter target) {
     return target.writeVarint(nameBytes.length).writeRaw(nameBytes);
@@ -75,6 +84,7 @@ enum MqttHeader {
       case RESPONSE_TOPIC -> MqttStrings.isTopic(value);
       case CORRELATION_DATA -> !value.isNull() && value.getLength() <= MqttStrings.MAX_BYTES;
       case PUBLISHER -> isNumberUpTo(value, Long.MAX_VALUE);
+      case ORIGIN -> true;
     };
   }
 

@@ -60,8 +60,9 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     if (template.isCatchAll()) {
       checkLevelCount(key);
     }
-    while (record.nextHeader()) {
-      MqttHeader header = MqttHeader.findByName(record.getHeaderName());
+    EffectiveHeaders headers = new EffectiveHeaders(template, record);
+    while (headers.nextHeader()) {
+      MqttHeader header = headers.getHeader();
       if (header != null) {
         checkHeader(header, record);
       }

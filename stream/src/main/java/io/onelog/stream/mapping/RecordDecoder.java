@@ -2,6 +2,7 @@ package io.onelog.stream.mapping;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.record.BatchValidator;
 import io.onelog.stream.record.RecordReader;
@@ -20,11 +21,11 @@ public final class RecordDecoder {
   private RecordDecoder() {}
 
   /** Returns the part of the topic that the record has in a header, if there is one. */
-  public static @Nullable String findSubtopic(RecordReader record) {
+  public static @Nullable String findSubtopic(TopicTemplate template, RecordReader record) {
     String subtopic = null;
-    record.rewindHeaders();
-    while (record.nextHeader()) {
-      if (MqttHeader.findByName(record.getHeaderName()) == MqttHeader.TOPIC) {
+    EffectiveHeaders headers = new EffectiveHeaders(template, record);
+    while (headers.nextHeader()) {
+      if (headers.getHeader() == MqttHeader.TOPIC) {
         subtopic = record.getHeaderValue().toString();
       }
     }
@@ -33,7 +34,7 @@ public final class RecordDecoder {
 
   /** Returns the topic, or null if it would be empty or longer than MQTT allows. */
   public static @Nullable String decodeTopic(TopicTemplate template, RecordReader record) {
-    String subtopic = findSubtopic(record);
+    String subtopic = findSubtopic(template, record);
     String key = KeyEncoding.forTemplate(template).encode(record.getKey());
     String topic = template.formatTopic(key, subtopic);
     boolean fits =
@@ -53,24 +54,40 @@ public final class RecordDecoder {
       return null;
     }
     HeaderValues values = new HeaderValues();
-    record.rewindHeaders();
-    while (record.nextHeader()) {
-      values.addHeader(record.getHeaderName(), record.getHeaderValue());
+    EffectiveHeaders headers = new EffectiveHeaders(template, record);
+    while (headers.nextHeader()) {
+      values.addHeader(headers.getHeader(), record.getHeaderName(), record.getHeaderValue());
     }
     return new MqttMessage(
         topic, values.qos, values.retain, record.getValue().toByteArray(), values.toProperties());
   }
 
-  /** Returns whether the record has the RETAIN flag. It allocates nothing. */
-  public static boolean isRetained(RecordReader record) {
+  /** Returns whether the record has the RETAIN flag. */
+  public static boolean isRetained(TopicTemplate template, RecordReader record) {
     boolean retain = false;
-    record.rewindHeaders();
-    while (record.nextHeader()) {
-      if (MqttHeader.findByName(record.getHeaderName()) == MqttHeader.RETAIN) {
+    EffectiveHeaders headers = new EffectiveHeaders(template, record);
+    while (headers.nextHeader()) {
+      if (headers.getHeader() == MqttHeader.RETAIN) {
         retain = MqttHeader.parseNumber(record.getHeaderValue()) == 1;
       }
     }
     return retain;
+  }
+
+  /** Returns the size of the record's body without {@code mqtt.origin}, which no message holds. */
+  public static int measureMessage(RecordReader record) {
+    int sizeBytes = record.getBody().getLength();
+    record.rewindHeaders();
+    while (record.nextHeader()) {
+      if (MqttHeader.findByName(record.getHeaderName()) == MqttHeader.ORIGIN) {
+        sizeBytes -= measureField(record.getHeaderName()) + measureField(record.getHeaderValue());
+      }
+    }
+    return sizeBytes;
+  }
+
+  private static int measureField(Slice field) {
+    return WireWriter.getVarintSize(field.getLength()) + field.getLength();
   }
 
   private static final class HeaderValues {
@@ -85,8 +102,7 @@ public final class RecordDecoder {
     private byte @Nullable [] correlationData;
     private long publisherId = MessageProperties.NO_PUBLISHER;
 
-    void addHeader(Slice name, Slice value) {
-      MqttHeader header = MqttHeader.findByName(name);
+    void addHeader(@Nullable MqttHeader header, Slice name, Slice value) {
       if (header == null) {
         if (userHeaderCount++ < BatchValidator.MAX_HEADERS_PER_RECORD) {
           addUserProperty(name, value);
@@ -94,7 +110,7 @@ public final class RecordDecoder {
         return;
       }
       switch (header) {
-        case TOPIC -> {}
+        case TOPIC, ORIGIN -> {}
         case QOS -> qos = (int) MqttHeader.parseNumber(value);
         case RETAIN -> retain = MqttHeader.parseNumber(value) == 1;
         case PAYLOAD_FORMAT -> utf8Payload = MqttHeader.parseNumber(value) == 1;

@@ -3,6 +3,8 @@ package io.onelog.stream.mapping;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.record.Slice;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordEncoder {
   private final WireWriter headers = new WireWriter();
+  private final OriginHeader origin = new OriginHeader();
+  private final ByteBuffer digits = UTF_8.encode("012");
+  private final Slice value = new Slice();
   private int headerCount;
 
   /** Appends the key, value and headers of a {@code publication} that has been resolved. */
@@ -18,7 +23,7 @@ public final class RecordEncoder {
     publication.getKey().writeFieldTo(target);
     publication.getPayload().writeFieldTo(target);
     if (!publication.getSubtopic().isNull()) {
-      publication.getSubtopic().writeFieldTo(startHeader(MqttHeader.TOPIC));
+      addListedHeader(MqttHeader.TOPIC, publication.getSubtopic());
     }
     if (publication.getQos() != MqttHeader.DEFAULT_QOS) {
       addDigit(MqttHeader.QOS, publication.getQos());
@@ -27,6 +32,10 @@ public final class RecordEncoder {
       addDigit(MqttHeader.RETAIN, 1);
     }
     addProperties(publication.getProperties());
+    if (origin.hasHeaders()) {
+      writeHeader(MqttHeader.ORIGIN, origin.finishValue(publication.getTopic(), value));
+    }
+    addUserProperties(publication.getProperties());
     target.writeVarint(headerCount);
     if (headerCount > 0) {
       target.writeRaw(headers.reserve(0), 0, headers.getSize());
@@ -46,12 +55,15 @@ public final class RecordEncoder {
     addText(MqttHeader.RESPONSE_TOPIC, properties.responseTopic());
     byte[] correlationData = properties.correlationData();
     if (correlationData != null) {
-      startHeader(MqttHeader.CORRELATION_DATA);
-      writeField(correlationData);
+      // Not listed in the origin, because a response carries the correlation data of its request.
+      writeHeader(MqttHeader.CORRELATION_DATA, value.wrap(correlationData));
     }
     if (properties.publisherId() != MessageProperties.NO_PUBLISHER) {
       addText(MqttHeader.PUBLISHER, Long.toString(properties.publisherId()));
     }
+  }
+
+  private void addUserProperties(MessageProperties properties) {
     for (int i = 0; i < properties.userProperties().size(); i++) {
       UserProperty property = properties.userProperties().get(i);
       boolean isReserved = property.name().startsWith(MqttHeader.RESERVED_PREFIX);
@@ -62,19 +74,24 @@ public final class RecordEncoder {
     }
   }
 
-  private WireWriter startHeader(MqttHeader header) {
+  private void writeHeader(MqttHeader header, Slice headerValue) {
     headerCount++;
-    return header.writeName(headers);
+    headerValue.writeFieldTo(header.writeName(headers));
+  }
+
+  /** Adds a header that must not apply to a record that is derived from this one. */
+  private void addListedHeader(MqttHeader header, Slice headerValue) {
+    writeHeader(header, headerValue);
+    origin.addHeader(header, headerValue);
   }
 
   private void addDigit(MqttHeader header, int digit) {
-    startHeader(header).writeVarint(1).writeByte('0' + digit);
+    addListedHeader(header, value.wrap(digits, digit, 1));
   }
 
   private void addText(MqttHeader header, @Nullable String text) {
     if (text != null) {
-      startHeader(header);
-      writeField(text.getBytes(UTF_8));
+      addListedHeader(header, value.wrap(text.getBytes(UTF_8)));
     }
   }
 

@@ -181,6 +181,7 @@ class MessageMappingTest {
             "mqtt.response-topic=a/b",
             "mqtt.correlation-data=id",
             "mqtt.publisher=9",
+            "mqtt.origin=1210866599,24912673,49,563,820,278122,2144446655,108266488,2113",
             "unit=kWh",
             "mqtt.user.mqtt.qos=0");
   }
@@ -257,6 +258,73 @@ class MessageMappingTest {
     reader.rewindHeaders();
     assertThatThrownBy(() -> new ProducedRecordCheck(resolver, stream, keyShard ^ 1).accept(reader))
         .hasMessageContaining("belongs in partition " + keyShard);
+  }
+
+  @Property(seed = "1")
+  void shouldApplyOnlyCorrelationDataAndUserPropertiesOfCopiedHeaders(
+      @ForAll("provideMessages") MqttMessage reading) {
+    MessageProperties properties = reading.properties();
+    Header[] headers =
+        publish(reading.topic(), reading.qos(), reading.retain(), properties).headers();
+
+    assertThat(decodeCommand(headers))
+        .usingRecursiveComparison()
+        .isEqualTo(
+            new MqttMessage(
+                "devices/d42/commands",
+                2,
+                false,
+                new byte[0],
+                new MessageProperties(
+                    false,
+                    MessageProperties.NO_EXPIRY,
+                    null,
+                    null,
+                    properties.correlationData(),
+                    properties.userProperties(),
+                    MessageProperties.NO_PUBLISHER)));
+  }
+
+  @Test
+  void shouldNotTakeDerivedCommandForMessageOfReadingsPublisher() {
+    Record reading =
+        publish("devices/d42/readings", 2, false, MessageProperties.NONE.withPublisherId(9));
+
+    assertThat(decodeCommand(reading.headers()).properties().publisherId())
+        .isEqualTo(MessageProperties.NO_PUBLISHER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"commands", "status", "mqtt"})
+  void shouldAcceptCopiedRetainAndSubtopicInEveryShard(String streamName) {
+    Record reading = publish("devices/d42/readings/power", 1, true, MessageProperties.NONE);
+
+    for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
+      var check = new ProducedRecordCheck(resolver, getStream(streamName), shardIndex);
+      check.accept(produce("d42", reading.headers()));
+      assertThat(check.hasRetainedRecord()).isFalse();
+    }
+  }
+
+  @Test
+  void shouldApplyHeadersThatProducerAddsToOrChangesInCopy() {
+    MessageProperties expiring = MessageProperties.NONE.withExpirySeconds(10);
+    Header[] copied = publish("devices/d42/readings/power", 0, true, expiring).headers();
+    Header[] headers = Arrays.copyOf(copied, copied.length + 1);
+    headers[0] = new RecordHeader("mqtt.topic", "limit".getBytes(UTF_8));
+    headers[copied.length] = new RecordHeader("mqtt.retain", new byte[] {'1'});
+
+    assertThat(decodeCommand(headers))
+        .usingRecursiveComparison()
+        .isEqualTo(
+            new MqttMessage(
+                "devices/d42/commands/limit", 2, true, new byte[0], MessageProperties.NONE));
+  }
+
+  private MqttMessage decodeCommand(Header... headers) {
+    return requireNonNull(
+        RecordDecoder.decodeMessage(
+            getStream("commands").config().template(), produce("d42", headers)));
   }
 
   private StreamInfo getStream(String name) {

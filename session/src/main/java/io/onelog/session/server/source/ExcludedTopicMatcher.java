@@ -28,7 +28,7 @@ final class ExcludedTopicMatcher {
       return false;
     }
     Slice key = record.getKey();
-    String subtopic = RecordDecoder.findSubtopic(record);
+    String subtopic = RecordDecoder.findSubtopic(template, record);
     if (previousKey != null
         && !key.isNull()
         && key.hasContent(previousKey)

@@ -162,7 +162,9 @@ public final class RetainedQuota {
   /** Returns the empty string if the current record does not change the table. */
   private String findRetainedTopic(RecordReader record) {
     String topic =
-        RecordDecoder.isRetained(record) ? RecordDecoder.decodeTopic(template, record) : null;
+        RecordDecoder.isRetained(template, record)
+            ? RecordDecoder.decodeTopic(template, record)
+            : null;
     return topic == null ? "" : topic;
   }
 

@@ -239,7 +239,7 @@ public final class RetainedTable {
   static long measureRecord(String topic, RecordReader record) {
     return record.getValue().getLength() == 0
         ? 0
-        : (long) OVERHEAD_BYTES + topic.length() + record.getBody().getLength();
+        : (long) OVERHEAD_BYTES + topic.length() + RecordDecoder.measureMessage(record);
   }
 
   /** Queues the change of each retained record that {@code records} has yet to read. */
@@ -259,7 +259,9 @@ public final class RetainedTable {
       LongUnaryOperator getClientKey) {
     while (records.next()) {
       MqttMessage message =
-          RecordDecoder.isRetained(records) ? RecordDecoder.decodeMessage(template, records) : null;
+          RecordDecoder.isRetained(template, records)
+              ? RecordDecoder.decodeMessage(template, records)
+              : null;
       if (message != null) {
         RetainedMessage retained =
             new RetainedMessage(records.getOffset(), getPublishTime.applyAsLong(records), message);
