@@ -5,7 +5,8 @@ package io.onelog.storage;
  *
  * @param endOffset the offset that follows the segment's last record
  * @param maxTimestamp no record's timestamp is greater; {@link Entry#NO_TIMESTAMP} if none has one
- * @param sizeBytes the entries' length, estimated if a truncation or repair has cut the segment
+ * @param sizeBytes the entries' length, estimated if a truncation has cut the segment. If a repair
+ *     has split it, its first part counts the bytes of all parts.
  */
 public record SegmentSummary(
     long firstIndex,
@@ -13,4 +14,9 @@ public record SegmentSummary(
     long baseOffset,
     long endOffset,
     long maxTimestamp,
-    long sizeBytes) {}
+    long sizeBytes) {
+  public SegmentSummary withSizeBytes(long newSizeBytes) {
+    return new SegmentSummary(
+        firstIndex, lastIndex, baseOffset, endOffset, maxTimestamp, newSizeBytes);
+  }
+}

@@ -73,7 +73,11 @@ public final class Segment {
   }
 
   private SegmentSummary summarizePart(long first, long last, long base, long end) {
-    double share = (double) (last - first + 1) / (lastIndex - firstIndex + 1);
+    SpanIndex spans = file.getLiveIndex();
+    double share =
+        spans == null
+            ? (double) (last - first + 1) / (lastIndex - firstIndex + 1)
+            : spans.estimateBytes(first, last) / spans.estimateBytes(firstIndex, lastIndex);
     return new SegmentSummary(first, last, base, end, maxTimestamp, (long) (sizeBytes * share));
   }
 }

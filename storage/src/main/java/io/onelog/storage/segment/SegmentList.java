@@ -114,10 +114,19 @@ public final class SegmentList {
     return file;
   }
 
-  /** Makes file {@code fileId} the holder of the entries of {@code summary}. */
-  public void put(long fileId, SegmentSummary summary) {
+  /**
+   * Makes file {@code fileId} the holder of {@code entries}. A repair leaves the log's size as it
+   * is: the sizes of a split segment's parts are unknown, so the first part counts all of its
+   * bytes.
+   */
+  public void put(long fileId, SegmentSummary entries) {
     SegmentFile file = files.getFile(shardId, fileId);
-    remove(summary.firstIndex(), summary.baseOffset(), summary.lastIndex(), summary.endOffset());
+    SegmentSummary summary = entries;
+    if (!isEmpty() && entries.firstIndex() <= getLastSegment().getLastIndex()) {
+      long previousBytes = sizeBytes;
+      cutSegments(entries, true);
+      summary = entries.withSizeBytes(previousBytes - sizeBytes);
+    }
     int slot = findSlot(summary.firstIndex());
     if (slot > 0 && segments.get(slot - 1).getFile() == file) {
       Segment previous = segments.get(slot - 1);
@@ -137,16 +146,27 @@ public final class SegmentList {
    * to {@code endOffset}. Segments that hold other entries too are cut; their files do not change.
    */
   public void remove(long firstIndex, long baseOffset, long lastIndex, long endOffset) {
-    int slot = findSlot(firstIndex);
-    while (slot < segments.size() && segments.get(slot).getFirstIndex() <= lastIndex) {
+    cutSegments(
+        new SegmentSummary(firstIndex, lastIndex, baseOffset, endOffset, Entry.NO_TIMESTAMP, 0),
+        false);
+  }
+
+  private void cutSegments(SegmentSummary removed, boolean isRepair) {
+    int slot = findSlot(removed.firstIndex());
+    while (slot < segments.size() && segments.get(slot).getFirstIndex() <= removed.lastIndex()) {
       Segment segment = segments.remove(slot);
       lastSegment = null;
       sizeBytes -= segment.getSizeBytes();
-      if (segment.getFirstIndex() < firstIndex) {
-        insert(slot++, segment.getFile(), segment.summarizeBefore(firstIndex, baseOffset));
+      if (segment.getFirstIndex() < removed.firstIndex()) {
+        SegmentSummary before = segment.summarizeBefore(removed.firstIndex(), removed.baseOffset());
+        insert(
+            slot++,
+            segment.getFile(),
+            isRepair ? before.withSizeBytes(segment.getSizeBytes()) : before);
       }
-      if (segment.getLastIndex() > lastIndex) {
-        insert(slot++, segment.getFile(), segment.summarizeAfter(lastIndex, endOffset));
+      if (segment.getLastIndex() > removed.lastIndex()) {
+        SegmentSummary after = segment.summarizeAfter(removed.lastIndex(), removed.endOffset());
+        insert(slot++, segment.getFile(), isRepair ? after.withSizeBytes(0) : after);
       }
       files.releaseWhenDurable(segment.getFile());
     }

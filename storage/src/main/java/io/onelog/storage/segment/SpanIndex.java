@@ -113,6 +113,19 @@ public final class SpanIndex {
     spanCount -= count - 1;
   }
 
+  /** Returns the length of the given entries, taking those of one span as equal in length. */
+  double estimateBytes(long firstIndex, long lastIndex) {
+    double sizeBytes = 0;
+    for (int span = 0; span < spanCount; span++) {
+      long includedCount =
+          Math.min(lastIndex, getLastIndex(span)) - Math.max(firstIndex, getFirstIndex(span)) + 1;
+      double share =
+          (double) Math.max(0, includedCount) / (getLastIndex(span) - getFirstIndex(span) + 1);
+      sizeBytes += share * (getEnd(span) - getStart(span));
+    }
+    return sizeBytes;
+  }
+
   long getMemoryBytes() {
     return (long) fields.length * Long.BYTES;
   }

@@ -4,6 +4,7 @@ import static io.onelog.storage.TestCallbacks.adaptRead;
 import static io.onelog.storage.TestCallbacks.adaptWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.within;
 
 import io.micrometer.core.instrument.Timer;
 import io.onelog.core.ShardId;
@@ -168,6 +169,37 @@ class DiskLogStoreTest {
 
     assertThat(repaired).isTrue();
     assertThat(readEntry(3)).isEqualTo(new Entries(encodeEntries(3, 1)));
+  }
+
+  @Test
+  void shouldKeepSizeThroughRepairsOfEntriesOfMixedSizes() {
+    TestEntry.createSequence(1, 1, 0, 40, 1).forEach(entry -> log.append(entry.encode()));
+    appendDurably(5);
+    long expectedBytes = log.getSizeBytes();
+
+    for (long index : new long[] {43, 41, 45, 44, 43}) {
+      assertThat(
+              fixture.<Boolean>awaitResult(
+                  done -> log.repair(encodeEntries(index, 1), adaptWrite(done))))
+          .isTrue();
+      assertThat(log.getSizeBytes()).isEqualTo(expectedBytes);
+    }
+
+    fixture.runUntilIdle();
+    restart();
+    assertThat(log.getSizeBytes()).isEqualTo(expectedBytes);
+  }
+
+  @Test
+  void shouldNotCountLargeEntriesThatWereTruncated() {
+    TestEntry.createSequence(1, 1, 0, 200, 1).forEach(entry -> log.append(entry.encode()));
+    long expectedBytes = log.getSizeBytes();
+    appendDurably(30);
+
+    log.truncateAfter(200, 200);
+
+    assertThat(log.getSizeBytes())
+        .isCloseTo(expectedBytes, within((long) StorageConfig.SMALL.indexIntervalBytes()));
   }
 
   @Test
