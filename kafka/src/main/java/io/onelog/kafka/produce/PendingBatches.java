@@ -51,8 +51,13 @@ final class PendingBatches {
     }
   }
 
-  /** Runs {@code onForwarded} once every batch is on its way. */
+  /**
+   * Runs {@code onForwarded} once every batch is on its way, unless the request times out first.
+   */
   void processBatches() {
+    if (completion.isDone()) {
+      return;
+    }
     while (validatedCount < writes.size() && !context.loop().getWorkBudget().isExhausted()) {
       PartitionWrite write = writes.get(validatedCount);
       ProducedBatch batch =
@@ -75,7 +80,7 @@ final class PendingBatches {
     Runnable suspensionEnd = request.suspendConnection();
     Consumer<@Nullable ProducedBatch> callback =
         batch -> {
-          if (batch != null && !request.isClosed()) {
+          if (batch != null && !request.isClosed() && !completion.isDone()) {
             addValidatedBatch(batch);
             processBatches();
           }

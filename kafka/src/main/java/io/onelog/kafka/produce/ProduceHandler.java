@@ -104,11 +104,16 @@ final class ProduceHandler {
         }
       }
       long deadlineNanos = loop.getMonotonicNanos() + Duration.ofMillis(body.timeoutMs()).toNanos();
-      // The timeout waits too, because a completed request is neither charged nor told of a close.
+      // Without a response, a producer could not resend the batches that a timeout has skipped.
+      if (acks != 0) {
+        checkProgress(deadlineNanos);
+      }
       Runnable onForwarded =
           () -> {
             completion.seal();
-            checkProgress(deadlineNanos);
+            if (acks == 0) {
+              checkProgress(deadlineNanos);
+            }
           };
       new PendingBatches(context, request, writes, completion, onForwarded).processBatches();
     }
@@ -206,6 +211,8 @@ final class ProduceHandler {
       if (timer != null) {
         timer.cancel();
       }
+      // A completed request is no longer charged for its queued batches.
+      writes.forEach(PartitionWrite::releaseBytes);
       writes.forEach(this::describeOutcome);
       Errors lastError = Errors.NONE;
       for (TopicProduceResponse topic : response.responses()) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * one batch here. Confined to one loop.
  */
 final class ValidationQueue {
-  /** {@code callback} gets null if the connection was closed before the validation began. */
+  /** {@code callback} gets null if the request ended before the validation began. */
   record Job(
       ClusterMetadata image, PartitionWrite write, Consumer<@Nullable ProducedBatch> callback) {}
 

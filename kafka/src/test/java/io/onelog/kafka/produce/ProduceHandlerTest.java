@@ -16,6 +16,7 @@ import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.WireClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
@@ -23,6 +24,8 @@ import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -113,6 +116,27 @@ class ProduceHandlerTest {
 
     assertError(getResult(response).errorCode(), Errors.REQUEST_TIMED_OUT);
     assertThat(getResult(response).baseOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void shouldTimeOutInQueueOfExpensiveBatches() {
+    MemoryRecords batch =
+        MemoryRecords.withRecords(
+            Compression.gzip().build(),
+            createRecords(Collections.nCopies(100, "x".repeat(100_000)).toArray(String[]::new)));
+    ProduceRequestData request = createProduce(0, batch).setTimeoutMs(200);
+    TopicProduceData topic = request.topicData().iterator().next();
+    topic.setPartitionData(Collections.nCopies(30, topic.partitionData().getFirst()));
+
+    WireClient.Call<ProduceResponseData> call = leader.send(request, PRODUCE_VERSION);
+    cluster.runFor(Duration.ofMillis(300));
+
+    assertThat(call.isDone()).isTrue();
+    List<PartitionProduceResponse> results =
+        call.awaitResponse().responses().iterator().next().partitionResponses();
+    assertError(results.getFirst().errorCode(), Errors.NONE);
+    assertError(results.getLast().errorCode(), Errors.REQUEST_TIMED_OUT);
+    assertThat(produce(leader, 0, createBatch("next")).baseOffset()).isBetween(100L, 1_000L);
   }
 
   @Test
