@@ -79,6 +79,11 @@ public interface ShardStateMachine {
     return 0;
   }
 
+  /** Returns the compacted records that stop being served when the log start next advances. */
+  default RemovedRecords getRecordsAwaitingRemoval() {
+    return RemovedRecords.NONE;
+  }
+
   /**
    * Returns the first offset that may have been appended at or after {@code timeMillis} although
    * its timestamp is earlier, or {@link Long#MAX_VALUE}. Retention by age keeps it and all later

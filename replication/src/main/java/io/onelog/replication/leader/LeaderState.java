@@ -4,6 +4,7 @@ import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.RemovedRecords;
 import io.onelog.replication.ResultCallback;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.context.ReplicationContext;
@@ -165,6 +166,7 @@ public final class LeaderState {
     ByteBuffer state = ByteBuffer.allocate(Long.BYTES);
     long startOffset = log.getLogStartOffset();
     long endOffset = Math.min(offset, log.getCommitOffset());
+    RemovedRecords compacted = log.getStateMachine().getRecordsAwaitingRemoval();
     state.putLong(0, endOffset);
     long index = appendControlEntry(EntryType.LOG_START, state);
     commitWaiters.addWaiter(
@@ -172,7 +174,7 @@ public final class LeaderState {
         context.getTickNanos(),
         isCommitted -> {
           if (isCommitted) {
-            unreadDeletions.countForGroups(startOffset, endOffset);
+            unreadDeletions.countForGroups(startOffset, endOffset, compacted);
           }
           callback.onResult(isCommitted);
         });

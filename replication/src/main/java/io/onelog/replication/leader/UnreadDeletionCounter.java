@@ -3,6 +3,7 @@ package io.onelog.replication.leader;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.RemovedRecords;
 import io.onelog.replication.RetentionHold;
 import io.onelog.replication.UnreadRecords;
 import io.onelog.replication.context.ReplicationContext;
@@ -27,7 +28,7 @@ final class UnreadDeletionCounter {
   }
 
   /** Counts a committed deletion for every group that reads the stream, released or not. */
-  void countForGroups(long startOffset, long endOffset) {
+  void countForGroups(long startOffset, long endOffset, RemovedRecords compacted) {
     long firstOffset = Math.max(startOffset, countedEndOffset);
     countedEndOffset = Math.max(countedEndOffset, endOffset);
     StreamInfo stream = context.getMetadata().getStream(shardId.streamId());
@@ -35,7 +36,9 @@ final class UnreadDeletionCounter {
     List<GroupInfo> readers =
         stream == null ? List.of() : context.getMetadataClient().getGroups().listReaders(stream);
     for (GroupInfo group : readers) {
-      long recordCount = endOffset - Math.max(firstOffset, group.getFirstUnreadOffset(shardId));
+      long unreadOffset = group.getFirstUnreadOffset(shardId);
+      long recordCount =
+          endOffset - Math.max(firstOffset, unreadOffset) + compacted.countFrom(unreadOffset);
       countForHolder(RetentionHold.formatGroupHolder(group.groupId()), recordCount);
       maxRecordCount = Math.max(maxRecordCount, recordCount);
     }

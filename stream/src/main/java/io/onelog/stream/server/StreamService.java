@@ -45,7 +45,7 @@ public final class StreamService implements BatchProducer, ShardStateMachineFact
             replicas,
             decompressor,
             compressor,
-            new Compactor(environment, config.compaction(), decompressor));
+            new Compactor(environment, config.compaction(), decompressor, compressor));
     dispatcher = new WriteDispatcher(environment, config.clients(), messenger, view);
   }
 

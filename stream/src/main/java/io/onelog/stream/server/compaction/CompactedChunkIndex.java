@@ -24,8 +24,8 @@ public record CompactedChunkIndex(
       RecordCodec.of(CompactedChunkIndex.class);
 
   /**
-   * The tombstones below {@code offset} were compacted by {@code timeMillis}. Their retention
-   * counts from then, because a producer may have given them any timestamp.
+   * The tombstones below {@code offset} were served from chunks by {@code timeMillis}. Their
+   * retention counts from then, because until then a reader could get the values that they delete.
    */
   public record TombstoneMark(long offset, long timeMillis) {}
 
@@ -49,12 +49,17 @@ public record CompactedChunkIndex(
   }
 
   /**
-   * Returns whether this is the result of a pass and reaches the start of {@code log}. Once
+   * Returns whether this is the result of a pass and reaches {@code logStartOffset}. Once
    * compaction has been switched off, retention discards the chunks by moving the log start beyond
    * them.
    */
-  public boolean coversLogStart(Replica log) {
-    return endOffset > startOffset && endOffset >= log.getLogStartOffset();
+  public boolean coversLogStart(long logStartOffset) {
+    return endOffset > startOffset && endOffset >= logStartOffset;
+  }
+
+  /** The chunks of the result may hold records from {@code newEndOffset} on, which do not count. */
+  CompactedChunkIndex withEndOffset(long newEndOffset) {
+    return new CompactedChunkIndex(startOffset, newEndOffset, tombstoneMark, chunks);
   }
 
   /** Returns the size of the chunks in the entries up to {@code lastIndex}. */

@@ -9,6 +9,8 @@ import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
 import io.onelog.storage.IoClass;
 import io.onelog.stream.record.RecordBatch;
+import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.record.SparseBatchWriter;
 import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
 
@@ -20,9 +22,12 @@ public final class CompactedRecords implements RecordSource {
   private final EventLoop loop;
   private final Replica log;
   private final CompactedChunkIndex chunkIndex;
+  private final RecordReader reader;
 
   /** Creates a view that should not be kept for long: a later pass makes its reads fail. */
-  public CompactedRecords(EventLoop loop, Replica log, CompactedChunkIndex chunkIndex) {
+  public CompactedRecords(
+      EventLoop loop, Replica log, CompactedChunkIndex chunkIndex, RecordReader reader) {
+    this.reader = reader;
     this.loop = loop;
     this.log = log;
     this.chunkIndex = chunkIndex;
@@ -48,24 +53,61 @@ public final class CompactedRecords implements RecordSource {
   @Override
   public void readRecords(long offset, int maxBytes, IoClass ioClass, ReadListener listener) {
     CompactedChunkIndex.CompactedChunk chunk = chunkIndex.findChunk(offset);
-    if (offset >= log.getLogStartOffset()) {
+    long logStartOffset = log.getLogStartOffset();
+    if (offset >= logStartOffset) {
       log.readRecords(offset, maxBytes, ioClass, listener);
     } else if (isOutdated()) {
       loop.execute(listener::onReadFailed);
     } else if (chunk == null) {
-      log.readRecords(chunkIndex.endOffset(), maxBytes, ioClass, listener);
+      log.readRecords(logStartOffset, maxBytes, ioClass, listener);
     } else {
       chunk.readBatch(
           log,
           batch -> {
             if (batch == null) {
               listener.onReadFailed();
-            } else {
-              listener.visitEntry(encodeEntry(chunk, batch));
-              listener.onReadCompleted(chunk.endOffset());
+            } else if (chunk.endOffset() <= logStartOffset) {
+              visitChunk(chunk, batch, listener);
+            } else if (!visitChunkPart(
+                chunk, reader.wrap(batch, offset), logStartOffset, listener)) {
+              readRecords(logStartOffset, maxBytes, ioClass, listener);
             }
           });
     }
+  }
+
+  private static void visitChunk(
+      CompactedChunkIndex.CompactedChunk chunk, ByteBuffer batch, ReadListener listener) {
+    listener.visitEntry(encodeEntry(chunk, batch));
+    listener.onReadCompleted(chunk.endOffset());
+  }
+
+  /**
+   * Visits the {@code records} below {@code logStartOffset}, and returns whether there are any. The
+   * later ones would make the reader skip records that the log holds for it.
+   */
+  private static boolean visitChunkPart(
+      CompactedChunkIndex.CompactedChunk chunk,
+      RecordReader records,
+      long logStartOffset,
+      ReadListener listener) {
+    SparseBatchWriter writer = new SparseBatchWriter();
+    while (records.next() && records.getOffset() < logStartOffset) {
+      writer.appendRecord(records);
+    }
+    records.releaseBuffer();
+    if (writer.getSizeBytes() == 0) {
+      return false;
+    }
+    visitChunk(
+        new CompactedChunkIndex.CompactedChunk(
+            chunk.entryIndex(),
+            writer.getSizeBytes(),
+            writer.getEndOffset(),
+            writer.getMaxTimestamp()),
+        writer.finish(),
+        listener);
+    return true;
   }
 
   @Override

@@ -1,10 +1,14 @@
 package io.onelog.stream.server.compaction;
 
+import io.onelog.metadata.StreamConfig;
 import java.nio.ByteBuffer;
 
 /** The part of a leader's shard that compaction writes to. */
 public interface CompactionLog {
-  CompactedChunkIndex getChunkIndex();
+  CompactionState getState();
+
+  /** Returns the stream's current settings. */
+  StreamConfig getConfig();
 
   /** See {@link io.onelog.replication.ShardStateMachine#findOffsetAppendedSince}. */
   long findOffsetAppendedSince(long timeMillis);
@@ -12,6 +16,6 @@ public interface CompactionLog {
   /** Appends an entry whose state bytes end with {@code batch}, and returns its index. */
   long appendChunk(ByteBuffer batch);
 
-  /** Logs {@code chunkIndex} and makes it the current one. */
-  void appendChunkIndex(CompactedChunkIndex chunkIndex);
+  /** Logs {@code result} and makes it the latest one. */
+  void appendPassResult(PassResult result);
 }

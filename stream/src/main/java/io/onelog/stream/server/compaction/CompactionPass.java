@@ -2,18 +2,15 @@ package io.onelog.stream.server.compaction;
 
 import io.onelog.core.Environment;
 import io.onelog.core.codec.WireWriter;
-import io.onelog.metadata.CleanupConfig;
-import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.ReadListener;
+import io.onelog.replication.RemovedRecords;
 import io.onelog.replication.Replica;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.stream.record.RecordReader;
-import io.onelog.stream.record.SparseBatchWriter;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * One pass over a shard, on its leader.
@@ -23,12 +20,12 @@ import java.util.List;
  *       SupersededRecords}. If their keys exceed the memory limit, it reads them and the last
  *       pass's chunks once for each range of keys.
  *   <li>It reads those chunks and records again, and appends the survivors as new chunks.
- *   <li>It appends the new {@link CompactedChunkIndex}.
+ *   <li>It appends its {@link PassResult}.
  * </ol>
  *
  * <p>Only the last step changes the state. A pass that loses its leadership, is overtaken by the
- * log start, or meets an unreadable entry, ends and leaves chunks that nothing refers to. It pauses
- * while the shard refuses writes.
+ * log start or by a change of settings, or meets an unreadable entry, ends and leaves chunks that
+ * nothing refers to. It pauses while the shard refuses writes.
  */
 final class CompactionPass {
   private static final Duration WRITABILITY_POLL_INTERVAL = Duration.ofMillis(10);
@@ -43,13 +40,22 @@ final class CompactionPass {
     COPY
   }
 
+  /**
+   * A pass that was due at {@code logStartOffset}, and extends {@code previous} to {@code
+   * endOffset}.
+   */
+  record Plan(PassResult previous, long logStartOffset, long endOffset, RemovalAges ages) {}
+
   private final Environment environment;
   private final CompactionConfig config;
   private final RecordReader reader;
   private final Replica replica;
   private final CompactionLog log;
-  private final StreamConfig stream;
-  private final Runnable endListener;
+  private final Plan plan;
+
+  /** Gets whether the pass has failed in a way that makes a repetition expensive. */
+  private final Consumer<Boolean> endListener;
+
   private final int leaderEpoch;
   private final long nowMillis;
 
@@ -59,8 +65,9 @@ final class CompactionPass {
   private final CompactedChunkIndex previous;
   private final long endOffset;
   private final SupersededRecords superseded;
-  private final SparseBatchWriter writer = new SparseBatchWriter();
-  private final List<CompactedChunkIndex.CompactedChunk> chunks = new ArrayList<>();
+  private final ChunkWriter writer;
+  private RemovedRecords removed = RemovedRecords.NONE;
+  private boolean isReadingChunk;
   private Phase phase = Phase.READ_NEW_KEYS;
   private long nextOffset;
   private int oldRecordIndex;
@@ -70,24 +77,24 @@ final class CompactionPass {
       Environment environment,
       CompactionConfig config,
       RecordReader reader,
+      ChunkWriter writer,
       Replica replica,
       CompactionLog log,
-      StreamConfig stream,
-      CompactedChunkIndex previous,
-      long endOffset,
-      Runnable endListener) {
+      Plan plan,
+      Consumer<Boolean> endListener) {
     this.environment = environment;
     this.config = config;
     this.reader = reader;
     this.replica = replica;
     this.log = log;
-    this.stream = stream;
-    this.endOffset = endOffset;
+    this.writer = writer;
+    this.plan = plan;
+    this.endOffset = plan.endOffset();
     this.endListener = endListener;
     leaderEpoch = replica.getLeaderEpoch();
     nowMillis = environment.loop().getClock().getAgreedMillis();
-    recentOffset = log.findOffsetAppendedSince(nowMillis - stream.retentionMs());
-    this.previous = previous;
+    recentOffset = log.findOffsetAppendedSince(nowMillis - plan.ages().retentionMs());
+    previous = plan.previous().chunkIndex();
     superseded =
         new SupersededRecords(
             previous.endOffset(),
@@ -106,8 +113,9 @@ final class CompactionPass {
         || replica.getLeaderEpoch() != leaderEpoch
         || replica.getLogStartOffset() > previous.endOffset()
         || writabilityPollCount > MAX_WRITABILITY_POLLS
-        || chunks.size() > MAX_CHUNK_COUNT) {
-      end("aborted");
+        || !plan.ages().areAllowedBy(log.getConfig())
+        || writer.getChunkCount() > MAX_CHUNK_COUNT) {
+      abortPass();
       return;
     }
     if (!replica.isWritable()) {
@@ -125,6 +133,11 @@ final class CompactionPass {
         readBatches();
         return;
       }
+      if (isReadingChunk && reader.getOffset() >= previous.endOffset()) {
+        nextOffset = previous.endOffset();
+        reader.wrap(ByteBuffer.allocate(0));
+        continue;
+      }
       processedBytes += reader.getBody().getLength();
       nextOffset = reader.getOffset() + 1;
       if (!processRecord()) {
@@ -141,16 +154,20 @@ final class CompactionPass {
     } else if (phase == Phase.READ_NEW_KEYS && !superseded.addNewRecord(reader)) {
       startPhase(Phase.READ_NEW_KEYS);
       return false;
-    } else if (phase == Phase.COPY && shouldKeepRecord()) {
-      // Such a record was written before the stream became compacted.
-      if (reader.getBody().getLength() > SparseBatchWriter.MAX_RECORD_BYTES) {
-        end("oversized_record");
-        return false;
-      }
-      if (writer.getSizeBytes() >= config.chunkBytes() || !writer.canAppend(reader)) {
-        appendChunk();
-      }
-      writer.appendRecord(reader);
+    } else if (phase == Phase.COPY && !copyOrRemoveRecord()) {
+      end("oversized_record", true);
+      return false;
+    }
+    return true;
+  }
+
+  /** Returns false if the record must be kept and is too large. */
+  private boolean copyOrRemoveRecord() {
+    if (shouldKeepRecord()) {
+      return writer.tryAddRecord(reader);
+    }
+    if (reader.getOffset() < replica.getLogStartOffset()) {
+      removed = removed.mergeWith(new RemovedRecords(1, nextOffset));
     }
     return true;
   }
@@ -164,24 +181,22 @@ final class CompactionPass {
     long ageMillis = reader.getTimestamp() < 0 ? -1 : nowMillis - reader.getTimestamp();
     boolean isExpiredTombstone =
         reader.getValue().isNull()
+            && !reader.getKey().isNull()
             && reader.getOffset() < previous.tombstoneMark().offset()
             && isTombstoneMarkExpired();
-    boolean isExpired =
-        stream.cleanup().policy() == CleanupConfig.Policy.COMPACT_AND_DELETE
-            && stream.retentionMs() != StreamConfig.UNLIMITED
-            && ageMillis > stream.retentionMs()
-            && reader.getOffset() < recentOffset;
+    boolean isExpired = ageMillis > plan.ages().retentionMs() && reader.getOffset() < recentOffset;
     return !isExpiredTombstone && !isExpired && !isSuperseded;
   }
 
   private boolean isTombstoneMarkExpired() {
     return previous.tombstoneMark().offset() == 0
-        || nowMillis - previous.tombstoneMark().timeMillis()
-            >= stream.cleanup().tombstoneRetentionMs();
+        || nowMillis - previous.tombstoneMark().timeMillis() >= plan.ages().tombstoneRetentionMs();
   }
 
   private long getOldEndOffset() {
-    return previous.chunks().isEmpty() ? 0 : previous.chunks().getLast().endOffset();
+    return previous.chunks().isEmpty()
+        ? 0
+        : Math.min(previous.endOffset(), previous.chunks().getLast().endOffset());
   }
 
   private void startPhase(Phase newPhase) {
@@ -199,38 +214,35 @@ final class CompactionPass {
         superseded.startNextRange();
         startPhase(Phase.READ_NEW_KEYS);
       }
-      case COPY -> {
-        appendChunk();
-        CompactedChunkIndex.TombstoneMark mark =
-            isTombstoneMarkExpired()
-                ? new CompactedChunkIndex.TombstoneMark(
-                    endOffset, environment.loop().getClock().getTimeMillis())
-                : previous.tombstoneMark();
-        log.appendChunkIndex(
-            new CompactedChunkIndex(previous.startOffset(), endOffset, mark, List.copyOf(chunks)));
-        end("completed");
-      }
+      case COPY -> completePass();
     }
   }
 
-  private void appendChunk() {
-    if (writer.getSizeBytes() > 0) {
-      long entryIndex = log.appendChunk(writer.finish());
-      chunks.add(
-          new CompactedChunkIndex.CompactedChunk(
-              entryIndex, writer.getSizeBytes(), writer.getEndOffset(), writer.getMaxTimestamp()));
-      environment
-          .metrics()
-          .counter("onelog.stream.compaction.copied.bytes")
-          .increment(writer.getSizeBytes());
-      writer.clear();
-    }
+  private void completePass() {
+    long logStartOffset = replica.getLogStartOffset();
+    CompactedChunkIndex.TombstoneMark mark =
+        isTombstoneMarkExpired()
+            ? new CompactedChunkIndex.TombstoneMark(
+                logStartOffset, environment.loop().getClock().getTimeMillis())
+            : previous.tombstoneMark();
+    // An advance of the log start has counted the removals of the earlier passes.
+    RemovedRecords uncounted =
+        logStartOffset == plan.logStartOffset()
+            ? removed.mergeWith(plan.previous().removed())
+            : removed;
+    log.appendPassResult(
+        new PassResult(
+            new CompactedChunkIndex(previous.startOffset(), endOffset, mark, writer.finishChunks()),
+            plan.ages(),
+            uncounted));
+    end("completed", false);
   }
 
   private void readBatches() {
     WireWriter batches = new WireWriter();
     CompactedChunkIndex.CompactedChunk chunk = previous.findChunk(nextOffset);
-    if (chunk != null) {
+    isReadingChunk = chunk != null && nextOffset < previous.endOffset();
+    if (chunk != null && isReadingChunk) {
       chunk.readBatch(
           replica, batch -> resumeWith(batch == null ? batches : batches.writeRaw(batch)));
       return;
@@ -261,7 +273,7 @@ final class CompactionPass {
 
   private void resumeWith(WireWriter batches) {
     if (batches.getSize() == 0) {
-      end("aborted");
+      abortPass();
     } else {
       environment
           .metrics()
@@ -272,11 +284,15 @@ final class CompactionPass {
     }
   }
 
-  private void end(String outcome) {
+  private void abortPass() {
+    end("aborted", writer.getChunkCount() > 0);
+  }
+
+  private void end(String outcome, boolean needsBackoff) {
     environment
         .metrics()
         .counter("onelog.stream.compaction.passes", "outcome", outcome)
         .increment();
-    endListener.run();
+    endListener.accept(needsBackoff);
   }
 }

@@ -6,48 +6,92 @@ import io.onelog.metadata.CleanupConfig;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.Replica;
 import io.onelog.storage.SegmentSummary;
+import io.onelog.stream.record.BatchConverter;
+import io.onelog.stream.record.Compressor;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.RecordReader;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** Decides when the shards that a loop leads are compacted. */
 public final class Compactor {
+  /** The delay after a failed pass. Its chunks stay in the log until a later pass succeeds. */
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.DAYS.toNanos(1);
+  private static final int BACKOFF_FACTOR = 4;
+
+  /** The last pass of a shard, if it failed. A new leader or new settings end the backoff. */
+  private record Failure(int leaderEpoch, StreamConfig stream, long timeNanos, long backoffNanos) {}
+
   private final Environment environment;
   private final CompactionConfig config;
   private final Decompressor decompressor;
+  private final Compressor compressor;
 
   private final PassQueue passQueue;
 
   /** The shards whose pass is queued or running. */
   private final Set<ShardId> dueShardIds = new HashSet<>();
 
-  public Compactor(Environment environment, CompactionConfig config, Decompressor decompressor) {
+  private final Map<ShardId, Failure> failuresByShardId = new HashMap<>();
+
+  public Compactor(
+      Environment environment,
+      CompactionConfig config,
+      Decompressor decompressor,
+      Compressor compressor) {
+    this.compressor = compressor;
     this.environment = environment;
     this.config = config;
     this.decompressor = decompressor;
     passQueue = environment.getShared(PassQueue.class, PassQueue::new);
   }
 
-  /** Queues a pass over the shard of the leader {@code replica}, if one is due. */
-  public void requestPass(Replica replica, CompactionLog log, StreamConfig stream) {
-    if (dueShardIds.contains(replica.getShardId())) {
-      return;
+  /**
+   * Queues a pass over the shard of the leader {@code replica}, if one is due. Returns the greatest
+   * log start for which the chunks hold all that {@code stream} requires.
+   */
+  public long compactLog(Replica replica, CompactionLog log, StreamConfig stream) {
+    PassResult previous = log.getState().getUsableResult(replica.getLogStartOffset(), stream);
+    Failure failure =
+        failuresByShardId.computeIfPresent(
+            replica.getShardId(),
+            (_, last) ->
+                last.leaderEpoch() == replica.getLeaderEpoch() && last.stream().equals(stream)
+                    ? last
+                    : null);
+    boolean isBackingOff =
+        failure != null
+            && environment.loop().getMonotonicNanos() - failure.timeNanos()
+                < failure.backoffNanos();
+    if (!dueShardIds.contains(replica.getShardId()) && !isBackingOff) {
+      requestPass(replica, log, stream, previous);
     }
-    CompactedChunkIndex previous =
-        log.getChunkIndex().coversLogStart(replica)
-            ? log.getChunkIndex()
-            : CompactedChunkIndex.createEmpty(replica.getLogStartOffset());
+    return previous.chunkIndex().endOffset();
+  }
+
+  private void requestPass(
+      Replica replica, CompactionLog log, StreamConfig stream, PassResult previousResult) {
+    CompactedChunkIndex previous = previousResult.chunkIndex();
     long maxRecordCount = Math.min((long) Byte.SIZE * config.maxKeyBytes(), Integer.MAX_VALUE);
     long endOffset =
         Math.min(
             findEndOffset(replica, log, previous, stream.cleanup()),
             previous.endOffset() + maxRecordCount);
-    if (endOffset <= previous.endOffset()) {
+    // A deletion up to the end of the latest index may be under way.
+    if (endOffset <= previous.endOffset()
+        || endOffset < log.getState().getLatestIndex().endOffset()) {
       return;
     }
     // A pass takes its memory only when its turn has come.
     int leaderEpoch = replica.getLeaderEpoch();
+    CompactionPass.Plan plan =
+        new CompactionPass.Plan(
+            previousResult, replica.getLogStartOffset(), endOffset, RemovalAges.fromConfig(stream));
     Runnable starter =
         () -> {
           if (replica.getLeaderEpoch() == leaderEpoch) {
@@ -55,12 +99,15 @@ public final class Compactor {
                     environment,
                     config,
                     new RecordReader(decompressor),
+                    new ChunkWriter(
+                        environment, config, log, new BatchConverter(decompressor, compressor)),
                     replica,
                     log,
-                    stream,
-                    previous,
-                    endOffset,
-                    () -> finishPass(replica))
+                    plan,
+                    needsBackoff -> {
+                      updateBackoff(replica.getShardId(), leaderEpoch, stream, needsBackoff);
+                      finishPass(replica);
+                    })
                 .start();
           } else {
             finishPass(replica);
@@ -68,6 +115,20 @@ public final class Compactor {
         };
     dueShardIds.add(replica.getShardId());
     passQueue.addPass(environment.loop(), starter);
+  }
+
+  private void updateBackoff(
+      ShardId shardId, int leaderEpoch, StreamConfig stream, boolean needsBackoff) {
+    Failure last = failuresByShardId.remove(shardId);
+    if (needsBackoff) {
+      long backoffNanos =
+          last == null
+              ? MIN_BACKOFF_NANOS
+              : Math.min(BACKOFF_FACTOR * last.backoffNanos(), MAX_BACKOFF_NANOS);
+      failuresByShardId.put(
+          shardId,
+          new Failure(leaderEpoch, stream, environment.loop().getMonotonicNanos(), backoffNanos));
+    }
   }
 
   private void finishPass(Replica replica) {
@@ -109,6 +170,10 @@ public final class Compactor {
     // The segments may also hold chunks of the last pass.
     long dirtyBytes = Math.max(0, segmentBytes - compacted.sumBytesUpTo(lastIndex));
     long totalBytes = dirtyBytes + compacted.sumBytesUpTo(Long.MAX_VALUE);
+    // A hold keeps the replaced chunks too, so a pass must not copy more bytes than are new.
+    if (compacted.endOffset() > replica.getLogStartOffset() && 2 * dirtyBytes < totalBytes) {
+      return 0;
+    }
     return isOverdue || dirtyBytes >= cleanup.minDirtyRatio() * totalBytes ? endOffset : 0;
   }
 }

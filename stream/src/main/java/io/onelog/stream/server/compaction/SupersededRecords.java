@@ -69,7 +69,11 @@ final class SupersededRecords {
         || (selectKeyInRange(record) && keys.getIndex() != KeyTable.NO_INDEX);
   }
 
+  /** A record without a key was written before the stream became compacted, and is in no range. */
   private boolean selectKeyInRange(RecordReader record) {
+    if (record.getKey().isNull()) {
+      return false;
+    }
     long fingerprint = keys.selectKey(record.getKey());
     return fingerprint >= rangeStart && fingerprint < rangeEnd;
   }

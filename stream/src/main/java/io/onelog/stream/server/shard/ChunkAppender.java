@@ -1,18 +1,27 @@
 package io.onelog.stream.server.shard;
 
 import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.Replica;
-import io.onelog.stream.server.compaction.CompactedChunkIndex;
 import io.onelog.stream.server.compaction.CompactionLog;
+import io.onelog.stream.server.compaction.CompactionState;
+import io.onelog.stream.server.compaction.PassResult;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Appends the results of compaction as entries of their own, for one leader epoch. */
-record ChunkAppender(Replica replica, StreamShardState state, EntryAppender appender)
+record ChunkAppender(
+    Replica replica, StreamShardState state, EntryAppender appender, Supplier<StreamConfig> config)
     implements CompactionLog {
   @Override
-  public CompactedChunkIndex getChunkIndex() {
-    return state.getChunkIndex();
+  public CompactionState getState() {
+    return state.getCompaction();
+  }
+
+  @Override
+  public StreamConfig getConfig() {
+    return config.get();
   }
 
   @Override
@@ -26,8 +35,8 @@ record ChunkAppender(Replica replica, StreamShardState state, EntryAppender appe
   }
 
   @Override
-  public void appendChunkIndex(CompactedChunkIndex chunkIndex) {
-    appendChange(log -> state.getMutator().setChunkIndex(chunkIndex, log));
+  public void appendPassResult(PassResult result) {
+    appendChange(log -> state.getMutator().addPassResult(result, replica.getLogStartOffset(), log));
   }
 
   private long appendChange(Consumer<WireWriter> change) {

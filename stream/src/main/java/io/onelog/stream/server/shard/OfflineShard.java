@@ -51,7 +51,7 @@ public final class OfflineShard {
       retainedByOffset.put(message.offset(), message);
     }
 
-    CompactedChunkIndex chunkIndex = state.getChunkIndex();
+    CompactedChunkIndex chunkIndex = state.getCompaction().getServedIndex(log.startOffset());
     if (chunkIndex.endOffset() >= log.startOffset()) {
       chunkIndex.chunks().forEach(chunk -> chunksByEntryIndex.put(chunk.entryIndex(), chunk));
     }
@@ -69,7 +69,7 @@ public final class OfflineShard {
     }
     store.scanLog(
         log.shardId(),
-        state.getChunkIndex().endOffset(),
+        state.getCompaction().getServedIndex(log.startOffset()).endOffset(),
         entry -> {
           CompactedChunk chunk = unreadChunks.remove(entry.getIndex());
           if (chunk != null) {

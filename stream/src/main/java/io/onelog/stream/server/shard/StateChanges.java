@@ -7,6 +7,7 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.storage.Entry;
 import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
+import io.onelog.stream.server.compaction.PassResult;
 import io.onelog.stream.server.retained.RetainedTable;
 import java.nio.ByteBuffer;
 
@@ -34,7 +35,8 @@ import java.nio.ByteBuffer;
  * 15 CLIENT_FENCE      floorEpoch, minEpoch, int64 clientKey
  * 16 FENCES_COLLECTED  0
  * 20 CHUNK            length, then record batches that compaction has kept (changes nothing)
- * 21 CHUNK_INDEX      0, then a CompactedChunkIndex
+ * 21 CHUNK_INDEX      0, then a CompactedChunkIndex (only in snapshots and the data of earlier releases)
+ * 22 PASS_RESULT      logStartOffset, then a PassResult
  * 30 PRODUCER_ADOPTED producerId (its first batch here has a sequence above 0)
  * 31 PRODUCER_TIMESTAMPED_BATCH as PRODUCER_BATCH, which it replaces, then int64 maxTimestamp
  * 32 EXPIRED_PRODUCER_RANGE     firstId, lastId, int64 maxTimestamp
@@ -66,6 +68,7 @@ final class StateChanges {
   static final byte FENCES_COLLECTED = 16;
   static final byte CHUNK = 20;
   static final byte CHUNK_INDEX = 21;
+  static final byte PASS_RESULT = 22;
   static final byte PRODUCER_ADOPTED = 30;
   static final byte PRODUCER_TIMESTAMPED_BATCH = 31;
   static final byte EXPIRED_PRODUCER_RANGE = 32;
@@ -211,6 +214,11 @@ final class StateChanges {
 
   static WireWriter writeChunkIndex(CompactedChunkIndex chunkIndex, WireWriter log) {
     CompactedChunkIndex.CODEC.write(startChange(CHUNK_INDEX, 0, log), chunkIndex);
+    return log;
+  }
+
+  static WireWriter writePassResult(PassResult result, long logStartOffset, WireWriter log) {
+    PassResult.CODEC.write(startChange(PASS_RESULT, logStartOffset, log), result);
     return log;
   }
 

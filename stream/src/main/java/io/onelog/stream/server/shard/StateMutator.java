@@ -3,7 +3,7 @@ package io.onelog.stream.server.shard;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.protocol.SequenceList;
-import io.onelog.stream.server.compaction.CompactedChunkIndex;
+import io.onelog.stream.server.compaction.PassResult;
 import io.onelog.stream.server.retained.RetainedTable;
 import java.nio.ByteBuffer;
 
@@ -131,8 +131,8 @@ final class StateMutator {
     logAndApply(StateChanges.writeRetentionRange(range, firstKeptOffset, scratch.clear()), log);
   }
 
-  void setChunkIndex(CompactedChunkIndex chunkIndex, WireWriter log) {
-    logAndApply(StateChanges.writeChunkIndex(chunkIndex, scratch.clear()), log);
+  void addPassResult(PassResult result, long logStartOffset, WireWriter log) {
+    logAndApply(StateChanges.writePassResult(result, logStartOffset, scratch.clear()), log);
   }
 
   /**

@@ -5,6 +5,7 @@ import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.RecordSource;
+import io.onelog.replication.RemovedRecords;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.SlicedTask;
@@ -220,12 +221,19 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
 
   @Override
   public long compactLog(StreamConfig config) {
-    if (leadership != null) {
-      context
-          .compactor()
-          .requestPass(replica, new ChunkAppender(replica, state, leadership.appender()), config);
-    }
-    return state.getChunkIndex().endOffset();
+    return leadership == null
+        ? 0
+        : context
+            .compactor()
+            .compactLog(
+                replica,
+                new ChunkAppender(replica, state, leadership.appender(), this::getConfig),
+                config);
+  }
+
+  @Override
+  public RemovedRecords getRecordsAwaitingRemoval() {
+    return state.getCompaction().getRecordsAwaitingRemoval(replica.getLogStartOffset());
   }
 
   @Override
@@ -235,11 +243,11 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
 
   @Override
   public long findLogStartLimit(StreamConfig config) {
-    CompactedChunkIndex compacted = state.getChunkIndex();
+    CompactedChunkIndex compacted = state.getCompaction().getLatestIndex();
     long oldestKeptMillis = context.loop().getClock().getAgreedMillis() - config.retentionMs();
     boolean isKept =
         config.retentionBytes() == StreamConfig.UNLIMITED
-            && compacted.coversLogStart(replica)
+            && compacted.coversLogStart(replica.getLogStartOffset())
             && compacted.chunks().stream()
                 .anyMatch(chunk -> chunk.maxTimestamp() >= oldestKeptMillis);
     return isKept ? compacted.endOffset() : Long.MAX_VALUE;
@@ -251,10 +259,13 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
    */
   @Override
   public RecordSource extendRecords(Replica log) {
-    CompactedChunkIndex compacted = state.getChunkIndex();
+    CompactedChunkIndex compacted = state.getCompaction().getServedIndex(log.getLogStartOffset());
     boolean mayHaveChunks =
-        compacted.coversLogStart(log) || (!log.isStateCurrent() && log.getLogStartOffset() > 0);
-    return mayHaveChunks ? new CompactedRecords(context.loop(), log, compacted) : log;
+        state.getCompaction().getLatestIndex().coversLogStart(log.getLogStartOffset())
+            || (!log.isStateCurrent() && log.getLogStartOffset() > 0);
+    return mayHaveChunks
+        ? new CompactedRecords(context.loop(), log, compacted, context.recordReader())
+        : log;
   }
 
   @Override

@@ -11,6 +11,8 @@ import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
+import io.onelog.stream.server.compaction.CompactionState;
+import io.onelog.stream.server.compaction.PassResult;
 import io.onelog.stream.server.retained.RetainedTable;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -32,7 +34,7 @@ final class StreamShardState {
   private final RetainedTable retained;
   private final AppendTimes appendTimes = new AppendTimes();
   private final StateMutator mutator = new StateMutator(this);
-  private CompactedChunkIndex chunkIndex = CompactedChunkIndex.EMPTY;
+  private CompactionState compaction = CompactionState.EMPTY;
   private boolean usesRetainedTable;
   private boolean hasSizeChange = true;
 
@@ -76,7 +78,10 @@ final class StreamShardState {
 
   /** Returns the first offset of {@code log}, compacted records included. */
   long getFirstKeptOffset(Replica log) {
-    return chunkIndex.coversLogStart(log) ? chunkIndex.startOffset() : log.getLogStartOffset();
+    CompactedChunkIndex chunkIndex = compaction.getLatestIndex();
+    return chunkIndex.coversLogStart(log.getLogStartOffset())
+        ? chunkIndex.startOffset()
+        : log.getLogStartOffset();
   }
 
   long findOffsetAppendedSince(long timeMillis, Replica log) {
@@ -136,8 +141,8 @@ final class StreamShardState {
     return clientFences;
   }
 
-  CompactedChunkIndex getChunkIndex() {
-    return chunkIndex;
+  CompactionState getCompaction() {
+    return compaction;
   }
 
   /** Applies the changes of one entry or snapshot, which may be empty. */
@@ -224,7 +229,10 @@ final class StreamShardState {
       case StateChanges.RETENTION_RANGE ->
           appendTimes.addRange(StateChanges.APPEND_RANGE_CODEC.read(input), id);
       case StateChanges.CHUNK -> input.skip((int) id);
-      case StateChanges.CHUNK_INDEX -> chunkIndex = CompactedChunkIndex.CODEC.read(input);
+      case StateChanges.CHUNK_INDEX ->
+          compaction = CompactionState.fromIndex(CompactedChunkIndex.CODEC.read(input));
+      case StateChanges.PASS_RESULT ->
+          compaction = compaction.withPass(PassResult.CODEC.read(input), id);
       default -> applyRetainedChange(type, id, input);
     }
   }
@@ -277,8 +285,9 @@ final class StreamShardState {
     for (AppendTimes.Range range : appendTimes.listRanges()) {
       StateChanges.writeAppendRange(range, 0, log);
     }
-    if (chunkIndex.endOffset() > 0) {
-      StateChanges.writeChunkIndex(chunkIndex, log);
+    if (compaction.getLatestIndex().endOffset() > 0) {
+      StateChanges.writeChunkIndex(compaction.earlierIndex(), log);
+      StateChanges.writePassResult(compaction.lastPass(), compaction.passLogStartOffset(), log);
     }
     SnapshotEncoder snapshot = new SnapshotEncoder(log, sortsKeys);
     sessions.addToSnapshot(snapshot, !sortsKeys, log);

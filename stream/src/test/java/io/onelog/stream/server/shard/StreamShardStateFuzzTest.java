@@ -6,8 +6,11 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
+import io.onelog.replication.RemovedRecords;
 import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
+import io.onelog.stream.server.compaction.PassResult;
+import io.onelog.stream.server.compaction.RemovalAges;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
@@ -29,12 +32,16 @@ class StreamShardStateFuzzTest {
     state.getMutator().addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 9), log);
     state
         .getMutator()
-        .setChunkIndex(
-            new CompactedChunkIndex(
-                0,
-                9,
-                new CompactedChunkIndex.TombstoneMark(9, 1),
-                List.of(new CompactedChunkIndex.CompactedChunk(1, 70, 9, 1))),
+        .addPassResult(
+            new PassResult(
+                new CompactedChunkIndex(
+                    0,
+                    9,
+                    new CompactedChunkIndex.TombstoneMark(9, 1),
+                    List.of(new CompactedChunkIndex.CompactedChunk(1, 70, 9, 1))),
+                new RemovalAges(1, 2, 3),
+                RemovedRecords.NONE),
+            0,
             log);
     return Stream.of(log.toByteArray());
   }

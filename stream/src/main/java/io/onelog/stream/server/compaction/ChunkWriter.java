@@ -1,0 +1,88 @@
+package io.onelog.stream.server.compaction;
+
+import io.onelog.core.Environment;
+import io.onelog.metadata.BatchConfig;
+import io.onelog.metadata.BatchConfig.CompressionType;
+import io.onelog.stream.record.BatchConverter;
+import io.onelog.stream.record.Compression;
+import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.record.SparseBatchWriter;
+import io.onelog.stream.server.compaction.CompactedChunkIndex.CompactedChunk;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Appends the records that one pass keeps, as chunks. */
+final class ChunkWriter {
+  private final Environment environment;
+  private final CompactionConfig config;
+  private final CompactionLog log;
+  private final BatchConverter converter;
+  private final SparseBatchWriter writer = new SparseBatchWriter();
+  private final List<CompactedChunk> chunks = new ArrayList<>();
+
+  ChunkWriter(
+      Environment environment,
+      CompactionConfig config,
+      CompactionLog log,
+      BatchConverter converter) {
+    this.environment = environment;
+    this.config = config;
+    this.log = log;
+    this.converter = converter;
+  }
+
+  int getChunkCount() {
+    return chunks.size();
+  }
+
+  /** Copies the current record of {@code reader}, or returns false if no entry can hold it. */
+  boolean tryAddRecord(RecordReader reader) {
+    // Such a record was written, in a compressed batch, before the stream became compacted.
+    boolean needsCompression = reader.getBody().getLength() > SparseBatchWriter.MAX_RECORD_BYTES;
+    if (needsCompression
+        || writer.getSizeBytes() >= config.chunkBytes()
+        || !writer.canAppend(reader)) {
+      flushChunk();
+    }
+    writer.appendRecord(reader);
+    if (!needsCompression) {
+      return true;
+    }
+
+    ByteBuffer batch = writer.finish();
+    Compression sent = reader.getBatch().getCompression();
+    CompressionType preferred =
+        sent == Compression.NONE ? CompressionType.GZIP : CompressionType.valueOf(sent.name());
+    // The producer may have used a higher level of its codec.
+    for (CompressionType codec : List.of(preferred, CompressionType.ZSTD)) {
+      ByteBuffer compressed =
+          converter.convertBatches(batch, BatchConfig.DEFAULT.withCompression(codec), 0);
+      if (compressed.remaining() <= SparseBatchWriter.MAX_RECORD_BYTES + config.chunkBytes()) {
+        appendChunk(compressed);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  List<CompactedChunk> finishChunks() {
+    flushChunk();
+    return List.copyOf(chunks);
+  }
+
+  private void flushChunk() {
+    if (writer.getSizeBytes() > 0) {
+      appendChunk(writer.finish());
+    }
+  }
+
+  private void appendChunk(ByteBuffer batches) {
+    int sizeBytes = batches.remaining();
+    chunks.add(
+        new CompactedChunk(
+            log.appendChunk(batches), sizeBytes, writer.getEndOffset(), writer.getMaxTimestamp()));
+    environment.metrics().counter("onelog.stream.compaction.copied.bytes").increment(sizeBytes);
+    writer.clear();
+  }
+}
