@@ -35,6 +35,7 @@ public interface FileSystem {
     return open(path, direct);
   }
 
+  /** Returns false only if {@code path} is known to be missing. A failed lookup throws. */
   boolean exists(String path) throws IOException;
 
   /** Returns the sorted names in {@code directory}, or none if it is missing. The root is "". */

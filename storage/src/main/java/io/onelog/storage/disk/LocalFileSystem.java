@@ -16,6 +16,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -92,8 +93,19 @@ public final class LocalFileSystem implements FileSystem, Closeable {
   }
 
   @Override
-  public boolean exists(String path) {
-    return Files.exists(root.resolve(path));
+  public boolean exists(String path) throws IOException {
+    return isPresent(root.resolve(path));
+  }
+
+  /** Throws on every error but {@code ENOENT}, whereas {@link Files#exists} returns false. */
+  static boolean isPresent(Path path) throws IOException {
+    try {
+      path.getFileSystem().provider().checkAccess(path);
+      return true;
+    } catch (NoSuchFileException _) {
+      // A dangling link may lead to a volume that is not mounted.
+      return Files.isSymbolicLink(path);
+    }
   }
 
   @Override
@@ -102,7 +114,7 @@ public final class LocalFileSystem implements FileSystem, Closeable {
   }
 
   static List<String> listDirectory(Path directory) throws IOException {
-    if (!Files.exists(directory)) {
+    if (!isPresent(directory)) {
       return List.of();
     }
     return OpenRetry.open(

@@ -7,7 +7,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -29,11 +28,11 @@ public final class ReadOnlyFileSystem implements FileSystem, Closeable {
 
   /** Opens {@code directory}, or throws if it is missing or a node is running on it. */
   public static ReadOnlyFileSystem open(Path directory) throws IOException {
-    if (!Files.exists(directory)) {
+    if (!LocalFileSystem.isPresent(directory)) {
       throw new NoSuchFileException(directory.toString());
     }
     Path lockFile = directory.resolve(LocalFileSystem.LOCK_FILE);
-    if (!Files.exists(lockFile)) {
+    if (!LocalFileSystem.isPresent(lockFile)) {
       return new ReadOnlyFileSystem(directory, null);
     }
     FileChannel lock = FileChannel.open(lockFile, StandardOpenOption.READ);
@@ -62,9 +61,8 @@ public final class ReadOnlyFileSystem implements FileSystem, Closeable {
   }
 
   @Override
-  public boolean exists(String path) {
-    // A file that may not be examined counts as present, so that opening it reports the cause.
-    return !Files.notExists(root.resolve(path));
+  public boolean exists(String path) throws IOException {
+    return LocalFileSystem.isPresent(root.resolve(path));
   }
 
   @Override

@@ -18,10 +18,12 @@ import io.onelog.storage.TestCallbacks.Entries;
 import io.onelog.storage.TestCallbacks.ReadResult;
 import io.onelog.storage.TestEntry;
 import io.onelog.storage.log.SingleLoopStore;
+import io.onelog.storage.segment.DataPaths;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -33,6 +35,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class LocalFileSystemTest {
@@ -112,6 +116,31 @@ class LocalFileSystemTest {
             });
 
     assertThat(successfulAttempt).isEqualTo(3);
+  }
+
+  /** A link to itself makes each lookup below it fail with {@code ELOOP}, also for root. */
+  @Test
+  void shouldNotReportFailedLookupAsAbsence() throws IOException {
+    Files.createSymbolicLink(directory.resolve("data/loop"), Path.of("loop"));
+
+    assertThatThrownBy(() -> fileSystem.exists("loop/file"))
+        .isInstanceOf(FileSystemException.class);
+    assertThatThrownBy(() -> fileSystem.readFile("loop")).isInstanceOf(FileSystemException.class);
+    assertThatThrownBy(() -> fileSystem.list("loop")).isInstanceOf(FileSystemException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DataPaths.MANIFEST, DataPaths.WAL})
+  void shouldNotReplaceStoreFileWhoseLookupFails(String path) throws IOException {
+    Environment environment = new Environment(loop, new SimpleMeterRegistry());
+    SingleLoopStore.open(environment, fileSystem, StorageConfig.SMALL).close();
+    Path file = directory.resolve("data").resolve(path);
+    Files.delete(file);
+    Files.createSymbolicLink(file, file);
+
+    assertThatThrownBy(() -> SingleLoopStore.open(environment, fileSystem, StorageConfig.SMALL))
+        .hasMessageContaining(path);
+    assertThat(Files.isSymbolicLink(file)).isTrue();
   }
 
   @Test
