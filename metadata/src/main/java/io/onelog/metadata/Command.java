@@ -156,11 +156,15 @@ public sealed interface Command {
   @TypeId(45)
   record SetBalancing(boolean isEnabled) implements MembershipCommand {}
 
-  /**
-   * Gives up the commits that only the dead nodes {@code nodeIds} hold: each shard that waits for
-   * them elects the greatest of its remaining logs.
-   */
+  /** The {@link AcceptDataLoss} of earlier releases, which is only replayed. */
   @TypeId(49)
+  record AcceptDataLossV1(List<Integer> nodeIds) implements MembershipCommand {}
+
+  /**
+   * Gives up the commits that only {@code nodeIds} held, each of which is dead or has damaged
+   * replicas. Each shard that waits for them elects the greatest of its remaining logs.
+   */
+  @TypeId(120)
   record AcceptDataLoss(List<Integer> nodeIds) implements MembershipCommand {}
 
   /** A command on a consumer group. These never delay the other commands. */

@@ -10,12 +10,19 @@ import java.util.Map;
  * @param divergedNodeIds the nodes that hold a history which the cluster has abandoned
  * @param responsiveNodeIds the other nodes of this history whose directories it has just heard of
  * @param silentVoterIds the other voters from which it has no recent message
+ * @param unregisteredNodeIds the running nodes, this one included, that have not registered
+ * @param outdatedNodeIds those of them whose directory has been found to be empty or older
+ * @param logFailures by the id of a running node, why its consensus log is not running
  */
 public record DiskStatus(
     Map<Integer, List<Integer>> awaitedNodeIds,
     List<Integer> divergedNodeIds,
     List<Integer> responsiveNodeIds,
-    List<Integer> silentVoterIds) {
+    List<Integer> silentVoterIds,
+    List<Integer> unregisteredNodeIds,
+    List<Integer> outdatedNodeIds,
+    Map<Integer, String> logFailures) {
   /** The status of a node without a data directory. */
-  public static final DiskStatus EMPTY = new DiskStatus(Map.of(), List.of(), List.of(), List.of());
+  public static final DiskStatus EMPTY =
+      new DiskStatus(Map.of(), List.of(), List.of(), List.of(), List.of(), List.of(), Map.of());
 }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param damaged the members of {@code isr} that may have lost data and have no vote in elections
  * @param isrVersion the compare-and-set token of {@link Command.ChangeIsr}; increases with each ISR
  *     change, each change of the set of replicas, and each damage report for any replica
- * @param successorId during an election: the candidate that the resigning leader named. Otherwise
- *     {@link #NO_NODE}.
+ * @param successorId during an election: the candidate that the resigning leader named, or {@link
+ *     #GREATEST_LOG}. Otherwise {@link #NO_NODE}.
  * @param resignedLeaderId during an election: the leader that resigned, which is elected only if no
  *     other replica may be. Otherwise {@link #NO_NODE}.
  * @param move null unless the replicas are being changed
@@ -33,6 +33,9 @@ public record ShardInfo(
 
   /** The node id that stands for no node. */
   public static final int NO_NODE = -1;
+
+  /** The {@code successorId} of an election after an accepted loss. */
+  public static final int GREATEST_LOG = -2;
 
   /** The size below which the recorded ISR never drops. */
   public static final int MIN_ISR_SIZE = 2;
@@ -72,9 +75,19 @@ public record ShardInfo(
     return move != null && move.isJoining(nodeId);
   }
 
-  /** Returns |ISR| - Q + 1, the votes that include one from every commit quorum. */
+  /** Returns whether an accepted loss has given votes to replicas that may lack commits. */
+  public boolean isRecoveringFromLoss() {
+    return successorId == GREATEST_LOG;
+  }
+
+  /**
+   * Returns |ISR| - Q + 1, the votes that include one from every commit quorum. After an accepted
+   * loss any voting member may have the greatest log, so all are required.
+   */
   public int getRequiredVoteCount(int commitQuorum) {
-    return Math.max(1, isr.size() - commitQuorum + 1);
+    return isRecoveringFromLoss()
+        ? isr.size() - damaged.size()
+        : Math.max(1, isr.size() - commitQuorum + 1);
   }
 
   /** Returns whether {@code nodeId} is in the ISR and not damaged. */

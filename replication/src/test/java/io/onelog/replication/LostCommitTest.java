@@ -60,6 +60,31 @@ class LostCommitTest {
     }
   }
 
+  @Test
+  void shouldWaitForEveryRemainingReplicaWithCommitQuorumOfThree() {
+    TestCluster strict = new TestCluster(TestCluster.createOptions(3).withSeparateController());
+    int lostId = strict.getLeaderId();
+    int erasedId = strict.getFollowerIds().getFirst();
+    int stoppedId = strict.getFollowerIds().getLast();
+    strict.writeBatches(1);
+    strict.crashNode(stoppedId);
+    strict.runFor(SETTLE_DURATION);
+    List.of(lostId, erasedId).forEach(strict::crashNode);
+    strict.getHost(erasedId).getDisk().erase();
+    strict.getCluster().startNode(erasedId);
+    strict.runFor(SETTLE_DURATION);
+
+    strict
+        .getCluster()
+        .getMetadataCluster()
+        .executeCommand(erasedId, new Command.AcceptDataLoss(List.of(lostId)));
+    strict.runFor(SETTLE_DURATION);
+    assertThat(strict.getShard().hasLeader()).isFalse();
+    strict.getCluster().startNode(stoppedId);
+
+    assertThat(strict.waitForWritableLeader().getEndOffset()).isEqualTo(10);
+  }
+
   /** No identity file has recorded the last commit, so only the holder's vote protects it. */
   @Test
   void shouldWaitForVoteOfMemberThatIsStarting() {

@@ -17,7 +17,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "accept-loss",
     description = {
-      "Ends the wait for nodes that will not return, which can lose acknowledged data.",
+      "Ends the wait for nodes that will not return, or that run with an older or damaged data"
+          + " directory. This can lose acknowledged data.",
       "The running nodes continue from what they have. Messages, sessions, group offsets and"
           + " settings that only the given nodes hold are lost, and their offsets are used again."
           + " The command lists what may be lost before it asks for confirmation."

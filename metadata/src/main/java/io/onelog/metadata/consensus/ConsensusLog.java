@@ -2,6 +2,7 @@ package io.onelog.metadata.consensus;
 
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One voter's handle on the controller's replicated log. All methods and callbacks run on the main
@@ -53,7 +54,13 @@ public interface ConsensusLog {
     /** This voter no longer leads. Its undelivered entries may or may not commit. */
     void onLeadershipLost();
 
-    /** The stored log is unusable. Nothing more is delivered until {@link #open} with a new id. */
+    /** The voter has stopped or failed to start because of {@code failure}; null once it runs. */
+    void onFailureChanged(@Nullable String failure);
+
+    /**
+     * The voter fails to start although the disk is writable. The log retries and repeats this call
+     * until it succeeds, or until {@link #retireVoter}.
+     */
     void onStorageDamaged();
 
     /**

@@ -123,7 +123,6 @@ public final class Controller implements ConsensusLog.Listener {
         && version >= stateMachine.getVersion()
         && !voterTracker.getVoters().contains(messenger.getLocalEndpoint().nodeId())) {
       LOG.info("This node has left the voters, and stands by");
-      log.retireVoter();
       replaceVoterId();
     }
   }
@@ -217,9 +216,20 @@ public final class Controller implements ConsensusLog.Listener {
   }
 
   @Override
+  public void onFailureChanged(@Nullable String failure) {
+    identityManager.setLogFailure(failure);
+  }
+
+  /**
+   * The failure may be transient and common to all voters, and only a quorum can admit a new id.
+   */
+  @Override
   public void onStorageDamaged() {
-    replacedVoters.increment();
-    replaceVoterId();
+    if (identityManager.canReplaceVoter()) {
+      LOG.warn("Replacing the unusable consensus log; this node catches up before it votes");
+      replacedVoters.increment();
+      replaceVoterId();
+    }
   }
 
   @Override
@@ -228,6 +238,7 @@ public final class Controller implements ConsensusLog.Listener {
   }
 
   private void replaceVoterId() {
+    log.retireVoter();
     onLeadershipLost();
     isLogOpen = false;
     identityManager.replaceVoter(this::openLog);

@@ -132,7 +132,8 @@ public record DiskIdentity(
    * It continues from {@code witnessed}, so only nodes that know a later version conflict with it.
    */
   DiskIdentity withAcceptedRollback(DiskVersion witnessed, RandomGenerator random) {
-    return withDisk(createId(random), witnessed, consensusIndex)
+    DiskVersion continued = new DiskVersion(voterId(), witnessed.generation(), witnessed.runs());
+    return withDisk(createId(random), continued, consensusIndex)
         .withNewRun(witnessed.generation(), false, random);
   }
 

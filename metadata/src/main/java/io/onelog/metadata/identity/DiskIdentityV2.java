@@ -22,7 +22,7 @@ record DiskIdentityV2(
   /** The most by which a voter's file lagged a node that stopped at the same time. */
   private static final int MAX_WITNESS_LAG_GENERATIONS = 2;
 
-  private static final long UNKNOWN_VOTER_ID = 0;
+  static final long UNKNOWN_VOTER_ID = 0;
 
   DiskIdentity toCurrentFormat() {
     Map<Integer, DiskVersion> versions = new TreeMap<>();

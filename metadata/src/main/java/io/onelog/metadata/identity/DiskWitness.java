@@ -1,20 +1,28 @@
 package io.onelog.metadata.identity;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.protocol.DiskAnnouncement;
 import io.onelog.metadata.protocol.DiskState;
 import io.onelog.metadata.protocol.DiskVersion;
+import io.onelog.metadata.protocol.IdentityRequest;
+import io.onelog.metadata.protocol.VoterStatus;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** What this node has heard of the other nodes' data directories, directly or through others. */
 final class DiskWitness {
-  private record Contact(DiskState state, List<Integer> awaitedNodeIds, long receivedNanos) {}
+  private record Contact(
+      DiskState state, VoterStatus voter, List<Integer> awaitedNodeIds, long receivedNanos) {}
 
   private final EventLoop loop;
   private final long timeoutNanos;
@@ -49,15 +57,16 @@ final class DiskWitness {
   }
 
   /** Records that the unverified node {@code senderId} is running. */
-  void recordRequest(int senderId, List<Integer> awaitedNodeIds) {
-    recordContact(senderId, DiskState.UNVERIFIED, awaitedNodeIds);
+  void recordRequest(int senderId, IdentityRequest request) {
+    recordContact(senderId, request.state(), VoterStatus.UNKNOWN, request.awaitedNodeIds());
   }
 
   /**
    * Excludes {@code senderId} if its history conflicts with this node's, and otherwise readmits it.
    */
   void compareHistories(int senderId, DiskAnnouncement announcement) {
-    recordContact(senderId, announcement.state(), getAwaitedNodeIds(senderId));
+    recordContact(
+        senderId, announcement.state(), announcement.voter(), getAwaitedNodeIds(senderId));
     if (announcement.state() == DiskState.DIVERGED || hasConflict(announcement.versions())) {
       excludedNodeIds.add(senderId);
     } else {
@@ -127,8 +136,32 @@ final class DiskWitness {
         && isResponsive(nodeId)
         && switch (contact.state()) {
           case UNVERIFIED, VOUCHED, VERIFIED -> true;
-          case REPLACED, REGISTERED, DIVERGED -> false;
+          case REFUTED, REPLACED, REGISTERED, DIVERGED -> false;
         };
+  }
+
+  /** Returns whether the other nodes that follow a leader with their logs are a majority. */
+  boolean hasQuorumWithoutSelf(VoterSet voters) {
+    Map<Integer, VoterStatus> statuses = collectVoterStatuses();
+    statuses.values().removeIf(voter -> !voter.hasUsableLog() || !voter.isControllerReachable());
+    return VouchingRule.isMajority(voters, statuses::containsKey);
+  }
+
+  /** Returns a new map with an entry for each of {@link #listResponsiveNodeIds}. */
+  Map<Integer, DiskState> collectStates() {
+    return collectContacts(Contact::state);
+  }
+
+  /** Returns a new map with an entry for each of {@link #listResponsiveNodeIds}. */
+  Map<Integer, VoterStatus> collectVoterStatuses() {
+    return collectContacts(Contact::voter);
+  }
+
+  private <T> Map<Integer, T> collectContacts(Function<Contact, T> getValue) {
+    Map<Integer, T> values = new TreeMap<>();
+    listResponsiveNodeIds()
+        .forEach(id -> values.put(id, getValue.apply(requireNonNull(contacts.get(id)))));
+    return values;
   }
 
   /** Returns a new map from each waiting node to the nodes for which it waits. */
@@ -143,7 +176,8 @@ final class DiskWitness {
     Contact contact = contacts.get(nodeId);
     return contact != null
             && isResponsive(nodeId)
-            && (contact.state() == DiskState.UNVERIFIED || contact.state() == DiskState.VOUCHED)
+            && EnumSet.of(DiskState.UNVERIFIED, DiskState.REFUTED, DiskState.VOUCHED)
+                .contains(contact.state())
         ? contact.awaitedNodeIds()
         : List.of();
   }
@@ -173,9 +207,10 @@ final class DiskWitness {
         && echoedGenerations.getOrDefault(relayId, generation) <= generation;
   }
 
-  private void recordContact(int nodeId, DiskState state, List<Integer> awaitedNodeIds) {
+  private void recordContact(
+      int nodeId, DiskState state, VoterStatus voter, List<Integer> awaitedNodeIds) {
     detectOwnPause();
-    contacts.put(nodeId, new Contact(state, awaitedNodeIds, lastActiveNanos));
+    contacts.put(nodeId, new Contact(state, voter, awaitedNodeIds, lastActiveNanos));
   }
 
   private boolean hasConflict(Map<Integer, DiskVersion> announced) {

@@ -24,6 +24,7 @@ import io.onelog.metadata.protocol.DiskVersion;
 import io.onelog.metadata.protocol.IdentityRequest;
 import io.onelog.metadata.protocol.IdentityResponse;
 import io.onelog.metadata.protocol.LossAcceptance;
+import io.onelog.metadata.protocol.VoterStatus;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -73,7 +75,7 @@ public final class IdentityManager {
   private Consumer<DiskIdentity> verificationCallback = _ -> {};
   private LongSupplier walPosition;
 
-  /** The outcome of the verification, which {@link #createAnnouncement} refines. */
+  /** The outcome of the verification, which {@link #getState} refines. */
   private DiskState outcome = DiskState.UNVERIFIED;
 
   private List<Integer> loggedAwaitedNodeIds = List.of();
@@ -83,6 +85,7 @@ public final class IdentityManager {
   private boolean isStopPlanned;
   private long appliedIndex;
   private long incarnation;
+  private @Nullable String logFailure;
 
   /** Loads the identity file, which blocks. */
   public IdentityManager(
@@ -144,13 +147,25 @@ public final class IdentityManager {
     if (verifier != null && getClusterId() != 0 && !verifier.listAwaitedNodeIds().isEmpty()) {
       awaitedNodeIds.put(node.id(), verifier.listAwaitedNodeIds());
     }
+    Map<Integer, DiskState> states = witness.collectStates();
+    states.put(node.id(), getState());
+    Map<Integer, VoterStatus> voters = witness.collectVoterStatuses();
+    voters.put(node.id(), getVoterStatus());
+    Map<Integer, String> logFailures = new TreeMap<>();
+    voters.forEach((nodeId, voter) -> logFailures.compute(nodeId, (_, _) -> voter.logFailure()));
     return new DiskStatus(
         awaitedNodeIds,
         isDiverged() ? List.of(node.id()) : witness.listExcludedNodeIds(),
         witness.listResponsiveNodeIds(),
         voterTracker.getVoters().getNodeIds().stream()
             .filter(id -> id != node.id() && !witness.isResponsive(id))
-            .toList());
+            .toList(),
+        states.keySet().stream().filter(id -> states.get(id) != DiskState.REGISTERED).toList(),
+        states.keySet().stream()
+            .filter(
+                id -> states.get(id) == DiskState.REFUTED || states.get(id) == DiskState.REPLACED)
+            .toList(),
+        logFailures);
   }
 
   /** Returns whether a process of {@code nodeId} runs, and may still register with its votes. */
@@ -191,6 +206,19 @@ public final class IdentityManager {
     } else {
       writer.runAfterNextWrite(onDurable);
     }
+  }
+
+  /** Records why the local consensus log is not running, or null once it is. */
+  public void setLogFailure(@Nullable String failure) {
+    logFailure = failure;
+  }
+
+  /**
+   * Returns whether this node has no vote to lose, or the other voters can admit a new voter id.
+   */
+  public boolean canReplaceVoter() {
+    return !voterTracker.getVoters().contains(node.id())
+        || witness.hasQuorumWithoutSelf(voterTracker.getVoters());
   }
 
   /** Takes a new voter id, and calls {@code onDurable} once the old one cannot return. */
@@ -236,7 +264,7 @@ public final class IdentityManager {
     if (isDiverged()) {
       markDiverged("an earlier process has recorded that");
     } else {
-      verifier = new IdentityVerifier(loop, config, writer, voterTracker, witness::isExcluded);
+      verifier = new IdentityVerifier(loop, config, writer, voterTracker, witness);
       pollWitnesses();
     }
   }
@@ -260,13 +288,14 @@ public final class IdentityManager {
       voterTracker.queryVoters();
     }
     IdentityRequest request =
-        new IdentityRequest(requestId, getClusterId() == 0 ? List.of() : awaitedNodeIds);
+        new IdentityRequest(
+            requestId, getState(), getClusterId() == 0 ? List.of() : awaitedNodeIds);
     sendToWitnesses(verifier.collectWitnessIds(), request);
     loop.schedule(config.heartbeatInterval().dividedBy(4), this::pollWitnesses);
   }
 
   private void onRequest(Endpoint sender, IdentityRequest request) {
-    witness.recordRequest(sender.nodeId(), request.awaitedNodeIds());
+    witness.recordRequest(sender.nodeId(), request);
     MetadataClient metadata = requireNonNull(client);
     ClusterMetadata image = (metadata.getIncarnation() == 0 ? savedView : metadata).getMetadata();
     messenger.send(
@@ -279,8 +308,7 @@ public final class IdentityManager {
             witness.listInterruptedNodeIds(sender.nodeId()),
             loop.getMonotonicNanos() < acceptedLossEndNanos ? acceptedLossNodeIds : List.of(),
             IsrPeers.computePeers(image, sender.nodeId()),
-            image.getMembership().removedIds(),
-            metadata.isControllerReachable()));
+            image.getMembership().removedIds()));
   }
 
   private void onResponse(Endpoint sender, IdentityResponse response) {
@@ -342,7 +370,7 @@ public final class IdentityManager {
       isOlderCopy = true;
       replacedDisks.increment();
       LOG.warn(
-          "The data directory of nodeId={} is empty or an older copy; it catches up before it votes",
+          "The data directory of nodeId={} is empty or an older copy; it catches up before it votes, and waits until the other voters have a quorum. If that wait lasts, see `onelog health`",
           node.id());
     }
     DiskIdentity verified = verifier.decideIdentity();
@@ -390,6 +418,10 @@ public final class IdentityManager {
   private void announceVersions() {
     Set<Integer> nodeIds = new TreeSet<>(voterTracker.getVoters().getNodeIds());
     nodeIds.addAll(getDurableIdentity().evidence().isrPeers().keySet());
+    if (isDiverged()) {
+      // It may have left every ISR, and the health of each node must name it.
+      nodeIds.addAll(witness.copyVersions().keySet());
+    }
     sendToWitnesses(nodeIds, createAnnouncement());
   }
 
@@ -405,13 +437,24 @@ public final class IdentityManager {
   private DiskAnnouncement createAnnouncement() {
     Map<Integer, DiskVersion> versions = witness.copyVersions();
     versions.put(node.id(), getDurableIdentity().version());
-    DiskState state = outcome;
-    if (verifier != null && verifier.isVouched()) {
-      state = DiskState.VOUCHED;
-    } else if (incarnation > 0 && !isDiverged()) {
-      state = DiskState.REGISTERED;
+    return new DiskAnnouncement(getClusterId(), getState(), versions, getVoterStatus());
+  }
+
+  private DiskState getState() {
+    if (verifier != null && isOlderCopy) {
+      return DiskState.REFUTED;
     }
-    return new DiskAnnouncement(getClusterId(), state, versions);
+    if (verifier != null && verifier.isVouched()) {
+      return DiskState.VOUCHED;
+    }
+    return incarnation > 0 && !isDiverged() ? DiskState.REGISTERED : outcome;
+  }
+
+  private VoterStatus getVoterStatus() {
+    return new VoterStatus(
+        writer.getCurrentIdentity().consensusIndex(),
+        logFailure,
+        requireNonNull(client).isControllerReachable());
   }
 
   /** Keeps nodes with conflicting histories apart: their terms and epochs name other entries. */

@@ -34,7 +34,7 @@ final class IdentityVerifier {
   private final IdentityWriter writer;
   private final long maxAnnouncedGeneration;
   private final VoterTracker voterTracker;
-  private final IntPredicate isExcluded;
+  private final DiskWitness witness;
   private final long startNanos;
 
   /**
@@ -52,20 +52,19 @@ final class IdentityVerifier {
   /** The last time at which no majority of the voters was vouched for. */
   private long lastMinorityNanos;
 
-  /** {@code isExcluded} tests whether a node's history conflicts with this node's. */
   IdentityVerifier(
       EventLoop loop,
       MetadataConfig config,
       IdentityWriter writer,
       VoterTracker voterTracker,
-      IntPredicate isExcluded) {
+      DiskWitness witness) {
     this.loop = loop;
     this.timeoutNanos = config.failureTimeout().toNanos();
     this.writer = writer;
     this.stored = writer.getDurableIdentity();
     this.maxAnnouncedGeneration = writer.getMaxAnnouncedGeneration();
     this.voterTracker = voterTracker;
-    this.isExcluded = isExcluded;
+    this.witness = witness;
     this.startNanos = loop.getMonotonicNanos();
     this.lastMinorityNanos = startNanos;
     setIsrPeers(stored.evidence().isrPeers());
@@ -76,9 +75,9 @@ final class IdentityVerifier {
     responseNanos.put(nodeId, loop.getMonotonicNanos());
     if (response.getClusterId() == stored.clusterId()) {
       acceptLoss(response.acceptedLossNodeIds());
-      if (response.isImageCurrent()) {
+      if (response.disks().voter().isControllerReachable()) {
         setIsrPeers(response.isrPeers());
-      } else if (!isExcluded.test(nodeId)) {
+      } else if (!witness.isExcluded(nodeId)) {
         replaceRemovedPeers(response);
       }
     }
@@ -212,17 +211,24 @@ final class IdentityVerifier {
   }
 
   /**
-   * An older copy gives up its voter id, unless the other voters have no quorum without an absent
-   * one. It then waits with them, so that an operator can still choose to continue from the copy.
+   * An older copy gives up its voter id only while the other voters have a quorum, which can admit
+   * the new one. Otherwise it waits, so that an operator can still choose to continue from the
+   * copy.
    */
   private @Nullable DiskIdentity decideOlderCopy(VouchingRule rule) {
     DiskVersion witnessed = rule.findWitnessedVersion();
+    boolean isVoterIdReplaced =
+        witnessed.voterId() != stored.voterId()
+            && witnessed.voterId() != DiskIdentityV2.UNKNOWN_VOTER_ID;
     if (!getVoters().contains(stored.nodeId())
-        || witnessed.voterId() != stored.voterId()
-        || isMajority(responses::containsKey)) {
+        || isVoterIdReplaced
+        || witness.hasQuorumWithoutSelf(getVoters())) {
       return stored.withNewDisk(witnessed, loop.getRandom());
     }
-    if (!listAbsentVoters().isEmpty()) {
+    boolean isLossAccepted =
+        listAbsentVoters().isEmpty()
+            && getVoters().getNodeIds().stream().anyMatch(acceptedLossNodeIds::contains);
+    if (!isLossAccepted || !rule.isInNewestMajority()) {
       return null;
     }
     LOG.warn(
@@ -245,7 +251,7 @@ final class IdentityVerifier {
   private VouchingRule createRule() {
     Map<Integer, IdentityResponse> witnesses = new TreeMap<>(responses);
     witnesses.values().removeIf(response -> response.getClusterId() == 0);
-    witnesses.keySet().removeIf(id -> isInAnotherCluster(id) || isExcluded.test(id));
+    witnesses.keySet().removeIf(id -> isInAnotherCluster(id) || witness.isExcluded(id));
     return new VouchingRule(stored, getVoters(), isrPeerIds, witnesses, this::isAbsent);
   }
 

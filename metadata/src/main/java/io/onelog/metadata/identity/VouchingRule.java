@@ -52,6 +52,25 @@ record VouchingRule(
     return findWitnessedVersion().generation() > stored.generation();
   }
 
+  /**
+   * Returns whether the voters with current or newer logs need the vote of this older copy. Only a
+   * bare majority keeps its votes, so that no election can pass over the newest log.
+   */
+  boolean isInNewestMajority() {
+    return !voters.isQuorum(this::hasPreferredLog);
+  }
+
+  private boolean hasPreferredLog(int nodeId) {
+    IdentityResponse witness = witnesses.get(nodeId);
+    if (witness == null || !witness.disks().voter().hasUsableLog()) {
+      return false;
+    }
+    long appliedIndex = witness.disks().voter().appliedIndex();
+    return !isInState(nodeId, DiskState.REFUTED)
+        || appliedIndex > stored.consensusIndex()
+        || (appliedIndex == stored.consensusIndex() && nodeId > stored.nodeId());
+  }
+
   /** Returns the absent nodes with which this one could have committed without any witness. */
   Set<Integer> findPossibleHolders() {
     Set<Integer> holderIds = new TreeSet<>(isrPeerIds);

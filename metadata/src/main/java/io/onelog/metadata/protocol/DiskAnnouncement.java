@@ -12,5 +12,6 @@ import java.util.Map;
  * @param versions by node id, the latest that the sender has witnessed, and its own durable one
  */
 @TypeId(143)
-public record DiskAnnouncement(long clusterId, DiskState state, Map<Integer, DiskVersion> versions)
+public record DiskAnnouncement(
+    long clusterId, DiskState state, Map<Integer, DiskVersion> versions, VoterStatus voter)
     implements Message {}

@@ -2,8 +2,10 @@ package io.onelog.metadata.protocol;
 
 /** How far a process has got with the verification of its data directory. */
 public enum DiskState {
-  /** No node has vouched for the directory, or it is known to be an older copy. */
+  /** No node has vouched for the directory. */
   UNVERIFIED,
+  /** The directory is known to be an older copy, and still has its voter id. */
+  REFUTED,
   /** A node has vouched for the directory, which now needs a majority of such voters. */
   VOUCHED,
   /** The directory was empty or older. It has a new disk id, and no vote yet. */

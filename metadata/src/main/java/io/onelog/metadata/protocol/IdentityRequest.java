@@ -11,4 +11,5 @@ import java.util.List;
  * @param awaitedNodeIds the absent nodes for which the sender waits, for health reports
  */
 @TypeId(105)
-public record IdentityRequest(long requestId, List<Integer> awaitedNodeIds) implements Message {}
+public record IdentityRequest(long requestId, DiskState state, List<Integer> awaitedNodeIds)
+    implements Message {}

@@ -18,7 +18,6 @@ import java.util.Map;
  * @param isrPeers the nodes that share an ISR with the asking node, with their addresses, in the
  *     latest image that the answering node has
  * @param removedNodeIds the removed nodes in that image
- * @param isImageCurrent whether the answering node reaches the controller
  */
 @TypeId(106)
 public record IdentityResponse(
@@ -29,8 +28,7 @@ public record IdentityResponse(
     List<Integer> interruptedNodeIds,
     List<Integer> acceptedLossNodeIds,
     Map<Integer, HostPort> isrPeers,
-    List<Integer> removedNodeIds,
-    boolean isImageCurrent)
+    List<Integer> removedNodeIds)
     implements Message {
   /** Returns 0 if the answering node belongs to no cluster yet. */
   public long getClusterId() {

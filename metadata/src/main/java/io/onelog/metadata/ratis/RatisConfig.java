@@ -34,7 +34,7 @@ public record RatisConfig(
   private static final int PREALLOCATED_BYTES = 128 << 10;
   private static final int MAX_APPEND_BYTES = ConsensusLog.MAX_ENTRY_BYTES + (64 << 10);
 
-  RaftProperties toProperties(Path storageDirectory) {
+  RaftProperties toProperties(Path storageDirectory, Log.CorruptionPolicy corruptionPolicy) {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new MessengerRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
@@ -65,9 +65,7 @@ public record RatisConfig(
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
     // Logging the commit index would double the syncs per entry.
     Log.setLogMetadataEnabled(properties, false);
-    // A power loss may tear the tail on every voter at once, so it is cut instead of refused.
-    // Membership.minimumIndex detects a cut that loses more.
-    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+    Log.setCorruptionPolicy(properties, corruptionPolicy);
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgeGap(properties, 1);
 

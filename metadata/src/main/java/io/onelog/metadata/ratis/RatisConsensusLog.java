@@ -9,6 +9,7 @@ import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -318,6 +320,14 @@ public final class RatisConsensusLog implements ConsensusLog {
     }
   }
 
+  /** Returns whether a system call has caused {@code failure}, and not the contents of a file. */
+  private static boolean isSystemError(Throwable failure) {
+    StackTraceElement[] frames = failure.getStackTrace();
+    return failure instanceof FileSystemException
+        || (failure instanceof IOException && frames.length > 0 && frames[0].isNativeMethod())
+        || (failure.getCause() != null && isSystemError(failure.getCause()));
+  }
+
   /** The life of one voter id in this process, across restarts of its server. */
   private final class Run implements ListenerStateMachine.Events {
     private final Membership membership;
@@ -329,8 +339,14 @@ public final class RatisConsensusLog implements ConsensusLog {
     private long readyTerm;
     private long leadingTerm;
     private boolean isRestarting;
+    private @Nullable String reportedFailure;
+
+    /** Belongs to the control thread. */
+    private LogExpectation expectation;
 
     Run(Membership membership, Listener listener) {
+      long appliedIndex = membership.minimumIndex();
+      this.expectation = new LogExpectation(appliedIndex > 0, appliedIndex, appliedIndex);
       this.membership = membership;
       this.listener = listener;
     }
@@ -357,8 +373,7 @@ public final class RatisConsensusLog implements ConsensusLog {
     @Override
     public void onLogFailed(Throwable cause) {
       if (equals(run) && !isRestarting) {
-        LOG.warn("The voter cannot write its log and will restart: {}", cause.toString());
-        scheduleRestart();
+        scheduleRestart("cannot write the log: " + cause);
       }
     }
 
@@ -382,8 +397,7 @@ public final class RatisConsensusLog implements ConsensusLog {
         checkProgress(current);
       }
       if (current != null && !isRestarting && !current.getInfo().isAlive()) {
-        LOG.warn("The voter has stopped and will restart");
-        scheduleRestart();
+        scheduleRestart("the server has closed itself after an error");
       }
     }
 
@@ -405,22 +419,51 @@ public final class RatisConsensusLog implements ConsensusLog {
     }
 
     /**
-     * Runs on the control thread. Giving up a voter id costs the cluster a vote, and a full disk
-     * may strike all voters at once. So a failure counts as damage only if it repeats on a disk
-     * that was writable both before and after.
+     * Runs on the control thread. A failure counts as damage only if it repeats on a disk that was
+     * writable both before and after.
+     *
+     * <p>A power loss may tear the tail on every voter at once, so the second attempt cuts the log
+     * at an invalid entry, and {@link #expectation} detects a cut that loses more. Ratis would also
+     * cut it at a read error, so no such attempt follows an error of the operating system.
      */
     void startVoter() {
-      if (!tryStartVoter()
-          && directories.isWritable()
-          && !tryStartVoter()
-          && directories.isWritable()) {
-        executeIfCurrent(listener::onStorageDamaged);
-        return;
+      Exception failure = tryStartVoter(CorruptionPolicy.EXCEPTION);
+      boolean wasWritable = failure != null && directories.isWritable();
+      if (failure != null && wasWritable) {
+        failure =
+            tryStartVoter(
+                isSystemError(failure)
+                    ? CorruptionPolicy.EXCEPTION
+                    : CorruptionPolicy.WARN_AND_RETURN);
       }
-      if (voter == null) {
-        loop.execute(this::scheduleRestart);
+      if (failure == null) {
+        executeIfCurrent(() -> reportFailure(null));
+      } else {
+        String reason =
+            "cannot start in " + directories.getDirectory(membership.voterId()) + ": " + failure;
+        executeIfCurrent(() -> scheduleRestart(reason));
       }
-      executeIfCurrent(listener::onOpened);
+      boolean isDamaged = failure != null && wasWritable && directories.isWritable();
+      executeIfCurrent(isDamaged ? listener::onStorageDamaged : listener::onOpened);
+    }
+
+    /** Runs on the control thread. */
+    private void restartVoter() {
+      RatisVoter previous = voter;
+      stopVoter();
+      if (previous != null) {
+        expectation = previous.createExpectation(expectation);
+      }
+      loop.execute(() -> isRestarting = false);
+      startVoter();
+    }
+
+    private void reportFailure(@Nullable String failure) {
+      if (failure != null && !failure.equals(reportedFailure)) {
+        LOG.warn("The voter is not running and will restart: {}", failure);
+      }
+      reportedFailure = failure;
+      listener.onFailureChanged(failure);
     }
 
     /** Runs {@code callback} on the main loop, unless this voter id has been replaced by then. */
@@ -433,7 +476,8 @@ public final class RatisConsensusLog implements ConsensusLog {
           });
     }
 
-    private boolean tryStartVoter() {
+    /** Returns the failure, or null if the voter runs. */
+    private @Nullable Exception tryStartVoter(CorruptionPolicy corruptionPolicy) {
       Path directory = directories.getDirectory(membership.voterId());
       VoterStorage storage = new VoterStorage(directory, membership.clusterId());
       try {
@@ -443,31 +487,28 @@ public final class RatisConsensusLog implements ConsensusLog {
                 storage,
                 messenger.getLocalEndpoint().nodeId(),
                 membership,
+                expectation,
+                corruptionPolicy,
                 channel,
                 new ListenerStateMachine(loop, listenerExecutor, listener, this, storage));
-        return true;
+        return null;
       } catch (IOException | RuntimeException failure) {
-        LOG.warn("Cannot start the voter in {}: {}", directory, failure.toString());
-        return false;
+        return failure;
       }
     }
 
-    private void scheduleRestart() {
+    private void scheduleRestart(String reason) {
       if (isRestarting) {
         return;
       }
       isRestarting = true;
+      reportFailure(reason);
       restarts.increment();
       loop.schedule(
           RESTART_DELAY,
           () -> {
             if (equals(run)) {
-              controlThread.execute(
-                  () -> {
-                    stopVoter();
-                    loop.execute(() -> isRestarting = false);
-                    startVoter();
-                  });
+              controlThread.execute(this::restartVoter);
             }
           });
     }

@@ -27,6 +27,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -59,6 +60,8 @@ final class RatisVoter {
       VoterStorage storage,
       int nodeId,
       ConsensusLog.Membership membership,
+      LogExpectation expectation,
+      CorruptionPolicy corruptionPolicy,
       RpcChannel channel,
       StateMachine stateMachine)
       throws IOException {
@@ -69,20 +72,20 @@ final class RatisVoter {
             .toList();
     RaftGroupId groupId = storage.getGroupId();
     MessengerRpc rpc =
-        new MessengerRpc(channel, storage, new CommittedEntryGuard(membership.minimumIndex()));
+        new MessengerRpc(channel, storage, new CommittedEntryGuard(expectation.appliedIndex()));
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(self.getId())
             .setGroup(RaftGroup.valueOf(groupId, founders.contains(self) ? founders : List.of()))
-            .setOption(storage.prepareStart())
-            .setProperties(config.toProperties(storage.getDirectory()))
+            .setOption(storage.prepareStart(!expectation.isFormatted()))
+            .setProperties(config.toProperties(storage.getDirectory(), corruptionPolicy))
             .setParameters(MessengerRpcType.createParameters(rpc))
             .setStateMachine(stateMachine)
             .build();
     try {
       server.start();
       RatisVoter voter = new RatisVoter(server, server.getDivision(groupId), rpc);
-      voter.verifyLog(membership.minimumIndex());
+      voter.verifyLog(expectation.flushIndex());
       storage.syncParents();
       rpc.enable();
       return voter;
@@ -211,6 +214,13 @@ final class RatisVoter {
             nextCallId.incrementAndGet(),
             null,
             timeout.toMillis()));
+  }
+
+  /** Returns what the next server must recover. This one must be closed. */
+  LogExpectation createExpectation(LogExpectation previous) {
+    long appliedIndex = Math.max(previous.appliedIndex(), getInfo().getLastAppliedIndex());
+    return new LogExpectation(
+        true, appliedIndex, Math.max(appliedIndex, division.getRaftLog().getFlushIndex()));
   }
 
   void close() throws IOException {

@@ -1,6 +1,8 @@
 package io.onelog.metadata.ratis;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +32,24 @@ final class VoterDirectories {
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.toList()) {
         syncPath(path);
+      }
+    }
+  }
+
+  /**
+   * Opens each file under {@code directory} for writing, and reads it. Ratis would ignore an
+   * unreadable configuration, and name no file in its other errors.
+   */
+  static void checkAccess(Path directory) throws IOException {
+    try (Stream<Path> paths =
+        Files.find(directory, Integer.MAX_VALUE, (_, attributes) -> !attributes.isDirectory())) {
+      for (Path path : paths.toList()) {
+        try (FileChannel channel =
+            FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+          Channels.newInputStream(channel).transferTo(OutputStream.nullOutputStream());
+        } catch (IOException failure) {
+          throw new IOException("cannot read and write " + path + ": " + failure, failure);
+        }
       }
     }
   }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -38,12 +40,21 @@ final class VoterStorage {
     return groupId;
   }
 
-  /** Makes formatted storage durable, and empties any other. */
-  StartupOption prepareStart() throws IOException {
-    if (Files.exists(groupDirectory.resolve("current/raft-meta"))) {
+  /**
+   * Makes formatted storage durable, and empties any other if {@code mayFormat}.
+   *
+   * @throws IOException if a file cannot be read or written, or required storage is missing
+   */
+  StartupOption prepareStart(boolean mayFormat) throws IOException {
+    Path metaFile = groupDirectory.resolve("current/raft-meta");
+    if (!Files.notExists(metaFile, LinkOption.NOFOLLOW_LINKS)) {
+      VoterDirectories.checkAccess(directory);
       // Ratis treats what it recovers as durable, but after a crash it may be in the page cache.
       VoterDirectories.syncTree(directory);
       return StartupOption.RECOVER;
+    }
+    if (!mayFormat) {
+      throw new NoSuchFileException(metaFile.toString());
     }
     FileUtils.deleteFully(directory);
     Files.createDirectories(directory);

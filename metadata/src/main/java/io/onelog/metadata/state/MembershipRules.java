@@ -27,6 +27,7 @@ final class MembershipRules {
       case Command.RemoveNode remove -> removeNode(state, remove.nodeId());
       case Command.SetVoter voter -> VoterRules.setVoter(state, voter.nodeId(), voter.isVoter());
       case Command.MoveShard move -> MoveRules.moveShard(state, move.shardId(), move.replicas());
+      case Command.AcceptDataLossV1 loss -> DataLossRules.acceptDataLossV1(state, loss.nodeIds());
       case Command.AcceptDataLoss loss -> DataLossRules.acceptDataLoss(state, loss.nodeIds());
       case Command.SetBalancing balancing -> {
         state.setMembership(state.getMembership().withBalancing(balancing.isEnabled()));

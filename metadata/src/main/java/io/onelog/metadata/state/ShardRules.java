@@ -31,7 +31,14 @@ final class ShardRules {
           "%s elects an ineligible replica of %s",
           record,
           shard);
-      state.putShard(record.shardId(), shard.withLeader(winner.id()));
+      ShardInfo elected = shard.withLeader(winner.id());
+      // After a loss, the other logs count only once they have caught up with the winner's.
+      state.putShard(
+          record.shardId(),
+          shard.isRecoveringFromLoss()
+              ? elected.withIsr(
+                  shard.isr(), shard.isr().stream().filter(id -> id != winner.id()).toList())
+              : elected);
     }
   }
 
@@ -92,7 +99,8 @@ final class ShardRules {
   static ShardInfo revokeAuthority(ShardInfo shard, int nodeId) {
     boolean hasAuthority =
         shard.hasLeader() ? shard.leaderId() == nodeId : shard.isIntactIsrMember(nodeId);
-    return hasAuthority ? shard.withElection(NO_NODE, NO_NODE) : shard;
+    int successorId = shard.isRecoveringFromLoss() ? ShardInfo.GREATEST_LOG : NO_NODE;
+    return hasAuthority ? shard.withElection(successorId, NO_NODE) : shard;
   }
 
   /**
@@ -100,6 +108,10 @@ final class ShardRules {
    * a proposal in flight that would add it on the strength of the data that it has lost.
    */
   static ShardInfo markDamaged(ShardInfo shard, int nodeId) {
+    if (shard.isRecoveringFromLoss() && shard.isIntactIsrMember(nodeId)) {
+      // The operator has not accepted this further loss.
+      return shard.withElection(NO_NODE, NO_NODE).withIsr(shard.isr(), shard.isr());
+    }
     List<Integer> damaged =
         shard.isr().stream().filter(id -> id == nodeId || shard.damaged().contains(id)).toList();
     return revokeAuthority(shard, nodeId).withIsr(shard.isr(), damaged);

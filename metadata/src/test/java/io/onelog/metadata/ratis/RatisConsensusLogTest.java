@@ -539,7 +539,7 @@ class RatisConsensusLogTest {
     }
   }
 
-  private static void waitUntil(BooleanSupplier condition) {
+  static void waitUntil(BooleanSupplier condition) {
     assertThat(tryWaitUntil(condition, TIMEOUT)).as("condition within %s", TIMEOUT).isTrue();
   }
 

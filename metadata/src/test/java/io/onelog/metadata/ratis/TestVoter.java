@@ -27,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.server.RaftServer;
+import org.jspecify.annotations.Nullable;
 
 /** A Ratis voter on its own loop and loopback socket, whose state is the list of its entries. */
 final class TestVoter implements ConsensusLog.Listener {
@@ -44,6 +45,7 @@ final class TestVoter implements ConsensusLog.Listener {
   volatile boolean isOpen;
   volatile boolean isLeader;
   volatile boolean isDamaged;
+  volatile @Nullable String logFailure;
   volatile boolean isDiverged;
   volatile boolean hasLoadedSnapshot;
   volatile boolean isDelayingAdmissions;
@@ -227,6 +229,11 @@ final class TestVoter implements ConsensusLog.Listener {
   @Override
   public void onLeadershipLost() {
     isLeader = false;
+  }
+
+  @Override
+  public void onFailureChanged(@Nullable String failure) {
+    logFailure = failure;
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.onelog.testkit.SimulatedDisk;
 import io.onelog.testkit.Simulator;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -121,6 +122,33 @@ class DiskIdentityTest extends ClusterTestBase {
   }
 
   @Test
+  void shouldKeepVoterIdsOfMajorityWhoseLogsAreUnreadable() {
+    startAndRun();
+    List<Long> voterIds = Stream.of(0, 1).map(this::getVoterId).toList();
+    voterIds.forEach(voterId -> cluster.getConsensus().setLogUnreadable(voterId, true));
+    List.of(0, 1).forEach(this::crashNode);
+    List.of(0, 1).forEach(cluster::startNode);
+    simulator.runFor(TIMEOUT);
+
+    assertThat(Stream.of(0, 1).map(this::getVoterId)).isEqualTo(voterIds);
+    assertThat(cluster.getNode(2).getClient().getDiskStatus().logFailures()).containsOnlyKeys(0, 1);
+
+    voterIds.forEach(voterId -> cluster.getConsensus().setLogUnreadable(voterId, false));
+    cluster.waitUntilReady();
+  }
+
+  @Test
+  void shouldReplaceUnreadableLogWhileOtherVotersHaveQuorum() {
+    startAndRun();
+    cluster.getConsensus().setLogUnreadable(getVoterId(0), true);
+    crashNode(0);
+    startAndRegister(0);
+    crashNode(1);
+
+    assertThat(cluster.executeCommand(0, new Command.Barrier()).isOk()).isTrue();
+  }
+
+  @Test
   void shouldKeepRaisingGenerationOnFullDiskAndAfterFailedSync() {
     startAndRun();
     getDisk(2).setCapacityBytes(getDisk(2).getUsedBytes());
@@ -152,6 +180,10 @@ class DiskIdentityTest extends ClusterTestBase {
     cluster.startNode(2);
     assertThatThrownBy(() -> simulator.runFor(TIMEOUT))
         .hasStackTraceContaining("belongs to nodeId=1, not nodeId=2");
+  }
+
+  private long getVoterId(int nodeId) {
+    return cluster.getNode(nodeId).service().getIdentityManager().getDurableIdentity().voterId();
   }
 
   private void startAndRun() {

@@ -5,6 +5,7 @@ import io.onelog.metadata.consensus.ConsensusLog;
 import io.onelog.transport.Messenger;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
  */
 public final class SimulatedConsensus {
   private final Map<Long, Group> groups = new HashMap<>();
+  private final Set<Long> unreadableVoterIds = new HashSet<>();
 
   /** The state that one cluster's voters have agreed on. */
   static final class Group {
@@ -64,6 +66,19 @@ public final class SimulatedConsensus {
   /** Returns the number of committed entries in all clusters. */
   public int getEntryCount() {
     return groups.values().stream().mapToInt(group -> group.committed.size()).sum();
+  }
+
+  /** Sets whether each start of the voter {@code voterId} fails, as with an unreadable file. */
+  public void setLogUnreadable(long voterId, boolean isUnreadable) {
+    if (isUnreadable) {
+      unreadableVoterIds.add(voterId);
+    } else {
+      unreadableVoterIds.remove(voterId);
+    }
+  }
+
+  boolean isLogUnreadable(long voterId) {
+    return unreadableVoterIds.contains(voterId);
   }
 
   Group getGroup(ConsensusLog.Membership membership) {

@@ -4,6 +4,7 @@ import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.codec.TypeId;
 import io.onelog.core.loop.BudgetedJob;
+import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.net.Listener;
 import io.onelog.metadata.ShardInfo;
@@ -43,6 +44,7 @@ final class SimulatedConsensusLog implements ConsensusLog, PeerListener {
   private final EventLoop loop;
   private final Messenger messenger;
   private @Nullable Voter voter;
+  private Cancellable retryTimer = () -> {};
 
   SimulatedConsensusLog(SimulatedConsensus consensus, EventLoop loop, Messenger messenger) {
     this.consensus = consensus;
@@ -57,8 +59,18 @@ final class SimulatedConsensusLog implements ConsensusLog, PeerListener {
 
   @Override
   public void open(Membership membership, Listener listener) {
+    if (consensus.isLogUnreadable(membership.voterId())) {
+      retryTimer = loop.schedule(Duration.ofSeconds(1), () -> open(membership, listener));
+      loop.execute(() -> listener.onFailureChanged("the log is unreadable"));
+      loop.execute(listener::onStorageDamaged);
+      return;
+    }
     voter = new Voter(membership, listener);
-    loop.execute(listener::onOpened);
+    loop.execute(
+        () -> {
+          listener.onFailureChanged(null);
+          listener.onOpened();
+        });
   }
 
   @Override
@@ -81,6 +93,7 @@ final class SimulatedConsensusLog implements ConsensusLog, PeerListener {
 
   @Override
   public void retireVoter() {
+    retryTimer.cancel();
     voter = null;
   }
 

@@ -18,6 +18,9 @@ import java.util.Objects;
 final class DataLossRoutes {
   private final ApiContext context;
 
+  /** The nodes of an unfinished acceptance, which recover while the client repeats its request. */
+  private volatile List<Integer> recoveringIds = List.of();
+
   DataLossRoutes(ApiContext context) {
     this.context = context;
   }
@@ -35,8 +38,12 @@ final class DataLossRoutes {
     }
     request.setChangeDescription(selection.toString());
     ClusterSnapshot snapshot = context.queries().takeSnapshot();
-    lostIds.forEach(nodeId -> requireAbsentNode(snapshot, nodeId));
+    if (!selection.accept() || !lostIds.equals(recoveringIds)) {
+      lostIds.forEach(nodeId -> requireLostNode(snapshot, nodeId));
+    }
+    DataLossReport report = describeLoss(snapshot, lostIds);
     if (selection.accept()) {
+      recoveringIds = report.pendingWork().isEmpty() ? List.of() : lostIds;
       MetadataClient client = context.node().getMetadataService().getClient();
       context
           .mainLoop()
@@ -45,18 +52,47 @@ final class DataLossRoutes {
                 client.stopWaitingFor(lostIds);
                 return lostIds;
               });
+      ClusterMetadata metadata = snapshot.getMetadata();
       if (snapshot.isControllerReachable()
-          && lostIds.stream().noneMatch(snapshot.getMetadata()::isAlive)) {
-        context.mainLoop().submitCommand(new Command.AcceptDataLoss(lostIds));
+          && lostIds.stream().allMatch(id -> isStateRecorded(snapshot, id))) {
+        List<Integer> affectedIds =
+            lostIds.stream()
+                .filter(
+                    id ->
+                        !metadata.isAlive(id)
+                            || !listWaitingShards(snapshot, List.of(id)).isEmpty())
+                .toList();
+        if (!listWaitingShards(snapshot, affectedIds).isEmpty()) {
+          context.mainLoop().submitCommand(new Command.AcceptDataLoss(affectedIds));
+        }
       }
     }
-    return describeLoss(snapshot, lostIds);
+    return report;
   }
 
-  private static void requireAbsentNode(ClusterSnapshot snapshot, int nodeId) {
-    if (nodeId == snapshot.getLocalNodeId()
+  private static boolean isRunning(ClusterSnapshot snapshot, int nodeId) {
+    return nodeId == snapshot.getLocalNodeId()
         || snapshot.getDiskStatus().responsiveNodeIds().contains(nodeId)
-        || snapshot.findReport(nodeId) != null) {
+        || snapshot.findReport(nodeId) != null;
+  }
+
+  /** Returns whether the metadata shows the death of {@code nodeId}, or its running process. */
+  private static boolean isStateRecorded(ClusterSnapshot snapshot, int nodeId) {
+    return snapshot.getMetadata().isAlive(nodeId) == isRunning(snapshot, nodeId)
+        && !snapshot.getDiskStatus().unregisteredNodeIds().contains(nodeId);
+  }
+
+  private static List<String> listWaitingShards(ClusterSnapshot snapshot, List<Integer> lostIds) {
+    return DiskProblems.listWaitingShards(
+        snapshot.getMetadata(), lostIds, id -> isRunning(snapshot, id));
+  }
+
+  private static void requireLostNode(ClusterSnapshot snapshot, int nodeId) {
+    if (snapshot.getDiskStatus().outdatedNodeIds().contains(nodeId)
+        || !listWaitingShards(snapshot, List.of(nodeId)).isEmpty()) {
+      return;
+    }
+    if (isRunning(snapshot, nodeId)) {
       throw new ApiException(
           ApiException.Code.CONFLICT, "node " + nodeId + " is running, so its data is not lost");
     }
@@ -86,7 +122,15 @@ final class DataLossRoutes {
                 pendingWork.add("node " + nodeId + " waits for nodes " + awaitedIds);
               }
             });
-    List<String> shardNames = DiskProblems.listWaitingShards(metadata, lostIds);
+    for (int nodeId : disks.outdatedNodeIds()) {
+      if (lostIds.contains(nodeId)) {
+        losses.add(
+            "the data directory of node %d is empty or an older copy: every message, session change, group offset, and change of streams, users or rules that it lacks and no other node holds"
+                .formatted(nodeId));
+        pendingWork.add("node " + nodeId + " has not rejoined");
+      }
+    }
+    List<String> shardNames = listWaitingShards(snapshot, lostIds);
     if (!shardNames.isEmpty()) {
       losses.add(
           "every record after the longest remaining replica of " + String.join(", ", shardNames));
@@ -100,9 +144,8 @@ final class DataLossRoutes {
       pendingWork.add("the controller has no leader");
     }
     for (NodeInfo node : metadata.getNodes()) {
-      if (lostIds.contains(node.id())
-          ? node.alive()
-          : !node.alive() && disks.responsiveNodeIds().contains(node.id())) {
+      if ((lostIds.contains(node.id()) || disks.responsiveNodeIds().contains(node.id()))
+          && !isStateRecorded(snapshot, node.id())) {
         pendingWork.add("the controller has not recorded the state of node " + node.id());
       }
     }

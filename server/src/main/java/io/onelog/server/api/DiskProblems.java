@@ -8,6 +8,10 @@ import io.onelog.server.api.Health.Problem;
 import io.onelog.server.api.Health.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** The health problems that name the nodes for which the cluster waits, and diverged nodes. */
 final class DiskProblems {
@@ -36,12 +40,42 @@ final class DiskProblems {
               "voters_silent",
               "the controller waits for voters " + disks.silentVoterIds()));
     }
+    if (!snapshot.isControllerReachable()
+        && !disks.outdatedNodeIds().isEmpty()
+        && disks.silentVoterIds().isEmpty()) {
+      problems.add(
+          new Problem(
+              Status.UNAVAILABLE,
+              "disks_outdated",
+              "nodes %s have empty or older data directories, and wait for a quorum of the other voters%s"
+                  .formatted(
+                      disks.outdatedNodeIds(), formatAcceptanceAdvice(disks.outdatedNodeIds()))));
+    }
+    disks
+        .logFailures()
+        .forEach(
+            (nodeId, failure) ->
+                problems.add(
+                    new Problem(
+                        snapshot.isControllerReachable() ? Status.DEGRADED : Status.UNAVAILABLE,
+                        "voter_log_failed",
+                        "node %d cannot use its consensus log, and retries every second: %s"
+                            .formatted(nodeId, failure))));
+    List<Integer> damagedIds = listBlockingDamagedNodeIds(metadata);
+    if (!damagedIds.isEmpty()) {
+      problems.add(
+          new Problem(
+              Status.UNAVAILABLE,
+              "shards_damaged",
+              "shards have too few intact replicas for an election, because those of nodes %s are damaged or older%s"
+                  .formatted(damagedIds, formatAcceptanceAdvice(damagedIds))));
+    }
     List<Integer> deadIds =
         metadata.getNodes().stream()
             .filter(node -> !node.alive() && metadata.countReplicasOn(node.id()) > 0)
             .map(NodeInfo::id)
             .toList();
-    int waitingCount = listWaitingShards(metadata, deadIds).size();
+    int waitingCount = listWaitingShards(metadata, deadIds, metadata::isAlive).size();
     if (waitingCount > 0) {
       problems.add(
           new Problem(
@@ -62,15 +96,39 @@ final class DiskProblems {
     return problems;
   }
 
-  /** Returns the names of the shards that can elect no leader without {@code absentIds}. */
-  static List<String> listWaitingShards(ClusterMetadata metadata, List<Integer> absentIds) {
+  /** Returns the names of the shards that can elect no leader without {@code lostIds}. */
+  static List<String> listWaitingShards(
+      ClusterMetadata metadata, List<Integer> lostIds, IntPredicate isRunning) {
     List<String> names = new ArrayList<>();
     metadata.forEachShard(
         (shardId, shard) -> {
-          if (DataLossRules.isWaitingFor(shard, absentIds, metadata.getCommitQuorum())) {
+          if (DataLossRules.isWaitingFor(shard, lostIds, isRunning, metadata.getCommitQuorum())) {
             names.add(StreamNames.getName(metadata, shardId.streamId()) + "/" + shardId.index());
           }
         });
     return names;
+  }
+
+  /** Returns the damaged members of the shards that the return of no node would give a leader. */
+  private static List<Integer> listBlockingDamagedNodeIds(ClusterMetadata metadata) {
+    Set<Integer> nodeIds = new TreeSet<>();
+    metadata.forEachShard(
+        (_, shard) -> {
+          if (DataLossRules.isWaitingFor(
+              shard, shard.damaged(), _ -> true, metadata.getCommitQuorum())) {
+            nodeIds.addAll(shard.damaged());
+          }
+        });
+    return List.copyOf(nodeIds);
+  }
+
+  private static String formatAcceptanceAdvice(List<Integer> nodeIds) {
+    return nodeIds.stream()
+        .map(String::valueOf)
+        .collect(
+            Collectors.joining(
+                " ",
+                "; to continue from the newest remaining data, run `onelog node accept-loss ",
+                "`"));
   }
 }

@@ -66,7 +66,7 @@ class DiskRollbackIT {
         inputLines);
   }
 
-  private static void awaitHealthProblem(ClusterNode node, String expectedText) {
+  static void awaitHealthProblem(ClusterNode node, String expectedText) {
     await()
         .atMost(LocalCluster.TIMEOUT)
         .untilAsserted(

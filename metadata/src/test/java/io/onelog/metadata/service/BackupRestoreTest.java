@@ -1,0 +1,101 @@
+package io.onelog.metadata.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.metadata.Command;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import io.onelog.testkit.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Restores all nodes from copies that were taken during a rolling restart. */
+class BackupRestoreTest extends ClusterTestBase {
+  private static final Duration GAP = Duration.ofSeconds(2);
+  private static final List<Integer> VOTER_NODE_IDS = List.of(0, 1, 2);
+
+  private List<Long> originalVoterIds = List.of();
+
+  @Test
+  void shouldKeepVoterIdsUntilLossIsAcceptedAndThenElectLeaders() {
+    restoreRollingBackup(VOTER_NODE_IDS);
+
+    assertThat(listVoterIds()).isEqualTo(originalVoterIds);
+    assertThat(cluster.getControllerLeaderId()).isEqualTo(ShardInfo.NO_NODE);
+    assertThat(cluster.getNode(2).getClient().getDiskStatus().outdatedNodeIds())
+        .containsExactly(0, 1);
+
+    cluster.getNode(2).getClient().stopWaitingFor(List.of(0, 1));
+    cluster.waitUntilReady();
+    assertThat(cluster.executeCommand(2, new Command.AcceptDataLoss(List.of(0, 1))).isOk())
+        .isTrue();
+
+    simulator.runUntil(() -> getShards().stream().allMatch(ShardInfo::hasLeader), TIMEOUT);
+  }
+
+  /** A majority that included the oldest copy could elect a leader without the newest. */
+  @Test
+  void shouldKeepOnlyVotesOfNewestMajorityIfAllVotersAreOlderCopies() {
+    restoreRollingBackup(List.of(1, 0, 2, 3));
+
+    cluster.getNode(3).getClient().stopWaitingFor(VOTER_NODE_IDS);
+    cluster.waitUntilReady();
+
+    assertThat(listVoterIds())
+        .contains(originalVoterIds.get(0), originalVoterIds.get(2))
+        .doesNotContain(originalVoterIds.get(1));
+    assertThat(cluster.getNode(2).getClient().getDiskStatus().divergedNodeIds()).isEmpty();
+  }
+
+  @Test
+  void shouldKeepVoteOfOlderCopyBesideErasedVoter() {
+    restoreRollingBackup(VOTER_NODE_IDS);
+    crashNode(0);
+    getDisk(0).erase();
+    startNode(0);
+    simulator.runFor(TIMEOUT);
+
+    assertThat(listVoterIds()).contains(originalVoterIds.get(1));
+    cluster.getNode(2).getClient().stopWaitingFor(List.of(0, 1));
+    cluster.waitUntilReady();
+  }
+
+  private void restoreRollingBackup(List<Integer> nodeIds) {
+    nodeIds.forEach(this::startNode);
+    cluster.waitUntilReady();
+    originalVoterIds = listVoterIds();
+    Map<Integer, SimulatedDisk.Image> copies = new TreeMap<>();
+    for (int nodeId : nodeIds) {
+      simulator.runFor(GAP);
+      crashNode(nodeId);
+      copies.put(nodeId, getDisk(nodeId).copyImage());
+      startNode(nodeId);
+      cluster.waitUntilReady();
+    }
+    nodeIds.forEach(this::crashNode);
+    copies.forEach((nodeId, copy) -> getDisk(nodeId).restoreImage(copy));
+    for (int nodeId : nodeIds.reversed()) {
+      startNode(nodeId);
+      simulator.runFor(GAP);
+    }
+    simulator.runFor(TIMEOUT);
+  }
+
+  private void startNode(int nodeId) {
+    cluster.startNode(
+        VOTER_NODE_IDS.contains(nodeId)
+            ? ClusterMetadataBuilder.createDescriptor(nodeId, NodeRole.values())
+            : ClusterMetadataBuilder.createDescriptor(nodeId, NodeRole.STORAGE));
+  }
+
+  private List<Long> listVoterIds() {
+    return VOTER_NODE_IDS.stream()
+        .map(
+            id -> cluster.getNode(id).service().getIdentityManager().getDurableIdentity().voterId())
+        .toList();
+  }
+}
