@@ -114,6 +114,8 @@ public final class ControllerSizes {
               + measureString(member.instanceId())
               + measureString(member.clientId())
               + measureString(member.clientHost())
+              + measureString(member.userName())
+              + member.protocolNames().stream().mapToLong(ControllerSizes::measureString).sum()
               + member.subscription().length
               + member.assignment().length;
     }

@@ -1,6 +1,7 @@
 package io.onelog.metadata;
 
 import io.onelog.core.codec.AddedIn;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param subscription the member's metadata for the group's protocol
  * @param streamIdLimit in the classic protocol, the member's positions refer only to streams with a
  *     lower id. If it is -1, {@link GroupMembership#streamIdLimit} applies.
+ * @param protocolNames every classic protocol that the member supports, in its order of preference
+ * @param userName null if the member did not authenticate
  */
 public record GroupMember(
     String memberId,
@@ -20,7 +23,9 @@ public record GroupMember(
     int rebalanceTimeoutMs,
     byte[] subscription,
     byte[] assignment,
-    @AddedIn(formatVersion = 5, defaultValue = -1) int streamIdLimit) {
+    @AddedIn(formatVersion = 5, defaultValue = -1) int streamIdLimit,
+    @AddedIn(formatVersion = 5) List<String> protocolNames,
+    @AddedIn(formatVersion = 5) @Nullable String userName) {
   public GroupMember(
       String memberId,
       @Nullable String instanceId,
@@ -39,6 +44,8 @@ public record GroupMember(
         rebalanceTimeoutMs,
         subscription,
         assignment,
-        -1);
+        -1,
+        List.of(),
+        null);
   }
 }

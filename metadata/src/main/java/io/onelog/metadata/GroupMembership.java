@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One generation of a consumer group.
  *
  * @param streamIdLimit in format version 4, the {@link GroupMember#streamIdLimit} of all members
+ * @param isRebalancing whether a classic group was saved during a rebalance, which must be resumed
  */
 public record GroupMembership(
     int generation,
@@ -15,7 +16,8 @@ public record GroupMembership(
     @Nullable String protocolName,
     @Nullable String leaderMemberId,
     List<GroupMember> members,
-    @AddedIn(formatVersion = 4) int streamIdLimit) {
+    @AddedIn(formatVersion = 4) int streamIdLimit,
+    @AddedIn(formatVersion = 5) boolean isRebalancing) {
 
   /** The membership of a group that only stores offsets. */
   public static final GroupMembership EMPTY = new GroupMembership(0, "", null, null, List.of());
@@ -30,6 +32,6 @@ public record GroupMembership(
       @Nullable String protocolName,
       @Nullable String leaderMemberId,
       List<GroupMember> members) {
-    this(generation, protocolType, protocolName, leaderMemberId, members, 0);
+    this(generation, protocolType, protocolName, leaderMemberId, members, 0, false);
   }
 }

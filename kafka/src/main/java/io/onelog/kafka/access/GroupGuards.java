@@ -137,18 +137,6 @@ final class GroupGuards {
       request.respond(new ConsumerGroupHeartbeatResponseData().setErrorCode(guards.denyGroup()));
     } else if (!names.stream().allMatch(name -> isStreamAllowed(request, DESCRIBE, name))) {
       request.respond(new ConsumerGroupHeartbeatResponseData().setErrorCode(guards.denyTopic()));
-    } else {
-      // A pattern selects only the topics that the member may describe.
-      request.editResponse(
-          ConsumerGroupHeartbeatResponseData.class,
-          response -> {
-            if (response.assignment() != null) {
-              response
-                  .assignment()
-                  .topicPartitions()
-                  .removeIf(topic -> isHidden(request, topic.topicId()));
-            }
-          });
     }
   }
 

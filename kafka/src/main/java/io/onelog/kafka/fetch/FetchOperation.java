@@ -10,9 +10,11 @@ import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -85,6 +87,9 @@ final class FetchOperation {
   private int pendingPartCount;
   private int copiedBytes;
   private boolean isRoundReconfirmed;
+
+  /** The bytes that the disk reads of the last round leave for cached records. */
+  private Map<LoopFetch, Integer> reservedBytesByPart = Map.of();
 
   private boolean hasPermit;
   private boolean isPaced;
@@ -174,7 +179,10 @@ final class FetchOperation {
     startRound(parts, cachedBytes);
   }
 
-  /** Shares {@code cachedBytes} among the shard loops in proportion to their partitions. */
+  /**
+   * Shares {@code cachedBytes} among the shard loops in proportion to their partitions, in addition
+   * to {@link #reservedBytesByPart}.
+   */
   private void startRound(List<LoopFetch> readParts, int cachedBytes) {
     cancelTimer();
     discardRecords();
@@ -184,7 +192,9 @@ final class FetchOperation {
     waitingParts.removeAll(readParts);
     pendingPartCount = readParts.size();
     for (LoopFetch part : readParts) {
-      int shareBytes = (int) ((long) cachedBytes * part.getReads().size() / partitionCount);
+      int shareBytes =
+          reservedBytesByPart.getOrDefault(part, 0)
+              + (int) ((long) cachedBytes * part.getReads().size() / partitionCount);
       part.getReader().loop().execute(() -> part.startRead(shareBytes));
     }
     if (parts.isEmpty()) {
@@ -220,6 +230,7 @@ final class FetchOperation {
   private void evaluateRound() {
     boolean hasFailure = hasStatus(Status.FAILED);
     if (hasStatus(Status.COLD)) {
+      reserveCachedBytes();
       discardRecords();
       state = State.AWAITING_PERMIT;
       context.coldFetches().addFetch(this);
@@ -274,6 +285,16 @@ final class FetchOperation {
     }
   }
 
+  /** Reserves up to half of the response for the cached records that this round has found. */
+  private void reserveCachedBytes() {
+    double fraction = Math.min(1, maxBytes / 2.0 / Math.max(1, copiedBytes));
+    reservedBytesByPart = new HashMap<>();
+    for (LoopFetch part : parts) {
+      int sizeBytes = part.getReads().stream().mapToInt(PartitionRead::sizeInBytes).sum();
+      reservedBytesByPart.put(part, (int) (fraction * sizeBytes));
+    }
+  }
+
   /** Starts the last round, in which the first cold partitions are read from disk. */
   private void readFromDisk() {
     if (state == State.ENDED) {
@@ -281,7 +302,8 @@ final class FetchOperation {
       return;
     }
     hasPermit = true;
-    int remainingBytes = maxBytes;
+    int remainingBytes =
+        maxBytes - reservedBytesByPart.values().stream().mapToInt(Integer::intValue).sum();
     int remainingReadCount = context.config().maxColdPartitions();
     for (PartitionRead read : reads) {
       if (read.getStatus() == Status.COLD) {

@@ -336,7 +336,7 @@ final class PartitionRead implements StreamedRecords {
       status = Status.WAITING;
     } else if (offset >= replica.getCommitOffset()) {
       status = offset > replica.getEndOffset() ? Status.BEYOND_END : Status.WAITING;
-    } else if (remainingBytes <= 0 && !isResponseEmpty) {
+    } else if (remainingBytes <= 0 && !isResponseEmpty && diskBytes == NO_DISK_READ) {
       status = Status.AVAILABLE;
     } else {
       maxReadBytes = Math.clamp(remainingBytes, 0, getMaxBytes());

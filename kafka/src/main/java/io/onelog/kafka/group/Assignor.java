@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -58,7 +59,13 @@ enum Assignor {
   /** Sets each member's {@code target} from the {@code streams} of all. */
   void assignTargets(Collection<ConsumerMember> members) {
     SortedMap<Integer, Integer> streams = new TreeMap<>();
-    members.forEach(member -> streams.putAll(member.streams));
+    // Members with equal subscriptions share one map.
+    Set<SortedMap<Integer, Integer>> merged = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (ConsumerMember member : members) {
+      if (merged.add(member.streams)) {
+        streams.putAll(member.streams);
+      }
+    }
     if (this == RANGE) {
       assignRanges(members, streams);
     } else {

@@ -47,7 +47,7 @@ import org.slf4j.LoggerFactory;
  * COMPLETING_REBALANCE -- the leader's assignment is saved --> STABLE
  * </pre>
  *
- * <p>No member learns an assignment before it is saved.
+ * <p>No member learns an assignment, the replacement of its id or its removal before that is saved.
  */
 final class ClassicGroup implements CoordinatedGroup {
   /** A client may need a whole session timeout to give up on a silent coordinator. */
@@ -61,6 +61,7 @@ final class ClassicGroup implements CoordinatedGroup {
   private final GroupConfig config;
   private final GroupWriter writer;
   private final MetadataClient client;
+  private final StreamAccess access;
   private final MemberTable members = new MemberTable();
   private GroupState state;
   private int generation;
@@ -71,11 +72,18 @@ final class ClassicGroup implements CoordinatedGroup {
   private long initialDelayEndNanos;
   private boolean assignmentReceived;
 
+  private boolean hasUnsavedLeaves;
+
   ClassicGroup(
-      Environment environment, GroupConfig config, MetadataClient client, GroupInfo saved) {
+      Environment environment,
+      GroupConfig config,
+      MetadataClient client,
+      StreamAccess access,
+      GroupInfo saved) {
     this.environment = environment;
     this.config = config;
     this.client = client;
+    this.access = access;
     this.writer =
         new GroupWriter(
             client,
@@ -92,10 +100,8 @@ final class ClassicGroup implements CoordinatedGroup {
     }
     state = members.hasMembers() ? STABLE : EMPTY;
     extendSessions();
-    // A group from before format version 4 was saved without its topics.
-    Set<String> topics = ClassicSubscriptions.listTopics(membership);
-    if (topics != null && !saved.protection().subscribedStreamNames().containsAll(topics)) {
-      writer.saveMembership(membership, () -> {});
+    if (membership.isRebalancing()) {
+      rebalance();
     }
   }
 
@@ -108,12 +114,19 @@ final class ClassicGroup implements CoordinatedGroup {
   public GroupMembership getMembership() {
     List<GroupMember> saved =
         members.getMembers().stream().map(member -> member.toSaved(protocolName)).toList();
-    return new GroupMembership(generation, protocolType, protocolName, leaderId, saved);
+    return new GroupMembership(
+        generation,
+        protocolType,
+        protocolName,
+        leaderId,
+        saved,
+        0,
+        state == PREPARING_REBALANCE || (state == COMPLETING_REBALANCE && !assignmentReceived));
   }
 
   @Override
   public @Nullable Set<String> listSubscribedTopics() {
-    return ClassicSubscriptions.listTopics(getMembership());
+    return ClassicSubscriptions.listTopics(getMembership(), access);
   }
 
   @Override
@@ -124,6 +137,11 @@ final class ClassicGroup implements CoordinatedGroup {
   @Override
   public boolean isUnused() {
     return members.getIdCount() == 0 && !writer.isSaving();
+  }
+
+  @Override
+  public boolean isSaving() {
+    return writer.isSaving();
   }
 
   @Override
@@ -212,8 +230,17 @@ final class ClassicGroup implements CoordinatedGroup {
       return Errors.FENCED_INSTANCE_ID;
     }
     members.removeMember(member, Errors.UNKNOWN_MEMBER_ID);
-    rebalance();
+    hasUnsavedLeaves = true;
     return Errors.NONE;
+  }
+
+  @Override
+  public void completeLeaves(Consumer<Errors> callback) {
+    if (hasUnsavedLeaves) {
+      hasUnsavedLeaves = false;
+      rebalanceAfterRemoval();
+    }
+    writer.awaitSaves(callback);
   }
 
   /** A commit needs the current generation, or no generation while the group has no members. */
@@ -268,9 +295,11 @@ final class ClassicGroup implements CoordinatedGroup {
     }
     if (expiredCount > 0) {
       environment.metrics().counter("onelog.kafka.group.members.expired").increment(expiredCount);
-    }
-    if (expiredCount > 0 || state == PREPARING_REBALANCE) {
-      rebalance();
+      rebalanceAfterRemoval();
+    } else if (state == STABLE && writer.checkUnsavedTopics()) {
+      saveMembership(() -> {});
+    } else {
+      tryStartGeneration();
     }
   }
 
@@ -341,7 +370,7 @@ final class ClassicGroup implements CoordinatedGroup {
   }
 
   private void rejoin(JoinAttempt attempt, Member member) {
-    boolean changed = member.applyJoin(attempt.body());
+    boolean changed = member.applyJoin(attempt);
     member.awaitJoin(attempt.callback());
     // The leader of a stable group rejoins to request a rebalance, such as for a new topic.
     boolean isLeader = member.getId().equals(leaderId);
@@ -370,7 +399,7 @@ final class ClassicGroup implements CoordinatedGroup {
       leaderId = member.getId();
     }
     if (state != STABLE || !members.selectProtocol().equals(protocolName)) {
-      rebalance();
+      rebalanceAfterRemoval();
       return;
     }
     renewPositions(member);
@@ -381,8 +410,7 @@ final class ClassicGroup implements CoordinatedGroup {
       // Naming the old id keeps an older client from computing an assignment that is ignored.
       response.setLeader(previousLeaderId).setMembers(List.of());
     }
-    writer.saveMembership(
-        getMembership(),
+    saveMembership(
         () -> {
           if (state == STABLE && generation == response.generationId()) {
             sendGeneration(member, response);
@@ -392,6 +420,34 @@ final class ClassicGroup implements CoordinatedGroup {
 
   /** Starts the join phase unless it is running, and completes it if possible. */
   private void rebalance() {
+    startJoinPhase();
+    tryStartGeneration();
+  }
+
+  /** Without the save, the next coordinator would wait for the member, or fence its successor. */
+  private void rebalanceAfterRemoval() {
+    startJoinPhase();
+    if (!members.hasMembers()) {
+      saveEmptyGeneration();
+    } else if (protocolName != null) {
+      saveMembership(() -> {});
+    } else {
+      // The group is forming, and has no saved member.
+      tryStartGeneration();
+    }
+  }
+
+  private void saveMembership(Runnable onSaved) {
+    GroupMembership membership = getMembership();
+    writer.saveMembership(
+        () -> membership,
+        () -> {
+          onSaved.run();
+          tryStartGeneration();
+        });
+  }
+
+  private void startJoinPhase() {
     long nowNanos = getNowNanos();
     if (state != PREPARING_REBALANCE) {
       state = PREPARING_REBALANCE;
@@ -404,12 +460,17 @@ final class ClassicGroup implements CoordinatedGroup {
         }
       }
     }
+  }
+
+  private void tryStartGeneration() {
+    if (state != PREPARING_REBALANCE || writer.isSaving()) {
+      return;
+    }
+    long nowNanos = getNowNanos();
     List<Member> joined = members.getMembers().stream().filter(Member::isAwaitingJoin).toList();
     boolean haveAllJoined =
         joined.size() == members.getMembers().size() && nowNanos >= initialDelayEndNanos;
-    if (!members.hasMembers()) {
-      saveEmptyGeneration();
-    } else if (haveAllJoined || (nowNanos >= phaseDeadlineNanos && !joined.isEmpty())) {
+    if (haveAllJoined || (nowNanos >= phaseDeadlineNanos && !joined.isEmpty())) {
       startGeneration(joined);
     }
   }
@@ -419,7 +480,7 @@ final class ClassicGroup implements CoordinatedGroup {
     generation++;
     protocolName = null;
     leaderId = null;
-    writer.saveMembership(getMembership(), () -> {});
+    saveMembership(() -> {});
   }
 
   private void startGeneration(List<Member> joined) {
@@ -476,8 +537,7 @@ final class ClassicGroup implements CoordinatedGroup {
         .forEach(member -> member.setAssignment(assignmentsById.get(member.getId())));
     assignmentReceived = true;
     int savedGeneration = generation;
-    writer.saveMembership(
-        getMembership(),
+    saveMembership(
         () -> {
           if (state == COMPLETING_REBALANCE && generation == savedGeneration) {
             state = STABLE;

@@ -2,6 +2,7 @@ package io.onelog.kafka.group;
 
 import io.onelog.metadata.GroupMember;
 import io.onelog.metadata.GroupMembership;
+import io.onelog.metadata.access.AccessOperation;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
@@ -18,8 +19,8 @@ final class ClassicSubscriptions {
 
   private ClassicSubscriptions() {}
 
-  /** Returns the topics of all members, or null if a subscription is not a consumer's. */
-  static @Nullable Set<String> listTopics(GroupMembership membership) {
+  /** Returns the readable topics of all members, or null if a subscription is not a consumer's. */
+  static @Nullable Set<String> listTopics(GroupMembership membership, StreamAccess access) {
     Set<String> topics = new HashSet<>();
     for (GroupMember member : membership.members()) {
       ConsumerProtocolSubscription subscription =
@@ -29,7 +30,9 @@ final class ClassicSubscriptions {
       if (subscription == null) {
         return null;
       }
-      topics.addAll(subscription.topics());
+      subscription.topics().stream()
+          .filter(access.createFilter(member.userName(), AccessOperation.READ))
+          .forEach(topics::add);
     }
     return topics;
   }

@@ -4,20 +4,24 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.WorkBudget;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.GroupMembership;
 import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.access.AccessOperation;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
@@ -37,9 +41,13 @@ final class ConsumerGroup implements CoordinatedGroup {
   /** Each distinct pattern may match every stream, and is resolved for each new epoch. */
   private static final int MAX_PATTERN_COUNT = 32;
 
+  /** A new epoch visits each member several times. */
+  private static final int WORK_UNITS_PER_MEMBER = 4;
+
   private final Environment environment;
   private final GroupConfig config;
   private final MetadataClient client;
+  private final StreamAccess access;
   private final GroupWriter writer;
   private final Map<String, ConsumerMember> members = new TreeMap<>();
   private final List<ConsumerHeartbeat> pendingHeartbeats = new ArrayList<>();
@@ -48,11 +56,23 @@ final class ConsumerGroup implements CoordinatedGroup {
   private long resolvedMetadataVersion = -1;
   private boolean hasUnsavedLeaves;
 
+  /** What determines a member's streams. Most members of a group have an equal one. */
+  private record StreamSelector(TopicSubscription subscription, @Nullable String userName) {
+    StreamSelector(ConsumerMember member) {
+      this(member.subscription, member.userName);
+    }
+  }
+
   ConsumerGroup(
-      Environment environment, GroupConfig config, MetadataClient client, GroupInfo saved) {
+      Environment environment,
+      GroupConfig config,
+      MetadataClient client,
+      StreamAccess access,
+      GroupInfo saved) {
     this.environment = environment;
     this.config = config;
     this.client = client;
+    this.access = access;
     this.writer =
         new GroupWriter(
             client,
@@ -91,9 +111,9 @@ final class ConsumerGroup implements CoordinatedGroup {
     }
     ClusterMetadata metadata = client.getMetadata();
     return members.values().stream()
-        .map(member -> member.subscription)
+        .map(StreamSelector::new)
         .distinct()
-        .flatMap(subscription -> subscription.resolveStreams(metadata, patterns).keySet().stream())
+        .flatMap(selector -> resolveStreams(selector, AccessOperation.READ).keySet().stream())
         .map(streamId -> requireNonNull(metadata.getStream(streamId)).name())
         .collect(Collectors.toSet());
   }
@@ -126,6 +146,11 @@ final class ConsumerGroup implements CoordinatedGroup {
   @Override
   public boolean isUnused() {
     return members.isEmpty() && !writer.isSaving();
+  }
+
+  @Override
+  public boolean isSaving() {
+    return writer.isSaving();
   }
 
   @Override
@@ -163,6 +188,8 @@ final class ConsumerGroup implements CoordinatedGroup {
         && member.subscription.applyHeartbeat(heartbeat.body()).equals(member.subscription)
         && member.revoking.isEmpty()
         && member.pendingResponseCount == 0) {
+      // This may be the one full heartbeat with which the member reports a lost response.
+      member.isAssignmentSent = false;
       heartbeat.callback().accept(new ConsumerHeartbeat.Reply(Errors.NONE, member.epoch, null));
     } else {
       heartbeat.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
@@ -220,12 +247,13 @@ final class ConsumerGroup implements CoordinatedGroup {
   }
 
   @Override
-  public void completeLeaves() {
+  public void completeLeaves(Consumer<Errors> callback) {
     if (hasUnsavedLeaves) {
       hasUnsavedLeaves = false;
       updateTargets(true);
-      writer.saveMembership(getMembership(), () -> {});
+      writer.saveMembership(this::getMembership, () -> {});
     }
+    writer.awaitSaves(callback);
   }
 
   @Override
@@ -246,8 +274,8 @@ final class ConsumerGroup implements CoordinatedGroup {
     if (patterns.update(members.values(), client.getMetadata())) {
       resolvedMetadataVersion = -1;
     }
-    if (updateTargets(hasExpired)) {
-      writer.saveMembership(getMembership(), () -> {});
+    if (updateTargets(hasExpired) || writer.checkUnsavedTopics()) {
+      writer.saveMembership(this::getMembership, () -> {});
     }
   }
 
@@ -318,13 +346,18 @@ final class ConsumerGroup implements CoordinatedGroup {
 
   private void updateMember(ConsumerHeartbeat heartbeat, ConsumerMember member, boolean isNew) {
     renewSession(member);
-    boolean hasChanged = updateTargets(member.applyHeartbeat(heartbeat.body()) || isNew);
+    boolean isNewUser = !Objects.equals(member.userName, heartbeat.userName());
+    member.userName = heartbeat.userName();
+    boolean hasChanged =
+        updateTargets(member.applyHeartbeat(heartbeat.body()) || isNew || isNewUser);
     hasChanged |= reconcile(member, heartbeat.owned());
     // A member repeats its subscription after any failed request, which may have had a lost reply.
     boolean needsAssignment =
         hasChanged
             || heartbeat.body().rebalanceTimeoutMs() >= 0
-            || heartbeat.body().memberEpoch() != member.epoch;
+            || heartbeat.body().memberEpoch() != member.epoch
+            || !member.isAssignmentSent;
+    member.isAssignmentSent = true;
     ConsumerHeartbeat.Reply reply =
         new ConsumerHeartbeat.Reply(
             Errors.NONE, member.epoch, needsAssignment ? List.copyOf(member.assigned) : null);
@@ -346,15 +379,20 @@ final class ConsumerGroup implements CoordinatedGroup {
     }
     resolvedMetadataVersion = metadata.getVersion();
     patterns.removeUnused(members.values());
-    Map<TopicSubscription, SortedMap<Integer, Integer>> resolved = new HashMap<>();
+    Map<StreamSelector, SortedMap<Integer, Integer>> resolved = new HashMap<>();
     boolean haveStreamsChanged = false;
     for (ConsumerMember member : members.values()) {
-      SortedMap<Integer, Integer> streams =
-          resolved.computeIfAbsent(
-              member.subscription, key -> key.resolveStreams(metadata, patterns));
-      haveStreamsChanged |= !streams.equals(member.streams);
+      StreamSelector selector = new StreamSelector(member);
+      SortedMap<Integer, Integer> streams = resolved.get(selector);
+      if (streams == null) {
+        streams = resolveStreams(selector, AccessOperation.DESCRIBE);
+        resolved.put(selector, streams);
+        haveStreamsChanged |= !streams.equals(member.streams);
+        chargeWork(streams.values().stream().mapToLong(Integer::longValue).sum());
+      }
       member.streams = streams;
     }
+    chargeWork((long) WORK_UNITS_PER_MEMBER * members.size());
     if (!isForced && !haveStreamsChanged) {
       return false;
     }
@@ -366,6 +404,22 @@ final class ConsumerGroup implements CoordinatedGroup {
     epoch++;
     environment.metrics().counter("onelog.kafka.group.rebalances").increment();
     return true;
+  }
+
+  private SortedMap<Integer, Integer> resolveStreams(
+      StreamSelector selector, AccessOperation operation) {
+    return selector
+        .subscription()
+        .resolveStreams(
+            client.getMetadata(), patterns, access.createFilter(selector.userName(), operation));
+  }
+
+  /** An assignment cannot yield, so the charge only defers the requests that follow. */
+  private void chargeWork(long units) {
+    WorkBudget budget = environment.loop().getWorkBudget();
+    if (!budget.isExhausted()) {
+      budget.charge(Math.min(units, WorkBudget.DEFAULT_LIMIT));
+    }
   }
 
   /** Moves {@code member} one step toward its target, and returns whether anything changed. */
@@ -397,6 +451,7 @@ final class ConsumerGroup implements CoordinatedGroup {
     }
     Set<ShardId> available = new TreeSet<>(member.target);
     for (ConsumerMember other : members.values()) {
+      chargeWork(1L + other.assigned.size());
       other.assigned.forEach(available::remove);
       other.revoking.forEach(available::remove);
     }
@@ -408,7 +463,7 @@ final class ConsumerGroup implements CoordinatedGroup {
     pendingHeartbeats.add(heartbeat);
     member.pendingResponseCount++;
     writer.saveMembership(
-        getMembership(),
+        this::getMembership,
         () -> {
           member.pendingResponseCount--;
           if (pendingHeartbeats.remove(heartbeat)) {

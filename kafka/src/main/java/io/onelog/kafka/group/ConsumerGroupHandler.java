@@ -73,6 +73,7 @@ final class ConsumerGroupHandler {
             memberId,
             request.getClientId(),
             request.getClientHost(),
+            StreamAccess.getUserName(request),
             readOwnedShards(body),
             reply -> respond(request, body.groupId(), memberId, reply));
     Errors error = checkHeartbeat(heartbeat);
@@ -83,7 +84,9 @@ final class ConsumerGroupHandler {
     ConsumerGroup group = coordinator.loadGroup(body.groupId(), ConsumerGroup.class);
     if (group == null) {
       heartbeat.refuse(
-          body.memberEpoch() == 0 ? Errors.GROUP_ID_NOT_FOUND : Errors.UNKNOWN_MEMBER_ID);
+          body.memberEpoch() == 0
+              ? coordinator.selectProtocolError(body.groupId(), Errors.GROUP_ID_NOT_FOUND)
+              : Errors.UNKNOWN_MEMBER_ID);
     } else if (!cluster.getClient().isControllerReachable()) {
       group.confirmMember(heartbeat);
     } else if (!heartbeat.hasSubscription()

@@ -21,6 +21,7 @@ record ConsumerHeartbeat(
     String memberId,
     String clientId,
     String clientHost,
+    @Nullable String userName,
     @Nullable Set<ShardId> owned,
     Consumer<Reply> callback) {
   /** The outcome. {@code assignment} is null if the member already knows it. */

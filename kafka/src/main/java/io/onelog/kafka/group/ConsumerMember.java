@@ -41,6 +41,7 @@ final class ConsumerMember {
   TopicSubscription subscription = TopicSubscription.EMPTY;
   @Nullable String assignorName;
   @Nullable String rackId;
+  @Nullable String userName;
 
   /** The resolved subscription: shard counts by stream id. It is not saved. */
   SortedMap<Integer, Integer> streams = new TreeMap<>();
@@ -50,6 +51,9 @@ final class ConsumerMember {
 
   /** The responses to this member that wait for a save. */
   int pendingResponseCount;
+
+  /** False while the member may have missed {@link #assigned}. It is not saved. */
+  boolean isAssignmentSent;
 
   /** What {@link GroupMember#subscription} holds for such a member. */
   record Saved(
@@ -75,6 +79,7 @@ final class ConsumerMember {
             saved.memberId(), saved.instanceId(), saved.clientId(), saved.clientHost());
     Saved state = CODEC.decode(saved.subscription());
     member.rebalanceTimeoutMs = saved.rebalanceTimeoutMs();
+    member.userName = saved.userName();
     member.epoch = state.epoch();
     member.previousEpoch = state.previousEpoch();
     member.subscription = state.subscription();
@@ -105,7 +110,10 @@ final class ConsumerMember {
         0,
         rebalanceTimeoutMs,
         CODEC.encode(state),
-        new byte[0]);
+        new byte[0],
+        -1,
+        List.of(),
+        userName);
   }
 
   /**

@@ -3,6 +3,7 @@ package io.onelog.kafka.group;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.GroupMembership;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,10 @@ sealed interface CoordinatedGroup permits ClassicGroup, ConsumerGroup {
 
   GroupMembership getMembership();
 
-  /** Returns the topics that the members consume, or null if their subscriptions are opaque. */
+  /**
+   * Returns the subscribed topics that the members may read, or null if their subscriptions are
+   * opaque.
+   */
   @Nullable Set<String> listSubscribedTopics();
 
   /** Returns whether this object must be replaced by one loaded from the controller's state. */
@@ -21,6 +25,8 @@ sealed interface CoordinatedGroup permits ClassicGroup, ConsumerGroup {
 
   /** Returns whether this object holds nothing that the controller does not. */
   boolean isUnused();
+
+  boolean isSaving();
 
   /** Returns the estimated heap of the members beyond what the controller has saved. */
   long measureUnsavedBytes();
@@ -43,8 +49,11 @@ sealed interface CoordinatedGroup permits ClassicGroup, ConsumerGroup {
   /** Removes a member. An administrator names a static member by {@code instanceId} alone. */
   Errors leave(String memberId, @Nullable String instanceId);
 
-  /** Must follow the calls of {@link #leave} for one request, in the same task. */
-  default void completeLeaves() {}
+  /**
+   * Must follow the calls of {@link #leave} for one request, in the same task. {@code callback}
+   * gets the outcome of their save.
+   */
+  void completeLeaves(Consumer<Errors> callback);
 
   void checkTimeouts();
 

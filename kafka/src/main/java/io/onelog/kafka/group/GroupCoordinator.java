@@ -7,7 +7,7 @@ import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.metadata.GroupInfo;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,12 +26,15 @@ import org.jspecify.annotations.Nullable;
  * that fails or returns moves only its own groups. Two nodes may briefly both act for a group; the
  * controller's compare-and-set lets only one of them save a generation. An isolated node acts for
  * every group, but only confirms the last saved generation. After refusing anything else it names
- * another coordinator once, because a client asks the node that it is already connected to and
+ * another coordinator briefly, because a client asks the node that it is already connected to and
  * would otherwise never find the majority.
  */
 public final class GroupCoordinator {
   /** A longer gap between timeout checks means that this process was paused. */
   private static final Duration MAX_CHECK_GAP = Duration.ofSeconds(1);
+
+  /** librdkafka repeats FindCoordinator at once, and follows the last answer. */
+  private static final Duration REDIRECT_DURATION = Duration.ofMillis(500);
 
   private static final int MAX_GROUP_ID_LENGTH = 1_024;
 
@@ -39,18 +42,23 @@ public final class GroupCoordinator {
   private final GroupConfig config;
   private final ClusterView cluster;
   private final MemberBudget budget;
+  private final StreamAccess access;
   private final Map<String, CoordinatedGroup> groupsById = new LinkedHashMap<>();
-  private final Set<String> refusedGroupIds = new HashSet<>();
+  private final Map<String, Redirect> redirectsByGroupId = new HashMap<>();
 
   private List<Broker> candidates = List.of();
   private boolean isolated;
   private long lastCheckNanos;
+
+  /** {@code endNanos} is the greatest value until the first FindCoordinator after the refusal. */
+  private record Redirect(int nodeId, long endNanos) {}
 
   /** Creates a coordinator whose owner calls {@link #checkTimeouts} several times a second. */
   public GroupCoordinator(Environment environment, GroupConfig config, ClusterView cluster) {
     this.environment = environment;
     this.config = config;
     this.cluster = cluster;
+    this.access = new StreamAccess(cluster.getClient());
     this.budget = new MemberBudget(config.maxUnsavedBytes());
     environment.metrics().gauge("onelog.kafka.groups", groupsById, Map::size);
     cluster.getClient().addListener(_ -> updateOwnership());
@@ -91,18 +99,23 @@ public final class GroupCoordinator {
 
   /** Returns the answer to FindCoordinator. */
   @Nullable Broker advertiseCoordinator(String groupId) {
-    return refusedGroupIds.remove(groupId)
-        ? cluster.findBroker(cluster.pickOtherBrokerId())
-        : findCoordinator(groupId);
+    long nowNanos = environment.loop().getMonotonicNanos();
+    Redirect redirect = redirectsByGroupId.remove(groupId);
+    if (redirect == null || nowNanos >= redirect.endNanos()) {
+      return findCoordinator(groupId);
+    }
+    long endNanos = Math.min(redirect.endNanos(), nowNanos + REDIRECT_DURATION.toNanos());
+    redirectsByGroupId.put(groupId, new Redirect(redirect.nodeId(), endNanos));
+    return cluster.findBroker(redirect.nodeId());
   }
 
   /** Notes that a request for the group was refused for lack of the controller. */
   void recordRefusal(String groupId) {
     if (isolated && isValidGroupId(groupId)) {
-      if (refusedGroupIds.size() >= config.maxGroups()) {
-        refusedGroupIds.clear();
+      if (redirectsByGroupId.size() >= config.maxGroups()) {
+        redirectsByGroupId.clear();
       }
-      refusedGroupIds.add(groupId);
+      redirectsByGroupId.put(groupId, new Redirect(cluster.pickOtherBrokerId(), Long.MAX_VALUE));
     }
   }
 
@@ -126,6 +139,10 @@ public final class GroupCoordinator {
   boolean isCoordinator(String groupId) {
     Broker coordinator = findCoordinator(groupId);
     return coordinator != null && coordinator.id() == cluster.getNodeId();
+  }
+
+  boolean isIsolated() {
+    return isolated;
   }
 
   /** Checks that this node may answer a request that changes nothing. */
@@ -190,18 +207,27 @@ public final class GroupCoordinator {
   /** Returns the group as {@code type}, or null while it has members of the other protocol. */
   <T extends CoordinatedGroup> @Nullable T loadGroup(String groupId, Class<T> type) {
     CoordinatedGroup group = loadGroup(groupId);
-    if (!type.isInstance(group) && group.isUnused()) {
+    if (!type.isInstance(group) && group.getState() == GroupState.EMPTY && !group.isSaving()) {
       group = createGroup(groupId, type == ConsumerGroup.class);
     }
     return type.isInstance(group) ? type.cast(group) : null;
+  }
+
+  /**
+   * Returns {@code finalError} for a join in the other protocol, unless the last member is leaving.
+   */
+  Errors selectProtocolError(String groupId, Errors finalError) {
+    return loadGroup(groupId).getState() == GroupState.EMPTY
+        ? Errors.COORDINATOR_LOAD_IN_PROGRESS
+        : finalError;
   }
 
   private CoordinatedGroup createGroup(String groupId, boolean isConsumerGroup) {
     GroupInfo saved = getSavedGroup(groupId);
     CoordinatedGroup group =
         isConsumerGroup
-            ? new ConsumerGroup(environment, config, cluster.getClient(), saved)
-            : new ClassicGroup(environment, config, cluster.getClient(), saved);
+            ? new ConsumerGroup(environment, config, cluster.getClient(), access, saved)
+            : new ClassicGroup(environment, config, cluster.getClient(), access, saved);
     groupsById.put(groupId, group);
     return group;
   }
@@ -240,7 +266,7 @@ public final class GroupCoordinator {
             .toList();
     if (isolated != wasIsolated || !candidates.equals(previous)) {
 
-      refusedGroupIds.clear();
+      redirectsByGroupId.clear();
       unloadGroups((groupId, _) -> isolated != wasIsolated || !isCoordinator(groupId));
     }
   }

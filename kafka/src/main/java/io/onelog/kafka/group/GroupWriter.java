@@ -1,11 +1,14 @@
 package io.onelog.kafka.group;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.ControllerSizes;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.GroupMembership;
 import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.access.AccessControl;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -28,9 +31,10 @@ final class GroupWriter {
   private long savedBytes;
   private boolean saving;
   private boolean failed;
-  private @Nullable GroupMembership queuedMembership;
-  private Set<String> queuedTopics = Set.of();
-  private List<Runnable> queuedCallbacks = new ArrayList<>();
+  private @Nullable AccessControl checkedAccess;
+  private @Nullable Supplier<GroupMembership> queuedMembership;
+  private List<Consumer<Errors>> queuedCallbacks = new ArrayList<>();
+  private List<Consumer<Errors>> submittedCallbacks = new ArrayList<>();
 
   GroupWriter(
       MetadataClient client,
@@ -45,13 +49,44 @@ final class GroupWriter {
     this.failureListener = failureListener;
   }
 
-  /** Runs {@code onSaved} once {@code membership}, or a later one, is committed. */
-  void saveMembership(GroupMembership membership, Runnable onSaved) {
+  /**
+   * Runs {@code onSaved} once {@code membership}, or a later one, is committed. It is evaluated
+   * when the previous save has ended, so all changes until then are encoded once.
+   */
+  void saveMembership(Supplier<GroupMembership> membership, Runnable onSaved) {
     queuedMembership = membership;
-    Set<String> topics = topicSupplier.get();
-    queuedTopics = topics == null ? Set.of() : new TreeSet<>(topics);
-    queuedCallbacks.add(onSaved);
+    queuedCallbacks.add(
+        error -> {
+          if (error == Errors.NONE) {
+            onSaved.run();
+          }
+        });
     submitQueuedMembership();
+  }
+
+  /** Reports the outcome of the saves that have been requested so far, possibly at once. */
+  void awaitSaves(Consumer<Errors> callback) {
+    if (saving) {
+      (queuedMembership == null ? submittedCallbacks : queuedCallbacks).add(callback);
+    } else {
+      callback.accept(Errors.NONE);
+    }
+  }
+
+  /**
+   * Returns whether the saved group lacks a topic, because a rule has been added since the last
+   * call or the group is from before format version 4.
+   */
+  @SuppressWarnings("ReferenceEquality") // Images share the rules until they change.
+  boolean checkUnsavedTopics() {
+    AccessControl access = client.getMetadata().getAccessControl();
+    GroupInfo saved = client.getGroups().getGroup(groupId);
+    if (access == checkedAccess || saved == null) {
+      return false;
+    }
+    checkedAccess = access;
+    Set<String> topics = topicSupplier.get();
+    return topics != null && !saved.protection().subscribedStreamNames().containsAll(topics);
   }
 
   /** Returns the error for the requests that waited for a failed save. */
@@ -69,7 +104,7 @@ final class GroupWriter {
   }
 
   boolean isSaving() {
-    return saving;
+    return saving || queuedMembership != null;
   }
 
   /** Returns whether the controller may hold a membership that this writer does not know. */
@@ -82,25 +117,31 @@ final class GroupWriter {
     if (saving || failed || queuedMembership == null) {
       return;
     }
-    Command save = new Command.SaveGroup(groupId, savedVersion, queuedMembership, queuedTopics);
-    List<Runnable> callbacks = queuedCallbacks;
-    long sizeBytes = ControllerSizes.measureMembers(queuedMembership, null);
+    GroupMembership membership = queuedMembership.get();
+    Set<String> topics = new TreeSet<>(requireNonNullElse(topicSupplier.get(), Set.of()));
+    Command save = new Command.SaveGroup(groupId, savedVersion, membership, topics);
+    submittedCallbacks = queuedCallbacks;
+    long sizeBytes = ControllerSizes.measureMembers(membership, null);
     queuedMembership = null;
     queuedCallbacks = new ArrayList<>();
     saving = true;
-    client.submit(save, result -> completeSave(result, sizeBytes, callbacks));
+    client.submit(save, result -> completeSave(result, sizeBytes));
   }
 
-  private void completeSave(CommandResult result, long sizeBytes, List<Runnable> callbacks) {
+  private void completeSave(CommandResult result, long sizeBytes) {
+    List<Consumer<Errors>> callbacks = submittedCallbacks;
+    submittedCallbacks = new ArrayList<>();
     saving = false;
     if (result.isOk()) {
       savedVersion = result.value();
       savedBytes = sizeBytes;
-      callbacks.forEach(Runnable::run);
+      callbacks.forEach(callback -> callback.accept(Errors.NONE));
       submitQueuedMembership();
     } else {
       failed = true;
       failureListener.accept(result);
+      callbacks.addAll(queuedCallbacks);
+      callbacks.forEach(callback -> callback.accept(Errors.COORDINATOR_NOT_AVAILABLE));
     }
   }
 }

@@ -17,6 +17,7 @@ record JoinAttempt(
     short version,
     String clientId,
     String clientHost,
+    @Nullable String userName,
     Consumer<JoinGroupResponseData> callback) {
   private static final int FIRST_VERSION_WITH_ISSUED_ID = 4;
   private static final int FIRST_VERSION_WITH_SKIP_ASSIGNMENT = 9;
@@ -32,7 +33,7 @@ record JoinAttempt(
 
   Member createMember(String memberId) {
     Member member = new Member(memberId, body.groupInstanceId(), clientId, clientHost);
-    member.applyJoin(body);
+    member.applyJoin(this);
     return member;
   }
 

@@ -9,7 +9,9 @@ import io.onelog.metadata.GroupMembership;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -33,9 +35,13 @@ final class Member {
   private final String clientId;
   private final String clientHost;
 
-  /** The metadata of each supported protocol, in the member's order of preference. */
-  private final Map<String, byte[]> subscriptions = new LinkedHashMap<>();
+  /**
+   * The metadata of each supported protocol, in the member's order of preference. Only one
+   * protocol's is saved, so the others' is null until a loaded member rejoins.
+   */
+  private final Map<String, byte @Nullable []> subscriptions = new LinkedHashMap<>();
 
+  private @Nullable String userName;
   private int sessionTimeoutMs;
   private int rebalanceTimeoutMs;
   private byte[] assignment = NO_BYTES;
@@ -54,7 +60,13 @@ final class Member {
   static Member fromSaved(GroupMember saved, GroupMembership membership) {
     Member member =
         new Member(saved.memberId(), saved.instanceId(), saved.clientId(), saved.clientHost());
-    member.subscriptions.put(requireNonNull(membership.protocolName()), saved.subscription());
+    List<String> names = saved.protocolNames();
+    String selectedName = requireNonNull(membership.protocolName());
+    names.forEach(name -> member.subscriptions.put(name, null));
+    member.subscriptions.put(
+        names.isEmpty() || names.contains(selectedName) ? selectedName : names.getFirst(),
+        saved.subscription());
+    member.userName = saved.userName();
     member.positions =
         new MemberPositions(
             saved.streamIdLimit() < 0 ? membership.streamIdLimit() : saved.streamIdLimit());
@@ -74,7 +86,9 @@ final class Member {
         rebalanceTimeoutMs,
         getSubscription(protocolName),
         assignment,
-        positions.getStreamIdLimit());
+        positions.getStreamIdLimit(),
+        List.copyOf(subscriptions.keySet()),
+        userName);
   }
 
   long measureBytes() {
@@ -84,8 +98,11 @@ final class Member {
             + measureString(instanceId)
             + measureString(clientId)
             + assignment.length;
-    for (Map.Entry<String, byte[]> protocol : subscriptions.entrySet()) {
-      sizeBytes += PROTOCOL_BYTES + measureString(protocol.getKey()) + protocol.getValue().length;
+    for (Map.Entry<String, byte @Nullable []> protocol : subscriptions.entrySet()) {
+      sizeBytes +=
+          PROTOCOL_BYTES
+              + measureString(protocol.getKey())
+              + requireNonNullElse(protocol.getValue(), NO_BYTES).length;
     }
     return sizeBytes;
   }
@@ -106,8 +123,12 @@ final class Member {
     return subscriptions.keySet();
   }
 
+  /** Returns the first known metadata if that of {@code protocolName} is unknown. */
   byte[] getSubscription(@Nullable String protocolName) {
-    return subscriptions.getOrDefault(protocolName, NO_BYTES);
+    byte[] subscription = subscriptions.get(protocolName);
+    return subscription != null
+        ? subscription
+        : subscriptions.values().stream().filter(Objects::nonNull).findFirst().orElse(NO_BYTES);
   }
 
   MemberPositions getPositions() {
@@ -122,8 +143,12 @@ final class Member {
     assignment = requireNonNullElse(newAssignment, NO_BYTES);
   }
 
-  /** Adopts the timeouts and protocols of {@code join}. Returns whether the protocols changed. */
-  boolean applyJoin(JoinGroupRequestData join) {
+  /**
+   * Adopts the timeouts and protocols of {@code attempt}. Returns whether the protocols changed.
+   */
+  boolean applyJoin(JoinAttempt attempt) {
+    JoinGroupRequestData join = attempt.body();
+    userName = attempt.userName();
     sessionTimeoutMs = join.sessionTimeoutMs();
     rebalanceTimeoutMs =
         join.rebalanceTimeoutMs() < 0 ? sessionTimeoutMs : join.rebalanceTimeoutMs();

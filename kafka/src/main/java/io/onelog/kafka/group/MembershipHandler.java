@@ -84,6 +84,7 @@ final class MembershipHandler {
             request.getVersion(),
             request.getClientId(),
             request.getClientHost(),
+            StreamAccess.getUserName(request),
             response -> {
               errors.recordError(Errors.forCode(response.errorCode()));
               request.respond(response);
@@ -92,7 +93,10 @@ final class MembershipHandler {
     ClassicGroup group =
         error == Errors.NONE ? coordinator.loadGroup(body.groupId(), ClassicGroup.class) : null;
     if (group == null) {
-      attempt.refuse(error == Errors.NONE ? Errors.INCONSISTENT_GROUP_PROTOCOL : error);
+      attempt.refuse(
+          error == Errors.NONE
+              ? coordinator.selectProtocolError(body.groupId(), Errors.INCONSISTENT_GROUP_PROTOCOL)
+              : error);
     } else if (coordinator.tryReserveBytes(body.groupId(), group.measureGrowthBytes(attempt))) {
       group.join(attempt);
     } else {
@@ -146,6 +150,10 @@ final class MembershipHandler {
                   ? group.heartbeat(body)
                   : Errors.UNKNOWN_MEMBER_ID);
     }
+    if (error == Errors.REBALANCE_IN_PROGRESS && coordinator.isIsolated()) {
+      // No rebalance can complete here, so the member goes on reading its saved assignment.
+      error = Errors.NONE;
+    }
     request.respond(new HeartbeatResponseData().setErrorCode(errors.recordError(error)));
   }
 
@@ -167,8 +175,14 @@ final class MembershipHandler {
                     .setGroupInstanceId(member.groupInstanceId())
                     .setErrorCode(errors.recordError(memberError)));
       }
-      group.completeLeaves();
+      Errors leaveError = error;
+      group.completeLeaves(
+          saveError ->
+              request.respond(
+                  response.setErrorCode(
+                      errors.recordError(saveError == Errors.NONE ? leaveError : saveError))));
+    } else {
+      request.respond(response.setErrorCode(errors.recordError(error)));
     }
-    request.respond(response.setErrorCode(errors.recordError(error)));
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.protocol.AbandonedRequestCheck;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaCloseReason;
@@ -13,7 +14,6 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommitOrigin;
 import io.onelog.metadata.CommittedOffset;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +30,6 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Serves OffsetCommit. The response follows the controller's commit. */
 final class OffsetCommitHandler {
-  /** TCP may retransmit a FIN some round trips after the request that precedes it. */
-  private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(500);
-
   private final GroupCoordinator coordinator;
   private final GroupConfig config;
   private final ClusterView cluster;
@@ -128,7 +125,8 @@ final class OffsetCommitHandler {
                 new CommitOrigin(origin.connectionId(), origin.memberEpoch(), Long.MAX_VALUE));
           }
         };
-    loop.schedule(CLOSE_TIMEOUT, () -> request.checkAbandoned(loop, completer));
+    loop.schedule(
+        AbandonedRequestCheck.CLOSE_TIMEOUT, () -> request.checkAbandoned(loop, completer));
   }
 
   private static CommitOrigin createOrigin(KafkaRequest request, OffsetCommitRequestData body) {

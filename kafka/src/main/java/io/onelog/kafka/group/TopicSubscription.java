@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 
@@ -53,13 +54,15 @@ record TopicSubscription(List<String> names, String regex) {
         requireNonNullElse(heartbeat.subscribedTopicRegex(), regex));
   }
 
-  /** Returns the shard count of each existing stream of the subscription, by stream id. */
-  SortedMap<Integer, Integer> resolveStreams(ClusterMetadata metadata, PatternMatches patterns) {
+  /** Returns the shard count of each existing, allowed stream of the subscription, by stream id. */
+  SortedMap<Integer, Integer> resolveStreams(
+      ClusterMetadata metadata, PatternMatches patterns, Predicate<String> isAllowed) {
     Stream<StreamInfo> streams =
         Stream.concat(
                 names.stream().map(metadata::getStreamByName),
                 patterns.getStreamIds(regex).stream().map(metadata::getStream))
-            .filter(Objects::nonNull);
+            .filter(Objects::nonNull)
+            .filter(stream -> isAllowed.test(stream.name()));
     SortedMap<Integer, Integer> shardCounts = new TreeMap<>();
     streams.forEach(stream -> shardCounts.put(stream.id(), stream.getShardCount()));
     return shardCounts;

@@ -77,6 +77,13 @@ public final class ApiRegistry {
 
   /** The only path to a handler. */
   void dispatchRequest(Api<?> api, KafkaRequest request, ApiMessage body) {
+    request
+        .getClientState()
+        .getAbandonedRequestCheck()
+        .admitRequest(request, body, () -> dispatchAdmittedRequest(api, request, body));
+  }
+
+  void dispatchAdmittedRequest(Api<?> api, KafkaRequest request, ApiMessage body) {
     if (mainLoopApis != null && mainLoopApis.getRegistry().findApi(api.key().id) != null) {
       mainLoopApis.forwardRequest(api, request, body);
       return;

@@ -8,6 +8,7 @@ public enum KafkaCloseReason {
   UNENCODABLE_RESPONSE,
   FAILED_UNACKNOWLEDGED_PRODUCE,
   SUPERSEDED_COMMIT,
+  ABANDONED_REQUEST,
   /** A request other than ApiVersions and SASL came before authentication. */
   UNAUTHENTICATED_REQUEST,
   AUTHENTICATION_FAILED,

@@ -16,6 +16,7 @@ public final class KafkaConnectionState {
 
   private final long connectionId;
   private final long acceptedAtNanos;
+  private final AbandonedRequestCheck abandonedRequestCheck;
   private final AtomicBoolean redirectRequested = new AtomicBoolean();
 
   /** The last controller version that the node had received. Confined to the main loop. */
@@ -35,6 +36,11 @@ public final class KafkaConnectionState {
   KafkaConnectionState(long connectionId, long acceptedAtNanos) {
     this.connectionId = connectionId;
     this.acceptedAtNanos = acceptedAtNanos;
+    this.abandonedRequestCheck = new AbandonedRequestCheck(acceptedAtNanos);
+  }
+
+  AbandonedRequestCheck getAbandonedRequestCheck() {
+    return abandonedRequestCheck;
   }
 
   public long getAcceptedAtNanos() {

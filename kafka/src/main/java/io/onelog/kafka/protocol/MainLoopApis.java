@@ -39,7 +39,7 @@ public final class MainLoopApis {
         () -> {
           mainLoop.getWorkBudget().charge(request.getWorkUnits());
           request.moveToLoop(mainLoop, authorizer);
-          registry.dispatchRequest(api, request, body);
+          registry.dispatchAdmittedRequest(api, request, body);
         };
     mainLoop.execute(() -> mainLoop.executeInNextCycle(dispatcher));
   }

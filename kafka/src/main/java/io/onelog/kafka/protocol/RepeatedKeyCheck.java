@@ -2,6 +2,7 @@ package io.onelog.kafka.protocol;
 
 import java.nio.ByteBuffer;
 import org.agrona.collections.Int2IntCounterMap;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.types.BoundField;
@@ -22,12 +23,14 @@ final class RepeatedKeyCheck {
 
   private static final int MIN_CHECKED_ARRAY_LENGTH = 64;
 
+  private final ApiKeys api;
   private final ByteBuffer body;
   private final ByteBufferAccessor varints;
   private int remainingElementCount;
   private int equalPairCount;
 
-  private RepeatedKeyCheck(ByteBuffer body, int maxElementCount) {
+  private RepeatedKeyCheck(ApiKeys api, ByteBuffer body, int maxElementCount) {
+    this.api = api;
     this.body = body;
     this.varints = new ByteBufferAccessor(body);
     this.remainingElementCount = maxElementCount;
@@ -42,12 +45,12 @@ final class RepeatedKeyCheck {
   static void checkRequest(ApiKeys api, short version, ByteBuffer body, int maxElementCount) {
     // LeaveGroup uses no hash table, and names each static member with an empty member id.
     if (api != ApiKeys.LEAVE_GROUP) {
-      new RepeatedKeyCheck(body.duplicate(), maxElementCount)
+      new RepeatedKeyCheck(api, body.duplicate(), maxElementCount)
           .readKey(api.messageType.requestSchemas()[version]);
     }
   }
 
-  /** Reads one value, and returns its first string or 32-bit integer outside nested arrays. */
+  /** Reads one value, and returns its first key outside nested arrays. */
   private @Nullable Object readKey(Type type) {
     if (type instanceof Schema schema) {
       Object firstKey = null;
@@ -69,7 +72,17 @@ final class RepeatedKeyCheck {
       return null;
     }
     Object value = type.read(body);
-    return value instanceof String || value instanceof Integer ? value : null;
+    return isKey(value) ? value : null;
+  }
+
+  /**
+   * Metadata by topic id leaves every name empty. A Fetch repeats a topic for each run of its
+   * partitions. Neither array is decoded into a hash table.
+   */
+  private boolean isKey(@Nullable Object value) {
+    return value instanceof Integer
+        || (value instanceof String && api != ApiKeys.FETCH)
+        || (value instanceof Uuid && api == ApiKeys.METADATA && !value.equals(Uuid.ZERO_UUID));
   }
 
   private int countElements(int length) {

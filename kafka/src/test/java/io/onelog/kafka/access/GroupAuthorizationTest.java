@@ -15,13 +15,19 @@ import static org.apache.kafka.common.protocol.Errors.TOPIC_AUTHORIZATION_FAILED
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.KafkaConfig;
+import io.onelog.kafka.testing.GroupClient;
 import io.onelog.kafka.testing.WireClient;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -44,6 +50,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequest
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,6 +145,70 @@ class GroupAuthorizationTest {
     secured.addRules(STREAM, TOPIC, DESCRIBE);
     assertThat(fetchOffsets(version, version == 1).toString())
         .contains("committedOffset=" + OFFSET);
+  }
+
+  @Test
+  void shouldAssignAndHoldStreamsOfPatternOnlyOnceTheyAreAllowed() {
+    secured.addRules(GROUP, GROUP_ID, READ);
+    secured.addRules(STREAM, TOPIC, READ);
+    var heartbeat =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(GROUP_ID)
+            .setMemberId("member")
+            .setRebalanceTimeoutMs(10_000)
+            .setSubscribedTopicRegex(".*");
+    assertThat(countAssignedTopics(heartbeat)).isEqualTo(1);
+    assertThat(listSubscribedStreams()).containsExactly(TOPIC);
+
+    secured.addRules(STREAM, "commands", READ);
+
+    assertThat(countAssignedTopics(heartbeat)).isEqualTo(2);
+    assertThat(listSubscribedStreams()).containsExactly("commands", TOPIC);
+  }
+
+  @Test
+  void shouldHoldStreamOfClassicSubscriptionOnlyOnceItIsReadable() {
+    secured.addRules(GROUP, GROUP_ID, READ);
+    secured.addRules(STREAM, "commands", DESCRIBE);
+    GroupClient member = new GroupClient(secured.cluster, null, client);
+    member.setSubscription(
+        Utils.toArray(
+            ConsumerProtocol.serializeSubscription(new Subscription(List.of("commands")))));
+    GroupClient.formGroup(member);
+    secured.cluster.runFor(Duration.ofSeconds(1));
+    assertThat(listSubscribedStreams()).doesNotContain("commands");
+
+    secured.addRules(STREAM, "commands", READ);
+    secured.cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(listSubscribedStreams()).contains("commands");
+  }
+
+  /** Sends three heartbeats, and returns the topic count of the last assignment, or -1. */
+  private int countAssignedTopics(ConsumerGroupHeartbeatRequestData heartbeat) {
+    int topicCount = -1;
+    for (int count = 0; count < 3; count++) {
+      ConsumerGroupHeartbeatResponseData response = client.call(heartbeat, 1);
+      heartbeat.setMemberEpoch(response.memberEpoch()).setRebalanceTimeoutMs(-1);
+      if (response.assignment() != null) {
+        topicCount = response.assignment().topicPartitions().size();
+      }
+      secured.cluster.runFor(Duration.ofSeconds(1));
+    }
+    return topicCount;
+  }
+
+  private Set<String> listSubscribedStreams() {
+    return secured
+        .cluster
+        .getNodes()
+        .getMetadataCluster()
+        .getNode(0)
+        .getClient()
+        .getGroups()
+        .getGroup(GROUP_ID)
+        .protection()
+        .subscribedStreamNames();
   }
 
   private ApiMessage fetchOffsets(int version, boolean namesTopic) {

@@ -297,7 +297,7 @@ class ReadsWithoutQuorumTest {
   }
 
   @Test
-  void shouldNameAnotherCoordinatorOnceAfterEachRefusal() {
+  void shouldNameAnotherCoordinatorBrieflyAfterEachRefusal() {
     keepOnlyReplica(0);
     member.connectVia(survivorId);
 
@@ -306,9 +306,10 @@ class ReadsWithoutQuorumTest {
             member::join, () -> member.commitOffset(2), () -> member.fetchOffset(0))) {
       request.run();
 
-      assertThat(GroupClient.findCoordinator(cluster, survivorId))
-          .isNotEqualTo(survivorId)
-          .isNotNegative();
+      int otherId = GroupClient.findCoordinator(cluster, survivorId);
+      assertThat(otherId).isNotEqualTo(survivorId).isNotNegative();
+      assertThat(GroupClient.findCoordinator(cluster, survivorId)).isEqualTo(otherId);
+      cluster.runFor(Duration.ofMillis(500));
       assertThat(GroupClient.findCoordinator(cluster, survivorId)).isEqualTo(survivorId);
     }
   }

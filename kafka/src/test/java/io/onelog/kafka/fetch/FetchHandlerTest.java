@@ -27,6 +27,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FetchHandlerTest {
   private static final int LONG_WAIT_MS = 30_000;
@@ -181,6 +182,23 @@ class FetchHandlerTest {
     assertThat(received).isEqualTo(values);
     assertThat(cluster.getCount(leaderId, "onelog.kafka.fetch.bytes", "source", "disk"))
         .isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void shouldShareResponseBetweenCachedRecordsAndReplayFromDisk(int cachedIndex) {
+    IntStream.range(0, 300).forEach(_ -> appendValues(producer, "x".repeat(20_000)));
+    IntStream.range(0, 10).forEach(_ -> appendValues(producer, "recent"));
+    FetchRequestData request = createFetch(0, 0).setMaxBytes(1 << 20);
+    var queries = new ArrayList<>(List.of(getQuery(request)));
+    queries.add(cachedIndex, getQuery(createFetch(300, 0)));
+    request.topics().getFirst().setPartitions(queries);
+
+    FetchResponseData response = consumer.call(request, FETCH_VERSION);
+
+    List<PartitionData> results = response.responses().getFirst().partitions();
+    assertThat(getValues(results.get(cachedIndex))).hasSize(10);
+    assertThat(getValues(results.get(1 - cachedIndex))).isEqualTo(getValues(fetch(consumer, 0)));
   }
 
   @Test

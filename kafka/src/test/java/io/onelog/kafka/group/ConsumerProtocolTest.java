@@ -7,12 +7,17 @@ import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.testing.GroupClient;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.Requests;
+import io.onelog.kafka.testing.WireClient;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.StreamInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -288,6 +293,56 @@ class ConsumerProtocolTest {
         });
 
     assertThat(new GroupClient(cluster, null).fetchOffset(0).committedOffset()).isZero();
+  }
+
+  @Test
+  void shouldJoinEmptyGroupAfterAbandonedClassicJoin() {
+    JoinGroupResponseData refused = callCoordinator(new GroupClient(cluster, null).createJoin(), 9);
+    assertError(refused.errorCode(), Errors.MEMBER_ID_REQUIRED);
+
+    assertThat(first.sendHeartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void shouldRepeatLostAssignmentAfterFullHeartbeatWasConfirmedWithoutQuorum() {
+    first.sendHeartbeat();
+    first.partitions = List.of();
+    cluster.crashAllExcept(coordinatorId);
+    assertThat(first.sendHeartbeat()).isEqualTo(Errors.NONE);
+    cluster.restartNode((coordinatorId + 1) % KafkaCluster.NODE_COUNT);
+    cluster.restartNode((coordinatorId + 2) % KafkaCluster.NODE_COUNT);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    first.request.setRebalanceTimeoutMs(-1).setSubscribedTopicNames(null);
+    assertThat(first.sendHeartbeat()).isEqualTo(Errors.NONE);
+
+    assertThat(first.partitions).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void shouldHandleFewJoinsOfLargeGroupInOneTask() {
+    List<WireClient> connections =
+        Stream.generate(() -> cluster.connect(coordinatorId)).limit(300).toList();
+    connections.forEach(connection -> connection.call(new ApiVersionsRequestData(), 0));
+    cluster.getProcess(coordinatorId).pause();
+    for (int index = 0; index < connections.size(); index++) {
+      connections.get(index).send(new Client("member" + index, null).request, 1);
+    }
+    cluster.runFor(Duration.ofMillis(50));
+    cluster.getProcess(coordinatorId).resume();
+    NavigableSet<Double> epochsBetweenTasks = new TreeSet<>();
+
+    cluster
+        .getSimulator()
+        .runUntil(
+            () -> {
+              epochsBetweenTasks.add(
+                  cluster.getCount(coordinatorId, "onelog.kafka.group.rebalances"));
+              return epochsBetweenTasks.getLast() >= connections.size();
+            },
+            KafkaCluster.TIMEOUT);
+
+    assertThat(epochsBetweenTasks).hasSizeGreaterThan(connections.size() / 3);
   }
 
   private void recreateTopic(Runnable whileAbsent) {

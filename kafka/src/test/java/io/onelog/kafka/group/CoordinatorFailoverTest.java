@@ -15,6 +15,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorFailoverTest {
   private final KafkaCluster cluster = new KafkaCluster();
@@ -176,6 +178,51 @@ class CoordinatorFailoverTest {
     assertThat(first.heartbeat()).isEqualTo(Errors.ILLEGAL_GENERATION);
     formGroup(first, second);
     assertThat(second.commitOffset(43)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void shouldNotFenceStaticMemberThatRestartedDuringRebalance() {
+    first.startJoin();
+    GroupClient restarted = new GroupClient(cluster, "static");
+    restarted.join();
+    first.awaitJoin();
+
+    replaceCoordinator(first, restarted);
+
+    assertThat(restarted.heartbeat()).isNotEqualTo(Errors.FENCED_INSTANCE_ID);
+    formGroup(first, restarted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotAwaitRemovedMemberAtNextCoordinator(boolean isExpired) {
+    if (isExpired) {
+      second.heartbeatFor(SESSION_TIMEOUT.plusSeconds(1));
+    } else {
+      first.leave();
+    }
+
+    replaceCoordinator(second);
+
+    assertThat(second.heartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    var join = second.getConnection().send(second.createJoin(), 9);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(join.isDone()).isTrue();
+  }
+
+  @Test
+  void shouldConfirmMemberOfSavedRebalanceWithoutQuorum() {
+    first.leave();
+
+    cluster.crashAllExcept(coordinatorId);
+
+    assertThat(second.heartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  private void replaceCoordinator(GroupClient... members) {
+    cluster.crashNode(coordinatorId);
+    cluster.runFor(Duration.ofSeconds(3));
+    List.of(members).forEach(member -> member.connectVia(otherId));
   }
 
   private void assertGroupContinues(long expectedOffset) {

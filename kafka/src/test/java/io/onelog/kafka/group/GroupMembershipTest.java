@@ -124,6 +124,22 @@ class GroupMembershipTest {
   }
 
   @Test
+  void shouldKnowEveryProtocolOfMemberAtNextCoordinator() {
+    first.setProtocols("range", "cooperative-sticky");
+    formGroup(first);
+    int coordinatorId = GroupClient.findCoordinator(cluster, 0);
+    cluster.crashNode(coordinatorId);
+    cluster.runFor(Duration.ofSeconds(3));
+    first.connectVia((coordinatorId + 1) % KafkaCluster.NODE_COUNT);
+    second.connectVia((coordinatorId + 1) % KafkaCluster.NODE_COUNT);
+    second.setProtocols("cooperative-sticky");
+
+    second.startJoin();
+
+    assertThat(first.join().protocolName()).isEqualTo("cooperative-sticky");
+  }
+
+  @Test
   void shouldReplaceStaticMemberWithoutRebalanceAndFenceTheOldOne() {
     GroupClient original = new GroupClient(cluster, "worker");
     formGroup(original, second);

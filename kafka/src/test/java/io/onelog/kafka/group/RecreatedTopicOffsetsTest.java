@@ -17,6 +17,7 @@ import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.testing.SimulatedMetadataCluster;
+import io.onelog.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
@@ -126,6 +127,18 @@ class RecreatedTopicOffsetsTest {
     assertThat(client.getGeneration()).isGreaterThan(oldGeneration);
     assertThat(client.fetchOffset(0).committedOffset()).isZero();
     assertThat(client.commitOffset(recordCount)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void shouldRefusePositionInDeletedTopicFromOutsideGroup() {
+    assertThat(client.commitOffset(42)).isEqualTo(Errors.NONE);
+    recreateTopicWithRecords(50);
+
+    client.commitOffset(42);
+
+    long storedOffset = client.fetchOffset(0).committedOffset();
+    ExpectedFailure.expectFailure(
+        "recreated-topic-position-outside-group", () -> assertThat(storedOffset).isNotPositive());
   }
 
   @Test

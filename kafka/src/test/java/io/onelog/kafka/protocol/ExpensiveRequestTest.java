@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -54,6 +55,21 @@ class ExpensiveRequestTest {
 
     assertThat(client.isClosed()).isEqualTo(expectedClosed);
     assertThat(call.isDone()).isEqualTo(!expectedClosed);
+  }
+
+  @Test
+  void shouldServeMetadataForManyTopicIds() {
+    MetadataRequestData request = new MetadataRequestData();
+    for (int index = 0; index < 300; index++) {
+      request
+          .topics()
+          .add(new MetadataRequestData.MetadataRequestTopic().setTopicId(new Uuid(1, index)));
+    }
+
+    var call = bystander.send(request, 12);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(call.isDone()).isTrue();
   }
 
   @Test

@@ -46,9 +46,13 @@ public final class GroupClient {
   private int generation = -1;
 
   public GroupClient(KafkaCluster cluster, @Nullable String instanceId) {
+    this(cluster, instanceId, cluster.connect(findCoordinator(cluster, 0)));
+  }
+
+  public GroupClient(KafkaCluster cluster, @Nullable String instanceId, WireClient connection) {
     this.cluster = cluster;
     this.instanceId = instanceId;
-    connectVia(0);
+    this.connection = connection;
   }
 
   /** Returns the node that {@code nodeId} names as the coordinator. */

@@ -96,7 +96,7 @@ class OffsetRewindIT {
     offsets.forEach(member::seek);
     member.commitSync();
     for (Program program : programs) {
-      await()
+      await("offset=%d from the program at index=%d".formatted(offset, programs.indexOf(program)))
           .atMost(LocalCluster.TIMEOUT)
           .until(() -> program.readOutput().contains(Long.toString(offset)));
     }

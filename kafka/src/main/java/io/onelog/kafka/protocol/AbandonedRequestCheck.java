@@ -1,0 +1,70 @@
+package io.onelog.kafka.protocol;
+
+import io.onelog.core.loop.EventLoop;
+import java.time.Duration;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/**
+ * Discards a destructive request that TCP delivers after its client has timed out and closed the
+ * connection. Such a request follows a silence and precedes the close. Confined to the connection's
+ * loop.
+ */
+public final class AbandonedRequestCheck {
+  /** TCP may retransmit a FIN some round trips after the request that precedes it. */
+  public static final Duration CLOSE_TIMEOUT = Duration.ofMillis(500);
+
+  private static final Duration MIN_SILENCE = Duration.ofSeconds(1);
+
+  private long lastRequestNanos;
+  private long closeDeadlineNanos = Long.MIN_VALUE;
+
+  AbandonedRequestCheck(long acceptedAtNanos) {
+    lastRequestNanos = acceptedAtNanos;
+  }
+
+  /** Runs {@code dispatcher}, possibly later, unless {@code request} turns out to be abandoned. */
+  void admitRequest(KafkaRequest request, ApiMessage body, Runnable dispatcher) {
+    EventLoop loop = request.getLoop();
+    long nowNanos = loop.getMonotonicNanos();
+    if (nowNanos - lastRequestNanos >= MIN_SILENCE.toNanos()) {
+      closeDeadlineNanos = nowNanos + CLOSE_TIMEOUT.toNanos();
+    }
+    lastRequestNanos = nowNanos;
+    if (nowNanos >= closeDeadlineNanos || !isDestructive(body)) {
+      dispatcher.run();
+      return;
+    }
+    loop.schedule(
+        Duration.ofNanos(closeDeadlineNanos - nowNanos),
+        () ->
+            request.checkAbandoned(
+                loop,
+                isAbandoned -> {
+                  if (isAbandoned) {
+                    request.closeConnection(
+                        KafkaCloseReason.ABANDONED_REQUEST, "api=" + ApiKeys.forId(body.apiKey()));
+                  } else {
+                    dispatcher.run();
+                  }
+                }));
+  }
+
+  private static boolean isDestructive(ApiMessage body) {
+    return switch (ApiKeys.forId(body.apiKey())) {
+      case DELETE_TOPICS,
+          DELETE_RECORDS,
+          DELETE_GROUPS,
+          OFFSET_DELETE,
+          ALTER_CONFIGS,
+          INCREMENTAL_ALTER_CONFIGS ->
+          true;
+      // A static member's first join fences the running member.
+      default ->
+          body instanceof JoinGroupRequestData join
+              && join.groupInstanceId() != null
+              && join.memberId().isEmpty();
+    };
+  }
+}
