@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class ClusterMetadata {
   private final ClusterMembership membership;
   private final List<NodeInfo> nodes;
   private final List<StreamInfo> streams;
+  private final List<Integer> deletedBuiltInStreamIds;
   private final Int2ObjectHashMap<NodeInfo> nodesById = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<StreamInfo> streamsById = new Int2ObjectHashMap<>();
   private final Map<String, StreamInfo> clientStreamsByName = new HashMap<>();
@@ -80,6 +82,17 @@ public final class ClusterMetadata {
         clientStreamsByUuid.put(stream.uuid(), stream);
       }
     }
+    int catchAllId =
+        this.streams.stream()
+            .filter(stream -> stream.config().template().isCatchAll())
+            .mapToInt(StreamInfo::id)
+            .findFirst()
+            .orElse(0);
+    deletedBuiltInStreamIds =
+        IntStream.range(StreamInfo.SESSION_STREAM_ID + 1, catchAllId)
+            .filter(id -> !streamsById.containsKey(id))
+            .boxed()
+            .toList();
   }
 
   /** Returns a number that increases with each change and is comparable between nodes. */
@@ -164,6 +177,19 @@ public final class ClusterMetadata {
   /** Returns whether the stream existed and is gone, as opposed to being newer than this image. */
   public boolean isStreamDeleted(int streamId) {
     return streamId < nextStreamId && getStream(streamId) == null;
+  }
+
+  /**
+   * Returns the ascending ids of the deleted streams that were older than the catch-all stream,
+   * which had none of their topics before.
+   */
+  public List<Integer> getDeletedBuiltInStreamIds() {
+    return deletedBuiltInStreamIds;
+  }
+
+  /** Returns how many streams have ever been deleted. */
+  public int getDeletedStreamCount() {
+    return nextStreamId - streams.size();
   }
 
   /** Returns the stream called {@code name}; never the internal stream. */

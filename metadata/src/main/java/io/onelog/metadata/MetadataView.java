@@ -16,4 +16,11 @@ public interface MetadataView {
    * Listeners run in the order in which they were added.
    */
   void addListener(Consumer<ClusterMetadata> listener);
+
+  /**
+   * Returns whether the image includes every new stream and every change of access that any node
+   * has reported as complete. Otherwise a refusal that the image implies must be retriable.
+   * Thread-safe.
+   */
+  boolean isUpToDate();
 }

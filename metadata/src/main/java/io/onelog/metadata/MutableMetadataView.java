@@ -3,19 +3,31 @@ package io.onelog.metadata;
 import io.onelog.core.loop.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A view whose owner supplies the images. */
 public final class MutableMetadataView implements MetadataView {
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
+  private final BooleanSupplier isUpToDate;
   private ClusterMetadata metadata = ClusterMetadata.EMPTY;
+
+  /** Creates a view whose images always count as up to date. */
+  public MutableMetadataView() {
+    this(() -> true);
+  }
+
+  /** {@code isUpToDate} must be thread-safe. */
+  public MutableMetadataView(BooleanSupplier isUpToDate) {
+    this.isUpToDate = isUpToDate;
+  }
 
   /**
    * Returns a view of {@code source} that is confined to {@code loop}. Call it on the loop of
    * {@code source}.
    */
   public static MetadataView follow(MetadataView source, EventLoop loop) {
-    MutableMetadataView view = new MutableMetadataView();
+    MutableMetadataView view = new MutableMetadataView(source::isUpToDate);
     view.publish(source.getMetadata());
     source.addListener(image -> loop.execute(() -> view.publish(image)));
     return view;
@@ -29,6 +41,11 @@ public final class MutableMetadataView implements MetadataView {
   @Override
   public void addListener(Consumer<ClusterMetadata> listener) {
     listeners.add(listener);
+  }
+
+  @Override
+  public boolean isUpToDate() {
+    return isUpToDate.getAsBoolean();
   }
 
   /** Replaces the image and calls the listeners. */

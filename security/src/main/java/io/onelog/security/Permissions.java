@@ -8,6 +8,8 @@ import io.onelog.metadata.access.Resource;
 import io.onelog.metadata.access.User;
 import io.onelog.stream.record.Slice;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,7 +134,20 @@ public final class Permissions {
         && canReceiveAll(filter.substring(groupEnd + 1));
   }
 
+  /** Returns false if no read rule names a stream that the unshared {@code filter} reaches. */
+  public boolean mayReceiveAny(String filter) {
+    return isUnrestricted() || !testStreams(filter, (stream, _) -> !stream.hasRule(bindings));
+  }
+
   private boolean canReceiveAll(String filter) {
+    return testStreams(filter, (stream, keyLevels) -> stream.coversKeys(keyLevels, bindings));
+  }
+
+  /**
+   * Returns whether {@code test} accepts the read rules and key levels of each stream that {@code
+   * filter} reaches.
+   */
+  private boolean testStreams(String filter, BiPredicate<Grants.StreamGrants, List<String>> test) {
     List<String> levels = List.of(filter.split("/", -1));
     StreamInfo catchAll = null;
     for (StreamInfo stream : getGrants().getIndex().getMetadata().getStreams()) {
@@ -140,7 +155,7 @@ public final class Permissions {
         catchAll = stream;
       } else if (!stream.isInternal()) {
         FilterScope scope = FilterScope.find(levels, stream.config().template());
-        if (scope != null && !canReceiveKeys(stream, List.of(scope.keyLevel()))) {
+        if (scope != null && !test.test(getReadGrants(stream), List.of(scope.keyLevel()))) {
           return false;
         }
         if (scope != null && scope.containsFilter()) {
@@ -149,13 +164,11 @@ public final class Permissions {
         }
       }
     }
-    return catchAll != null && canReceiveKeys(catchAll, levels);
+    return catchAll != null && test.test(getReadGrants(catchAll), levels);
   }
 
-  private boolean canReceiveKeys(StreamInfo stream, List<String> filterLevels) {
-    Grants.StreamGrants streamGrants =
-        getGrants().getStreamGrants(AccessOperation.READ, stream.id());
-    return streamGrants != null && streamGrants.coversKeys(filterLevels, bindings);
+  private Grants.StreamGrants getReadGrants(StreamInfo stream) {
+    return Objects.requireNonNull(getGrants().getStreamGrants(AccessOperation.READ, stream.id()));
   }
 
   private boolean isTopicAllowed(AccessOperation operation, String topic) {

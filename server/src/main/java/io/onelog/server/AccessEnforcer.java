@@ -6,13 +6,11 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.LoopCalls;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
-import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.service.MetadataService;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
-import io.onelog.transport.PeerListener;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,10 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has the nodes confirm that they enforce a committed withdrawal of access. Every gateway is asked,
- * because one that is cut off may hold a connection that its session shard has forgotten. Confined
+ * because one that is cut off may hold a connection that its session shard has forgotten. A refused
+ * connection is no confirmation, since a firewall in front of a running node refuses too. Confined
  * to the main loop.
  */
-public final class AccessEnforcer implements PeerListener {
+public final class AccessEnforcer {
   private static final Duration RESEND_INTERVAL = Duration.ofMillis(100);
 
   /**
@@ -66,7 +65,6 @@ public final class AccessEnforcer implements PeerListener {
     messenger.register(Request.class, this::handleRequest);
     messenger.register(
         Confirmation.class, (peer, confirmation) -> confirmNode(confirmation.requestId(), peer));
-    messenger.addListener(this);
   }
 
   void addGateway(EventLoop gatewayLoop, Consumer<String> connectionCloser) {
@@ -102,26 +100,6 @@ public final class AccessEnforcer implements PeerListener {
         new Call(request, pendingIds, loop.schedulePeriodic(RESEND_INTERVAL, sender), callback));
     loop.schedule(timeout, () -> completeCall(request.requestId()));
     sender.run();
-  }
-
-  /**
-   * An ended process has no connections. A firewall can refuse too, so the controller must also
-   * have lost the node. A storage node still has users and rules on its disk, by which it serves
-   * reads if it restarts without the controller.
-   */
-  @Override
-  public void onConnectionRefused(Endpoint peer) {
-    ClusterMetadata image = metadata.getMetadata();
-    if (image.isAlive(peer.nodeId())) {
-      return;
-    }
-    NodeInfo node = image.getNode(peer.nodeId());
-    boolean hasSavedImage = node != null && node.hasRole(NodeRole.STORAGE);
-    for (Call call : List.copyOf(calls.values())) {
-      if (call.request().clientId() != null || !hasSavedImage) {
-        confirmNode(call.request().requestId(), peer);
-      }
-    }
   }
 
   /** Without the controller this node may not know all nodes, so it leaves itself pending. */

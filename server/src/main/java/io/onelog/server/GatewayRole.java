@@ -49,7 +49,8 @@ public final class GatewayRole implements DeviceRelease.Gateway {
     this.network = network;
     ModuleConfigs modules = config.modules();
     Messenger messenger = node.attachEndpoint(environment, instance);
-    MutableMetadataView metadata = new MutableMetadataView();
+    MutableMetadataView metadata =
+        new MutableMetadataView(node.getMetadataService().getClient()::isUpToDate);
     node.forwardMetadata(environment.loop(), metadata::publish);
     gateway =
         new MqttGateway(

@@ -16,12 +16,13 @@ import java.util.List;
 final class ReadableView {
   private final EventLoop mainLoop;
   private final MetadataClient metadata;
-  private final MutableMetadataView view = new MutableMetadataView();
+  private final MutableMetadataView view;
   private final List<ClusterMetadata> imagesByLoop = new ArrayList<>();
 
   ReadableView(EventLoop mainLoop, MetadataClient metadata) {
     this.mainLoop = mainLoop;
     this.metadata = metadata;
+    view = new MutableMetadataView(metadata::isUpToDate);
     metadata.addListener(view::publish);
   }
 

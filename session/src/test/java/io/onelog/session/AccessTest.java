@@ -63,9 +63,9 @@ class AccessTest {
     cluster.publish(COMMAND_TOPIC, 1, "allowed");
     cluster.settle();
 
-    assertThat(device.payloads).containsExactly("allowed");
+    assertThat(device.payloads).containsExactly("denied", "allowed");
     assertThat(cluster.getCount("onelog.session.messages.dropped", "reason", "not-authorized"))
-        .isOne();
+        .isZero();
   }
 
   @Test
@@ -81,7 +81,7 @@ class AccessTest {
   }
 
   @Test
-  void shouldFinishStartedExchangeWithoutRepeatingDeniedMessage() {
+  void shouldRepeatStartedExchangeOnlyOnceItIsAllowedAgain() {
     device.acknowledging = false;
     device.connect(0).subscribe(COMMAND_TOPIC, 2);
     cluster.publish(COMMAND_TOPIC, 2, "started");
@@ -92,7 +92,14 @@ class AccessTest {
     cluster.settle();
 
     assertThat(device.deliveries).hasSize(1);
-    assertThat(device.releases).containsExactly(device.deliveries.getFirst().packetId());
+    assertThat(device.releases).as("PUBREL of a message that may not have arrived").isEmpty();
+
+    cluster.changeAccess(new AccessChange.AddRules(COMMAND_RULES));
+    cluster.runForSeconds(2);
+    assertThat(device.deliveries)
+        .hasSize(2)
+        .extracting(Delivery::packetId)
+        .containsOnly(device.deliveries.getFirst().packetId());
   }
 
   @Test

@@ -84,15 +84,16 @@ class AccessEnforcementTest {
     assertThat(isClosed).isTrue();
   }
 
+  /** A firewall in front of a running gateway refuses connections as an ended process does. */
   @Test
-  void shouldCountKilledGatewayAsConfirmedButNotOneWithoutPower() {
+  void shouldReportGatewayPendingWhetherItRefusesConnectionsOrIsSilent() {
     getNode(3).getProcess().crash();
     scenario.simulator.getNetwork().partition(List.of("node4"), List.of("node0", "node1", "node2"));
     getNode(4).getHost().losePower();
     scenario.simulator.runFor(Duration.ofSeconds(5));
 
-    assertThat(enforceRevocation()).containsExactly(4);
-    assertThat(enforceAccess(null)).containsExactly(4);
+    assertThat(enforceRevocation()).containsExactly(3, 4);
+    assertThat(enforceAccess(null)).containsExactly(3, 4);
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.WireClient;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
@@ -49,8 +50,7 @@ class RecreatedTopicOffsetsTest {
     if (isMember) {
       GroupClient.formGroup(client);
     }
-    blockMetadataUpdates();
-    recreateTopic();
+    recreateTopicWithoutCoordinator();
 
     assertError(commitWithStaleImage(0), Errors.COORDINATOR_LOAD_IN_PROGRESS);
 
@@ -72,8 +72,7 @@ class RecreatedTopicOffsetsTest {
   @Test
   void shouldAcknowledgeOffsetDeletionOnlyOnceItAppliesToNewTopic() {
     assertThat(client.commitOffset(1)).isEqualTo(Errors.NONE);
-    blockMetadataUpdates();
-    recreateTopic();
+    recreateTopicWithoutCoordinator();
     ShardId newShardId = new ShardId(cluster.getStream().id(), 0);
     executeCommand(
         new Command.CommitOffsets(
@@ -259,6 +258,19 @@ class RecreatedTopicOffsetsTest {
         .blockLink(
             metadata.getNode(metadata.getControllerLeaderId()).process().getHost().getName(),
             cluster.getProcess(coordinatorId).getHost().getName());
+  }
+
+  /** Returns at the commit of the creation, whose success would wait for the coordinator. */
+  private void recreateTopicWithoutCoordinator() {
+    blockMetadataUpdates();
+    executeCommand(new Command.DeleteStream(oldStream.id()));
+    MetadataClient other = metadata.getNode(otherId).getClient();
+    other.submit(
+        new Command.CreateStream(TOPIC, oldStream.getShardCount(), oldStream.config(), false),
+        _ -> {});
+    cluster
+        .getSimulator()
+        .runUntil(() -> other.getMetadata().getStreamByName(TOPIC) != null, Duration.ofSeconds(1));
   }
 
   private void recreateTopic() {

@@ -58,6 +58,7 @@ public final class ControllerClient implements MetadataClient {
   private final CommandChannel clusterChannel;
   private final CommandChannel groupChannel;
   private final VoteReporter voteReporter;
+  private final ImagePropagation propagation;
   private final Counter receivedParts;
   private final List<LoopMetadataClient> loopClients = new ArrayList<>();
   private final List<EventLoop> watchedLoops = new ArrayList<>();
@@ -74,6 +75,8 @@ public final class ControllerClient implements MetadataClient {
   private long controllerTerm;
   private int controllerId = NO_NODE;
   private long lastUpdateNanos;
+  private long confirmedHeartbeatNanos;
+  private volatile long leaseEndNanos = Long.MIN_VALUE;
   private boolean needsSnapshot = true;
   private long registeredIncarnation;
   private boolean isRegistering;
@@ -103,6 +106,7 @@ public final class ControllerClient implements MetadataClient {
             environment, config, node.id(), bootId, CommandLane.GROUP, this::sendToController);
     this.receivedParts = environment.metrics().counter("onelog.metadata.update.parts");
     this.voteReporter = new VoteReporter(loop, this::sendToController);
+    this.propagation = new ImagePropagation(loop, config, messenger, view);
     loop.schedulePeriodic(config.heartbeatInterval(), this::onTick);
     if (identityManager != null) {
       identityManager.setClient(this);
@@ -168,6 +172,11 @@ public final class ControllerClient implements MetadataClient {
   }
 
   @Override
+  public boolean isUpToDate() {
+    return loop.getMonotonicNanos() < leaseEndNanos;
+  }
+
+  @Override
   public GroupDirectory getGroups() {
     return isRegistered() ? groups : GroupDirectory.EMPTY;
   }
@@ -179,7 +188,8 @@ public final class ControllerClient implements MetadataClient {
 
   @Override
   public void submit(Command command, Consumer<CommandResult> callback) {
-    getChannel(CommandLane.of(command)).submit(command, getMetadata().getVersion(), callback);
+    getChannel(CommandLane.of(command))
+        .submit(command, getMetadata().getVersion(), propagation.wrapCallback(command, callback));
   }
 
   @Override
@@ -263,7 +273,8 @@ public final class ControllerClient implements MetadataClient {
             node.hasRole(NodeRole.STORAGE),
             needsSnapshot,
             identity == null || !node.hasRole(NodeRole.CONTROLLER) ? 0 : identity.voterId(),
-            voterTracker.getVoters().version()));
+            voterTracker.getVoters().version(),
+            loop.getMonotonicNanos()));
   }
 
   /** Drops {@code message} while the leader is silent, so that retries do not queue up for it. */
@@ -317,8 +328,10 @@ public final class ControllerClient implements MetadataClient {
     controllerId = sender.nodeId();
     version = update.version();
     lastUpdateNanos = loop.getMonotonicNanos();
+    confirmedHeartbeatNanos = update.heartbeatSentAtNanos();
     needsSnapshot = false;
     applyUpdate(update, parts, isSnapshot);
+    renewLease();
     if (!isRegistered() && !isRegistering) {
       register(received.getIncarnation(node.id()));
     }
@@ -390,6 +403,14 @@ public final class ControllerClient implements MetadataClient {
     }
     publishMetadata();
     publishGroups();
+    renewLease();
+  }
+
+  /** The lease counts from the heartbeat, because its answer may have waited in a socket. */
+  private void renewLease() {
+    if (isRegistered() && getMetadata().getVersion() == received.getVersion()) {
+      leaseEndNanos = confirmedHeartbeatNanos + config.failureTimeout().toNanos();
+    }
   }
 
   /**

@@ -91,6 +91,11 @@ final class LoopMetadataClient implements MetadataClient {
   }
 
   @Override
+  public boolean isUpToDate() {
+    return mainClient.isUpToDate();
+  }
+
+  @Override
   public long getReceivedVersion() {
     return state.version();
   }

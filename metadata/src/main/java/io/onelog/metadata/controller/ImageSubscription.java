@@ -32,12 +32,18 @@ final class ImageSubscription {
     final Images target;
     final @Nullable MetadataDelta metadataDelta;
     final UpdateSplitter splitter;
+    final long heartbeatSentAtNanos;
     int partCount;
     int acknowledgedCount;
     int stalledHeartbeatCount;
     boolean isScheduled;
 
-    Transfer(Images base, Images target, @Nullable MetadataDelta metadataDelta) {
+    Transfer(
+        Images base,
+        Images target,
+        @Nullable MetadataDelta metadataDelta,
+        long heartbeatSentAtNanos) {
+      this.heartbeatSentAtNanos = heartbeatSentAtNanos;
       this.target = target;
       this.metadataDelta = metadataDelta;
       this.splitter =
@@ -58,12 +64,14 @@ final class ImageSubscription {
 
   private Images sent = new Images(0, ClusterMetadata.EMPTY, GroupDirectory.EMPTY);
   private @Nullable Transfer transfer;
+  private long heartbeatSentAtNanos;
 
   ImageSubscription(UpdatePublisher.Context context, int nodeId, Heartbeat heartbeat) {
     this.context = context;
     this.peer = Endpoint.ofNode(nodeId);
     this.bootId = heartbeat.bootId();
     this.needsGroups = heartbeat.needsGroups();
+    this.heartbeatSentAtNanos = heartbeat.sentAtNanos();
   }
 
   /** Returns false, and stops, if the sender of {@code heartbeat} needs a new subscription. */
@@ -77,6 +85,7 @@ final class ImageSubscription {
       transfer = null;
       return false;
     }
+    heartbeatSentAtNanos = heartbeat.sentAtNanos();
     return true;
   }
 
@@ -96,7 +105,8 @@ final class ImageSubscription {
               target,
               metadata == sent.metadata()
                   ? null
-                  : context.computeDelta().apply(sent.metadata(), metadata));
+                  : context.computeDelta().apply(sent.metadata(), metadata),
+              heartbeatSentAtNanos);
       sendNextMessage(transfer);
     }
   }
@@ -166,7 +176,8 @@ final class ImageSubscription {
                     ? null
                     : running.metadataDelta.withStreams(part.streams()),
                 target.groups() == sent.groups() ? null : part.groups(),
-                running.partCount));
+                running.partCount,
+                running.heartbeatSentAtNanos));
     sent = target;
     transfer = null;
     sendDueResponses();

@@ -13,6 +13,7 @@ import io.onelog.transport.Message;
  * @param needsSnapshot whether the node lacks the base of the deltas that it is being sent
  * @param voterId the node's identity in the consensus group; 0 if it lacks the controller role
  * @param votersVersion the version of the newest voter set that the node knows
+ * @param sentAtNanos the sender's monotonic time
  */
 @TypeId(100)
 public record Heartbeat(
@@ -21,5 +22,6 @@ public record Heartbeat(
     boolean needsGroups,
     boolean needsSnapshot,
     long voterId,
-    long votersVersion)
+    long votersVersion,
+    long sentAtNanos)
     implements Message {}

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param metadata null if no node or stream changed
  * @param groups null if no group changed
  * @param partCount the number of {@link UpdatePart}s that hold the rest of the two deltas
+ * @param heartbeatSentAtNanos from the latest {@link Heartbeat} that preceded the update
  */
 @TypeId(101)
 public record MetadataUpdate(
@@ -22,5 +23,6 @@ public record MetadataUpdate(
     long version,
     @Nullable MetadataDelta metadata,
     @Nullable GroupDelta groups,
-    int partCount)
+    int partCount,
+    long heartbeatSentAtNanos)
     implements Message {}

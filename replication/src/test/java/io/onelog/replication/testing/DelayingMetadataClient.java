@@ -61,6 +61,11 @@ final class DelayingMetadataClient implements MetadataClient {
   }
 
   @Override
+  public boolean isUpToDate() {
+    return client.isUpToDate();
+  }
+
+  @Override
   public boolean isControllerReachable() {
     return client.isControllerReachable();
   }

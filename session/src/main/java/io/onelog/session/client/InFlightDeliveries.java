@@ -2,6 +2,8 @@ package io.onelog.session.client;
 
 import io.onelog.session.protocol.PacketIds;
 import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,9 @@ final class InFlightDeliveries {
   /** Null while no exchange is open, as on most connections. */
   private @Nullable Int2ObjectHashMap<Step> stepsByPacketId;
 
+  /** Null until an entry is withheld. */
+  private @Nullable NavigableSet<Long> withheldSequences;
+
   /** Returns the sequence after the last one that the connection was sent. */
   long getNextSequence() {
     return nextSequence;
@@ -31,7 +36,30 @@ final class InFlightDeliveries {
   }
 
   void advancePast(long sequence) {
-    nextSequence = sequence + 1;
+    nextSequence = Math.max(nextSequence, sequence + 1);
+    if (withheldSequences != null) {
+      withheldSequences.remove(sequence);
+    }
+  }
+
+  boolean isUnsent(long sequence) {
+    return sequence >= nextSequence
+        || (withheldSequences != null && withheldSequences.contains(sequence));
+  }
+
+  /** Also forgets the withheld entries below {@code headSequence}, which have been dropped. */
+  void addWithheldEntry(long sequence, long headSequence) {
+    if (withheldSequences == null) {
+      withheldSequences = new TreeSet<>();
+    }
+    withheldSequences.headSet(headSequence).clear();
+    withheldSequences.add(sequence);
+  }
+
+  long[] listWithheldSequences() {
+    return withheldSequences == null
+        ? new long[0]
+        : withheldSequences.stream().mapToLong(Long::longValue).toArray();
   }
 
   /** Returns the sequence of the open exchange with {@code packetId}. */

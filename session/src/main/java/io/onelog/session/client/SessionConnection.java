@@ -237,6 +237,8 @@ final class SessionConnection implements SessionHandle {
     }
     switch (event) {
       case SessionEvent.Deliver deliver -> handleDeliver(deliver, receiver);
+      case SessionEvent.Withhold withhold ->
+          inFlight.addWithheldEntry(withhold.sequence(), withhold.headSequence());
       case SessionEvent.Release release -> handleRelease(release.sequence(), receiver);
       case SessionEvent.Connected connected -> {
         established = true;
@@ -359,7 +361,8 @@ final class SessionConnection implements SessionHandle {
             options.clientId(),
             options.limits(),
             inFlight.getNextSequence(),
-            sequences));
+            sequences,
+            inFlight.listWithheldSequences()));
     for (long sequence : sequences) {
       if (inFlight.getStep(PacketIds.toPacketId(sequence)) == Step.RELEASE) {
         channel.sendRequest(new SessionRequest.MarkReceived(connectionId, sequence));
@@ -390,7 +393,7 @@ final class SessionConnection implements SessionHandle {
 
   private void handleRelease(long sequence, SessionListener receiver) {
     int packetId = PacketIds.toPacketId(sequence);
-    if (sequence >= inFlight.getNextSequence()) {
+    if (inFlight.isUnsent(sequence)) {
       // An earlier connection received the message, so this one starts at PUBREL.
       inFlight.advancePast(sequence);
       needsPromptCompletion = true;

@@ -40,7 +40,9 @@ public final class MessageSizes {
                 + (will == null ? 0 : estimateBytes(will.message()));
           }
           case SessionRequest.Attach attach ->
-              attach.clientId().length() + attach.inFlightSequences().length * Long.BYTES;
+              attach.clientId().length()
+                  + (attach.inFlightSequences().length + attach.withheldSequences().length)
+                      * Long.BYTES;
           case SessionRequest.Disconnect disconnect -> disconnect.clientId().length();
           case SessionRequest.Subscribe subscribe ->
               subscribe.subscriptions().stream()

@@ -29,7 +29,8 @@ public sealed interface SessionEvent {
   record Closed(long connectionId, CloseReason reason) implements SessionEvent {}
 
   /**
-   * The inbox entry at {@code sequence}. A connection gets its entries in ascending order.
+   * The inbox entry at {@code sequence}. A connection gets its entries in ascending order, except
+   * those after a {@link Withhold}.
    *
    * @param needsPromptCompletion whether further deliveries may soon wait for a {@link
    *     SessionRequest.Complete} of this connection
@@ -37,6 +38,13 @@ public sealed interface SessionEvent {
   @TypeId(3)
   record Deliver(long connectionId, long sequence, Delivery delivery, boolean needsPromptCompletion)
       implements SessionEvent {}
+
+  /**
+   * The entry at {@code sequence} is passed over and may follow later. Those below {@code
+   * headSequence} are complete.
+   */
+  @TypeId(60)
+  record Withhold(long connectionId, long sequence, long headSequence) implements SessionEvent {}
 
   /** The PUBREC of the entry at {@code sequence} is committed. */
   @TypeId(4)

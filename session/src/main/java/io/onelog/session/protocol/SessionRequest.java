@@ -40,7 +40,7 @@ public sealed interface SessionRequest {
   /**
    * Continues an established connection on a new channel. It replaces the acknowledgments that the
    * previous channel may have lost: every entry below {@code nextSequence} is complete unless it is
-   * among the ascending {@code inFlightSequences}.
+   * among the ascending {@code inFlightSequences} or {@code withheldSequences}.
    */
   @TypeId(2)
   record Attach(
@@ -48,7 +48,8 @@ public sealed interface SessionRequest {
       String clientId,
       InFlightLimits limits,
       long nextSequence,
-      long[] inFlightSequences)
+      long[] inFlightSequences,
+      long[] withheldSequences)
       implements SessionRequest {}
 
   /** Ends a connection, established or not. Answered by {@link SessionEvent.Closed}. */

@@ -9,7 +9,6 @@ import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.replication.ShardStateMachine;
-import io.onelog.security.Authorizer;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.CredentialRequest;
@@ -75,7 +74,7 @@ public final class SessionService {
             environment.loop(),
             config,
             new SessionMetrics(environment),
-            new SessionAccess(new Authorizer(metadataView)),
+            new SessionAccess(metadataView),
             index,
             new Router(environment, config, messenger, metadataView, index),
             new LogReader(environment, config, messenger, metadataView, index),

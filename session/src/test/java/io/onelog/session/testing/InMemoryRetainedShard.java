@@ -5,10 +5,12 @@ import io.onelog.storage.Entry;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.retained.RetainedTable;
+import io.onelog.stream.server.shard.DeletionOffsetSource;
 import java.io.InputStream;
 
 /** The state machine of an in-memory stream shard: it keeps only the retained messages. */
-final class InMemoryRetainedShard implements ShardStateMachine, RetainedSource {
+final class InMemoryRetainedShard
+    implements ShardStateMachine, RetainedSource, DeletionOffsetSource {
   private final RetainedTable table;
   private final RecordReader reader = new RecordReader((_, _) -> InputStream.nullInputStream());
   private final InMemoryShard shard;
@@ -24,6 +26,11 @@ final class InMemoryRetainedShard implements ShardStateMachine, RetainedSource {
     shard.entries.subList(appliedIndex, shard.commitIndex).forEach(this::apply);
     table.commitChanges(Long.MAX_VALUE);
     return table;
+  }
+
+  @Override
+  public long getDeletionOffset(int streamId) {
+    return Math.min(shard.deletionOffsets.get(streamId), shard.getEndOffset(shard.commitIndex));
   }
 
   @Override

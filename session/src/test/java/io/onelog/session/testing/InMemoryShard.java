@@ -24,6 +24,7 @@ public final class InMemoryShard {
   final TopicTemplate template;
   final List<Entry> entries = new ArrayList<>();
   final Map<Integer, InMemoryReplica> replicas = new TreeMap<>();
+  final Map<Integer, Long> deletionOffsets = new TreeMap<>();
   int leaderId;
   int leaderEpoch = 1;
   int commitIndex;

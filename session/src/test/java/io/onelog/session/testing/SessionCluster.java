@@ -66,6 +66,7 @@ public final class SessionCluster {
   private final InMemoryStreams streams = new InMemoryStreams(shards, latestView);
   private final List<StorageNode> nodes = new ArrayList<>();
   private final List<Gateway> gateways = new ArrayList<>();
+  private int staleNodeId = -1;
 
   public SessionCluster() {
     this(1, SessionConfig.DEFAULT);
@@ -255,7 +256,17 @@ public final class SessionCluster {
     settle();
   }
 
+  /** Withholds later metadata from storage node {@code nodeId}, or from none if that is -1. */
+  public void setStaleNode(int nodeId) {
+    staleNodeId = nodeId;
+    publishMetadata();
+  }
+
   public void deleteStream(int streamId) {
+    shards
+        .values()
+        .forEach(
+            shard -> shard.deletionOffsets.put(streamId, shard.getEndOffset(shard.entries.size())));
     metadata.removeStream(streamId);
     publishMetadata();
   }
@@ -340,6 +351,7 @@ public final class SessionCluster {
     ClusterMetadata image = metadata.build();
     latestView.publish(image);
     getMembers()
+        .filter(member -> member.messenger.getLocalEndpoint().nodeId() != staleNodeId)
         .forEach(member -> member.process.execute(() -> member.metadataView.publish(image)));
   }
 

@@ -105,7 +105,13 @@ final class Channel extends OperationQueue {
       int runBytes = measureUnsentRun(Math.min(limitBytes, getConfig().frameBytes()));
       WireWriter output = leaderFrame.startItem();
       ChannelHeader.writeChannel(output, streamId, shardIndex, writer.getId(), writer.getEpoch());
-      ShardBatch.writeHeader(output, attempt, getFirstSequence(), getSendSequence(), runBytes);
+      ShardBatch.writeHeader(
+          output,
+          attempt,
+          metadata.getDeletedStreamCount(),
+          getFirstSequence(),
+          getSendSequence(),
+          runBytes);
       writeUnsentRun(runBytes, output);
       hasSentBatch = true;
       dispatcher.sendStage.finishStage(this, getSendSequence() - 1, dispatcher.roundTripStage);

@@ -54,7 +54,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
           "a record of a compacted topic exceeds maxRecordBytes="
               + SparseBatchWriter.MAX_RECORD_BYTES);
     }
-    if (template.isCatchAll() && resolver.matchesTemplate(key) && MqttStrings.isTopic(key)) {
+    if (template.isCatchAll() && resolver.findOwnerOfCatchAllKey(key) != TopicResolver.NO_STREAM) {
       throw createError("key '" + key + "' is a topic of another stream");
     }
     if (template.isCatchAll()) {

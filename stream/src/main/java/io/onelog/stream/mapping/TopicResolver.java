@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * templates. Templates do not overlap, so at most one path matches.
  */
 public final class TopicResolver {
+  /** No stream other than the catch-all stream covers a topic. */
+  public static final int NO_STREAM = -1;
+
   private final MetadataView view;
   private final Slice level = new Slice();
   private final Node root = new Node();
@@ -85,9 +88,13 @@ public final class TopicResolver {
         : other.config().template().isCatchAll() && otherStreamId < streamId;
   }
 
-  /** Returns whether a stream other than the catch-all stream covers {@code topic}. */
-  boolean matchesTemplate(Slice topic) {
-    return findTarget(topic) != null;
+  /**
+   * Returns the id of the stream whose template covers the topic that {@code key} is in the
+   * catch-all stream, or {@link #NO_STREAM}.
+   */
+  public int findOwnerOfCatchAllKey(Slice key) {
+    Target target = findTarget(key);
+    return target == null || !MqttStrings.isTopic(key) ? NO_STREAM : target.shards()[0].streamId();
   }
 
   private @Nullable Target findTarget(Slice topic) {

@@ -59,6 +59,11 @@ public abstract sealed class ChannelHeader permits ShardBatch, ShardBatchResult 
     return writerId;
   }
 
+  /** Returns the node of a writer that is no session shard. */
+  public final int getWriterNodeId() {
+    return (int) (writerId >>> (Short.SIZE + 1));
+  }
+
   /** Returns the node's incarnation at boot, or the session shard's leader epoch. */
   public final long getWriterEpoch() {
     return writerEpoch;

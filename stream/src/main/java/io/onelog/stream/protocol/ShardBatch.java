@@ -2,6 +2,7 @@ package io.onelog.stream.protocol;
 
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.record.Slice;
 import java.nio.ByteBuffer;
 
 /**
@@ -9,25 +10,34 @@ import java.nio.ByteBuffer;
  * operations of one channel.
  *
  * <pre>
- * ChannelHeader, unsigned varints: attempt, completedSequence, firstSequence, length; operations
+ * ChannelHeader, unsigned varints: attempt, deletedStreamCount, completedSequence, firstSequence,
+ * length; operations
  * </pre>
  */
 public final class ShardBatch extends ChannelHeader {
   private static final WireReader NO_INPUT = new WireReader(new byte[0]);
 
   private final WriteOperation operation = new WriteOperation();
+  private final Slice recordKey = new Slice();
   private WireReader input = NO_INPUT;
   private int startPosition;
   private int endPosition;
   private long attempt;
+  private long deletedStreamCount;
   private long completedSequence;
   private long firstSequence;
 
   /** Continues {@link #writeChannel}. The caller appends {@code length} bytes of operations. */
   public static void writeHeader(
-      WireWriter output, long attempt, long completedSequence, long firstSequence, int length) {
+      WireWriter output,
+      long attempt,
+      int deletedStreamCount,
+      long completedSequence,
+      long firstSequence,
+      int length) {
     output
         .writeUnsignedVarint(attempt)
+        .writeUnsignedVarint(deletedStreamCount)
         .writeUnsignedVarint(completedSequence)
         .writeUnsignedVarint(firstSequence)
         .writeUnsignedVarint(length);
@@ -44,6 +54,7 @@ public final class ShardBatch extends ChannelHeader {
   public void releaseInput() {
     input = NO_INPUT;
     operation.getBody().setNull();
+    recordKey.setNull();
   }
 
   /** Advances to the next shard batch, and returns false if there is none. */
@@ -54,6 +65,7 @@ public final class ShardBatch extends ChannelHeader {
     startPosition = endPosition;
     readChannel(input);
     attempt = input.readUnsignedVarint();
+    deletedStreamCount = input.readUnsignedVarint();
     completedSequence = input.readUnsignedVarint();
     firstSequence = input.readUnsignedVarint();
     int length = input.readLength();
@@ -71,6 +83,17 @@ public final class ShardBatch extends ChannelHeader {
     return operation;
   }
 
+  /** Returns a view of the key of the publish that {@link #readOperation} has just returned. */
+  public Slice readRecordKey() {
+    ByteBuffer buffer = input.getBuffer();
+    int bodyEnd = buffer.position();
+    buffer.position(bodyEnd - operation.getBody().getLength());
+    int keyLength = (int) input.readVarint();
+    recordKey.wrap(buffer, buffer.position(), Math.max(0, keyLength));
+    buffer.position(bodyEnd);
+    return keyLength < 0 ? recordKey.setNull() : recordKey;
+  }
+
   /** Returns a copy of the whole shard batch, for {@link #wrap}. */
   public ByteBuffer copyBytes() {
     int length = endPosition - startPosition;
@@ -82,6 +105,11 @@ public final class ShardBatch extends ChannelHeader {
    */
   long getAttempt() {
     return attempt;
+  }
+
+  /** Returns the number of deleted streams in the writer's metadata. */
+  public long getDeletedStreamCount() {
+    return deletedStreamCount;
   }
 
   /** Returns the sequence below which the writer knows the outcome of every operation. */

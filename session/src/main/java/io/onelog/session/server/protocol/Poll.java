@@ -65,6 +65,8 @@ public record Poll(
    *     acknowledged before the poll was sent; otherwise empty
    * @param retainedSlots the indexes in {@code barrierOffsets} of the shards that have retained
    *     messages
+   * @param deletedBuiltInStreamCount from the source's metadata. A receiver that knows of fewer has
+   *     not registered the keys that those streams left to the catch-all stream.
    */
   @TypeId(411)
   public record Reply(
@@ -74,6 +76,7 @@ public record Poll(
       boolean hasFilter,
       long[] barrierOffsets,
       int[] retainedSlots,
+      int deletedBuiltInStreamCount,
       List<MessagePage> pages)
       implements Message {}
 }

@@ -48,8 +48,15 @@ public record SourceMessage(
 
   /** Returns whether the message has an expiry interval that has passed at {@code nowMs}. */
   public boolean hasExpired(long nowMs) {
+    return nowMs > getExpiryMs();
+  }
+
+  /** Returns the last time at which the message may be delivered. */
+  public long getExpiryMs() {
     long expirySeconds = message.properties().expirySeconds();
-    return expirySeconds != MessageProperties.NO_EXPIRY
-        && nowMs - timestampMs > expirySeconds * 1000;
+    long intervalMs = expirySeconds * 1000;
+    return expirySeconds == MessageProperties.NO_EXPIRY || timestampMs > Long.MAX_VALUE - intervalMs
+        ? Long.MAX_VALUE
+        : timestampMs + intervalMs;
   }
 }

@@ -25,6 +25,7 @@ public final class StreamInterests {
   private final FilterShapeLimit shapeLimit = new FilterShapeLimit();
   private final KeyCounts.Quota keyQuota = new KeyCounts.Quota();
   private int nextStreamId;
+  private List<Integer> deletedBuiltInStreamIds = List.of();
 
   StreamInterests(EventLoop loop, SubscriptionIndex index, int keyBucketCount) {
     this.keyBucketCount = keyBucketCount;
@@ -55,6 +56,11 @@ public final class StreamInterests {
   /** Returns the id below which every stream is either known or deleted. */
   public int getNextStreamId() {
     return nextStreamId;
+  }
+
+  /** See {@link ClusterMetadata#getDeletedBuiltInStreamIds}. */
+  public List<Integer> getDeletedBuiltInStreamIds() {
+    return deletedBuiltInStreamIds;
   }
 
   /**
@@ -88,6 +94,7 @@ public final class StreamInterests {
       return false;
     }
     nextStreamId = metadata.getNextStreamId();
+    deletedBuiltInStreamIds = metadata.getDeletedBuiltInStreamIds();
     StreamInfo sessionStream = metadata.getSessionStream();
     int sessionShardCount = sessionStream == null ? 0 : sessionStream.getShardCount();
     List<StreamInterest> added = new ArrayList<>();

@@ -3,6 +3,7 @@ package io.onelog.session.server.routing;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
+import io.onelog.session.server.protocol.Poll;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +19,13 @@ final class StreamMatcher {
   private final List<String> levels;
   private final int keyLevelIndex;
   private final List<StreamMatcher> olderStreams;
+  private final int deletedBuiltInStreamCount;
 
   StreamMatcher(StreamInfo stream, ClusterMetadata metadata) {
     template = stream.config().template();
     levels = template.getLevels();
     keyLevelIndex = template.getKeyLevelIndex();
+    deletedBuiltInStreamCount = metadata.getDeletedBuiltInStreamIds().size();
     olderStreams =
         !template.isCatchAll()
             ? List.of()
@@ -43,6 +46,11 @@ final class StreamMatcher {
   /** Returns whether both matchers, which are for one stream, give the same answers. */
   boolean isEquivalentTo(StreamMatcher other) {
     return olderStreams.size() == other.olderStreams.size();
+  }
+
+  /** Returns whether {@code reply} may have passed over topics that this matcher rules out. */
+  boolean isOutdatedBy(Poll.Reply reply) {
+    return template.isCatchAll() && reply.deletedBuiltInStreamCount() > deletedBuiltInStreamCount;
   }
 
   /** Returns whether some topic of the stream matches the filter with {@code filterLevels}. */

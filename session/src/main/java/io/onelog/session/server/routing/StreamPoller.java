@@ -152,6 +152,11 @@ final class StreamPoller {
     if (source == null || poll == null) {
       return;
     }
+    StreamInterest interest = context.interests().findInterest(streamId);
+    if (interest != null && interest.getMatcher().isOutdatedBy(reply)) {
+      retryLater(source);
+      return;
+    }
     trackRetainedShards(poll, reply);
     source.addReply(reply);
     if (source.hasUnroutedPages()) {

@@ -1,5 +1,8 @@
 package io.onelog.session.server.shard;
 
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.security.Authorizer;
 import io.onelog.security.Permissions;
 import io.onelog.security.Principal;
@@ -7,6 +10,7 @@ import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.server.state.Credential;
 import io.onelog.session.server.state.Session;
+import io.onelog.stream.mapping.TopicResolver;
 import io.onelog.stream.record.Slice;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +21,28 @@ import org.jspecify.annotations.Nullable;
  * covers works again when the rule returns.
  */
 public final class SessionAccess {
+  private final MetadataView view;
   private final Authorizer authorizer;
+  private final TopicResolver resolver;
 
   /** Creates the checks of one node. */
-  public SessionAccess(Authorizer authorizer) {
-    this.authorizer = authorizer;
+  public SessionAccess(MetadataView view) {
+    this.view = view;
+    authorizer = new Authorizer(view);
+    resolver = new TopicResolver(view);
+  }
+
+  /** Returns whether a denial may be final. See {@link MetadataView#isUpToDate}. */
+  public boolean isUpToDate() {
+    return view.isUpToDate();
+  }
+
+  /** Returns a number that rises with each change of users, rules or the set of streams. */
+  public long getVersion() {
+    ClusterMetadata metadata = view.getMetadata();
+    return metadata.getAccessControl().version()
+        + metadata.getNextStreamId()
+        + metadata.getDeletedStreamCount();
   }
 
   /**
@@ -56,10 +77,24 @@ public final class SessionAccess {
     return session.isAnonymous() || getPermissions(session).canSubscribe(filter);
   }
 
+  /** A record of the catch-all stream follows the rules of the stream that has its topic now. */
   public boolean canReceive(Session session, int streamId, String topic) {
-    return session.isAnonymous()
-        || getPermissions(session)
-            .canReceive(streamId, new Slice().wrap(topic.getBytes(StandardCharsets.UTF_8)));
+    if (session.isAnonymous()) {
+      return true;
+    }
+    Slice topicBytes = new Slice().wrap(topic.getBytes(StandardCharsets.UTF_8));
+    StreamInfo stream = view.getMetadata().getStream(streamId);
+    int ownerId =
+        stream != null && stream.config().template().isCatchAll()
+            ? resolver.findOwnerOfCatchAllKey(topicBytes)
+            : TopicResolver.NO_STREAM;
+    return getPermissions(session)
+        .canReceive(ownerId == TopicResolver.NO_STREAM ? streamId : ownerId, topicBytes);
+  }
+
+  /** See {@link Permissions#mayReceiveAny}. */
+  public boolean mayReceiveAny(Session session, String filter) {
+    return getPermissions(session).mayReceiveAny(filter);
   }
 
   public boolean canPublish(Session session, String topic) {

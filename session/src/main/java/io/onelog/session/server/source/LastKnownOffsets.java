@@ -59,6 +59,12 @@ final class LastKnownOffsets {
     Set<Integer> usedIds = new HashSet<>(intentRoundNumbers.keySet());
     usedIds.addAll(reply.pendingStreamIds());
     reply.offsets().keySet().forEach(source -> usedIds.add(source.streamId()));
+    if (metadata.getDeletedBuiltInStreamIds().stream().anyMatch(usedIds::contains)) {
+      // Their subscriptions go on in the catch-all stream, without an intent.
+      metadata.getStreams().stream()
+          .filter(stream -> stream.config().template().isCatchAll())
+          .forEach(stream -> usedIds.add(stream.id()));
+    }
     // Templates are disjoint, so a later stream takes its topics from the catch-all or a deleted
     // one.
     boolean areLaterStreamsUnused =

@@ -330,7 +330,14 @@ final class PendingPoll {
         .accept(
             peer,
             new Poll.Reply(
-                poll.pollId(), poll.streamId(), kind, true, barrierOffsets, retained, pages));
+                poll.pollId(),
+                poll.streamId(),
+                kind,
+                true,
+                barrierOffsets,
+                retained,
+                context.metadataView().getMetadata().getDeletedBuiltInStreamIds().size(),
+                pages));
   }
 
   private void addPage(int slot, List<SourceMessage> messages, List<MessagePage> pages) {

@@ -21,6 +21,7 @@ import io.onelog.session.server.protocol.ReadFrame;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.protocol.StartPosition;
 import io.onelog.stream.record.Decompressor;
+import io.onelog.stream.server.shard.DeletionOffsetSource;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.time.Duration;
@@ -77,6 +78,7 @@ public final class SourceService {
         new StreamSource.Context(
             loop,
             config,
+            metadataView,
             replicas,
             scanner,
             new PollWindow(config, environment),
@@ -151,7 +153,9 @@ public final class SourceService {
   private void handleRead(Endpoint peer, ReadFrame.Read read) {
     Replica replica = replicas.getReplica(read.source());
     StartPosition beforePosition = read.selection().beforePosition();
-    if (replica != null && beforePosition != null) {
+    if (replica != null && !read.selection().deletedStreamIds().isEmpty()) {
+      sendResult(peer, read, findDeletionOffset(replica, read.selection().deletedStreamIds()));
+    } else if (replica != null && beforePosition != null) {
       new StartOffsetSearch(
               replica,
               read.selection().fromOffset(),
@@ -171,6 +175,17 @@ public final class SourceService {
       scanner.scanLog(
           replica, read.selection(), scanner.createBudget(), page -> sendResult(peer, read, page));
     }
+  }
+
+  private static @Nullable MessagePage findDeletionOffset(
+      Replica replica, List<Integer> streamIds) {
+    if (!replica.canServeReads()
+        || !replica.isStateCurrent()
+        || !(replica.getStateMachine() instanceof DeletionOffsetSource shard)) {
+      return null;
+    }
+    long offset = streamIds.stream().mapToLong(shard::getDeletionOffset).min().orElseThrow();
+    return new MessagePage(replica.getShardId().index(), 0, offset, List.of());
   }
 
   private void sendResult(Endpoint peer, ReadFrame.Read read, @Nullable MessagePage page) {

@@ -5,6 +5,7 @@ import io.onelog.core.StageSampler;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.MetadataView;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.server.protocol.KeyFilter;
@@ -31,6 +32,7 @@ final class StreamSource {
   record Context(
       EventLoop loop,
       SessionConfig.Routing config,
+      MetadataView metadataView,
       ReplicaManager replicas,
       LogScanner scanner,
       PollWindow window,
@@ -78,6 +80,7 @@ final class StreamSource {
                   false,
                   new long[0],
                   new int[0],
+                  0,
                   List.of()));
       return;
     }

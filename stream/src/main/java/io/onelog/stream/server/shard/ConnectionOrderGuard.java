@@ -98,9 +98,14 @@ final class ConnectionOrderGuard {
    * connections of its client id publish nothing until it is committed.
    */
   void admitWill(WriteOperation will, WireWriter log) {
-    if (will.getClientKey() != Publication.NO_CLIENT) {
-      long minEpoch = ClientFences.getExcludingFence(will.getConnectionEpoch());
-      raiseFence(will.getClientKey(), minEpoch, will.getOwnershipEpoch(), log);
+    excludeConnection(will, will.getOwnershipEpoch(), log);
+  }
+
+  /** Logs a fence that refuses the later publishes of the connection of {@code publish}. */
+  void excludeConnection(WriteOperation publish, long floorEpoch, WireWriter log) {
+    if (publish.getClientKey() != Publication.NO_CLIENT) {
+      long minEpoch = ClientFences.getExcludingFence(publish.getConnectionEpoch());
+      raiseFence(publish.getClientKey(), minEpoch, floorEpoch, log);
     }
   }
 

@@ -3,6 +3,7 @@ package io.onelog.stream.server.shard;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
+import io.onelog.replication.Replica;
 import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
 import java.util.List;
@@ -13,28 +14,48 @@ import java.util.function.LongFunction;
 /**
  * Logs, on a leader of the catch-all stream, which streams have taken over topics with retained
  * messages. Those messages are removed when the stream is deleted, because it alone knew which of
- * them it had superseded.
+ * them it had superseded. It also logs the offset at which the topics of a deleted built-in stream
+ * begin.
  */
 final class RetainedTransfers {
+  private final Replica replica;
+  private final boolean isCatchAll;
   private final StreamShardState state;
   private final EntryAppender appender;
   private final Set<Integer> streamIds;
   private int firstUncheckedStreamId;
   private int streamCount;
 
-  RetainedTransfers(StreamShardState state, EntryAppender appender) {
+  RetainedTransfers(
+      Replica replica, TopicTemplate template, StreamShardState state, EntryAppender appender) {
+    this.replica = replica;
+    this.isCatchAll = template.isCatchAll();
     this.state = state;
     this.appender = appender;
     streamIds = new TreeSet<>(state.getRetainedTable().listTransferStreamIds());
   }
 
-  /** Logs the creations and deletions since the last call. The shard must be writable. */
+  boolean isCatchAll() {
+    return isCatchAll;
+  }
+
+  /** Logs the creations and deletions that are not logged yet. It must precede each append. */
   void logStreamChanges(ClusterMetadata metadata) {
-    if (metadata.getNextStreamId() == firstUncheckedStreamId
-        && metadata.getStreams().size() == streamCount) {
+    if (!isCatchAll
+        || !replica.isWritable()
+        || (metadata.getNextStreamId() == firstUncheckedStreamId
+            && metadata.getStreams().size() == streamCount)) {
       return;
     }
     streamCount = metadata.getStreams().size();
+    for (int streamId : metadata.getDeletedBuiltInStreamIds()) {
+      if (!state.getDeletionOffsets().containsKey(streamId)) {
+        EntryBuffer entry = appender.getOpenEntry();
+        state
+            .getMutator()
+            .setDeletionOffset(streamId, entry.batches().getEndOffset(), entry.changes());
+      }
+    }
     for (int streamId : List.copyOf(streamIds)) {
       if (metadata.isStreamDeleted(streamId)) {
         streamIds.remove(streamId);

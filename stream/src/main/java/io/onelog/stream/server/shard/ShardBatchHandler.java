@@ -27,6 +27,7 @@ final class ShardBatchHandler {
   private final RetainedQuota retainedQuota;
   private final StateBudget.Account packetIds;
   private final ConnectionOrderGuard orderGuard;
+  private final RetainedTransfers transfers;
   private final PendingResults pendingResults = new PendingResults();
 
   // Empty between shard batches.
@@ -39,7 +40,9 @@ final class ShardBatchHandler {
       StreamShardState state,
       EntryAppender appender,
       RetainedQuota retainedQuota,
-      ShardBudgets.Accounts accounts) {
+      ShardBudgets.Accounts accounts,
+      RetainedTransfers transfers) {
+    this.transfers = transfers;
     this.packetIds = accounts.packetIds();
     this.retainedQuota = retainedQuota;
     this.context = context;
@@ -67,7 +70,12 @@ final class ShardBatchHandler {
       context.refuseShardBatch(response, batch, ShardBatchRefusal.SEQUENCE_GAP);
     } else if (!replica.isWritable()) {
       context.refuseShardBatch(response, batch, ShardBatchRefusal.NOT_WRITABLE);
+    } else if (transfers.isCatchAll()
+        && batch.getDeletedStreamCount() > context.view().getMetadata().getDeletedStreamCount()) {
+      // The batch may have topics of a stream whose deletion must be logged before them.
+      context.refuseShardBatch(response, batch, ShardBatchRefusal.STALE_METADATA);
     } else {
+      transfers.logStreamChanges(context.view().getMetadata());
       SequenceList fenced = isNewEpoch ? SequenceList.EMPTY : writers.getFenced(row);
       SequenceList refused = isNewEpoch ? SequenceList.EMPTY : writers.getRefused(row);
       executeShardBatch(response, batch, maxDelayNanos, endSequence, fenced, refused);
@@ -136,7 +144,7 @@ final class ShardBatchHandler {
 
   /** Returns false if it has added {@code sequence} to the newly fenced or refused ones. */
   private boolean executeOperation(
-      WriteOperation operation, EntryBuffer entry, ChannelHeader channel, long sequence) {
+      WriteOperation operation, EntryBuffer entry, ShardBatch channel, long sequence) {
     long sessionId = operation.getSessionId();
     WriteOperationType type = operation.getType();
     if (type != WriteOperationType.OPEN_SESSION
@@ -231,7 +239,7 @@ final class ShardBatchHandler {
 
   /** Returns whether the operation keeps the order of its client id's connections. */
   private boolean passClientFence(
-      WriteOperation operation, EntryBuffer entry, ChannelHeader channel, long sequence) {
+      WriteOperation operation, EntryBuffer entry, ShardBatch channel, long sequence) {
     if (!operation.getType().isPublish()) {
       return true;
     }
@@ -240,13 +248,27 @@ final class ShardBatchHandler {
       return true;
     }
     return switch (orderGuard.admitPublish(operation, entry.changes())) {
-      case ACCEPT, ACCEPT_AND_RAISE_FENCE -> true;
+      case ACCEPT, ACCEPT_AND_RAISE_FENCE -> admitTopic(operation, entry, channel, sequence);
       case SUPERSEDED -> false;
       case OWNERSHIP_EXPIRED -> {
         newlyRefused.addLong(sequence);
         yield false;
       }
     };
+  }
+
+  /**
+   * Returns whether the publish belongs in this stream. Otherwise it fences the connection, so that
+   * the device resends it and every later one.
+   */
+  private boolean admitTopic(
+      WriteOperation publish, EntryBuffer entry, ShardBatch batch, long sequence) {
+    if (!transfers.isCatchAll() || !context.misroutedPublishes().isMisrouted(batch)) {
+      return true;
+    }
+    orderGuard.excludeConnection(publish, publish.getConnectionEpoch(), entry.changes());
+    newlyRefused.addLong(sequence);
+    return false;
   }
 
   /**

@@ -32,6 +32,7 @@ final class ShardMetrics {
     NOT_LEADER,
     NOT_WRITABLE,
     STALE_WRITER,
+    STALE_METADATA,
     SEQUENCE_GAP
   }
 

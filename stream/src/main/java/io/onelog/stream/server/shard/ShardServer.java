@@ -58,6 +58,7 @@ public final class ShardServer {
       Compactor compactor) {
     WriteFrameBatcher responses =
         new WriteFrameBatcher(messenger, WriteResponse::new, RESPONSE_FRAME_BYTES);
+    TopicResolver resolver = new TopicResolver(view);
     this.context =
         new StreamShardContext(
             environment.loop(),
@@ -74,7 +75,8 @@ public final class ShardServer {
             new BatchConverter(decompressor, compressor),
             new RecordReader(decompressor),
             new BatchWriter(),
-            new TopicResolver(view),
+            resolver,
+            new MisroutedPublishDetector(environment.loop(), view, resolver),
             messenger,
             responses,
             compactor,
@@ -122,7 +124,10 @@ public final class ShardServer {
     Leadership leadership = findLeadership(batch.shardId());
     if (leadership == null) {
       refuseAsNotLeader(batch.shardId(), callback);
-    } else if (batch.isValidatedFor(view.getMetadata())) {
+      return;
+    }
+    leadership.retainedTransfers().logStreamChanges(view.getMetadata());
+    if (batch.isValidatedFor(view.getMetadata())) {
       // The shard decodes a batch again only to reserve memory for its retained records.
       context
           .loop()

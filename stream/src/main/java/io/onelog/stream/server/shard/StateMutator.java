@@ -115,6 +115,10 @@ final class StateMutator {
     logAndApply(StateChanges.writeRetainedPublisher(offset, clientKey, scratch.clear()), log);
   }
 
+  void setDeletionOffset(int streamId, long offset, WireWriter log) {
+    logAndApply(StateChanges.writeDeletionOffset(streamId, offset, scratch.clear()), log);
+  }
+
   void changeRetainedTransfer(RetainedTable.Change change, WireWriter log) {
     logAndApply(StateChanges.writeRetainedTransfer(change, scratch.clear()), log);
   }

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * The state machine of one replica of a stream's shard. Followers read only the records of entries
  * that have retained messages.
  */
-final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRemover {
+final class StreamShard
+    implements ShardStateMachine, RetainedSource, RetainedRemover, DeletionOffsetSource {
   private final StreamShardContext context;
   private final Replica replica;
   private final TopicTemplate template;
@@ -81,7 +82,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
   }
 
   void updateRetainedTransfers() {
-    if (leadership != null && template.isCatchAll() && replica.isWritable()) {
+    if (leadership != null) {
       leadership.retainedTransfers().logStreamChanges(context.view().getMetadata());
     }
   }
@@ -90,6 +91,13 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
   public RetainedTable getRetainedTable() {
     commitRetainedChanges();
     return state.getRetainedTable();
+  }
+
+  @Override
+  public long getDeletionOffset(int streamId) {
+    return Math.min(
+        state.getDeletionOffsets().getOrDefault(streamId, Long.MAX_VALUE),
+        replica.getCommitOffset());
   }
 
   @Override
@@ -171,10 +179,11 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
             template,
             context.config().maxRetainedBytes(),
             accounts.retainedMessages());
+    RetainedTransfers transfers = new RetainedTransfers(replica, template, state, appender);
     leadership =
         new Leadership(
             appender,
-            new ShardBatchHandler(context, replica, state, appender, quota, accounts),
+            new ShardBatchHandler(context, replica, state, appender, quota, accounts, transfers),
             new ProducerBatchHandler(
                 context,
                 replica,
@@ -184,7 +193,7 @@ final class StreamShard implements ShardStateMachine, RetainedSource, RetainedRe
                 quota,
                 new ProducerAdmission(context, state, appender, accounts.producers())),
             quota,
-            new RetainedTransfers(state, appender),
+            transfers,
             new TombstoneCollector(context, replica, state, appender),
             new RetainedExpirer(context.loop(), replica, state, appender));
     leadership.tombstoneCollector().startCollectionIfDue();

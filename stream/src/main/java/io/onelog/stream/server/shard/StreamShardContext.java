@@ -28,6 +28,7 @@ record StreamShardContext(
     RecordReader recordReader,
     BatchWriter scratchBatch,
     TopicResolver resolver,
+    MisroutedPublishDetector misroutedPublishes,
     Messenger messenger,
     WriteFrameBatcher responses,
     Compactor compactor,

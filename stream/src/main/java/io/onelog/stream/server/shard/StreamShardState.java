@@ -16,6 +16,8 @@ import io.onelog.stream.server.compaction.PassResult;
 import io.onelog.stream.server.retained.RetainedTable;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ final class StreamShardState {
   private final ProducerTable producers = new ProducerTable();
   private final RetainedTable retained;
   private final AppendTimes appendTimes = new AppendTimes();
+  private final SortedMap<Integer, Long> deletionOffsets = new TreeMap<>();
   private final StateMutator mutator = new StateMutator(this);
   private CompactionState compaction = CompactionState.EMPTY;
   private boolean usesRetainedTable;
@@ -141,6 +144,11 @@ final class StreamShardState {
     return clientFences;
   }
 
+  /** Returns, for queries only, where the topics of each deleted built-in stream begin. */
+  SortedMap<Integer, Long> getDeletionOffsets() {
+    return deletionOffsets;
+  }
+
   CompactionState getCompaction() {
     return compaction;
   }
@@ -223,6 +231,8 @@ final class StreamShardState {
       case StateChanges.PRODUCER_ADOPTED -> producers.adoptProducer(id);
       case StateChanges.PRODUCER_EXPIRED -> producers.expireProducer(id);
 
+      case StateChanges.DELETION_OFFSET ->
+          deletionOffsets.put((int) id, input.readUnsignedVarint());
       case StateChanges.APPEND_TIME -> {}
       case StateChanges.APPEND_RANGE ->
           applyAppendRange(StateChanges.APPEND_RANGE_CODEC.read(input), id);
@@ -285,6 +295,7 @@ final class StreamShardState {
     for (AppendTimes.Range range : appendTimes.listRanges()) {
       StateChanges.writeAppendRange(range, 0, log);
     }
+    deletionOffsets.forEach((id, offset) -> StateChanges.writeDeletionOffset(id, offset, log));
     if (compaction.getLatestIndex().endOffset() > 0) {
       StateChanges.writeChunkIndex(compaction.earlierIndex(), log);
       StateChanges.writePassResult(compaction.lastPass(), compaction.passLogStartOffset(), log);

@@ -4,6 +4,7 @@ import io.onelog.session.InFlightLimits;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.delivery.InboxOwner;
 import io.onelog.session.server.shard.delivery.MessageCache;
+import io.onelog.session.server.shard.delivery.WithheldEntries;
 import io.onelog.session.server.state.Session;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ public final class Attachment extends InboxOwner {
 
   public boolean writable = true;
   public boolean readingPayloads;
+
+  /** Null unless a rule has denied an entry since the last one that a retry sent. */
+  public @Nullable WithheldEntries withheld;
 
   boolean ended;
 

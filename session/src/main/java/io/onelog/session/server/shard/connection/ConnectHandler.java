@@ -154,7 +154,11 @@ public final class ConnectHandler {
     Attachment attachment =
         attachments.attachSession(session, channel, request.connectionId(), request.limits());
     attachment.established = true;
-    dispatcher.restorePosition(attachment, request.nextSequence(), request.inFlightSequences());
+    dispatcher.restorePosition(
+        attachment,
+        request.nextSequence(),
+        request.inFlightSequences(),
+        request.withheldSequences());
     members.requestReports(session);
   }
 

@@ -17,6 +17,8 @@ public final class DeliveryGuard {
   enum Verdict {
     SEND,
     DROP,
+    /** The entry stays in the inbox until a rule allows it, and later entries overtake it. */
+    WITHHOLD,
     /** The connection is about to be ended, and the entry stays for a later one. */
     KEEP
   }
@@ -52,7 +54,16 @@ public final class DeliveryGuard {
       scheduleEviction(attachment);
       return Verdict.KEEP;
     }
-    return Verdict.DROP;
+    return entry.options().qos() == 0 && access.isUpToDate() ? Verdict.DROP : Verdict.WITHHOLD;
+  }
+
+  /** Returns whether the rules may allow some message of a subscription of {@code session}. */
+  boolean mayAllowAnyMessage(Session session) {
+    SessionAccess access = context.access();
+    return session.getSubscriptions().stream()
+            .anyMatch(subscription -> access.mayReceiveAny(session, subscription.getFilter()))
+        || state.getShares().getMemberships(session).stream()
+            .anyMatch(member -> access.canSubscribe(session, member.getSubscription().filter()));
   }
 
   /** The caller is iterating over the inbox, which a disconnect changes. */

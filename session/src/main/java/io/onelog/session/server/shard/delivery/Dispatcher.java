@@ -1,5 +1,6 @@
 package io.onelog.session.server.shard.delivery;
 
+import io.micrometer.core.instrument.Counter;
 import io.onelog.core.LatencySampler;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.replication.Replica;
@@ -34,6 +35,7 @@ public final class Dispatcher {
   private final DeliveryGuard guard;
   private final InboxPolicy policy;
   private final PayloadReader payloads;
+  private final EntryWithholder withholder;
   private final QueueReader queues;
   private final BudgetedJob resumeJob;
   private final SequencedSet<GatewayChannel> resumedChannels = new LinkedHashSet<>();
@@ -55,6 +57,7 @@ public final class Dispatcher {
     this.log = log;
     this.cache = cache;
     payloads = new PayloadReader(context, log, cache, this::dispatchInbox);
+    withholder = new EntryWithholder(context, policy, guard, this::dispatchInbox);
     resumeJob = new BudgetedJob(context.loop(), this::resumeNextConnection);
     queues = new QueueReader(context, replica, log, policy, cache, this::dispatchAfterCommit);
     backlogs =
@@ -103,10 +106,15 @@ public final class Dispatcher {
   public void resumeRefills() {
     backlogs.resumeRefills();
     queues.retryWaitingConnections();
+    withholder.onTick();
   }
 
   /** Continues from the position that the gateway replayed, and logs what it has completed. */
-  public void restorePosition(Attachment attachment, long nextSequence, long[] inFlightSequences) {
+  public void restorePosition(
+      Attachment attachment,
+      long nextSequence,
+      long[] inFlightSequences,
+      long[] withheldSequences) {
     Inbox inbox = attachment.session.getInbox();
     for (long sequence = inbox.getHeadSequence(); sequence < nextSequence; sequence++) {
       InboxEntry entry = inbox.getEntry(sequence);
@@ -115,6 +123,8 @@ public final class Dispatcher {
       }
       if (Arrays.binarySearch(inFlightSequences, sequence) >= 0) {
         attachment.addInFlightCount(entry.options().qos(), 1);
+      } else if (Arrays.binarySearch(withheldSequences, sequence) >= 0) {
+        withholder.restoreEntry(attachment, sequence);
       } else {
         completeEntry(attachment, sequence);
       }
@@ -186,11 +196,17 @@ public final class Dispatcher {
     if (!attachment.isActive() || !attachment.established) {
       return;
     }
-    while (attachment.writable
-        && attachment.sendSequence < attachment.committedSequence
-        && dispatchEntry(attachment, attachment.sendSequence)) {
-      attachment.sendSequence++;
+    if (attachment.withheld != null) {
+      attachment.withheld.retryIfRulesChanged(context.access().getVersion());
+    }
+    while (attachment.writable && dispatchNextEntry(attachment)) {
       context.loop().getWorkBudget().charge(1);
+    }
+    while (withholder.isHeadBlocking(attachment)) {
+      long sequence = attachment.session.getInbox().getHeadSequence();
+      EntryWithholder.releaseEntry(
+          attachment, sequence, !attachment.session.isStartedExchange(sequence));
+      dropEntry(attachment, sequence, context.metrics().unauthorizedMessages);
     }
     queues.requestTurn(attachment);
     // Messages that wait behind a payload read would fill the cache, and then be read twice.
@@ -199,7 +215,16 @@ public final class Dispatcher {
     }
   }
 
-  /** Sends or skips one entry, and returns false if it has to wait. */
+  /** Sends, skips or withholds one entry, and returns false if it has to wait. */
+  private boolean dispatchNextEntry(Attachment attachment) {
+    long sequence = EntryWithholder.findDueSequence(attachment, 0);
+    if (sequence >= attachment.committedSequence || !dispatchEntry(attachment, sequence)) {
+      return false;
+    }
+    EntryWithholder.advancePast(attachment, sequence);
+    return true;
+  }
+
   private boolean dispatchEntry(Attachment attachment, long sequence) {
     InboxEntry entry = attachment.session.getInbox().getEntry(sequence);
     if (entry == null) {
@@ -233,17 +258,25 @@ public final class Dispatcher {
     message = context.logReader().resolveExpiry(entry.source(), message);
     return switch (guard.checkDelivery(attachment, sequence, entry, message.message().topic())) {
       case SEND -> {
+        EntryWithholder.restartGracePeriod(attachment, sequence);
         sendMessage(attachment, sequence, entry.options(), message);
         yield true;
       }
-      case DROP -> dropUnauthorizedEntry(attachment, sequence);
+      case DROP -> dropEntry(attachment, sequence, context.metrics().unauthorizedMessages);
+      case WITHHOLD -> {
+        if (!message.hasExpired(context.loop().getClock().getEarliestMillis())) {
+          withholder.withholdEntry(attachment, sequence, message.getExpiryMs());
+          yield true;
+        }
+        yield dropEntry(attachment, sequence, context.metrics().expiredMessages);
+      }
       case KEEP -> false;
     };
   }
 
   /** A started QoS 2 exchange continues with PUBREL, after a commit; the result is then false. */
-  private boolean dropUnauthorizedEntry(Attachment attachment, long sequence) {
-    context.metrics().unauthorizedMessages.increment();
+  private boolean dropEntry(Attachment attachment, long sequence, Counter droppedMessages) {
+    droppedMessages.increment();
     if (!attachment.session.isStartedExchange(sequence)) {
       completeEntry(attachment, sequence);
       return true;

@@ -42,11 +42,13 @@ public final class PayloadReader {
       return;
     }
     attachment.readingPayloads = true;
-    long endSequence =
-        cache.hasFreeCapacity() ? attachment.committedSequence : attachment.sendSequence + 1;
+    long firstSequence = EntryWithholder.findDueSequence(attachment, 0);
+    long endSequence = cache.hasFreeCapacity() ? attachment.committedSequence : firstSequence + 1;
     LongArrayList sequences = new LongArrayList();
     LongArrayList offsets = new LongArrayList();
-    for (long sequence = attachment.sendSequence; sequence < endSequence; sequence++) {
+    for (long sequence = firstSequence;
+        sequence < endSequence;
+        sequence = EntryWithholder.findDueSequence(attachment, sequence + 1)) {
       InboxEntry entry = attachment.session.getInbox().getEntry(sequence);
       if (entry != null
           && !entry.received()
@@ -80,7 +82,7 @@ public final class PayloadReader {
       if (messageIndex == messages.size()
           || messages.get(messageIndex).offset() != entry.offset()) {
         dropDeletedEntry(context, log, attachment.session, sequence);
-      } else if (sequence == attachment.sendSequence
+      } else if (sequence == EntryWithholder.findDueSequence(attachment, 0)
           && attachment.writable
           && attachment.channel.hasWindow()) {
         cache.putMessage(attachment, sequence, messages.get(messageIndex++));

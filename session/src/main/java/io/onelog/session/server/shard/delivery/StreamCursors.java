@@ -2,7 +2,9 @@ package io.onelog.session.server.shard.delivery;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.BudgetedJob;
+import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Poll;
+import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.routing.StreamInterests;
 import io.onelog.session.server.shard.OperationLog;
@@ -50,6 +52,7 @@ public final class StreamCursors {
   private List<Runnable> barrierRetries = new ArrayList<>();
 
   private long nextCheckpointNanos;
+  private boolean isReadingDeletionOffsets;
   private boolean closed;
 
   public StreamCursors(SessionShardContext context, SessionShardState state, OperationLog log) {
@@ -126,8 +129,10 @@ public final class StreamCursors {
       if (!interest.isCatchAll()) {
         // The stream is younger than the subscriptions, so all of it is theirs.
         startStream(streamId, new long[interest.getShardCount()]);
+      } else if (isAwaitingCatchAll(streamId)) {
+        startAtDeletionOffsets(interest);
       } else if (!isPinned(streamId)) {
-        // The stream that took the subscriptions' topics was deleted.
+        // No subscription was reading a deleted stream, so none has missed a record.
         pinStream(streamId, 1);
         awaitBarrier(streamId, _ -> pinStream(streamId, -1));
       }
@@ -208,7 +213,8 @@ public final class StreamCursors {
       return;
     }
     if (getPositions(streamId) == null) {
-      if (Arrays.stream(offsets).anyMatch(offset -> offset == Poll.NO_OFFSET)) {
+      if (isAwaitingCatchAll(streamId)
+          || Arrays.stream(offsets).anyMatch(offset -> offset == Poll.NO_OFFSET)) {
         barrierRetries.add(() -> requestBarrier(streamId, callback));
         return;
       }
@@ -240,6 +246,54 @@ public final class StreamCursors {
         .toList();
   }
 
+  /**
+   * Returns whether this shard read a deleted built-in stream and has yet to start on the catch-all
+   * stream, and {@code streamId} is one of the two. The deleted stream's cursors stay until then,
+   * so that a new leader knows it too.
+   */
+  private boolean isAwaitingCatchAll(int streamId) {
+    List<Integer> deletedIds = interests.getDeletedBuiltInStreamIds();
+    return deletedIds.stream().anyMatch(positionsByStreamId::containsKey)
+        && interests.getInterests().stream()
+            .filter(StreamInterest::isCatchAll)
+            .anyMatch(
+                catchAll ->
+                    getPositions(catchAll.getStreamId()) == null
+                        && catchAll.hasSubscribers(state.getShardIndex())
+                        && (streamId == catchAll.getStreamId() || deletedIds.contains(streamId)));
+  }
+
+  /** Starts reading {@code catchAll} where the topics of the deleted built-in streams begin. */
+  private void startAtDeletionOffsets(StreamInterest catchAll) {
+    if (isReadingDeletionOffsets) {
+      return;
+    }
+    isReadingDeletionOffsets = true;
+    int streamId = catchAll.getStreamId();
+    Selection selection =
+        Selection.ofRecordsBeforeDeletion(
+            interests.getDeletedBuiltInStreamIds().stream()
+                .filter(positionsByStreamId::containsKey)
+                .toList());
+    long[] offsets = new long[catchAll.getShardCount()];
+    Arrays.fill(offsets, Poll.NO_OFFSET);
+    Consumer<MessagePage> onPage =
+        page -> {
+          offsets[page.shardIndex()] = page.nextOffset();
+          isReadingDeletionOffsets =
+              Arrays.stream(offsets).anyMatch(offset -> offset == Poll.NO_OFFSET);
+          if (!isReadingDeletionOffsets && getPositions(streamId) == null) {
+            startStream(streamId, offsets);
+            retryBarriers();
+          }
+        };
+    for (int index = 0; index < offsets.length; index++) {
+      context
+          .logReader()
+          .readRecords(new ShardId(streamId, index), selection, () -> !closed, onPage);
+    }
+  }
+
   private void startStream(int streamId, long[] offsets) {
     positionsByStreamId.put(streamId, offsets);
     checkpointStream(streamId);
@@ -262,7 +316,7 @@ public final class StreamCursors {
   private boolean isUnused(int streamId) {
     StreamInterest interest = interests.findInterest(streamId);
     return interest == null
-        ? streamId < interests.getNextStreamId()
+        ? streamId < interests.getNextStreamId() && !isAwaitingCatchAll(streamId)
         : !interest.hasSubscribers(state.getShardIndex()) && !isPinned(streamId);
   }
 }

@@ -86,6 +86,7 @@ public final class SubscribeBarrier {
   private final SortedSet<Integer> streamIds = new TreeSet<>();
   private final Set<ShardId> skippedSources = new HashSet<>();
   private final int nextStreamId;
+  private final List<Integer> deletedBuiltInStreamIds;
   private int remainingCount;
 
   /** Creates a barrier that gives {@code onPassed} its result, if {@code isNeeded} still holds. */
@@ -101,6 +102,7 @@ public final class SubscribeBarrier {
     this.isNeeded = isNeeded;
     this.onPassed = onPassed;
     nextStreamId = interests.getNextStreamId();
+    deletedBuiltInStreamIds = interests.getDeletedBuiltInStreamIds();
   }
 
   public void start() {
@@ -122,8 +124,10 @@ public final class SubscribeBarrier {
     if (--remainingCount > 0) {
       return;
     }
-    if (isNeeded.getAsBoolean() && nextStreamId != interests.getNextStreamId()) {
-      // A stream was created meanwhile, and the filters need a barrier there too.
+    if (isNeeded.getAsBoolean()
+        && (nextStreamId != interests.getNextStreamId()
+            || !deletedBuiltInStreamIds.equals(interests.getDeletedBuiltInStreamIds()))) {
+      // Topics have moved to another stream meanwhile, and the filters need a barrier there too.
       new SubscribeBarrier(interests, cursors, filters, isNeeded, onPassed).start();
     } else if (isNeeded.getAsBoolean()) {
       skippedSources.removeIf(source -> interests.findInterest(source.streamId()) == null);

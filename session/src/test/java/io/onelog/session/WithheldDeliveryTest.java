@@ -1,0 +1,130 @@
+package io.onelog.session;
+
+import static io.onelog.metadata.access.AccessOperation.READ;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.metadata.access.AccessChange;
+import io.onelog.metadata.access.AccessRule;
+import io.onelog.metadata.access.Resource;
+import io.onelog.metadata.access.Subject;
+import io.onelog.security.Principal;
+import io.onelog.session.testing.Device;
+import io.onelog.session.testing.SessionCluster;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WithheldDeliveryTest {
+  private static final String COMMAND_TOPIC = "devices/d1/commands";
+  private static final String CONFIG_TOPIC = "config/d1";
+  private static final List<AccessRule> COMMAND_RULES = createRules("commands", "{client_id}");
+  private static final List<AccessRule> CONFIG_RULES = createRules("mqtt", "config/{client_id}");
+
+  private final SessionCluster cluster = new SessionCluster(1, SessionCluster.TINY_CONFIG);
+  private final Device device = new Device(cluster, "d1");
+
+  @BeforeEach
+  void subscribeAndRemoveCommandRule() {
+    device.login = new Login(new Principal.Device("d1"), null);
+    cluster.changeAccess(new AccessChange.AddRules(CONFIG_RULES));
+    device.connect(0).subscribe(COMMAND_TOPIC, 2);
+    cluster.changeAccess(new AccessChange.RemoveRules(COMMAND_RULES));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void shouldKeepMoreMessagesThanTheInboxHoldsUntilRuleReturns(int qos) {
+    List<String> expected = publishMessages(COMMAND_TOPIC, qos, 20);
+    cluster.runForSeconds(120);
+    device.disconnect();
+    device.connect(1);
+    cluster.runForSeconds(2);
+    assertThat(device.payloads).isEmpty();
+
+    restoreCommandRule();
+
+    assertThat(device.payloads).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void shouldKeepOvertakenMessageAcrossFailovers(int qos) {
+    device.subscribe(CONFIG_TOPIC, qos);
+    cluster.publish(COMMAND_TOPIC, qos, "withheld");
+    cluster.settle();
+    cluster.publish(CONFIG_TOPIC, qos, "allowed");
+    cluster.settle();
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    cluster.runForSeconds(2);
+    assertThat(device.payloads).containsExactly("allowed");
+
+    restoreCommandRule();
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    cluster.runForSeconds(2);
+
+    assertThat(device.payloads).containsExactly("allowed", "withheld");
+  }
+
+  @Test
+  void shouldDropWithheldMessageOnlyAfterItHasBlockedAllowedOnesForTheGracePeriod() {
+    device.subscribe(CONFIG_TOPIC, 1);
+    cluster.publish(COMMAND_TOPIC, 1, "withheld");
+    cluster.settle();
+    List<String> expected = publishMessages(CONFIG_TOPIC, 1, 20);
+    cluster.runForSeconds(20);
+    assertThat(countDroppedMessages("not-authorized")).isZero();
+
+    cluster.runForSeconds(20);
+
+    assertThat(device.payloads).isEqualTo(expected);
+    assertThat(countDroppedMessages("not-authorized")).isOne();
+  }
+
+  @Test
+  void shouldDropWithheldMessagesThatExpire() {
+    cluster.setMessageExpiry(SessionCluster.COMMANDS, 5);
+    publishMessages(COMMAND_TOPIC, 1, 20);
+
+    cluster.runForSeconds(30);
+
+    assertThat(countDroppedMessages("expired")).isEqualTo(20);
+  }
+
+  @Test
+  void shouldAuthorizeInheritedMessagesByTheStreamThatOwnsTheirTopic() {
+    device.subscribe(CONFIG_TOPIC, 1).disconnect();
+    cluster.publishRetained(CONFIG_TOPIC, 1, "retained");
+    cluster.publish(CONFIG_TOPIC, 1, "queued");
+    cluster.changeAccess(new AccessChange.AddRules(createRules("config", "{client_id}")));
+    cluster.createStream(4, "config", "config/{key}/#");
+    cluster.changeAccess(new AccessChange.RemoveRules(CONFIG_RULES));
+
+    device.connect(0).subscribe(CONFIG_TOPIC, 1);
+    cluster.runForSeconds(2);
+
+    assertThat(device.payloads).containsExactly("retained", "queued", "retained");
+  }
+
+  private List<String> publishMessages(String topic, int qos, int count) {
+    List<String> payloads = IntStream.range(0, count).mapToObj(Integer::toString).toList();
+    payloads.forEach(payload -> cluster.publish(topic, qos, payload));
+    return payloads;
+  }
+
+  private void restoreCommandRule() {
+    cluster.changeAccess(new AccessChange.AddRules(COMMAND_RULES));
+    cluster.runForSeconds(5);
+  }
+
+  private long countDroppedMessages(String reason) {
+    return cluster.getCount("onelog.session.messages.dropped", "reason", reason);
+  }
+
+  private static List<AccessRule> createRules(String streamName, String key) {
+    return List.of(
+        new AccessRule(Subject.forRole("device"), READ, Resource.STREAM, streamName, key));
+  }
+}
