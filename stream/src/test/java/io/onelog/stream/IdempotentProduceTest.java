@@ -2,6 +2,7 @@ package io.onelog.stream;
 
 import static io.onelog.stream.KafkaBatches.createIdempotentBatch;
 import static io.onelog.stream.StreamCluster.STORAGE_NODE_COUNT;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.Command;
@@ -83,21 +84,66 @@ class IdempotentProduceTest {
     assertThat(cluster.readValues()).hasSize(7);
   }
 
+  /** The batch waits at the first leader, while the client sends later ones to its successors. */
+  @Test
+  void shouldReturnOriginalOffsetOfBatchThatWasInFlightToFormerLeader() {
+    produce(createIdempotentBatch(PRODUCER_ID, 0, 0, "first"));
+    ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 1, "retried");
+    produce(batch);
+
+    for (int sequence = 2; sequence < 22; sequence++) {
+      if (sequence % 10 == 2) {
+        cluster.restartAllAfterPowerLoss();
+      }
+      produce(createIdempotentBatch(PRODUCER_ID, 0, sequence, "later"));
+    }
+
+    assertThat(produce(batch)).isEqualTo(Result.createSuccess(1));
+    cluster.simulator.runFor(Duration.ofMinutes(6));
+    produce(createIdempotentBatch(PRODUCER_ID, 0, 22, "last"));
+    assertThat(produce(batch).error()).isEqualTo(ProduceError.DUPLICATE_SEQUENCE_NUMBER);
+  }
+
+  @Test
+  void shouldReturnOriginalOffsetToForgottenProducer() {
+    ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, "a");
+    produceBeforeNewerProducers(batch, 1100);
+
+    Result result = produce(batch);
+
+    expectFailure(
+        "forgotten-producer-retry-refused",
+        () -> assertThat(result).isEqualTo(Result.createSuccess(0)));
+  }
+
+  @Test
+  void shouldAppendNewBatchWithEarlierTimestampOfForgottenProducer() {
+    produceBeforeNewerProducers(createIdempotentBatch(PRODUCER_ID, 0, 0, 2, "a"), 1100);
+
+    Result result = produceWithRetries(createIdempotentBatch(PRODUCER_ID, 0, 1, 1, "new"));
+
+    expectFailure(
+        "forgotten-producer-backfill-refused",
+        () -> assertThat(result.error()).isEqualTo(ProduceError.NONE));
+  }
+
+  @Test
+  void shouldNotAppendRetryWithNewTimestampOfForgottenProducer() {
+    produceBeforeNewerProducers(createIdempotentBatch(PRODUCER_ID, 0, 0, 1, "a"), 1100);
+
+    produce(createIdempotentBatch(PRODUCER_ID, 0, 0, 2, "a"));
+
+    List<String> values = cluster.readValues();
+    expectFailure(
+        "forgotten-producer-restamped-retry-duplicated",
+        () -> assertThat(values).containsOnlyOnce("a"));
+  }
+
   @ParameterizedTest
   @CsvSource({"1, true", "1023, true", "1100, false"})
   void shouldExpireProducerOnlyAmongManyNewerOnes(int newerProducerCount, boolean isRemembered) {
-    Duration expiry = Duration.ofSeconds(10);
-    cluster =
-        new StreamCluster(
-            1,
-            StreamCluster.PUBLISH_CONFIG,
-            new ShardConfig(300, 1 << 20, Duration.ofHours(1), expiry, 100_000, 1000));
     ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, "a");
-    produce(batch);
-    cluster.simulator.runFor(expiry.multipliedBy(2));
-    for (int index = 1; index <= newerProducerCount; index++) {
-      produce(createIdempotentBatch(PRODUCER_ID + index, 0, 0, "b"));
-    }
+    produceBeforeNewerProducers(batch, newerProducerCount);
 
     assertThat(produce(batch))
         .isEqualTo(
@@ -201,6 +247,23 @@ class IdempotentProduceTest {
       produce(createIdempotentBatch(PRODUCER_ID, 0, sequence, "first"));
 
       assertThat(produce(second)).isEqualTo(Result.createSuccess(sequence + 1));
+    }
+  }
+
+  /**
+   * Produces {@code batch}, and after its producer's expiry time one batch of each newer producer.
+   */
+  private void produceBeforeNewerProducers(ByteBuffer batch, int newerProducerCount) {
+    Duration expiry = Duration.ofSeconds(10);
+    cluster =
+        new StreamCluster(
+            1,
+            StreamCluster.PUBLISH_CONFIG,
+            new ShardConfig(300, 1 << 20, Duration.ofHours(1), expiry, 100_000, 1000));
+    produce(batch);
+    cluster.simulator.runFor(expiry.multipliedBy(2));
+    for (int index = 1; index <= newerProducerCount; index++) {
+      produce(createIdempotentBatch(PRODUCER_ID + index, 0, 0, "b"));
     }
   }
 

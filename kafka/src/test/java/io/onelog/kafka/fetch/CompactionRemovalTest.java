@@ -1,9 +1,11 @@
 package io.onelog.kafka.fetch;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.replication.Replica;
+import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
@@ -189,6 +191,48 @@ class CompactionRemovalTest extends CompactedTopicFixture {
     assertThat(readAll().headMap(5L).keySet()).containsExactly(1L, 2L, 3L);
     assertConsistent(readAll());
     assertThat(getCopiedBytes()).isLessThan(100_000);
+  }
+
+  @Test
+  void shouldFreeChunksOfPassThatFillsTheDisks() {
+    startPassOnNearlyFullDisks();
+
+    cluster.runFor(Duration.ofMinutes(5));
+
+    Replica leader = cluster.getNodes().findLeader(shardId);
+    expectFailure("compaction-pass-fills-disk", () -> assertThat(leader.isWritable()).isTrue());
+  }
+
+  @Test
+  void shouldBackOffAfterPassesThatFailWhileCopying() {
+    startPassOnNearlyFullDisks();
+    int attemptCount = 0;
+
+    for (int round = 0; round < 10; round++) {
+      double copiedBytes = getCopiedBytes();
+      limitFreeDiskSpace();
+      cluster.runFor(Duration.ofSeconds(30));
+      attemptCount += getCopiedBytes() > copiedBytes ? 1 : 0;
+    }
+
+    assertThat(attemptCount).isBetween(1, 4);
+  }
+
+  private void startPassOnNearlyFullDisks() {
+    createTopic("cleanup.policy", "delete");
+    IntStream.range(0, 50).forEach(key -> writeRecord("k" + key, "x".repeat(100_000)));
+    compactOtherKeys();
+    limitFreeDiskSpace();
+    cluster.setTopicSetting(NAME, "cleanup.policy", "compact");
+    cluster.runFor(SEVERAL_CHECKS);
+    assertThat(getCopiedBytes()).isPositive();
+  }
+
+  private void limitFreeDiskSpace() {
+    for (int nodeId = 0; nodeId < KafkaCluster.NODE_COUNT; nodeId++) {
+      SimulatedDisk disk = cluster.getProcess(nodeId).getHost().getDisk();
+      disk.setCapacityBytes(disk.getUsedBytes() + (2 << 20));
+    }
   }
 
   private double getCopiedBytes() {

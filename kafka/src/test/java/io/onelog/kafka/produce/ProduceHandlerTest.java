@@ -10,6 +10,7 @@ import static io.onelog.kafka.testing.Requests.fetch;
 import static io.onelog.kafka.testing.Requests.getResult;
 import static io.onelog.kafka.testing.Requests.getValues;
 import static io.onelog.kafka.testing.Requests.produce;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.KafkaCluster;
@@ -151,6 +152,26 @@ class ProduceHandlerTest {
 
     assertThat(call.isDone()).isTrue();
     assertError(getResult(call.awaitResponse()).errorCode(), Errors.REQUEST_TIMED_OUT);
+  }
+
+  @Test
+  void shouldNotAppendBatchThatIsPipelinedBehindRefusedOne() {
+    List<Integer> followerIds =
+        cluster.getShard(0).replicas().stream().filter(id -> id != leaderId).toList();
+    followerIds.forEach(id -> cluster.getProcess(id).pause());
+    cluster.runFor(Duration.ofSeconds(5));
+    leader.send(createProduce(0, createBatch("first")), PRODUCE_VERSION);
+    cluster.runFor(Duration.ofSeconds(2));
+    followerIds.forEach(id -> cluster.getProcess(id).resume());
+    cluster.runFor(Duration.ofSeconds(10));
+
+    // The client has read no response yet, so it cannot have resent the first batch.
+    leader.send(createProduce(0, createBatch("second")), PRODUCE_VERSION);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    List<String> values = getValues(fetch(cluster.connectToLeader(0), 0));
+    expectFailure(
+        "pipelined-produce-reordered", () -> assertThat(values).isNotEqualTo(List.of("second")));
   }
 
   @Test

@@ -79,6 +79,11 @@ final class ProducerAdmission {
     return Duration.ofMillis((long) (excess * excess * MAX_REPLY_DELAY_MS));
   }
 
+  /** Returns whether {@link PinnedBatches} may grow without making the table crowded. */
+  boolean hasRoomForPinnedBatch() {
+    return getUsedRatio() < CROWDED_RATIO / 2;
+  }
+
   private boolean isCrowded() {
     return !hasRoom() || getUsedRatio() > CROWDED_RATIO;
   }

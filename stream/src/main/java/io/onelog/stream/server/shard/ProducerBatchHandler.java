@@ -29,6 +29,7 @@ final class ProducerBatchHandler {
   private final ProduceRate rate = new ProduceRate();
   private final long epochStartLoggedTimeMs;
   private final long epochStartUptimeMs;
+  private final long epochStartOffset;
 
   private RecordBatch batch = new RecordBatch();
 
@@ -61,6 +62,7 @@ final class ProducerBatchHandler {
     this.state = state;
     this.appender = appender;
     this.config = config;
+    epochStartOffset = replica.getEndOffset();
     epochStartLoggedTimeMs = state.getProducers().getLoggedTimeMs();
     epochStartUptimeMs = context.loop().getClock().getAgreedUptimeMillis();
   }
@@ -205,6 +207,17 @@ final class ProducerBatchHandler {
     }
   }
 
+  /** Pins the batch that {@link #batch} evicts, if its response may still be outstanding. */
+  private void pinBatchOfFormerLeader(long loggedTimeMs, EntryBuffer entry) {
+    ProducerTable.Batch evicted = state.getProducers().findNextEvictedBatch(batch.getProducerId());
+    if (evicted != null
+        && evicted.baseOffset() < epochStartOffset
+        && PinnedBatches.mayBeRetried(evicted, loggedTimeMs)
+        && producerAdmission.hasRoomForPinnedBatch()) {
+      state.getMutator().pinBatch(evicted, entry.changes());
+    }
+  }
+
   private ProduceCallback delayCallback(ProduceCallback callback, Duration delay) {
     return delay.isZero()
         ? callback
@@ -263,6 +276,7 @@ final class ProducerBatchHandler {
           state.getMutator().adoptProducer(batch.getProducerId(), entry.changes());
         }
       }
+      pinBatchOfFormerLeader(loggedTimeMs, entry);
       state
           .getMutator()
           .addProducerBatch(

@@ -30,6 +30,7 @@ final class ProducerTable {
   private final SortedSet<Long> adoptedProducerIds = new TreeSet<>();
 
   private final ExpiredProducers expiredProducers = new ExpiredProducers();
+  private final PinnedBatches pinnedBatches = new PinnedBatches();
   private long maxExpiredProducerId = RecordBatch.NO_PRODUCER_ID;
   private long loggedTimeMs;
 
@@ -68,7 +69,17 @@ final class ProducerTable {
         }
       }
     }
-    return null;
+    return pinnedBatches.findDuplicate(batch);
+  }
+
+  /** Returns the batch that the producer's next one removes from its last five, if any. */
+  @Nullable Batch findNextEvictedBatch(long producerId) {
+    ArrayDeque<Batch> batches = batchesByProducer.get(producerId);
+    return batches != null && batches.size() == REMEMBERED_BATCH_COUNT ? batches.getFirst() : null;
+  }
+
+  PinnedBatches getPinnedBatches() {
+    return pinnedBatches;
   }
 
   /**
@@ -131,6 +142,7 @@ final class ProducerTable {
     batches.addLast(batch);
     batchesByProducer.putLast(batch.producerId(), batches);
     loggedTimeMs = Math.max(loggedTimeMs, batch.loggedTimeMs());
+    pinnedBatches.expireBatches(batch.loggedTimeMs());
   }
 
   /**
@@ -154,7 +166,7 @@ final class ProducerTable {
   }
 
   long getSizeBytes() {
-    return (long) getCount() * PRODUCER_BYTES;
+    return (long) getCount() * PRODUCER_BYTES + pinnedBatches.getSizeBytes();
   }
 
   void adoptProducer(long producerId) {

@@ -40,6 +40,7 @@ import java.nio.ByteBuffer;
  * 30 PRODUCER_ADOPTED producerId (its first batch here has a sequence above 0)
  * 31 PRODUCER_TIMESTAMPED_BATCH as PRODUCER_BATCH, which it replaces, then int64 maxTimestamp
  * 32 EXPIRED_PRODUCER_RANGE     firstId, lastId, int64 maxTimestamp
+ * 33 PINNED_BATCH               as PRODUCER_TIMESTAMPED_BATCH
  * 40 RETAINED_PUBLISHER offset, int64 clientKey (of a retained record of the entry)
  * 41 RETAINED_REMOVAL   0, then a RetainedTable.Removal
  * 42 RETAINED_CHANGE    0, then a RetainedTable.Change (only in snapshots)
@@ -73,6 +74,7 @@ final class StateChanges {
   static final byte PRODUCER_ADOPTED = 30;
   static final byte PRODUCER_TIMESTAMPED_BATCH = 31;
   static final byte EXPIRED_PRODUCER_RANGE = 32;
+  static final byte PINNED_BATCH = 33;
   static final byte RETAINED_PUBLISHER = 40;
   static final byte RETAINED_REMOVAL = 41;
   static final byte RETAINED_CHANGE = 42;
@@ -160,7 +162,27 @@ final class StateChanges {
   }
 
   static WireWriter writeProducerBatch(ProducerTable.Batch batch, WireWriter log) {
-    return startChange(PRODUCER_TIMESTAMPED_BATCH, batch.producerId(), log)
+    return writeBatch(PRODUCER_TIMESTAMPED_BATCH, batch, log);
+  }
+
+  static WireWriter writePinnedBatch(ProducerTable.Batch batch, WireWriter log) {
+    return writeBatch(PINNED_BATCH, batch, log);
+  }
+
+  static ProducerTable.Batch readBatch(byte type, long producerId, WireReader input) {
+    return new ProducerTable.Batch(
+        producerId,
+        (int) input.readUnsignedVarint(),
+        (int) input.readUnsignedVarint(),
+        (int) input.readUnsignedVarint(),
+        input.readUnsignedVarint(),
+        input.readUnsignedVarint() - 1,
+        input.readUnsignedVarint(),
+        type == PRODUCER_BATCH ? ProducerTable.UNKNOWN_TIMESTAMP : input.readLong());
+  }
+
+  private static WireWriter writeBatch(byte type, ProducerTable.Batch batch, WireWriter log) {
+    return startChange(type, batch.producerId(), log)
         .writeUnsignedVarint(batch.epoch())
         .writeUnsignedVarint(batch.baseSequence())
         .writeUnsignedVarint(batch.recordCount())

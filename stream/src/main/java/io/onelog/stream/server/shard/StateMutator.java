@@ -79,6 +79,10 @@ final class StateMutator {
     logAndApply(StateChanges.writeProducerBatch(batch, scratch.clear()), log);
   }
 
+  void pinBatch(ProducerTable.Batch batch, WireWriter log) {
+    logAndApply(StateChanges.writePinnedBatch(batch, scratch.clear()), log);
+  }
+
   void adoptProducer(long producerId, WireWriter log) {
     logAndApply(
         StateChanges.startChange(StateChanges.PRODUCER_ADOPTED, producerId, scratch.clear()), log);

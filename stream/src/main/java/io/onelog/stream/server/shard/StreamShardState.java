@@ -209,18 +209,9 @@ final class StreamShardState {
       case StateChanges.SESSION_CLOSED -> sessions.removeSession(id);
 
       case StateChanges.PRODUCER_BATCH, StateChanges.PRODUCER_TIMESTAMPED_BATCH ->
-          producers.addBatch(
-              new ProducerTable.Batch(
-                  id,
-                  (int) input.readUnsignedVarint(),
-                  (int) input.readUnsignedVarint(),
-                  (int) input.readUnsignedVarint(),
-                  input.readUnsignedVarint(),
-                  input.readUnsignedVarint() - 1,
-                  input.readUnsignedVarint(),
-                  type == StateChanges.PRODUCER_BATCH
-                      ? ProducerTable.UNKNOWN_TIMESTAMP
-                      : input.readLong()));
+          producers.addBatch(StateChanges.readBatch(type, id, input));
+      case StateChanges.PINNED_BATCH ->
+          producers.getPinnedBatches().addBatch(StateChanges.readBatch(type, id, input));
       case StateChanges.EXPIRED_PRODUCER_RANGE ->
           producers
               .getExpiredProducers()
@@ -305,6 +296,9 @@ final class StreamShardState {
     clientFences.addToSnapshot(snapshot, log);
     snapshot.addItems(
         producers.listBatches(), batch -> StateChanges.writeProducerBatch(batch, log));
+    snapshot.addItems(
+        producers.getPinnedBatches().listBatches(),
+        batch -> StateChanges.writePinnedBatch(batch, log));
     snapshot.addItems(
         producers.listAdoptedProducers(),
         id -> StateChanges.startChange(StateChanges.PRODUCER_ADOPTED, id, log));

@@ -243,6 +243,7 @@ class StreamShardStateTest {
       case 4 -> {
         leader.getMutator().expireProducer(id, log);
         leader.getMutator().adoptProducer(number, log);
+        leader.getMutator().pinBatch(new ProducerTable.Batch(id, 0, number, 2, 3, -1, 4, 5), log);
       }
       case 5, 6 -> leader.getMutator().releasePacketId(id, number, log);
       default -> leader.getMutator().holdPacketId(id, number, number + 1L, log);

@@ -1,0 +1,15 @@
+# A late retry succeeded without an offset
+
+**Found by** a tester of idempotent producers (a model). Default Java and librdkafka producers got offset -1 for a few records after a
+failover.
+
+**Cause.** A batch was committed by a leader that never answered. The client sent five or more later batches to the next leader before its
+retry, which then got `DUPLICATE_SEQUENCE_NUMBER`.
+
+**Fix.** When a batch of a former leader leaves its producer's last five, the leader logs it in `PinnedBatches` (state change 33), where it
+stays until it is five minutes old. It is replicated because the leadership soon returns to the preferred node.
+
+**Test.** `IdempotentProduceTest.shouldReturnOriginalOffsetOfBatchThatWasInFlightToFormerLeader`.
+
+**Cost and limits.** 160 bytes per pinned batch, from the producers' budget. Nothing is pinned once that is a quarter full, and such a retry
+still gets no offset.
