@@ -33,7 +33,7 @@ final class LoadSampler {
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
         dataDirectory == null ? 0 : dataDirectory.getTotalSpace(),
         dataDirectory == null ? 0 : dataDirectory.getUsableSpace(),
-        sumMeters("onelog.storage.disk.full") > 0,
+        sumMeters("onelog.storage.disk.low") > 0,
         sumMeters("onelog.mqtt.connections"),
         sumMeters("onelog.kafka.connections"),
         sumMeters("onelog.session.stored"),

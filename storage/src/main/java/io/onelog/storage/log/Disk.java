@@ -49,6 +49,12 @@ final class Disk {
     maintenanceExecutor = createExecutor("maintenance");
     reserveFile = new ReserveFile(fileSystem, config.minFreeBytes());
     fullCounter = environment.metrics().counter("onelog.storage.disk.full");
+    // The store is opened again after its write-ahead log has been resized.
+    environment
+        .gauges()
+        .registerMax(
+            "onelog.storage.disk.low",
+            () -> inService.get() && capacity != WriteCapacity.NORMAL ? 1 : 0);
   }
 
   void startMonitoring() throws IOException {
