@@ -92,7 +92,7 @@ final class RollbackPhase {
     SimulatedHost host = new Simulator(0).getHost("inspection");
     host.getDisk().restoreImage(node.getHost().getDisk().copyImage());
     try {
-      return OfflineStore.load(host.startProcess().getFileSystem()).getDurablePosition();
+      return OfflineStore.load(host.startProcess().getFileSystem(), 0).getDurablePosition();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -8,6 +8,7 @@ import io.onelog.cli.client.Output;
 import io.onelog.cli.client.Quantities;
 import io.onelog.cli.client.Table;
 import io.onelog.kafka.KafkaDecompressor;
+import io.onelog.metadata.identity.IdentityFile;
 import io.onelog.server.api.Bytes;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
@@ -111,7 +112,7 @@ public final class LogCommand {
     @Override
     public Integer call() throws IOException {
       try (ReadOnlyFileSystem files = ReadOnlyFileSystem.open(directory)) {
-        OfflineStore store = OfflineStore.load(files);
+        OfflineStore store = OfflineStore.load(files, IdentityFile.readWalPosition(files));
         List<OfflineStore.LogSummary> logs =
             store.listLogs().stream()
                 .filter(log -> shardName == null || log.shardId().toString().equals(shardName))

@@ -37,6 +37,12 @@ public final class IdentityFile {
     return identity;
   }
 
+  /** Returns the durable position of a stopped node's write-ahead log, or 0 without an identity. */
+  public static long readWalPosition(FileSystem fileSystem) throws IOException {
+    DiskIdentity identity = new IdentityFile(fileSystem).readLatestIdentity();
+    return identity == null ? 0 : identity.evidence().walPosition();
+  }
+
   /**
    * Returns the intact identity with the greatest generation, or else stores and returns {@code
    * fallback}. The result is durable, even if the last process ended before its sync.

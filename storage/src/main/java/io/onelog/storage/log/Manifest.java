@@ -11,6 +11,7 @@ import io.onelog.storage.segment.DataPaths;
 import io.onelog.storage.wal.WalCursor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,14 @@ record Manifest(WalCursor cursor, int walBytes, boolean damaged, List<LogImage> 
       }
     }
     return null;
+  }
+
+  /** Returns whether the two copies in the file differ. */
+  static boolean hasDamagedCopy(FileSystem fileSystem) throws IOException {
+    byte[] contents = fileSystem.readFile(DataPaths.MANIFEST);
+    return contents != null
+        && !Arrays.equals(
+            contents, 0, contents.length / 2, contents, contents.length / 2, contents.length);
   }
 
   /** Atomically and durably replaces the file, and returns this manifest. */

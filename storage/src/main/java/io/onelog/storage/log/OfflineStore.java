@@ -54,11 +54,18 @@ public final class OfflineStore {
   private final List<String> storeProblems = new ArrayList<>();
   private final SegmentReader reader;
 
-  private OfflineStore(FileSystem fileSystem, Manifest manifest) throws IOException {
+  private OfflineStore(FileSystem fileSystem, Manifest manifest, long minPosition)
+      throws IOException {
     this.fileSystem = fileSystem;
     StorageConfig config = StorageConfig.DEFAULT;
     reader = new SegmentReader(fileSystem, config.ioBufferBytes());
-    WalFile wal = loadWal(manifest);
+    WalFile wal = loadWal(manifest, minPosition);
+    if (Manifest.hasDamagedCopy(fileSystem)) {
+      storeProblems.add(
+          "one of the two copies in "
+              + DataPaths.MANIFEST
+              + " is damaged; the next start rewrites it");
+    }
     durablePosition = wal == null ? 0 : wal.getRecoveredEnd();
     int generation = wal == null ? 0 : wal.getNextGeneration();
     state =
@@ -74,8 +81,12 @@ public final class OfflineStore {
     }
   }
 
-  /** Loads the store, or throws if {@code fileSystem} has no readable manifest. */
-  public static OfflineStore load(FileSystem fileSystem) throws IOException {
+  /**
+   * Loads the store, or throws if {@code fileSystem} has no readable manifest.
+   *
+   * @param minPosition a position up to which the write-ahead log is known to have been durable
+   */
+  public static OfflineStore load(FileSystem fileSystem, long minPosition) throws IOException {
     Manifest manifest = Manifest.read(fileSystem);
     if (manifest == null) {
       throw new IOException(
@@ -83,7 +94,7 @@ public final class OfflineStore {
               ? "both copies in " + DataPaths.MANIFEST + " are damaged, so every log is lost"
               : DataPaths.MANIFEST + " is missing; is this the data_dir of a storage node?");
     }
-    return new OfflineStore(fileSystem, manifest);
+    return new OfflineStore(fileSystem, manifest, minPosition);
   }
 
   /** Returns the position at which the intact write-ahead log ends, or 0 without one. */
@@ -156,7 +167,7 @@ public final class OfflineStore {
     return scan.getProblems();
   }
 
-  private @Nullable WalFile loadWal(Manifest manifest) throws IOException {
+  private @Nullable WalFile loadWal(Manifest manifest, long minPosition) throws IOException {
     if (manifest.walBytes() == Manifest.NO_WAL) {
       return null;
     }
@@ -167,7 +178,7 @@ public final class OfflineStore {
     }
     WalFile wal =
         WalFile.inspect(fileSystem, DataPaths.WAL, manifest.walBytes(), manifest.cursor());
-    if (wal.isDamaged()) {
+    if (wal.isDamaged() || wal.getRecoveredEnd() < minPosition) {
       storeProblems.add(
           DataPaths.WAL + " is damaged before its durable end, so the latest entries are lost");
     }

@@ -3,6 +3,7 @@ package io.onelog.storage.log;
 import static org.agrona.BitUtil.align;
 
 import io.onelog.core.disk.DiskFile;
+import io.onelog.core.disk.DiskFullException;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.storage.segment.DataPaths;
 import io.onelog.storage.wal.WalCursor;
@@ -34,6 +35,7 @@ record StoreFiles(Manifest manifest, WalFile wal) {
       manifest = createEmptyManifest(fileSystem);
     } else if (manifest.walBytes() != Manifest.NO_WAL) {
       if (getWalSize(fileSystem) == manifest.walBytes()) {
+        repairManifest(fileSystem, manifest);
         return new StoreFiles(
             manifest,
             WalFile.recover(fileSystem, DataPaths.WAL, manifest.walBytes(), manifest.cursor()));
@@ -58,6 +60,17 @@ record StoreFiles(Manifest manifest, WalFile wal) {
       }
     }
     fileSystem.syncDirectory(DataPaths.SHARDS);
+  }
+
+  private static void repairManifest(FileSystem fileSystem, Manifest manifest) throws IOException {
+    if (Manifest.hasDamagedCopy(fileSystem)) {
+      LOG.warn("One of the two copies in {} is damaged; rewriting the file", DataPaths.MANIFEST);
+      try {
+        manifest.write(fileSystem);
+      } catch (DiskFullException e) {
+        LOG.warn("The next checkpoint will rewrite {}: {}", DataPaths.MANIFEST, e.toString());
+      }
+    }
   }
 
   private static Manifest createEmptyManifest(FileSystem fileSystem) throws IOException {

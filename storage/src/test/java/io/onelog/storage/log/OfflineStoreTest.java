@@ -84,6 +84,21 @@ class OfflineStoreTest {
   }
 
   @Test
+  void shouldReportDamagedCopyOfManifestUntilStartRewritesIt() throws IOException {
+    writeLog();
+    disk.flipBit(DataPaths.MANIFEST, 8 * 30);
+    assertThat(loadStore(fixture).listStoreProblems())
+        .singleElement()
+        .asString()
+        .contains(DataPaths.MANIFEST);
+
+    fixture.losePower();
+    fixture.start(StorageConfig.SMALL);
+
+    assertThat(loadStore(fixture).listStoreProblems()).isEmpty();
+  }
+
+  @Test
   void shouldReportMissingFiles() throws IOException {
     writeLog();
     loadStore(fixture);
@@ -116,6 +131,6 @@ class OfflineStoreTest {
 
   private static OfflineStore loadStore(StoreFixture fixture) throws IOException {
     fixture.losePower();
-    return OfflineStore.load(fixture.startProcess().getFileSystem());
+    return OfflineStore.load(fixture.startProcess().getFileSystem(), 0);
   }
 }
