@@ -61,6 +61,16 @@ public final class OnelogCommand implements CommandLine.IVersionProvider {
           BenchCommand.class);
 
   public static void main(String[] arguments) {
+    for (int index = 0; index < arguments.length; index++) {
+      // The JVM puts U+FFFD in place of bytes that it cannot decode.
+      if (arguments[index].indexOf(0xFFFD) >= 0) {
+        System.err.printf(
+            "onelog: argument %d is not valid %s, or contains U+FFFD%n",
+            index + 1, System.getProperty("native.encoding"));
+        System.exit(ExitCodes.USAGE);
+      }
+    }
+
     CommandLine root = new CommandLine(new OnelogCommand());
     selectSubcommands(arguments).forEach(root::addSubcommand);
     System.exit(
