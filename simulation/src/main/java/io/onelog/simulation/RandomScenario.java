@@ -159,7 +159,8 @@ final class RandomScenario {
       simulation.waitUntilResolved(
           "restart",
           () ->
-              StopCheck.findBlockers(node.getMetadata(), node.getId()).stream()
+              StopCheck.findBlockers(node.getMetadata(), node.getId(), _ -> true, _ -> true)
+                  .stream()
                   .findFirst()
                   .orElse(null));
       runIntoBurst();

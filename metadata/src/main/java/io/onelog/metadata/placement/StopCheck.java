@@ -13,23 +13,30 @@ import java.util.function.IntPredicate;
 public final class StopCheck {
   private StopCheck() {}
 
-  /** Returns the reasons not to stop {@code nodeId} now, for its operator; none if it may stop. */
-  public static List<String> findBlockers(ClusterMetadata metadata, int nodeId) {
+  /**
+   * Returns the reasons not to stop {@code nodeId} now, for its operator; none if it may stop.
+   *
+   * @param canVote whether a live node's voter works
+   * @param canStore whether a live node's replicas accept entries
+   */
+  public static List<String> findBlockers(
+      ClusterMetadata metadata, int nodeId, IntPredicate canVote, IntPredicate canStore) {
     IntPredicate isRemaining = id -> id != nodeId && metadata.isAlive(id);
     List<String> blockers = new ArrayList<>();
     VoterSet voters = metadata.getMembership().voters();
-    if (voters.contains(nodeId) && !voters.isQuorum(isRemaining)) {
+    if (voters.contains(nodeId) && !voters.isQuorum(isRemaining.and(canVote))) {
       blockers.add(
-          "the controller would lose its majority: of the voters %s only %s would be alive"
+          "the controller would lose its majority: of the voters %s only %s would work"
               .formatted(
                   voters.getNodeIds(),
-                  voters.getNodeIds().stream().filter(isRemaining::test).toList()));
+                  voters.getNodeIds().stream().filter(isRemaining.and(canVote)::test).toList()));
     }
 
     List<String> endangeredShards = new ArrayList<>();
     metadata.forEachShard(
         (shardId, shard) -> {
-          if (shard.isr().contains(nodeId) && !staysWritable(metadata, shard, isRemaining)) {
+          if (shard.isr().contains(nodeId)
+              && !staysWritable(metadata, shard, isRemaining.and(canStore))) {
             endangeredShards.add(
                 requireNonNull(metadata.getStream(shardId.streamId())).name()
                     + "/"

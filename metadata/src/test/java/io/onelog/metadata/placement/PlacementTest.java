@@ -126,16 +126,17 @@ class PlacementTest {
         membership ->
             membership.withVoters(
                 VoterSet.createConfigured(Map.of(0, address, 1, address, 2, address))));
-    assertThat(StopCheck.findBlockers(builder.build(), 0)).isEmpty();
+    assertThat(StopCheck.findBlockers(builder.build(), 0, _ -> true, _ -> true)).isEmpty();
 
     builder.updateShard(SHARD, shard -> shard.withIsr(List.of(0, 1), List.of()));
-    assertThat(StopCheck.findBlockers(builder.build(), 0))
+    assertThat(StopCheck.findBlockers(builder.build(), 0, _ -> true, _ -> true))
         .containsExactly(
             "1 shards would have too few replicas in sync, the first being readings/0");
-    assertThat(StopCheck.findBlockers(builder.build(), 2)).isEmpty();
+    assertThat(StopCheck.findBlockers(builder.build(), 2, _ -> true, _ -> true)).isEmpty();
 
     builder.updateNode(2, node -> node.withAlive(false));
-    assertThat(StopCheck.findBlockers(builder.build(), 0).getFirst()).contains("lose its majority");
+    assertThat(StopCheck.findBlockers(builder.build(), 0, _ -> true, _ -> true).getFirst())
+        .contains("lose its majority");
   }
 
   @Test
@@ -146,7 +147,7 @@ class PlacementTest {
             SHARD,
             shard -> shard.withTarget(List.of(3, 1, 2)).withIsr(List.of(0, 1, 2, 3), List.of(3)));
 
-    assertThat(StopCheck.findBlockers(builder.build(), 0)).hasSize(1);
+    assertThat(StopCheck.findBlockers(builder.build(), 0, _ -> true, _ -> true)).hasSize(1);
   }
 
   /** Completes each plan at once, and returns the number of replicas that were copied. */

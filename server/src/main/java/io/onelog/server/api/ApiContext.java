@@ -17,4 +17,8 @@ public record ApiContext(
     MainLoop mainLoop,
     ClusterQueries queries,
     PrometheusMeterRegistry metrics,
-    Logins logins) {}
+    Logins logins) {
+  boolean isControllerReachable() {
+    return mainLoop.runTask(node.getMetadataService().getClient()::isControllerReachable);
+  }
+}

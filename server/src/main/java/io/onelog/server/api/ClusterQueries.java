@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks other nodes on behalf of a request. Every method blocks. Thread-safe. */
 public final class ClusterQueries {
   /** Short, so that a frozen node delays a health check only this long. */
-  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration REPORT_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
 
@@ -134,12 +134,12 @@ public final class ClusterQueries {
   }
 
   /** Returns the reports of those of {@code nodeIds} that answer within {@code timeout}. */
-  List<QueryResult.NodeReport> fetchReports(Collection<Integer> nodeIds, Duration timeout) {
+  Map<Integer, QueryResult.NodeReport> fetchReports(Collection<Integer> nodeIds, Duration timeout) {
     Map<Integer, Query> queries = new TreeMap<>();
     nodeIds.forEach(nodeId -> queries.put(nodeId, new Query.ReportNode()));
     Map<Integer, QueryResult> answers =
         mainLoop.awaitResult(callback -> sendQueries(queries, timeout, callback));
-    return List.copyOf(selectReports(answers).values());
+    return selectReports(answers);
   }
 
   private static Map<Integer, QueryResult.NodeReport> selectReports(

@@ -4,11 +4,12 @@ import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.metadata.placement.StopCheck;
+import io.onelog.metadata.placement.ClusterProgress;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.Permission;
 import io.onelog.server.http.Routes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
@@ -59,11 +60,8 @@ final class MembershipRoutes {
    */
   private MembershipStatus.StopVerdict checkStop(ApiRequest request) {
     int nodeId = getNodeId(request);
-    if (!context
-        .mainLoop()
-        .runTask(context.node().getMetadataService().getClient()::isControllerReachable)) {
-      return new MembershipStatus.StopVerdict(
-          false, List.of("the controller is unreachable from node " + context.config().nodeId()));
+    if (!context.isControllerReachable()) {
+      return new MembershipStatus.StopVerdict(false, List.of(describeUnreachableController()));
     }
     context.mainLoop().submitCommand(new Command.Barrier());
     ClusterMetadata metadata = context.mainLoop().getMetadata();
@@ -71,7 +69,7 @@ final class MembershipRoutes {
       throw new ApiException(
           ApiException.Code.NOT_FOUND, "node " + nodeId + " is not part of the cluster");
     }
-    List<String> reasons = StopCheck.findBlockers(metadata, nodeId);
+    List<String> reasons = fetchConditions().findStopBlockers(nodeId);
     return new MembershipStatus.StopVerdict(reasons.isEmpty(), reasons);
   }
 
@@ -90,7 +88,22 @@ final class MembershipRoutes {
   }
 
   private MembershipStatus getStatus() {
-    return MembershipStatus.of(context.mainLoop().getMetadata());
+    ClusterMetadata metadata = context.mainLoop().getMetadata();
+    List<String> pendingWork = new ArrayList<>(ClusterProgress.findPendingWork(metadata));
+    if (!context.isControllerReachable()) {
+      pendingWork.addFirst(describeUnreachableController() + ", so this state may be outdated");
+    } else if (pendingWork.isEmpty()) {
+      pendingWork.addAll(fetchConditions().listImpairedNodes());
+    }
+    return MembershipStatus.of(metadata, pendingWork);
+  }
+
+  private NodeConditions fetchConditions() {
+    return NodeConditions.fetchConditions(context, ClusterQueries.REPORT_TIMEOUT);
+  }
+
+  private String describeUnreachableController() {
+    return "the controller is unreachable from node " + context.config().nodeId();
   }
 
   private Command createRemoval(ApiRequest request) {

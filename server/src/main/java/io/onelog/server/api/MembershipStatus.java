@@ -7,7 +7,6 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ReplicaMove;
-import io.onelog.metadata.placement.ClusterProgress;
 import io.onelog.metadata.placement.NodeSummary;
 import io.onelog.server.http.ApiRequest;
 import java.util.ArrayList;
@@ -67,7 +66,7 @@ public record MembershipStatus(
     }
   }
 
-  static MembershipStatus of(ClusterMetadata metadata) {
+  static MembershipStatus of(ClusterMetadata metadata, List<String> pendingWork) {
     List<Move> moves = new ArrayList<>();
     metadata.forEachShard(
         (shardId, shard) -> {
@@ -88,7 +87,7 @@ public record MembershipStatus(
             .map(MembershipStatus::describeMember)
             .toList(),
         moves,
-        ClusterProgress.findPendingWork(metadata));
+        pendingWork);
   }
 
   public Optional<Member> findNode(int nodeId) {

@@ -6,12 +6,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
-import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.placement.NodeSummary;
-import io.onelog.metadata.placement.StopCheck;
 import io.onelog.server.Node;
 import io.onelog.server.http.ApiResponse;
 import io.onelog.server.http.Permission;
@@ -69,19 +67,14 @@ final class ProbeRoutes {
             .map(ShardInfo::leaderId)
             .filter(metadata::isAlive)
             .collect(Collectors.toSet());
-    if (isControllerReachable()) {
+    if (context.isControllerReachable()) {
       return !leaderIds.isEmpty();
     }
     // If a working leader lacks the controller too, this node is not alone in being cut off.
-    return context.queries().fetchReports(leaderIds, MAX_WAIT).stream()
+    return context.queries().fetchReports(leaderIds, MAX_WAIT).values().stream()
         .filter(report -> !report.isControllerReachable())
         .flatMap(report -> report.replicas().stream())
         .anyMatch(replica -> replica.shardId().streamId() == sessions.id() && replica.isWritable());
-  }
-
-  private boolean isControllerReachable() {
-    MetadataClient client = context.node().getMetadataService().getClient();
-    return context.mainLoop().runTask(client::isControllerReachable);
   }
 
   /** Tells a rolling restart that this node is back: its voter and its replicas are in sync. */
@@ -100,11 +93,12 @@ final class ProbeRoutes {
 
   /** Needs no credentials, so it names no shard and causes no work in the controller. */
   private ApiResponse getStoppability() {
-    if (!isControllerReachable()) {
+    if (!context.isControllerReachable()) {
       return ApiResponse.createText(HTTP_UNAVAILABLE, "not stoppable: no controller\n");
     }
     return createVerdict(
-        StopCheck.findBlockers(context.mainLoop().getMetadata(), context.config().nodeId())
+        NodeConditions.fetchConditions(context, MAX_WAIT)
+            .findStopBlockers(context.config().nodeId())
             .isEmpty(),
         "stoppable");
   }

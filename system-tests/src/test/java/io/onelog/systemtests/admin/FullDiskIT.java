@@ -54,12 +54,31 @@ class FullDiskIT {
     }
   }
 
+  @Test
+  void shouldNotApproveStopOfOnlyNodeWithFreeSpace() throws Exception {
+    long freeBytes = Files.getFileStore(node.getDataDirectory()).getUsableSpace();
+
+    restartWithMinFreeBytes(2 * freeBytes, CLUSTER.getNodes().subList(0, 2));
+
+    assertThat(cli.runCommand(1, "node", "can-stop", "2").toString())
+        .contains("node 1 has a full disk");
+    Api lastNodeApi = new Api(CLUSTER.getNode(2).getHttpAddress());
+    assertThat(lastNodeApi.sendRequest("GET /health/stoppable", "").status()).isEqualTo(503);
+  }
+
   private void restartWithMinFreeBytes(long minFreeBytes) throws IOException, InterruptedException {
+    restartWithMinFreeBytes(minFreeBytes, CLUSTER.getNodes());
+  }
+
+  private void restartWithMinFreeBytes(long minFreeBytes, List<ClusterNode> fullNodes)
+      throws IOException, InterruptedException {
     CLUSTER.getNodes().forEach(ClusterNode::kill);
-    for (ClusterNode fullNode : CLUSTER.getNodes()) {
+    for (ClusterNode fullNode : fullNodes) {
       fullNode.setCommandPrefix(
           List.of("env", "ONELOG_TUNING_STORAGE_MIN_FREE_BYTES=" + minFreeBytes));
-      fullNode.restart();
+    }
+    for (ClusterNode stoppedNode : CLUSTER.getNodes()) {
+      stoppedNode.restart();
     }
     await("leaders of all shards")
         .atMost(LocalCluster.TIMEOUT)

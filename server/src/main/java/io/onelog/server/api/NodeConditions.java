@@ -1,0 +1,73 @@
+package io.onelog.server.api;
+
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.placement.StopCheck;
+import io.onelog.server.admin.QueryResult.NodeReport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the live voters and storage nodes say of themselves. Their heartbeats continue although a
+ * voter or a disk has stopped working, so the metadata alone does not show that.
+ */
+record NodeConditions(
+    ClusterMetadata metadata, List<Integer> nodeIds, Map<Integer, NodeReport> reports) {
+  static NodeConditions fetchConditions(ApiContext context, Duration timeout) {
+    ClusterMetadata metadata = context.mainLoop().getMetadata();
+    List<Integer> nodeIds =
+        metadata.getNodes().stream()
+            .filter(NodeInfo::alive)
+            .filter(
+                node ->
+                    node.hasRole(NodeRole.STORAGE)
+                        || metadata.getMembership().voters().contains(node.id()))
+            .map(NodeInfo::id)
+            .toList();
+    return new NodeConditions(metadata, nodeIds, context.queries().fetchReports(nodeIds, timeout));
+  }
+
+  /** Returns the reasons not to stop {@code nodeId} now; none if it may stop. */
+  List<String> findStopBlockers(int nodeId) {
+    // A node with a full disk takes part in no commit, and must be able to stop for a larger one.
+    List<String> blockers =
+        new ArrayList<>(
+            StopCheck.findBlockers(
+                metadata,
+                nodeId,
+                this::canVote,
+                id -> reports.containsKey(id) && (!isDiskFull(id) || isDiskFull(nodeId))));
+    if (!blockers.isEmpty()) {
+      blockers.addAll(listImpairedNodes());
+      nodeIds.stream()
+          .filter(this::isDiskFull)
+          .forEach(id -> blockers.add("node %d has a full disk".formatted(id)));
+    }
+    return blockers;
+  }
+
+  /** Describes each node that does not answer, or whose voter lags. */
+  List<String> listImpairedNodes() {
+    return nodeIds.stream()
+        .filter(id -> !canVote(id))
+        .map(
+            id ->
+                "node "
+                    + id
+                    + (reports.containsKey(id) ? " has a voter that lags" : " does not answer"))
+        .toList();
+  }
+
+  private boolean canVote(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report != null && !report.isVoterLagging();
+  }
+
+  private boolean isDiskFull(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report != null && report.load().isDiskFull();
+  }
+}

@@ -1,0 +1,81 @@
+package io.onelog.systemtests.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.systemtests.client.KafkaClients;
+import io.onelog.systemtests.client.Program;
+import io.onelog.systemtests.cluster.ClusterNode;
+import io.onelog.systemtests.cluster.LocalCluster;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A command reports success only if it is known to be true. */
+class VerdictsIT {
+  @RegisterExtension static final LocalCluster CLUSTER = new LocalCluster(0);
+
+  private final ClusterNode node = CLUSTER.getNode(0);
+  private final Api api = new Api(node.getHttpAddress());
+  private final Cli cli = new Cli(Map.of("ONELOG_CLI_SERVER", node.getHttpAddress().toString()));
+
+  @Test
+  void shouldNotCallClusterSettledWithoutQuorum() throws Exception {
+    cli.readOutput("node", "wait");
+
+    List.of(1, 2).parallelStream().map(CLUSTER::getNode).forEach(ClusterNode::kill);
+
+    assertThat(cli.runCommand(1, "node", "wait", "--wait-timeout=0").errors())
+        .contains("not complete");
+  }
+
+  @Test
+  void shouldNotVerifyLogThatIsOlderThanIdentity() throws Exception {
+    String directory = node.getDataDirectory().toString();
+    node.terminate();
+    Program.run("cp -a %s/log %1$s-log".formatted(directory));
+    node.restart();
+    CLUSTER.awaitRecovery();
+    cli.readOutput("publish", "devices/d1/readings", "--message=1");
+    // The identity that this start writes covers the entries of the previous one.
+    node.terminate();
+    node.restart();
+    CLUSTER.awaitRecovery();
+    node.terminate();
+    Program.run("rm -r %s/log".formatted(directory));
+    Program.run("mv %s-log %1$s/log".formatted(directory));
+
+    assertThat(cli.runCommand(1, "log", "verify", directory).output()).contains("durable end");
+    assertThat(cli.runCommand(1, "log", "export", directory).errors()).contains("durable end");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LANG=xx_XX.UTF-8", "LC_CTYPE=UTF-8", "LANG=C.UTF-8 LC_TIME=xx_XX.UTF-8"})
+  void shouldKeepArgumentsIntactIfLocaleIsMissing(String variables) throws Exception {
+    String key = "k" + variables.length() + variables.charAt(1);
+
+    assertThat(publishBytes(variables, key, "20 \\302\\260C").exitCode()).isZero();
+
+    assertThat(new KafkaClients(CLUSTER).readValues("commands", key)).containsExactly("20 °C");
+  }
+
+  @Test
+  void shouldRefuseArgumentThatIsNotTextInLocale() throws Exception {
+    Program.Result result = publishBytes("LANG=C.UTF-8", "k", "20 \\260C");
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.errors()).contains("argument 4 is not valid UTF-8");
+  }
+
+  private Program.Result publishBytes(String variables, String key, String printfFormat)
+      throws Exception {
+    String command =
+        "env -u LC_ALL -u LC_CTYPE %s %s publish devices/%s/commands -m \"$(printf '%s')\""
+            .formatted(variables, System.getProperty("onelog.launcher"), key, printfFormat);
+    try (Program program = new Program(List.of("sh", "-c", command), cli.environment())) {
+      return program.awaitExit();
+    }
+  }
+}
