@@ -1,8 +1,10 @@
 package io.onelog.replication;
 
+import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.storage.Entry;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,8 @@ public interface ShardStateMachine {
   /**
    * Like {@link #takeSnapshot}, for a state that is too large for one loop cycle. The task appends
    * the state as of this call to {@code output}, although the state may change between slices. It
-   * may be abandoned, and is never run after the next call.
+   * may be abandoned, and is never run after the next call. The caller may empty {@code output}
+   * between slices.
    */
   default SlicedTask beginSnapshot(WireWriter output) {
     output.writeRaw(takeSnapshot());
@@ -41,8 +44,9 @@ public interface ShardStateMachine {
    * Like {@link #restoreSnapshot}, in slices. Until the task is complete, only {@link #onCommit}
    * may be called, or this method or {@link #close}, both of which abandon it.
    */
-  default SlicedTask beginRestore(byte @Nullable [] snapshot) {
-    restoreSnapshot(snapshot);
+  default SlicedTask beginRestore(@Nullable ByteBuffer snapshot) {
+    restoreSnapshot(
+        snapshot == null ? null : new WireReader(snapshot).readBytes(snapshot.remaining()));
     return SlicedTask.COMPLETE;
   }
 

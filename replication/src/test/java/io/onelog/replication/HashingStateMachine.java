@@ -102,10 +102,10 @@ final class HashingStateMachine implements ShardStateMachine {
 
   /** The state stays wrong until the last slice, so an entry that is applied too early fails. */
   @Override
-  public SlicedTask beginRestore(byte @Nullable [] snapshot) {
+  public SlicedTask beginRestore(@Nullable ByteBuffer snapshot) {
     recordCount = -1;
     uncommitted.clear();
-    return createSlicedTask(() -> restoreSnapshot(snapshot));
+    return createSlicedTask(() -> ShardStateMachine.super.beginRestore(snapshot));
   }
 
   private SlicedTask createSlicedTask(Runnable lastSlice) {

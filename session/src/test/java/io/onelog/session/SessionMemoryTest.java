@@ -8,6 +8,7 @@ import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,32 @@ class SessionMemoryTest {
     cluster.runForSeconds(3);
 
     assertThat(fillBudget()).hasSameSizeAs(fillers);
+  }
+
+  @Test
+  void shouldLeaveRoomForTheSnapshotOfOneLargeShard() {
+    int shareBytes = 64 << 20;
+    int filterCount = 60;
+    String prefix = "x".repeat(4000);
+    cluster.setShareBytes(HeapShare.SESSIONS, shareBytes);
+
+    long grantedCount = 0;
+    for (int index = 0; index < 1200; index++) {
+      String clientId = "c" + index;
+      if (cluster.getSessionShard(clientId).equals(cluster.getSessionShard("c0"))) {
+        Subscription[] subscriptions =
+            IntStream.range(0, filterCount)
+                .mapToObj(number -> Subscription.of(prefix + clientId + "/" + number, 1))
+                .toArray(Subscription[]::new);
+        Device device = new Device(cluster, clientId).connect(0);
+        if (device.closeReason == null) {
+          grantedCount +=
+              Collections.frequency(device.subscribe(subscriptions), SubscribeResult.GRANTED);
+        }
+      }
+    }
+
+    assertThat(grantedCount * prefix.length()).isBetween(shareBytes / 4L, shareBytes / 2L);
   }
 
   @Test

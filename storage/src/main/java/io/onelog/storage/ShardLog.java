@@ -144,7 +144,12 @@ public interface ShardLog {
    * @param callback receives true once that is durable, or false if the disk is full or the log has
    *     been deleted
    */
-  void writeSnapshot(Snapshot snapshot, Consumer<Boolean> callback);
+  default void writeSnapshot(Snapshot snapshot, Consumer<Boolean> callback) {
+    writeSnapshot(snapshot.index(), List.of(snapshot.state()), callback);
+  }
+
+  /** As {@link #writeSnapshot(Snapshot, Consumer)}, for the concatenation of {@code parts}. */
+  void writeSnapshot(long index, List<byte[]> parts, Consumer<Boolean> callback);
 
   /** Returns the index of the current snapshot, or 0 if there is none. */
   long getSnapshotIndex();

@@ -4,6 +4,7 @@ import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.storage.Snapshot;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +28,10 @@ public final class ShardSnapshot {
   private final int epoch;
   private final long endOffset;
   private final long logStartOffset;
-  private final byte @Nullable [] state;
+  private final @Nullable ByteBuffer state;
 
   private ShardSnapshot(
-      long index, int epoch, long endOffset, long logStartOffset, byte @Nullable [] state) {
+      long index, int epoch, long endOffset, long logStartOffset, @Nullable ByteBuffer state) {
     this.index = index;
     this.epoch = epoch;
     this.endOffset = endOffset;
@@ -53,7 +54,7 @@ public final class ShardSnapshot {
         reader.readInt(),
         reader.readLong(),
         reader.readLong(),
-        reader.readBytes(reader.getBuffer().remaining()));
+        reader.readSlice(reader.getBuffer().remaining()));
   }
 
   public Snapshot encode() {
@@ -89,7 +90,7 @@ public final class ShardSnapshot {
     return logStartOffset;
   }
 
-  public byte @Nullable [] getState() {
-    return state;
+  public @Nullable ByteBuffer getState() {
+    return state == null ? null : state.duplicate();
   }
 }

@@ -4,7 +4,7 @@ import io.onelog.replication.SlicedTask;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.storage.ShardLog;
-import io.onelog.storage.Snapshot;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +18,12 @@ public final class SnapshotWriter {
   /** Small entries make a snapshot due early, because replay costs CPU time per entry. */
   private static final int SNAPSHOT_INTERVAL_ENTRIES = 4096;
 
+  private record EncodedSnapshot(long index, List<byte[]> parts) {}
+
   private final ReplicationContext context;
   private final ShardLog log;
   private final StateMachineDriver driver;
-  private @Nullable Snapshot pendingSnapshot;
+  private @Nullable EncodedSnapshot pendingSnapshot;
   private @Nullable SlicedTask encoding;
   private boolean writing;
   private boolean requested;
@@ -69,15 +71,15 @@ public final class SnapshotWriter {
     return encoding == null ? lastSnapshotBytes : context.getLimits().chunkBytes();
   }
 
-  private void onEncoded(Snapshot snapshot) {
+  private void onEncoded(List<byte[]> parts, long index) {
     encoding = null;
-    pendingSnapshot = snapshot;
-    lastSnapshotBytes = snapshot.state().length;
+    pendingSnapshot = new EncodedSnapshot(index, parts);
+    lastSnapshotBytes = Math.toIntExact(parts.stream().mapToLong(part -> part.length).sum());
   }
 
   /** Starts to write the pending snapshot if its index is committed and durable. */
   public void writeCommittedSnapshot() {
-    Snapshot snapshot = pendingSnapshot;
+    EncodedSnapshot snapshot = pendingSnapshot;
     if (snapshot == null
         || snapshot.index() > Math.min(log.getCommitIndex(), log.getDurableIndex())) {
       return;
@@ -85,7 +87,8 @@ public final class SnapshotWriter {
     pendingSnapshot = null;
     writing = true;
     log.writeSnapshot(
-        snapshot,
+        snapshot.index(),
+        snapshot.parts(),
         isWritten -> {
           writing = false;
           if (isWritten) {

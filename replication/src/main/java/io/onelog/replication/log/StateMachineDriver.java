@@ -13,7 +13,9 @@ import io.onelog.storage.ReadCallback;
 import io.onelog.storage.ShardLog;
 import io.onelog.storage.Snapshot;
 import java.nio.ByteBuffer;
-import java.util.function.Consumer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,17 +152,21 @@ public final class StateMachineDriver {
 
   /**
    * Starts to encode the state, which must be {@linkplain #isCurrent current}. The last slice
-   * passes the snapshot to {@code callback}.
+   * passes the snapshot's parts and index to {@code callback}. One growing array would need up to
+   * three times the memory.
    */
-  SlicedTask beginSnapshot(Consumer<Snapshot> callback) {
+  SlicedTask beginSnapshot(ObjLongConsumer<List<byte[]>> callback) {
     long index = appliedIndex;
+    List<byte[]> parts = new ArrayList<>();
     WireWriter output =
         ShardSnapshot.beginEncoding(appliedEpoch, log.getEndOffset(), logStartOffset);
     SlicedTask encoding = stateMachine.beginSnapshot(output);
     return sliceBytes -> {
       boolean isComplete = encoding.runSlice(sliceBytes);
+      parts.add(output.toByteArray());
+      output.clear();
       if (isComplete) {
-        callback.accept(new Snapshot(index, output.toByteArray()));
+        callback.accept(parts, index);
       }
       return isComplete;
     };

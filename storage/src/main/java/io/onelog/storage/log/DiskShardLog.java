@@ -226,8 +226,8 @@ final class DiskShardLog implements ShardLog {
   }
 
   @Override
-  public void writeSnapshot(Snapshot snapshot, Consumer<Boolean> callback) {
-    services.snapshots().writeSnapshot(state, snapshot, callback);
+  public void writeSnapshot(long index, List<byte[]> parts, Consumer<Boolean> callback) {
+    services.snapshots().writeSnapshot(state, index, parts, callback);
   }
 
   @Override

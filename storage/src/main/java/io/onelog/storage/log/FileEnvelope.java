@@ -1,7 +1,9 @@
 package io.onelog.storage.log;
 
+import io.onelog.core.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +21,41 @@ final class FileEnvelope {
   private static final int VERSION_AT = 4;
   private static final int PAYLOAD_AT = 8;
 
+  /** The JDK copies each read or write of a heap buffer through direct memory of the same size. */
+  private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
   private FileEnvelope() {}
 
   static byte[] wrap(byte[] payload) {
-    ByteBuffer envelope = ByteBuffer.allocate(PAYLOAD_AT + payload.length);
-    envelope.putInt(VERSION_AT, FORMAT_VERSION).put(PAYLOAD_AT, payload);
-    return envelope.putInt(0, computeChecksum(envelope)).array();
+    return ByteBuffer.allocate(PAYLOAD_AT + payload.length)
+        .put(createHeader(List.of(payload)))
+        .put(payload)
+        .array();
+  }
+
+  /** Writes the envelope of the concatenated {@code parts} without copying them on the heap. */
+  static void writeFile(DiskFile file, List<byte[]> parts) throws IOException {
+    file.write(createHeader(parts), 0);
+    long position = PAYLOAD_AT;
+    for (byte[] part : parts) {
+      for (long start = 0; start < part.length; start += MAX_TRANSFER_BYTES) {
+        file.write(sliceTransfer(part, (int) start), position + start);
+      }
+      position += part.length;
+    }
+  }
+
+  /** As {@link #unwrap} for the contents of {@code file}, of which it allocates one copy. */
+  static byte @Nullable [] readPayload(DiskFile file) throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(PAYLOAD_AT);
+    if (file.read(header, 0) < PAYLOAD_AT) {
+      return null;
+    }
+    byte[] payload = new byte[Math.toIntExact(file.getSize() - PAYLOAD_AT)];
+    for (long start = 0; start < payload.length; start += MAX_TRANSFER_BYTES) {
+      file.read(sliceTransfer(payload, (int) start), PAYLOAD_AT + start);
+    }
+    return isIntact(header, ByteBuffer.wrap(payload)) ? payload : null;
   }
 
   /**
@@ -33,19 +64,38 @@ final class FileEnvelope {
    * @throws IOException if it is intact but has another version, which must not pass for damage
    */
   static @Nullable ByteBuffer unwrap(ByteBuffer envelope) throws IOException {
-    if (envelope.limit() < PAYLOAD_AT || envelope.getInt(0) != computeChecksum(envelope)) {
+    if (envelope.limit() < PAYLOAD_AT) {
       return null;
     }
-    int version = envelope.getInt(VERSION_AT);
+    ByteBuffer payload = envelope.slice(PAYLOAD_AT, envelope.limit() - PAYLOAD_AT);
+    return isIntact(envelope, payload.duplicate()) ? payload : null;
+  }
+
+  private static ByteBuffer sliceTransfer(byte[] bytes, int start) {
+    return ByteBuffer.wrap(bytes).slice(start, Math.min(MAX_TRANSFER_BYTES, bytes.length - start));
+  }
+
+  private static ByteBuffer createHeader(List<byte[]> parts) {
+    ByteBuffer header = ByteBuffer.allocate(PAYLOAD_AT).putInt(VERSION_AT, FORMAT_VERSION);
+    return header.putInt(0, computeChecksum(header, parts.stream().map(ByteBuffer::wrap).toList()));
+  }
+
+  private static boolean isIntact(ByteBuffer header, ByteBuffer payload) throws IOException {
+    if (header.getInt(0) != computeChecksum(header, List.of(payload))) {
+      return false;
+    }
+    int version = header.getInt(VERSION_AT);
     if (version != FORMAT_VERSION) {
       throw new IOException("storage format version=" + version + ", expected " + FORMAT_VERSION);
     }
-    return envelope.slice(PAYLOAD_AT, envelope.limit() - PAYLOAD_AT);
+    return true;
   }
 
-  private static int computeChecksum(ByteBuffer envelope) {
+  /** Consumes {@code parts}. */
+  private static int computeChecksum(ByteBuffer header, List<ByteBuffer> parts) {
     CRC32C checksum = new CRC32C();
-    checksum.update(envelope.slice(VERSION_AT, envelope.limit() - VERSION_AT));
+    checksum.update(header.slice(VERSION_AT, PAYLOAD_AT - VERSION_AT));
+    parts.forEach(checksum::update);
     return (int) checksum.getValue();
   }
 }

@@ -9,7 +9,7 @@ import io.onelog.storage.Snapshot;
 import io.onelog.storage.log.LogChange.SetSnapshot;
 import io.onelog.storage.segment.DataPaths;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +35,7 @@ final class SnapshotFiles {
     damagedCounter = environment.metrics().counter("onelog.storage.snapshot.damaged");
   }
 
-  void writeSnapshot(LogState log, Snapshot snapshot, Consumer<Boolean> callback) {
+  void writeSnapshot(LogState log, long index, List<byte[]> parts, Consumer<Boolean> callback) {
     long fileId = journal.getState().getFiles().allocateFileId();
     String path = DataPaths.getSnapshotPath(log.getShardId(), fileId);
     Runnable discard =
@@ -45,13 +45,13 @@ final class SnapshotFiles {
         };
     loop.submit(
         executor,
-        () -> writeFile(path, snapshot.state()),
+        () -> writeFile(path, parts),
         written -> {
           if (log.isDeleted()) {
             discard.run();
             return;
           }
-          journal.applyChange(log.getShardId(), new SetSnapshot(snapshot.index(), fileId));
+          journal.applyChange(log.getShardId(), new SetSnapshot(index, fileId));
           journal.runWhenDurable(() -> callback.accept(true));
           journal.sync();
         },
@@ -90,9 +90,9 @@ final class SnapshotFiles {
     }
   }
 
-  private String writeFile(String path, byte[] state) throws IOException {
+  private String writeFile(String path, List<byte[]> parts) throws IOException {
     try (DiskFile file = fileSystem.open(path, false)) {
-      file.write(ByteBuffer.wrap(FileEnvelope.wrap(state)), 0);
+      FileEnvelope.writeFile(file, parts);
       file.sync();
     }
     fileSystem.syncDirectory(DataPaths.SHARDS);
@@ -100,13 +100,12 @@ final class SnapshotFiles {
   }
 
   static byte[] readFile(FileSystem fileSystem, String path) throws IOException {
-    byte[] contents = fileSystem.readFile(path);
-    ByteBuffer payload = contents == null ? null : FileEnvelope.unwrap(ByteBuffer.wrap(contents));
-    if (payload == null) {
-      throw new IOException("the file is missing or its checksum is wrong");
+    try (DiskFile file = fileSystem.openForReading(path, false)) {
+      byte[] state = FileEnvelope.readPayload(file);
+      if (state == null) {
+        throw new IOException("the file's checksum is wrong");
+      }
+      return state;
     }
-    byte[] state = new byte[payload.remaining()];
-    payload.get(state);
-    return state;
   }
 }

@@ -55,6 +55,17 @@ public final class MemoryAdmission {
   private static final int MIN_LIMITED_CURSOR_BYTES = 32 << 10;
   private static final int MAX_ORDINARY_SUBSCRIPTIONS = 4;
 
+  /** The unassigned heap has room for the snapshots of this many equal shards, one at a time. */
+  private static final int MIN_UNCHARGED_SHARD_COUNT = 5;
+
+  private static final long MIN_UNCHARGED_SNAPSHOT_BYTES = 8 << 20;
+
+  /** One copy may be written while another is sent to a follower. */
+  private static final int SNAPSHOT_COPY_COUNT = 2;
+
+  /** A snapshot is read into one array, which holds less than twice as much. */
+  private static final long MAX_SNAPSHOT_BYTES = 1 << 30;
+
   private final SessionShardState state;
   private final StateBudget.Account account;
   private final SessionShardContext context;
@@ -67,6 +78,24 @@ public final class MemoryAdmission {
     this.state = state;
     this.account = account;
     ranges = new RangeAdmission(state);
+  }
+
+  /**
+   * Charges {@code state} to {@code account}, and also its snapshot as far as that exceeds the
+   * shard's equal part. See journal/106-one-shard-exhausts-heap.md.
+   */
+  static void updateAccount(
+      SessionShardContext context, SessionShardState state, StateBudget.Account account) {
+    long snapshotBytes = StateSize.estimateSnapshotBytes(state);
+    long unchargedBytes = MIN_UNCHARGED_SNAPSHOT_BYTES;
+    if (snapshotBytes > unchargedBytes) {
+      int shardCount = Math.min(context.router().getSessionShardCount(), MIN_UNCHARGED_SHARD_COUNT);
+      unchargedBytes =
+          Math.max(
+              unchargedBytes, account.getEqualPartBytes() * shardCount / MIN_UNCHARGED_SHARD_COUNT);
+    }
+    account.setUsedBytes(
+        state.getSizeBytes() + SNAPSHOT_COPY_COUNT * Math.max(0, snapshotBytes - unchargedBytes));
   }
 
   /** An {@code existing} session is admitted unless its will has grown. */
@@ -203,8 +232,10 @@ public final class MemoryAdmission {
   }
 
   private boolean admitGrowth(long growthBytes, int percent) {
-    account.setUsedBytes(state.getSizeBytes());
-    if (growthBytes > 0 && !account.hasRoom(growthBytes, percent)) {
+    updateAccount(context, state, account);
+    if (growthBytes > 0
+        && (!account.hasRoom(growthBytes, percent)
+            || StateSize.estimateSnapshotBytes(state) > MAX_SNAPSHOT_BYTES * percent / 100)) {
       account.countRefusal();
       return false;
     }

@@ -12,6 +12,7 @@ import io.onelog.session.server.shard.retention.HoldReporter;
 import io.onelog.session.server.state.SessionShardSnapshot;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.storage.Entry;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -77,11 +78,11 @@ public final class SessionShard implements ShardStateMachine {
 
   @Override
   public void restoreSnapshot(byte @Nullable [] snapshot) {
-    beginRestore(snapshot).runSlice(Integer.MAX_VALUE);
+    beginRestore(snapshot == null ? null : ByteBuffer.wrap(snapshot)).runSlice(Integer.MAX_VALUE);
   }
 
   @Override
-  public SlicedTask beginRestore(byte @Nullable [] snapshot) {
+  public SlicedTask beginRestore(@Nullable ByteBuffer snapshot) {
     state.close();
     state = new SessionShardState(shardIndex, context.subscriptionIndex());
     SlicedTask restore =
@@ -150,7 +151,7 @@ public final class SessionShard implements ShardStateMachine {
   }
 
   private void updateAccounts() {
-    sessionAccount.setUsedBytes(state.getSizeBytes());
+    MemoryAdmission.updateAccount(context, state, sessionAccount);
     inboxAccount.setUsedBytes(
         (state.getReferenceCount() + state.getQueues().getRecordCount())
             * InboxPolicy.REFERENCE_BYTES);

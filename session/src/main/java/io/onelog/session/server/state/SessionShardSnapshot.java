@@ -5,6 +5,7 @@ import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.SlicedTask;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -58,7 +59,7 @@ public final class SessionShardSnapshot {
   }
 
   /** Returns a task that fills the empty {@code state} from {@code snapshot}. */
-  public static SlicedTask beginRestore(byte[] snapshot, SessionShardState state) {
+  public static SlicedTask beginRestore(ByteBuffer snapshot, SessionShardState state) {
     WireReader reader = new WireReader(snapshot);
     int version = reader.readByte();
     if (version < OLDEST_VERSION || version > VERSION) {

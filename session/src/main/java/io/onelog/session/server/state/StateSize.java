@@ -32,6 +32,9 @@ public final class StateSize {
 
   private static final int SUBSCRIPTION_BYTES = 176;
 
+  /** By how much the charge of a session with one subscription exceeds its encoding. */
+  private static final int UNENCODED_SESSION_BYTES = 550;
+
   /** A membership, and a group of its own. */
   private static final int SHARED_SUBSCRIPTION_BYTES = 1200;
 
@@ -52,6 +55,15 @@ public final class StateSize {
 
   public static long estimateSessionBytes(String clientId) {
     return SESSION_BYTES + getTextBytes(clientId);
+  }
+
+  /**
+   * Estimates the heap that a snapshot of {@code state} takes. Its credentials are copied twice.
+   */
+  public static long estimateSnapshotBytes(SessionShardState state) {
+    return state.getSizeBytes()
+        + state.getCredentials().getSizeBytes()
+        - (long) UNENCODED_SESSION_BYTES * state.getSessions().size();
   }
 
   /** Estimates a subscription, which may be a shared one. */

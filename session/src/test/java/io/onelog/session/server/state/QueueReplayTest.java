@@ -43,8 +43,7 @@ class QueueReplayTest {
       applyRandomOperations(random, 100);
 
       SessionShardState follower = new SessionShardState(0, followerIndex);
-      SessionShardSnapshot.beginRestore(snapshot.toByteArray(), follower)
-          .runSlice(Integer.MAX_VALUE);
+      SessionShardSnapshot.beginRestore(snapshot.getView(), follower).runSlice(Integer.MAX_VALUE);
       operations.forEach(follower::apply);
 
       assertThat(describeState(follower)).isEqualTo(describeState(leader));

@@ -42,7 +42,7 @@ class SessionShardSnapshotTest {
       }
 
       SessionShardState restored = new SessionShardState(0, new SubscriptionIndex());
-      SlicedTask restore = SessionShardSnapshot.beginRestore(output.toByteArray(), restored);
+      SlicedTask restore = SessionShardSnapshot.beginRestore(output.getView(), restored);
       int sliceCount = 1;
       while (!restore.runSlice(SLICE_BYTES)) {
         sliceCount++;

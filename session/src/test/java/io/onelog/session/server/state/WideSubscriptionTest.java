@@ -51,7 +51,7 @@ class WideSubscriptionTest {
     WireWriter output = new WireWriter();
     SessionShardSnapshot.beginEncoding(state, output).runSlice(Integer.MAX_VALUE);
     SessionShardState restored = new SessionShardState(0, new SubscriptionIndex());
-    SessionShardSnapshot.beginRestore(output.toByteArray(), restored).runSlice(Integer.MAX_VALUE);
+    SessionShardSnapshot.beginRestore(output.getView(), restored).runSlice(Integer.MAX_VALUE);
 
     assertThat((long) output.getSize()).isLessThan(state.getSizeBytes());
     assertThat(SessionShardSnapshotTest.describeSessions(restored))

@@ -40,9 +40,9 @@ public final class OfflineShard {
     }
 
     ShardSnapshot snapshot = ShardSnapshot.decode(store.readSnapshot(log.shardId(), problems));
-    byte[] changes = snapshot.getState();
+    ByteBuffer changes = snapshot.getState();
     if (changes != null) {
-      state.apply(ByteBuffer.wrap(changes));
+      state.apply(changes);
     }
     appliedIndex = snapshot.getIndex();
     problems.addAll(store.scanLog(log.shardId(), snapshot.getEndOffset(), this::applyEntry));

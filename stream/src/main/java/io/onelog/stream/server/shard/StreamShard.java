@@ -128,11 +128,11 @@ final class StreamShard
 
   @Override
   public void restoreSnapshot(byte @Nullable [] snapshot) {
-    beginRestore(snapshot).runSlice(Integer.MAX_VALUE);
+    beginRestore(snapshot == null ? null : ByteBuffer.wrap(snapshot)).runSlice(Integer.MAX_VALUE);
   }
 
   @Override
-  public SlicedTask beginRestore(byte @Nullable [] snapshot) {
+  public SlicedTask beginRestore(@Nullable ByteBuffer snapshot) {
     deferredChanges.clear();
     state = new StreamShardState(template);
     SlicedTask restore = snapshot == null ? SlicedTask.COMPLETE : state.beginRestore(snapshot);

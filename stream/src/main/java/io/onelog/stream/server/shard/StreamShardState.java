@@ -159,8 +159,8 @@ final class StreamShardState {
   }
 
   /** Returns a task that fills this empty state from {@code snapshot}. */
-  SlicedTask beginRestore(byte[] snapshot) {
-    WireReader input = StateChanges.openChanges(ByteBuffer.wrap(snapshot));
+  SlicedTask beginRestore(ByteBuffer snapshot) {
+    WireReader input = StateChanges.openChanges(snapshot);
     return sliceBytes -> applyChanges(input, sliceBytes);
   }
 

@@ -108,7 +108,7 @@ class StreamShardStateTest {
       assertThat(output.getSize()).isLessThan(sliceCount * (sliceBytes + 32));
     }
     StreamShardState restored = new StreamShardState(TopicTemplate.NONE);
-    SlicedTask restore = restored.beginRestore(output.toByteArray());
+    SlicedTask restore = restored.beginRestore(output.getView());
     int restoreSliceCount = 1;
     while (!restore.runSlice(sliceBytes)) {
       restoreSliceCount++;
