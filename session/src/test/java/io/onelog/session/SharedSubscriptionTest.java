@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SharedSubscriptionTest {
   private static final String FILTER = "$share/workers/jobs/#";
@@ -52,6 +53,31 @@ class SharedSubscriptionTest {
     assertThat(first.deliveries).hasSize(10).allMatch(delivery -> delivery.qos() == 0);
     assertThat(second.deliveries).allMatch(delivery -> delivery.qos() == 2);
     assertThat(otherGroup.payloads).containsExactlyInAnyOrderElementsOf(published);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void shouldEndGroupWhileItsUnsubscribedMemberHoldsALease(int qos) {
+    Device former = joinGroup("a", qos);
+    former.acknowledging = false;
+    publishJobs(1);
+    former.handle.unsubscribe(List.of(FILTER), _ -> {});
+    cluster.settle();
+    publishJobs(5);
+    for (int count = 0; count < SessionCluster.STORAGE_NODE_COUNT; count++) {
+      cluster.failOver(cluster.getSessionShard(SharedFilter.getGroupId(FILTER)), 0);
+      cluster.settle();
+    }
+
+    Device next = joinGroup("b", qos);
+    former.disconnect();
+    publishJobs(1);
+
+    assertThat(next.payloads).containsExactly(published.getLast());
+    former.acknowledging = true;
+    former.connect(0);
+    cluster.settle();
+    assertThat(former.releases).hasSize(qos == 2 ? 1 : 0);
   }
 
   @Test

@@ -20,7 +20,7 @@ public record ShareFrame(List<Report> reports) implements Message {
    * @param leaderEpoch of the member's shard; a deposed leader's report must not join again
    * @param number rises with each report of the member, also across leader epochs
    * @param maxLease the highest lease number that the member has room for
-   * @param leaving whether the member holds nothing and will accept nothing
+   * @param isSubscribed false once the member only finishes the leases that it holds
    */
   public record Report(
       String sharedFilter,
@@ -31,7 +31,13 @@ public record ShareFrame(List<Report> reports) implements Message {
       List<Long> heldLeases,
       List<Long> returnedLeases,
       long maxLease,
-      boolean leaving) {}
+      boolean isSubscribed) {
+
+    /** Returns whether the member holds nothing and will accept nothing. */
+    public boolean leaving() {
+      return !isSubscribed && heldLeases.isEmpty();
+    }
+  }
 
   /** One reference, with the QoS and the RETAIN flag of its message. */
   public record Lease(long number, ShardId source, long offset, int qos, boolean retain) {}

@@ -55,4 +55,12 @@ public sealed interface ShareChange {
    */
   @TypeId(10)
   record RaiseEpoch(int shardIndex, int leaderEpoch) implements ShareChange {}
+
+  /** Group: a member has unsubscribed, and stays until its leases have ended. */
+  @TypeId(11)
+  record UnsubscribeMember(long groupSessionId, long memberId) implements ShareChange {}
+
+  /** Group: discards its queue, and the leases that its present members return from now on. */
+  @TypeId(12)
+  record DiscardQueue(long groupSessionId) implements ShareChange {}
 }

@@ -92,6 +92,14 @@ public final class ShareState {
       case ShareChange.GrantLease grant -> applyGrant(grant);
       case ShareChange.EndLeases end -> applyEndLeases(end);
       case ShareChange.RemoveMember remove -> removeMember(remove);
+      case ShareChange.UnsubscribeMember unsubscribe ->
+          requireNonNull(
+                      getMembers(shard.getSession(unsubscribe.groupSessionId()))
+                          .get(unsubscribe.memberId()))
+                  .status =
+              ShareGroupMember.Status.UNSUBSCRIBED;
+      case ShareChange.DiscardQueue discard ->
+          discardQueue(shard.getSession(discard.groupSessionId()));
       case ShareChange.RaiseEpoch raise ->
           memberShardEpochs.put(raise.shardIndex(), raise.leaderEpoch());
     }
@@ -138,7 +146,8 @@ public final class ShareState {
                             groupSessionId,
                             memberId,
                             member.lastLease,
-                            List.copyOf(member.leases.values())))));
+                            List.copyOf(member.leases.values()),
+                            member.status))));
     return new Image(
         memberships.values().stream().map(Membership::takeImage).toList(),
         members,
@@ -150,6 +159,7 @@ public final class ShareState {
     for (ShareGroupMember.Image stored : image.members()) {
       ShareGroupMember member = addMember(stored.groupSessionId(), stored.memberId());
       member.lastLease = stored.lastLease();
+      member.status = stored.status();
       stored.leases().forEach(lease -> member.leases.put(lease.number(), lease));
     }
     memberShardEpochs.putAll(image.memberShardEpochs());
@@ -223,6 +233,13 @@ public final class ShareState {
     if (members.isEmpty()) {
       membersByGroup.remove(remove.groupSessionId());
     }
+  }
+
+  private void discardQueue(Session group) {
+    while (group.getInbox().getSpan() > 0) {
+      shard.completeEntry(group, group.getInbox().getHeadSequence());
+    }
+    getMembers(group).values().forEach(member -> member.status = ShareGroupMember.Status.ORPHANED);
   }
 
   /** The entry leaves the queue, so a member that never acknowledges does not block its head. */

@@ -22,6 +22,7 @@ import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.session.server.state.ShareChange;
 import io.onelog.session.server.state.ShareGroupMember;
+import io.onelog.session.server.state.ShareGroupMember.Status;
 import io.onelog.transport.Endpoint;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -108,7 +109,10 @@ public final class ShareGroups {
     String groupId = SharedFilter.getGroupId(report.sharedFilter());
     Session session = state.findSession(groupId);
     Reporter reporter = new Reporter(peer, report);
-    if (session != null) {
+    boolean isMember =
+        session != null && state.getShares().getMembers(session).containsKey(report.memberId());
+    if (session != null
+        && (isMember || (!report.leaving() && !session.getSubscriptions().isEmpty()))) {
       updateMember(
           groups.computeIfAbsent(session.getSessionId(), _ -> new Group(session)), reporter);
     } else if (report.leaving()) {
@@ -159,11 +163,15 @@ public final class ShareGroups {
     if (reporters.isEmpty()) {
       return;
     }
-    long sessionId = state.getNextConnectionEpoch();
+    // The session of an ended group stays while its former members hold leases.
+    Session ended = state.findSession(groupId);
+    long sessionId = ended == null ? state.getNextConnectionEpoch() : ended.getSessionId();
     List<SessionOperation> operations = new ArrayList<>();
-    operations.add(
-        new SessionOperation.Connect(
-            groupId, sessionId, sessionId, 0, 0, 0, 0, null, Principal.ANONYMOUS));
+    if (ended == null) {
+      operations.add(
+          new SessionOperation.Connect(
+              groupId, sessionId, sessionId, 0, 0, 0, 0, null, Principal.ANONYMOUS));
+    }
     // These options leave each message's own QoS and RETAIN flag in its entry.
     operations.add(
         new SessionOperation.Subscribe(sessionId, new Subscription(filter, 2, false, true, 2, 0)));
@@ -182,15 +190,13 @@ public final class ShareGroups {
   private void updateMember(Group group, Reporter reporter) {
     ShareFrame.Report report = reporter.report();
     long memberId = report.memberId();
-    boolean isMember = state.getShares().getMembers(group.session).containsKey(memberId);
-    if (!isMember && report.leaving()) {
-      sendGrant(reporter, List.of());
-      return;
-    }
-    if (!isMember) {
+    if (!state.getShares().getMembers(group.session).containsKey(memberId)) {
       appendChange(new ShareChange.AddMember(group.session.getSessionId(), memberId));
     }
     endLeases(group, report);
+    if (!report.isSubscribed() && getMember(group, memberId).getStatus() == Status.SUBSCRIBED) {
+      unsubscribeMember(group.session, memberId);
+    }
     if (report.leaving()) {
       removeMember(group, memberId);
       sendGrant(reporter, List.of());
@@ -217,6 +223,11 @@ public final class ShareGroups {
         finished.add(number);
       }
     }
+    if (getMember(group, report.memberId()).getStatus() == Status.ORPHANED) {
+      context.metrics().endedSessionMessages.increment(returned.size());
+      finished.addAll(returned);
+      returned.clear();
+    }
     if (!finished.isEmpty() || !returned.isEmpty()) {
       context.metrics().returnedLeases.increment(returned.size());
       appendChange(
@@ -225,7 +236,30 @@ public final class ShareGroups {
     }
   }
 
-  /** The group ends with its last member, as a session does. */
+  /** The group ends with its last member's subscription, and discards its messages. */
+  private void unsubscribeMember(Session group, long memberId) {
+    long sessionId = group.getSessionId();
+    List<SessionOperation> operations = new ArrayList<>();
+    operations.add(
+        new SessionOperation.Share(new ShareChange.UnsubscribeMember(sessionId, memberId)));
+    if (state.getShares().getMembers(group).entrySet().stream()
+        .noneMatch(
+            other ->
+                other.getKey() != memberId && other.getValue().getStatus() == Status.SUBSCRIBED)) {
+      context.metrics().endedSessionMessages.increment(group.getInbox().getSpan());
+      operations.add(
+          new SessionOperation.Unsubscribe(
+              sessionId, group.getSubscriptions().getFirst().getFilter()));
+      group.getBacklog().stream()
+          .map(cursor -> new SessionOperation.DropBacklog(sessionId, cursor.source().streamId()))
+          .distinct()
+          .forEach(operations::add);
+      operations.add(new SessionOperation.Share(new ShareChange.DiscardQueue(sessionId)));
+    }
+    log.appendOperations(operations);
+  }
+
+  /** The group's session ends with its last member. */
   private void removeMember(Group group, long memberId) {
     long sessionId = group.session.getSessionId();
     group.reporters.remove(memberId);
@@ -236,7 +270,6 @@ public final class ShareGroups {
       log.appendOperation(removal);
       return;
     }
-    context.metrics().endedSessionMessages.increment(group.session.getInbox().getSpan());
     groups.remove(sessionId);
     log.appendOperations(List.of(removal, new SessionOperation.EndSession(sessionId)));
   }

@@ -248,7 +248,7 @@ public final class ShareMembers {
         held,
         membership.getReturnedLeases(),
         membership.getAcceptedLease() + Math.max(0, freeCount),
-        !membership.isSubscribed() && held.isEmpty());
+        membership.isSubscribed());
   }
 
   private List<Long> listHeldLeases(Membership membership) {
