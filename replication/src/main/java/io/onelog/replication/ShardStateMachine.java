@@ -26,8 +26,8 @@ public interface ShardStateMachine {
   /**
    * Like {@link #takeSnapshot}, for a state that is too large for one loop cycle. The task appends
    * the state as of this call to {@code output}, although the state may change between slices. It
-   * may be abandoned, and is never run after the next call. The caller may empty {@code output}
-   * between slices.
+   * may be abandoned, and is never run after the next call. Between slices, the caller may remove
+   * what the task has appended, but {@code output} is never empty.
    */
   default SlicedTask beginSnapshot(WireWriter output) {
     output.writeRaw(takeSnapshot());

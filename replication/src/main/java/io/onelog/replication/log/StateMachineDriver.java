@@ -2,6 +2,7 @@ package io.onelog.replication.log;
 
 import static io.onelog.core.Invariants.checkInvariant;
 
+import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.SlicedTask;
@@ -160,11 +161,13 @@ public final class StateMachineDriver {
     List<byte[]> parts = new ArrayList<>();
     WireWriter output =
         ShardSnapshot.beginEncoding(appliedEpoch, log.getEndOffset(), logStartOffset);
+    int headerBytes = output.getSize();
     SlicedTask encoding = stateMachine.beginSnapshot(output);
     return sliceBytes -> {
       boolean isComplete = encoding.runSlice(sliceBytes);
-      parts.add(output.toByteArray());
-      output.clear();
+      ByteBuffer encoded = output.getView().position(parts.isEmpty() ? 0 : headerBytes);
+      parts.add(new WireReader(encoded).readBytes(encoded.remaining()));
+      output.truncate(headerBytes);
       if (isComplete) {
         callback.accept(parts, index);
       }
