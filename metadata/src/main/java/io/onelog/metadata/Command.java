@@ -51,6 +51,14 @@ public sealed interface Command {
   record ReportDamagedReplicas(List<ShardId> shardIds) implements Command {}
 
   /**
+   * Like {@link ReportDamagedReplicas}, for a replica that cannot read part of its log. That may be
+   * transient and common to all replicas, so it is refused with {@code UNSAFE} if the others could
+   * not elect a leader. A refused leader resigns.
+   */
+  @TypeId(121)
+  record ReportUnreadableReplica(ShardId shardId) implements Command {}
+
+  /**
    * Starts an election for a shard that the sender leads in {@code leaderEpoch}.
    *
    * @param successorId the replica to elect if its log allows it, or {@link ShardInfo#NO_NODE}

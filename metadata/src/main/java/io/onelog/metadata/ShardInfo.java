@@ -37,6 +37,9 @@ public record ShardInfo(
   /** The {@code successorId} of an election after an accepted loss. */
   public static final int GREATEST_LOG = -2;
 
+  /** How far an accepted loss raises the leader epoch, so that it passes those in lost entries. */
+  public static final int LOSS_EPOCH_STEP = 1 << 16;
+
   /** The size below which the recorded ISR never drops. */
   public static final int MIN_ISR_SIZE = 2;
 
@@ -99,6 +102,20 @@ public record ShardInfo(
   public ShardInfo withElection(int favoredId, int resignedId) {
     return new ShardInfo(
         replicas, NO_NODE, leaderEpoch + 1, isr, damaged, isrVersion, favoredId, resignedId, move);
+  }
+
+  /** Returns this shard in an election whose epoch is greater by {@code epochCount}. */
+  public ShardInfo withSkippedEpochs(int epochCount) {
+    return new ShardInfo(
+        replicas,
+        NO_NODE,
+        Math.addExact(leaderEpoch, epochCount),
+        isr,
+        damaged,
+        isrVersion,
+        successorId,
+        resignedLeaderId,
+        move);
   }
 
   /** Returns this shard led by {@code nodeId} in the same epoch. */

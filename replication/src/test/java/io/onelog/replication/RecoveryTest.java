@@ -154,6 +154,43 @@ class RecoveryTest {
   }
 
   @Test
+  void shouldRecoverAfterNoReplicaCouldReadItsFiles() {
+    cluster.writeBatches(100);
+    cluster.getReplica(leaderId).advanceLogStart(900, isCommitted -> {});
+    cluster.runFor(Duration.ofSeconds(15));
+
+    for (boolean isUnreadable : List.of(true, false)) {
+      for (int nodeId : cluster.getShard().replicas()) {
+        cluster.crashNode(nodeId);
+        cluster
+            .getHost(nodeId)
+            .getDisk()
+            .failReads((path, _) -> isUnreadable && path.startsWith("log/shards/"));
+        cluster.getCluster().startNode(nodeId);
+      }
+      cluster.runFor(Duration.ofSeconds(15));
+    }
+
+    assertThat(cluster.waitForWritableLeader().getEndOffset()).isEqualTo(1000);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void shouldReplaceDamagedSnapshotsOfTwoReplicas() {
+    cluster.writeBatches(100);
+    cluster.getReplica(leaderId).advanceLogStart(900, isCommitted -> {});
+    cluster.runFor(Duration.ofSeconds(15));
+
+    for (int nodeId : List.of(leaderId, followerId)) {
+      cluster.crashNode(nodeId);
+      cluster.damageFiles(nodeId, ".snapshot", Integer.MAX_VALUE);
+      cluster.getCluster().startNode(nodeId);
+    }
+
+    cluster.verifyConvergence();
+  }
+
+  @Test
   void shouldRepairDamagedSegmentFromPeer() {
     cluster.writeBatches(COLD_BATCH_COUNT);
     cluster.damageFiles(leaderId, ".segment", 3);

@@ -8,6 +8,7 @@ import io.onelog.core.loop.LoopCalls;
 import io.onelog.kafka.KafkaService;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.identity.DiskIdentity;
 import io.onelog.metadata.identity.IdentityManager;
 import io.onelog.metadata.service.MetadataService;
 import io.onelog.server.admin.RetentionMonitor;
@@ -17,6 +18,7 @@ import io.onelog.server.config.ModuleConfigs;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.session.server.source.UnreadRecordGuard;
 import io.onelog.storage.log.SharedStore;
+import io.onelog.storage.log.WalMark;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.NetworkMessenger;
 import java.io.IOException;
@@ -54,15 +56,16 @@ final class StorageRole {
     List<Environment> environments =
         createEnvironments(environment, loopFactory, messenger.getShardLoopCount());
     IdentityManager identity = metadata.getIdentityManager();
+    DiskIdentity.Evidence evidence = identity.getDurableIdentity().evidence();
     SharedStore store =
         SharedStore.open(
             environment,
             fileSystem,
             modules.storage(),
-            identity.getDurableIdentity().evidence().walPosition(),
+            new WalMark(evidence.walId(), evidence.walPosition()),
             environments,
             messenger::getShardLoopIndex);
-    identity.setWalPositionSupplier(store::getDurablePosition);
+    identity.setWal(store.getWalId(), store::getDurablePosition);
     UnreadRecordGuard guard =
         new UnreadRecordGuard(
             environment, modules.session().timeouts(), messenger, metadata.getClient());

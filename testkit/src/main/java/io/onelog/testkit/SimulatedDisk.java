@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public final class SimulatedDisk {
   private long capacityBytes = 1L << 40;
   private long operationsUntilPowerLoss = -1;
   private boolean failNextSync;
+  private @Nullable BiPredicate<String, Long> isSectorUnreadable;
   private long minLatencyNanos = 50_000;
   private long maxLatencyNanos = 1_000_000;
 
@@ -84,6 +86,23 @@ public final class SimulatedDisk {
   /** Makes the next sync of a file fail and lose some of that file's unsynced writes. */
   public void failNextSync() {
     failNextSync = true;
+  }
+
+  /**
+   * Fails each read that includes a sector for whose path and position {@code isUnreadable} holds.
+   */
+  public void failReads(BiPredicate<String, Long> isUnreadable) {
+    isSectorUnreadable = isUnreadable;
+  }
+
+  void checkReadable(String path, long position, int length) throws IOException {
+    for (long start = position - position % SECTOR_BYTES;
+        isSectorUnreadable != null && start < position + length;
+        start += SECTOR_BYTES) {
+      if (isSectorUnreadable.test(path, start)) {
+        throw new IOException("Input/output error");
+      }
+    }
   }
 
   /** Withdraws a sync failure or a power loss that has been set up and has not happened yet. */

@@ -28,6 +28,7 @@ final class SimulatedDiskFile implements DiskFile {
   @Override
   public int read(ByteBuffer target, long position) throws IOException {
     checkAlignment(target, position);
+    disk.checkReadable(path, position, target.remaining());
     return getOpenFile().read(target, Math.toIntExact(position));
   }
 

@@ -274,7 +274,8 @@ public final class ControllerClient implements MetadataClient {
             needsSnapshot,
             identity == null || !node.hasRole(NodeRole.CONTROLLER) ? 0 : identity.voterId(),
             voterTracker.getVoters().version(),
-            loop.getMonotonicNanos()));
+            loop.getMonotonicNanos(),
+            identity != null && identity.evidence().isLossAccepted()));
   }
 
   /** Drops {@code message} while the leader is silent, so that retries do not queue up for it. */

@@ -27,6 +27,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,9 @@ final class ActiveController {
   /** Expiry is checked this many times per retention period: every 10 minutes for 7 days. */
   private static final int EXPIRY_CHECKS_PER_RETENTION = 1000;
 
+  private static final int MIN_SKIPPED_ID_COUNT = 4096;
+
+  private final RandomGenerator random;
   private final MetadataConfig config;
   private final long clusterId;
   private final ControllerStateMachine stateMachine;
@@ -57,6 +62,9 @@ final class ActiveController {
   /** The last image for which no move was needed. */
   private long settledVersion;
 
+  private ControllerRecord.@Nullable SkipIdentifiers skipRecord;
+  private boolean hasSkippedIdentifiers;
+
   ActiveController(
       Environment environment,
       MetadataConfig config,
@@ -68,6 +76,7 @@ final class ActiveController {
       VoterReconciler voterReconciler,
       IntPredicate isNodeStarting) {
     EventLoop loop = environment.loop();
+    this.random = loop.getRandom();
     this.config = config;
     this.clusterId = clusterId;
     this.stateMachine = stateMachine;
@@ -113,6 +122,16 @@ final class ActiveController {
    * replaced.
    */
   void answerHeartbeat(int nodeId, Heartbeat heartbeat) {
+    if (heartbeat.isLossAccepted() && stateMachine.isInitialized() && !hasSkippedIdentifiers) {
+      // The sender keeps its flag until it has an answer.
+      if (skipRecord == null) {
+        skipRecord =
+            new ControllerRecord.SkipIdentifiers(
+                random.nextInt(MIN_SKIPPED_ID_COUNT, 2 * MIN_SKIPPED_ID_COUNT));
+      }
+      proposals.proposeOnce(skipRecord);
+      return;
+    }
     boolean isAdmitted = voterReconciler.admitVoter(nodeId, heartbeat);
     if (stateMachine.isInitialized()
         && (isAdmitted || stateMachine.getBootId(nodeId) == heartbeat.bootId())) {
@@ -169,6 +188,7 @@ final class ActiveController {
           responses.add(() -> publisher.sendResponse(batch.nodeId(), response));
         });
     proposals.onCommitted(entry);
+    hasSkippedIdentifiers |= skipRecord != null && entry.records().contains(skipRecord);
     // A silent node gets its delta when it returns, so nothing queues up for it meanwhile.
     publisher.publishChanges(detector::isResponsive);
     responses.forEach(Runnable::run);

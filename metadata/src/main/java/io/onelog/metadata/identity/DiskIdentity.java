@@ -1,6 +1,7 @@
 package io.onelog.metadata.identity;
 
 import io.onelog.core.HostPort;
+import io.onelog.core.codec.AddedIn;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.protocol.DiskVersion;
 import java.util.List;
@@ -47,6 +48,9 @@ public record DiskIdentity(
    * @param isrPeers the nodes with which this one shared an ISR, with their addresses
    * @param isStopPlanned whether the process was stopping gracefully
    * @param isDiverged whether the cluster has abandoned the history in this directory
+   * @param walId the write-ahead log to which {@code walPosition} belongs, or 0
+   * @param isLossAccepted whether this voter continues after an accepted loss, and has not
+   *     registered since
    */
   public record Evidence(
       long minVouchingGeneration,
@@ -55,7 +59,9 @@ public record DiskIdentity(
       VoterSet voters,
       Map<Integer, HostPort> isrPeers,
       boolean isStopPlanned,
-      boolean isDiverged) {}
+      boolean isDiverged,
+      @AddedIn(formatVersion = 4) long walId,
+      @AddedIn(formatVersion = 4) boolean isLossAccepted) {}
 
   static DiskIdentity createEmpty(int nodeId, RandomGenerator random) {
     return new DiskIdentity(
@@ -65,7 +71,7 @@ public record DiskIdentity(
         createId(random),
         new DiskVersion(createId(random), 0, List.of()),
         0,
-        new Evidence(0, 0, Map.of(), VoterSet.EMPTY, Map.of(), false, false));
+        new Evidence(0, 0, Map.of(), VoterSet.EMPTY, Map.of(), false, false, 0, false));
   }
 
   /** Returns a positive random id. */
@@ -116,7 +122,9 @@ public record DiskIdentity(
             evidence.voters(),
             evidence.isrPeers(),
             evidence.isStopPlanned(),
-            evidence.isDiverged());
+            evidence.isDiverged(),
+            evidence.walId(),
+            evidence.isLossAccepted());
     return new DiskIdentity(
         nodeId, clusterId, founders, diskId, version, consensusIndex, newEvidence);
   }

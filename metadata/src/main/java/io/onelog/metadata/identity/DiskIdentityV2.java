@@ -38,6 +38,14 @@ record DiskIdentityV2(
         new DiskVersion(voterId, generation, List.of()),
         consensusIndex,
         new DiskIdentity.Evidence(
-            generation - MAX_WITNESS_LAG_GENERATIONS, 0, versions, voters, Map.of(), false, false));
+            generation - MAX_WITNESS_LAG_GENERATIONS,
+            0,
+            versions,
+            voters,
+            Map.of(),
+            false,
+            false,
+            0,
+            false));
   }
 }

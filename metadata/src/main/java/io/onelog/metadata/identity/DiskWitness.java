@@ -31,6 +31,9 @@ final class DiskWitness {
   private final Map<Integer, Contact> contacts = new TreeMap<>();
   private final Set<Integer> excludedNodeIds = new TreeSet<>();
 
+  /** The last generation at which each node was heard to run on without writing its identity. */
+  private final Map<Integer, Long> stalledGenerations = new TreeMap<>();
+
   /** This node's generation as each other node last announced it. */
   private final Map<Integer, Long> echoedGenerations = new TreeMap<>();
 
@@ -78,7 +81,11 @@ final class DiskWitness {
    * Adopts the later versions of a verified node that is not excluded. Those of an unverified node
    * must not be adopted, or it would vouch for itself through this one.
    */
-  void mergeVersions(int senderId, Map<Integer, DiskVersion> announced) {
+  void mergeVersions(int senderId, DiskAnnouncement announcement) {
+    Map<Integer, DiskVersion> announced = announcement.versions();
+    if (announcement.isStalled()) {
+      stalledGenerations.put(senderId, requireNonNull(announced.get(senderId)).generation());
+    }
     DiskIdentity identity = durableIdentity.get();
     announced.forEach(
         (nodeId, version) -> {
@@ -110,13 +117,18 @@ final class DiskWitness {
 
   /**
    * Returns the nodes with which {@code subjectId} may have committed unnoticed: a pause or a delay
-   * has hidden one of the two, and neither has been heard since.
+   * has hidden one of the two, and neither has been heard since, or the subject's latest generation
+   * has stalled.
    */
   List<Integer> listInterruptedNodeIds(int subjectId) {
+    DiskVersion version = versions.get(subjectId);
+    boolean isStalled =
+        version != null && version.generation() == stalledGenerations.getOrDefault(subjectId, -1L);
     return versions.keySet().stream()
         .filter(
             id ->
-                isUnheardSinceInterruption(id, subjectId)
+                isStalled
+                    || isUnheardSinceInterruption(id, subjectId)
                     || isUnheardSinceInterruption(subjectId, id))
         .toList();
   }

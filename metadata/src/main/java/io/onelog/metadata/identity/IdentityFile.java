@@ -16,7 +16,7 @@ public final class IdentityFile {
   private static final List<String> PATHS = List.of("identity-0", "identity-1");
   private static final int FILE_BYTES = 4096;
   private static final VersionedCodec<DiskIdentity> CODEC =
-      new VersionedCodec<>(DiskIdentity.class, 3);
+      new VersionedCodec<>(DiskIdentity.class, 3, 4);
   private static final VersionedCodec<DiskIdentityV2> V2_CODEC =
       new VersionedCodec<>(DiskIdentityV2.class, DiskIdentityV2.FORMAT_VERSION);
 
@@ -76,8 +76,14 @@ public final class IdentityFile {
 
   private @Nullable DiskIdentity readLatestIdentity() throws IOException {
     DiskIdentity latest = null;
+    IOException readFailure = null;
     for (int index = 0; index < PATHS.size(); index++) {
-      byte[] frame = fileSystem.readFile(PATHS.get(index));
+      byte[] frame = null;
+      try {
+        frame = fileSystem.readFile(PATHS.get(index));
+      } catch (IOException failure) {
+        readFailure = new IOException("cannot read " + PATHS.get(index) + ": " + failure, failure);
+      }
       byte[] payload = frame == null ? null : ChecksumFrame.unwrap(frame);
       DiskIdentity identity = payload == null ? null : decodeIdentity(payload);
       hasUnreadableCopy |= identity == null;
@@ -85,6 +91,10 @@ public final class IdentityFile {
         latest = identity;
         nextPathIndex = 1 - index;
       }
+    }
+    // An unreadable file may be intact, so it must not be replaced by a new identity.
+    if (latest == null && readFailure != null) {
+      throw readFailure;
     }
     return latest;
   }

@@ -73,6 +73,7 @@ public final class IdentityManager {
   private MetadataView savedView = new MutableMetadataView();
   private @Nullable IdentityVerifier verifier;
   private Consumer<DiskIdentity> verificationCallback = _ -> {};
+  private long walId;
   private LongSupplier walPosition;
 
   /** The outcome of the verification, which {@link #getState} refines. */
@@ -82,6 +83,7 @@ public final class IdentityManager {
   private List<Integer> acceptedLossNodeIds = List.of();
   private long acceptedLossEndNanos;
   private boolean isOlderCopy;
+  private boolean isLossAccepted;
   private boolean isStopPlanned;
   private long appliedIndex;
   private long incarnation;
@@ -102,6 +104,8 @@ public final class IdentityManager {
     this.messenger = messenger;
     this.writer = new IdentityWriter(environment, config, node.id(), fileSystem);
     this.witness = new DiskWitness(loop, config, writer::getDurableIdentity);
+    this.isLossAccepted = writer.getDurableIdentity().evidence().isLossAccepted();
+    this.walId = writer.getDurableIdentity().evidence().walId();
     this.walPosition = writer.getDurableIdentity().evidence()::walPosition;
     this.requestId = DiskIdentity.createId(loop.getRandom());
     this.replacedDisks = environment.metrics().counter("onelog.metadata.disk.replacements");
@@ -178,8 +182,9 @@ public final class IdentityManager {
     savedView = view;
   }
 
-  /** Sets the source of the write-ahead log's durable position, which each generation records. */
-  public void setWalPositionSupplier(LongSupplier supplier) {
+  /** Sets the write-ahead log's id and durable position, which each generation records. */
+  public void setWal(long newWalId, LongSupplier supplier) {
+    walId = newWalId;
     walPosition = supplier;
   }
 
@@ -325,7 +330,7 @@ public final class IdentityManager {
   private void onAnnouncement(Endpoint sender, DiskAnnouncement announcement) {
     boolean wasExcluded = witness.isExcluded(sender.nodeId());
     if (compareHistories(sender.nodeId(), announcement)) {
-      witness.mergeVersions(sender.nodeId(), announcement.versions());
+      witness.mergeVersions(sender.nodeId(), announcement);
     } else if (!wasExcluded && witness.isExcluded(sender.nodeId())) {
       LOG.error(
           "Refusing nodeId={}, whose data directory has diverged from this node's",
@@ -377,6 +382,10 @@ public final class IdentityManager {
     if (verified != null) {
       boolean keepsVote = verified.voterId() == getDurableIdentity().voterId();
       voterTracker.bindToCluster(verified.clusterId());
+      isLossAccepted |=
+          keepsVote
+              && voterTracker.getVoters().contains(node.id())
+              && verifier.isVoterLossAccepted();
       finishVerification(
           keepsVote ? DiskState.VERIFIED : DiskState.REPLACED, verified, verificationCallback);
     }
@@ -407,7 +416,9 @@ public final class IdentityManager {
                     isrPeers.findPeers(requireNonNull(client), node.id()),
                     identity.evidence().isrPeers()),
                 isStopPlanned,
-                isDiverged()));
+                isDiverged(),
+                walId,
+                isLossAccepted && incarnation == 0));
   }
 
   private boolean isEveryNodeAlive() {
@@ -437,7 +448,8 @@ public final class IdentityManager {
   private DiskAnnouncement createAnnouncement() {
     Map<Integer, DiskVersion> versions = witness.copyVersions();
     versions.put(node.id(), getDurableIdentity().version());
-    return new DiskAnnouncement(getClusterId(), getState(), versions, getVoterStatus());
+    return new DiskAnnouncement(
+        getClusterId(), getState(), versions, getVoterStatus(), writer.isStalled());
   }
 
   private DiskState getState() {

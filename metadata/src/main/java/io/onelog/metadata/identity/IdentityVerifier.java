@@ -109,6 +109,11 @@ final class IdentityVerifier {
     return holderIds.isEmpty() ? listAbsentVoters() : List.copyOf(holderIds);
   }
 
+  /** Returns whether an operator has given up commits of a voter. */
+  boolean isVoterLossAccepted() {
+    return getVoters().getNodeIds().stream().anyMatch(acceptedLossNodeIds::contains);
+  }
+
   boolean isVouched() {
     return stored.clusterId() != 0 && createRule().isVouched();
   }
@@ -225,10 +230,7 @@ final class IdentityVerifier {
         || witness.hasQuorumWithoutSelf(getVoters())) {
       return stored.withNewDisk(witnessed, loop.getRandom());
     }
-    boolean isLossAccepted =
-        listAbsentVoters().isEmpty()
-            && getVoters().getNodeIds().stream().anyMatch(acceptedLossNodeIds::contains);
-    if (!isLossAccepted || !rule.isInNewestMajority()) {
+    if (!listAbsentVoters().isEmpty() || !isVoterLossAccepted() || !rule.isInNewestMajority()) {
       return null;
     }
     LOG.warn(

@@ -27,6 +27,9 @@ final class IdentityWriter {
    */
   static final int VOUCHING_WINDOW_INTERVALS = 7;
 
+  /** The consecutive failures that stop the node. They fit into the vouching window. */
+  private static final int MAX_WRITE_FAILURE_COUNT = 5;
+
   private record Write(long generation, long durableNanos) {}
 
   private final EventLoop loop;
@@ -47,7 +50,8 @@ final class IdentityWriter {
   private boolean isStarted;
   private boolean isWriting;
   private boolean isWriteOutdated;
-  private boolean hasLoggedWriteFailure;
+  private int consecutiveFailureCount;
+  private long lastDurableNanos;
 
   /** Loads the identity, which blocks. */
   IdentityWriter(
@@ -70,14 +74,16 @@ final class IdentityWriter {
    * Starts the periodic writes, unless they are running.
    *
    * @param newSuccessorFunction computes the next generation of an identity
-   * @param newWriteListener runs after each write, before the callbacks of {@link #changeIdentity}
+   * @param newWriteListener runs after each write, before the callbacks of {@link #changeIdentity},
+   *     and in each interval while {@link #isStalled}
    */
   void start(UnaryOperator<DiskIdentity> newSuccessorFunction, Runnable newWriteListener) {
     if (!isStarted) {
       isStarted = true;
+      lastDurableNanos = loop.getMonotonicNanos();
       successorFunction = newSuccessorFunction;
       writeListener = newWriteListener;
-      loop.schedulePeriodic(config.generationInterval(), this::writeNextGeneration);
+      loop.schedulePeriodic(config.generationInterval(), this::onTick);
     }
   }
 
@@ -95,11 +101,19 @@ final class IdentityWriter {
     return durable.generation() + (file.hasUnreadableCopy() ? VOUCHING_WINDOW_INTERVALS : 0);
   }
 
+  /** Returns whether the node has run for a whole vouching window since its durable generation. */
+  boolean isStalled() {
+    return isStarted && lastDurableNanos < getWindowStartNanos();
+  }
+
+  private long getWindowStartNanos() {
+    return loop.getMonotonicNanos()
+        - VOUCHING_WINDOW_INTERVALS * config.generationInterval().toNanos();
+  }
+
   /** Returns the latest generation that was durable before the vouching window began. */
   long computeMinVouchingGeneration() {
-    long windowStartNanos =
-        loop.getMonotonicNanos()
-            - VOUCHING_WINDOW_INTERVALS * config.generationInterval().toNanos();
+    long windowStartNanos = getWindowStartNanos();
     while (!recentWrites.isEmpty() && recentWrites.getFirst().durableNanos() <= windowStartNanos) {
       minVouchingGeneration = recentWrites.removeFirst().generation();
     }
@@ -137,6 +151,13 @@ final class IdentityWriter {
     writeNextGeneration();
   }
 
+  private void onTick() {
+    if (isStalled()) {
+      writeListener.run();
+    }
+    writeNextGeneration();
+  }
+
   private void writeNextGeneration() {
     if (isWriting) {
       return;
@@ -150,7 +171,8 @@ final class IdentityWriter {
 
   private void onWritten(DiskIdentity written) {
     isWriting = false;
-    hasLoggedWriteFailure = false;
+    consecutiveFailureCount = 0;
+    lastDurableNanos = loop.getMonotonicNanos();
     durable = written;
     recentWrites.add(new Write(written.generation(), loop.getMonotonicNanos()));
     writeListener.run();
@@ -161,13 +183,17 @@ final class IdentityWriter {
     }
   }
 
-  /** The next write repeats the whole file, so a failed one needs no other handling. */
+  /**
+   * The next write repeats the whole file. A node that kept acknowledging without new generations
+   * would make every later copy of its directory look current.
+   */
   private void onWriteFailed(IOException failure) {
     isWriting = false;
     writeFailures.increment();
-    if (!hasLoggedWriteFailure) {
-      hasLoggedWriteFailure = true;
-      LOG.error("Cannot write the identity file of nodeId={}", durable.nodeId(), failure);
+    if (++consecutiveFailureCount >= MAX_WRITE_FAILURE_COUNT) {
+      throw new UncheckedIOException(
+          "cannot write the identity files, so nodeId=" + durable.nodeId() + " must stop", failure);
     }
+    LOG.error("Cannot write the identity file of nodeId={}", durable.nodeId(), failure);
   }
 }

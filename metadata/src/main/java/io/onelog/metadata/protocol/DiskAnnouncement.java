@@ -10,8 +10,13 @@ import java.util.Map;
  *
  * @param clusterId 0 if the sender belongs to no cluster yet
  * @param versions by node id, the latest that the sender has witnessed, and its own durable one
+ * @param isStalled whether the sender keeps running while a write of its identity file blocks
  */
 @TypeId(143)
 public record DiskAnnouncement(
-    long clusterId, DiskState state, Map<Integer, DiskVersion> versions, VoterStatus voter)
+    long clusterId,
+    DiskState state,
+    Map<Integer, DiskVersion> versions,
+    VoterStatus voter,
+    boolean isStalled)
     implements Message {}

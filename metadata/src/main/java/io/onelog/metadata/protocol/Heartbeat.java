@@ -14,6 +14,8 @@ import io.onelog.transport.Message;
  * @param voterId the node's identity in the consensus group; 0 if it lacks the controller role
  * @param votersVersion the version of the newest voter set that the node knows
  * @param sentAtNanos the sender's monotonic time
+ * @param isLossAccepted whether the node votes after an accepted loss, so the log may have gone
+ *     back
  */
 @TypeId(100)
 public record Heartbeat(
@@ -23,5 +25,6 @@ public record Heartbeat(
     boolean needsSnapshot,
     long voterId,
     long votersVersion,
-    long sentAtNanos)
+    long sentAtNanos,
+    boolean isLossAccepted)
     implements Message {}

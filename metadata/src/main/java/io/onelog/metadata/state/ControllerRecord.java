@@ -59,4 +59,14 @@ public sealed interface ControllerRecord {
   /** The consensus group has reached the target of the voter set of {@code version}. */
   @TypeId(11)
   record CompleteVoterChange(long version) implements ControllerRecord {}
+
+  /**
+   * Raises the counters beyond the values that lost entries may have issued. A repetition only
+   * skips more.
+   *
+   * @param count the stream ids and incarnations to skip. It is random, so that two rollbacks to
+   *     one copy continue differently.
+   */
+  @TypeId(120)
+  record SkipIdentifiers(int count) implements ControllerRecord {}
 }

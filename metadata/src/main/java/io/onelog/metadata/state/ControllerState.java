@@ -54,6 +54,9 @@ final class ControllerState {
   /** The value of {@link #nextProducerId} when a stream was last deleted. */
   long retiredProducerIdLimit;
 
+  /** Every later registration gets a greater incarnation. An accepted loss raises it. */
+  long retiredIncarnation;
+
   final SortedMap<Integer, NodeSession> sessions = new TreeMap<>();
 
   private final SortedMap<Integer, NodeInfo> nodes = new TreeMap<>();
@@ -89,7 +92,8 @@ final class ControllerState {
       @AddedIn(formatVersion = 4) int retiredLeaderEpoch,
       @AddedIn(formatVersion = 4) long retiredProducerIdLimit,
       @AddedIn(formatVersion = 4) long activityTimeMs,
-      @AddedIn(formatVersion = 4) byte[] deletedStreamNames) {}
+      @AddedIn(formatVersion = 4) byte[] deletedStreamNames,
+      @AddedIn(formatVersion = 5) long retiredIncarnation) {}
 
   static ControllerState decodeSnapshot(byte[] bytes) {
     Snapshot snapshot = SNAPSHOT_CODEC.decode(bytes);
@@ -110,6 +114,7 @@ final class ControllerState {
     state.retiredLeaderEpoch = snapshot.retiredLeaderEpoch();
     state.deletedStreamNames = new DeletedStreamNames(snapshot.deletedStreamNames());
     state.retiredProducerIdLimit = snapshot.retiredProducerIdLimit();
+    state.retiredIncarnation = snapshot.retiredIncarnation();
     state.accessControl = snapshot.accessControl();
     state.membership = snapshot.membership();
     return state;
@@ -136,7 +141,8 @@ final class ControllerState {
             retiredLeaderEpoch,
             retiredProducerIdLimit,
             activityTimeMs,
-            deletedStreamNames.toByteArray());
+            deletedStreamNames.toByteArray(),
+            retiredIncarnation);
     return () -> SNAPSHOT_CODEC.encode(snapshot);
   }
 
@@ -205,6 +211,12 @@ final class ControllerState {
 
   int getNextStreamId() {
     return nextStreamId;
+  }
+
+  /** The skipped ids count as those of deleted streams. */
+  void skipStreamIds(int count) {
+    nextStreamId += count;
+    invalidateMetadata();
   }
 
   StreamTotals getStreamTotals() {

@@ -110,6 +110,8 @@ public final class ControllerStateMachine {
         case ControllerRecord.ElectLeader election -> ShardRules.electLeader(state, election);
         case ControllerRecord.ExpireGroups expiry ->
             GroupProtectionRules.expireGroups(state, expiry);
+        case ControllerRecord.SkipIdentifiers skip ->
+            DataLossRules.skipIdentifiers(state, skip.count());
         case ControllerRecord.StartMove move -> MoveRules.startPlannedMove(state, move);
         case ControllerRecord.CompleteVoterChange change ->
             VoterRules.completeChange(state, change);
@@ -156,6 +158,8 @@ public final class ControllerStateMachine {
       case Command.RegisterNode register -> NodeRules.registerNode(state, batch.bootId(), register);
       case Command.ChangeIsr change -> ShardRules.changeIsrs(state, nodeId, change);
       case Command.ReportDamagedReplicas report -> ShardRules.reportDamage(state, nodeId, report);
+      case Command.ReportUnreadableReplica report ->
+          ShardRules.reportUnreadable(state, nodeId, report.shardId());
       case Command.ResignLeadership resign -> ShardRules.resignLeadership(state, nodeId, resign);
       case Command.CreateStream create -> StreamRules.createStream(state, create);
       case Command.DeleteStream delete -> StreamRules.deleteStream(state, delete);

@@ -7,12 +7,18 @@ import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 
-/** Elections without nodes whose commits an operator has given up. */
+/** Elections and identifiers without nodes whose commits an operator has given up. */
 public final class DataLossRules {
+  private static final long PRODUCER_IDS_PER_SKIPPED_ID = 1L << 24;
+
+  /** The lost entries may themselves hold an accepted loss of a shard. */
+  private static final int SKIPPED_EPOCH_COUNT = 2 * ShardInfo.LOSS_EPOCH_STEP;
+
   private DataLossRules() {}
 
   /**
@@ -46,6 +52,32 @@ public final class DataLossRules {
         lostIds,
         id -> hasDamagedReplica(metadata, id),
         (shard, _) -> restartElection(shard, absentIds));
+  }
+
+  /**
+   * Starts an election of every shard. The initial streams need their fixed ids, and so come first.
+   */
+  static void skipIdentifiers(ControllerState state, int count) {
+    if (state.getNextStreamId() == 0) {
+      return;
+    }
+    ClusterMetadata metadata = state.getMetadata();
+    state.nextProducerId += count * PRODUCER_IDS_PER_SKIPPED_ID;
+    state.retiredIncarnation =
+        metadata.getNodes().stream()
+                .mapToLong(NodeInfo::incarnation)
+                .reduce(state.retiredIncarnation, Math::max)
+            + count;
+    state.skipStreamIds(count);
+    for (StreamInfo stream : metadata.getStreams()) {
+      state.putStream(
+          stream.withShards(
+              stream.shards().stream()
+                  .map(shard -> shard.withSkippedEpochs(SKIPPED_EPOCH_COUNT))
+                  .toList()));
+    }
+    // A lost entry may have added a shard, whose logs remain.
+    state.retiredLeaderEpoch += SKIPPED_EPOCH_COUNT;
   }
 
   static CommandResult acceptDataLossV1(ControllerState state, List<Integer> lostIds) {
@@ -90,6 +122,7 @@ public final class DataLossRules {
         ? shard
         : shard
             .withElection(ShardInfo.GREATEST_LOG, NO_NODE)
+            .withSkippedEpochs(ShardInfo.LOSS_EPOCH_STEP)
             .withIsr(isr, isr.stream().filter(absentIds::contains).toList());
   }
 

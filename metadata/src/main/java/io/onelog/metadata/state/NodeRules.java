@@ -36,7 +36,8 @@ final class NodeRules {
       state.sessions.put(
           nodeId, new NodeSession(bootId, command.diskId(), AppliedBatch.NONE, AppliedBatch.NONE));
     }
-    state.putNode(new NodeInfo(command.descriptor(), previousIncarnation + 1, true));
+    long incarnation = Math.max(previousIncarnation, state.retiredIncarnation) + 1;
+    state.putNode(new NodeInfo(command.descriptor(), incarnation, true));
     state.updateShardsOf(
         nodeId,
         shard ->
@@ -44,7 +45,7 @@ final class NodeRules {
                 ? ShardRules.markDamaged(shard, nodeId)
                 : ShardRules.revokeAuthority(shard, nodeId));
     StreamRules.createInitialStreams(state);
-    return CommandResult.createSuccess(previousIncarnation + 1);
+    return CommandResult.createSuccess(incarnation);
   }
 
   /** Records liveness. A death starts the elections of all the node's shards in the same entry. */

@@ -72,6 +72,21 @@ final class ShardRules {
     return CommandResult.OK;
   }
 
+  static CommandResult reportUnreadable(ControllerState state, int nodeId, ShardId shardId) {
+    ShardInfo shard = state.getShard(shardId);
+    if (shard == null
+        || !shard.isIntactIsrMember(nodeId)
+        || shard.isr().size() - shard.damaged().size()
+            > shard.getRequiredVoteCount(state.settings.commitQuorum())) {
+      return reportDamage(state, nodeId, new Command.ReportDamagedReplicas(List.of(shardId)));
+    }
+    if (shard.leaderId() == nodeId) {
+      state.putShard(shardId, shard.withElection(NO_NODE, nodeId));
+    }
+    return CommandResult.createFailure(
+        Status.UNSAFE, "shardId=" + shardId + " needs the vote of nodeId=" + nodeId);
+  }
+
   static CommandResult changeIsrs(ControllerState state, int nodeId, Command.ChangeIsr command) {
     int refusedCount = 0;
     for (IsrChange change : command.changes()) {

@@ -54,7 +54,7 @@ class VoterReconcilerTest {
   }
 
   private static Heartbeat createHeartbeat(long votersVersion) {
-    return new Heartbeat(7, 1, false, false, 1, votersVersion, 0);
+    return new Heartbeat(7, 1, false, false, 1, votersVersion, 0, false);
   }
 
   private <T> T createRecorder(Class<T> type) {

@@ -161,6 +161,38 @@ class DiskIdentityTest extends ClusterTestBase {
   }
 
   @Test
+  void shouldStopNodeWhoseIdentityWritesKeepFailing() {
+    startAndRun();
+    cluster.getNode(0).process().schedulePeriodic(Duration.ofMillis(10), getDisk(2)::failNextSync);
+
+    assertThatThrownBy(() -> simulator.runFor(Duration.ofMillis(700)))
+        .hasStackTraceContaining("cannot write the identity files");
+  }
+
+  @Test
+  void shouldNotVouchForNodeThatRanOnWhileItsIdentityWriteBlocked() {
+    startAndRun();
+    getDisk(1).setLatency(Duration.ofMinutes(1), Duration.ofMinutes(1));
+    simulator.runFor(Duration.ofSeconds(2));
+    List.of(0, 1).forEach(this::crashNode);
+    getDisk(1).setLatency(Duration.ZERO, Duration.ofMillis(1));
+    cluster.startNode(1);
+    simulator.runFor(TIMEOUT);
+
+    assertThat(cluster.getNode(2).getClient().getDiskStatus().awaitedNodeIds())
+        .containsEntry(1, List.of(0));
+  }
+
+  @Test
+  void shouldUseOtherIdentityFileIfOneIsUnreadable() {
+    startAndRun();
+    crashNode(2);
+    getDisk(2).failReads((path, _) -> path.equals("identity-0"));
+
+    startAndRegister(2);
+  }
+
+  @Test
   void shouldRefuseDirectoryOfAnotherCluster() {
     Simulator otherSimulator = new Simulator(2);
     new SimulatedMetadataCluster(otherSimulator, 3, SETTINGS).startVoters();

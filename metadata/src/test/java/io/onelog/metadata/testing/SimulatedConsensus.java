@@ -68,6 +68,17 @@ public final class SimulatedConsensus {
     return groups.values().stream().mapToInt(group -> group.committed.size()).sum();
   }
 
+  /**
+   * Loses the entries after {@code entryCount}, as when only older copies remain. No voter may run.
+   */
+  public void rollBackLogs(int entryCount) {
+    for (Group group : groups.values()) {
+      group.committed.subList(entryCount, group.committed.size()).clear();
+      group.uncommitted.clear();
+      group.snapshotIndex = 0;
+    }
+  }
+
   /** Sets whether each start of the voter {@code voterId} fails, as with an unreadable file. */
   public void setLogUnreadable(long voterId, boolean isUnreadable) {
     if (isUnreadable) {

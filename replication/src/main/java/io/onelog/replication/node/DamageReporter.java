@@ -1,6 +1,7 @@
 package io.onelog.replication.node;
 
 import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
@@ -21,6 +22,8 @@ final class DamageReporter {
   private boolean submitting;
   private boolean stateLossReported;
   private boolean closed;
+  private boolean wasRefused;
+  private long refusedAtNanos;
 
   DamageReporter(ReplicationContext context, ReplicaLog log) {
     this.context = context;
@@ -44,16 +47,22 @@ final class DamageReporter {
         log.getDriver().isStateLost() && !stateLossReported && hasOtherIntactMember(shard);
     // With its vote, a leader would win every election with a log that it cannot replicate.
     boolean isEntryLossDue = log.hasLostUncommittedEntry() && hasOtherIntactMember(shard);
-    if (submitting || !(isStateLossDue || isEntryLossDue || log.getStoredLog().isDamaged())) {
+    boolean isLogDamaged = log.getStoredLog().isDamaged();
+    boolean isRetryDue = !wasRefused || context.isResponseOverdue(refusedAtNanos);
+    if (submitting || !(isLogDamaged || (isRetryDue && (isStateLossDue || isEntryLossDue)))) {
       return;
     }
     submitting = true;
     context
         .getMetadataClient()
         .submit(
-            new Command.ReportDamagedReplicas(List.of(log.getShardId())),
+            isLogDamaged
+                ? new Command.ReportDamagedReplicas(List.of(log.getShardId()))
+                : new Command.ReportUnreadableReplica(log.getShardId()),
             result -> {
               submitting = false;
+              wasRefused = result.status() == CommandResult.Status.UNSAFE;
+              refusedAtNanos = context.getTickNanos();
               if (result.isOk() && !closed) {
                 LOGGER.warn("Shard {} is damaged and recovers from its leader", log.getShardId());
                 context.countEvent(ReplicationEvent.DAMAGE_REPORTS);

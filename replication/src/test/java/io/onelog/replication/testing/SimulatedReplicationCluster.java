@@ -21,6 +21,7 @@ import io.onelog.replication.node.ReplicationService;
 import io.onelog.storage.LogStore;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.log.SharedStore;
+import io.onelog.storage.log.WalMark;
 import io.onelog.testkit.SimulatedLoop;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
@@ -284,7 +285,7 @@ public final class SimulatedReplicationCluster {
               node.getEnvironment(),
               node.process().getFileSystem(),
               options.storage(),
-              0,
+              WalMark.NONE,
               loops.stream().map(SimulatedLoop::getEnvironment).toList(),
               mainMessenger::getShardLoopIndex);
     } catch (IOException e) {

@@ -2,6 +2,7 @@ package io.onelog.storage.log;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.disk.DiskFile;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.storage.EpochStart;
 import io.onelog.storage.SegmentSummary;
@@ -39,19 +40,33 @@ record Manifest(WalCursor cursor, int walBytes, boolean damaged, List<LogImage> 
 
   record SegmentImage(long fileId, SegmentSummary summary) {}
 
-  /** Returns null if the file is missing or both copies are damaged. */
+  /**
+   * Returns null if the file is missing or both copies are damaged.
+   *
+   * @throws IOException if no copy is intact, and one is unreadable
+   */
   static @Nullable Manifest read(FileSystem fileSystem) throws IOException {
-    byte[] contents = fileSystem.readFile(DataPaths.MANIFEST);
-    if (contents == null) {
+    if (!fileSystem.exists(DataPaths.MANIFEST)) {
       return null;
     }
-    int copyLength = contents.length / 2;
-    for (int copy = 0; copy < 2; copy++) {
-      ByteBuffer payload =
-          FileEnvelope.unwrap(ByteBuffer.wrap(contents).slice(copy * copyLength, copyLength));
-      if (payload != null) {
-        return CODEC.decode(payload);
+    IOException readFailure = null;
+    try (DiskFile file = fileSystem.openForReading(DataPaths.MANIFEST, false)) {
+      int copyLength = Math.toIntExact(file.getSize() / 2);
+      for (long position : List.of(0, copyLength)) {
+        ByteBuffer copy = ByteBuffer.allocate(copyLength);
+        try {
+          file.read(copy.duplicate(), position);
+        } catch (IOException failure) {
+          readFailure = failure;
+        }
+        ByteBuffer payload = FileEnvelope.unwrap(copy);
+        if (payload != null) {
+          return CODEC.decode(payload);
+        }
       }
+    }
+    if (readFailure != null) {
+      throw new IOException("cannot read " + DataPaths.MANIFEST + ": " + readFailure, readFailure);
     }
     return null;
   }

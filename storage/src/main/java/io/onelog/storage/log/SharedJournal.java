@@ -82,6 +82,7 @@ final class SharedJournal implements WriteAheadLog.Listener {
     damagedLoopCount.set(states.getFirst().isDamaged() ? states.size() : 0);
     Set<String> usedPaths = new HashSet<>();
     states.forEach(state -> usedPaths.addAll(state.collectRecoveredPaths()));
+    StoreFiles.checkPermissions(disk.getFileSystem(), usedPaths);
     StoreFiles.deleteUnusedFiles(disk.getFileSystem(), usedPaths);
     journals.forEach(Journal::completeRecovery);
     requireSuccessorFrames();

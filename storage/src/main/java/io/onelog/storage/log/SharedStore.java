@@ -29,12 +29,17 @@ public final class SharedStore implements AutoCloseable {
   private static final int RESERVE_DIVISOR = 8;
 
   private final Disk disk;
+  private final long walId;
   private final WriteAheadLog wal;
   private final Checkpointer checkpointer;
   private final List<LogStore> views;
 
   private SharedStore(
-      SharedServices services, List<Environment> shardLoops, ToIntFunction<ShardId> getLoopIndex) {
+      SharedServices services,
+      long walId,
+      List<Environment> shardLoops,
+      ToIntFunction<ShardId> getLoopIndex) {
+    this.walId = walId;
     disk = services.disk();
     wal = services.journal().getWal();
     checkpointer = services.journal().getCheckpointer();
@@ -56,16 +61,16 @@ public final class SharedStore implements AutoCloseable {
    * size of the logs. No other thread may run one of the loops meanwhile.
    *
    * @param environment the main loop, which runs the store's timers and coordinates checkpoints
-   * @param minPosition an earlier result of {@link #getDurablePosition}, or 0. A store that ends
-   *     before it is flagged as damaged, before any other write, so no restart outgrows the
-   *     evidence.
+   * @param expectedMark an earlier {@link #getWalId} and {@link #getDurablePosition}. A store that
+   *     does not include it is flagged as damaged, before any other write, so no restart outgrows
+   *     the evidence.
    * @param getLoopIndex maps a shard to its loop's index in {@code shardLoops}
    */
   public static SharedStore open(
       Environment environment,
       FileSystem fileSystem,
       StorageConfig config,
-      long minPosition,
+      WalMark expectedMark,
       List<Environment> shardLoops,
       ToIntFunction<ShardId> getLoopIndex)
       throws IOException {
@@ -73,20 +78,25 @@ public final class SharedStore implements AutoCloseable {
         StoreFiles.open(fileSystem, config.walBytes(), environment.loop().getRandom());
     SharedServices services =
         SharedServices.create(environment, fileSystem, config, shardLoops.size(), files.wal());
-    SharedStore store = new SharedStore(services, shardLoops, getLoopIndex);
-    boolean isWalDamaged = files.wal().isDamaged() || store.getDurablePosition() < minPosition;
+    SharedStore store =
+        new SharedStore(services, files.manifest().cursor().walId(), shardLoops, getLoopIndex);
+    WalMark mark = new WalMark(store.getWalId(), store.getDurablePosition());
+    boolean isRolledBack = !mark.includesMark(expectedMark);
+    boolean isWalDamaged = files.wal().isDamaged() || isRolledBack;
     if (isWalDamaged) {
       LOG.error(
-          "The write-ahead log ends at position={}, before its durable end; all logs are damaged",
-          store.getDurablePosition());
+          "The write-ahead log lacks durable writes, so all logs are damaged: mark={}, expectedMark={}",
+          mark,
+          expectedMark);
     }
     services.journal().recover(files.manifest(), isWalDamaged, getLoopIndex);
-    if (files.manifest().walBytes() != config.walBytes()) {
-      LOG.info("Resizing the write-ahead log to walBytes={}", config.walBytes());
+    // A log that has gone back takes a new id, since it will repeat the positions that it has lost.
+    if (files.manifest().walBytes() != config.walBytes() || (isRolledBack && !files.isWalNew())) {
+      LOG.info("Recreating the write-ahead log with walBytes={}", config.walBytes());
       store.checkpointer.drainAtStartup();
       store.disk.close();
       files.wal().close();
-      return open(environment, fileSystem, config, minPosition, shardLoops, getLoopIndex);
+      return open(environment, fileSystem, config, WalMark.NONE, shardLoops, getLoopIndex);
     }
     store.registerGauges(environment.metrics());
     store.disk.startMonitoring();
@@ -96,6 +106,11 @@ public final class SharedStore implements AutoCloseable {
   /** Returns the logs of one shard loop, which only that loop may use. */
   public LogStore getView(int loopIndex) {
     return views.get(loopIndex);
+  }
+
+  /** See {@link WalMark}. */
+  public long getWalId() {
+    return walId;
   }
 
   /** See {@link LogStore#getDurablePosition}. */

@@ -9,8 +9,10 @@ import io.onelog.storage.segment.DataPaths;
 import io.onelog.storage.wal.WalCursor;
 import io.onelog.storage.wal.WalFile;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * log is written before one is created, so a missing file is always damage and never a first boot
  * that was interrupted.
  */
-record StoreFiles(Manifest manifest, WalFile wal) {
+record StoreFiles(Manifest manifest, WalFile wal, boolean isWalNew) {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFiles.class);
 
   /** Opens both files. It creates those that are missing, and records any loss in the manifest. */
@@ -38,17 +40,37 @@ record StoreFiles(Manifest manifest, WalFile wal) {
         repairManifest(fileSystem, manifest);
         return new StoreFiles(
             manifest,
-            WalFile.recover(fileSystem, DataPaths.WAL, manifest.walBytes(), manifest.cursor()));
+            WalFile.recover(fileSystem, DataPaths.WAL, manifest.walBytes(), manifest.cursor()),
+            false);
       }
       LOG.error("{} is missing or has the wrong size; all logs are damaged", DataPaths.WAL);
       manifest = manifest.withLostWal().write(fileSystem);
     }
-    // Positions continue across files, so that a position recorded elsewhere stays comparable.
+    // An intact store keeps its id and positions, so that a mark recorded elsewhere stays
+    // comparable.
+    long walId =
+        manifest.damaged() || manifest.cursor().walId() == 0
+            ? random.nextLong()
+            : manifest.cursor().walId();
     long position = align(manifest.cursor().position(), fileSystem.getBlockSize());
-    WalCursor cursor = new WalCursor(random.nextLong(), position, manifest.cursor().generation());
+    WalCursor cursor = new WalCursor(walId, position, manifest.cursor().generation());
     WalFile wal = WalFile.create(fileSystem, DataPaths.WAL, walBytes, cursor);
     fileSystem.syncDirectory(DataPaths.ROOT);
-    return new StoreFiles(manifest.withWal(cursor, walBytes).write(fileSystem), wal);
+    return new StoreFiles(manifest.withWal(cursor, walBytes).write(fileSystem), wal, true);
+  }
+
+  /** Fails if one of {@code paths} exists but may not be read, which must not pass for damage. */
+  static void checkPermissions(FileSystem fileSystem, Set<String> paths)
+      throws AccessDeniedException {
+    for (String path : new TreeSet<>(paths)) {
+      try {
+        fileSystem.openForReading(path, false).close();
+      } catch (AccessDeniedException denial) {
+        throw denial;
+      } catch (IOException failure) {
+        LOG.debug("Cannot open {}, which its first read will report", path, failure);
+      }
+    }
   }
 
   /** Deletes every shard file but {@code usedPaths}, durably, because its name may be reused. */

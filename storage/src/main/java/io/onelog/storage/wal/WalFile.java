@@ -8,10 +8,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The write-ahead log's file and its image in memory. All methods that do I/O block. */
 public final class WalFile {
+  private final String path;
   private final DiskFile file;
   private final ByteBuffer ring;
   private final int blockSize;
@@ -30,6 +34,7 @@ public final class WalFile {
     }
     this.ring = fileSystem.allocateAligned(size);
     this.file = isWritable ? fileSystem.open(path, true) : fileSystem.openForReading(path, true);
+    this.path = path;
     this.start = start;
     recoveredEnd = start.position();
     nextGeneration = start.generation() + 1;
@@ -128,9 +133,37 @@ public final class WalFile {
     return getEnd(frames.getLast());
   }
 
+  /** An unreadable block may be intact, so the log must not be cut there. */
   private void loadFrames() throws IOException {
-    file.read(ring.duplicate(), 0);
+    NavigableMap<Integer, IOException> failures = readRing();
     scanBlocks(followFrames());
+    for (int ringIndex : List.of((int) (recoveredEnd % ring.capacity()), 0)) {
+      FrameHeader next = FrameHeader.read(ring, ringIndex, start.walId());
+      int length = next != null && next.previousEnd() == recoveredEnd ? next.length() : 1;
+      Map.Entry<Integer, IOException> failure = failures.ceilingEntry(ringIndex);
+      if (failure != null && failure.getKey() < ringIndex + length) {
+        throw new IOException(
+            "cannot read %s at offset=%d: %s".formatted(path, failure.getKey(), failure.getValue()),
+            failure.getValue());
+      }
+    }
+  }
+
+  /** Returns the read errors by the index of their block in the ring. */
+  private NavigableMap<Integer, IOException> readRing() {
+    NavigableMap<Integer, IOException> failures = new TreeMap<>();
+    try {
+      file.read(ring.duplicate(), 0);
+    } catch (IOException wholeFailure) {
+      for (int ringIndex = 0; ringIndex < ring.capacity(); ringIndex += blockSize) {
+        try {
+          file.read(ring.slice(ringIndex, blockSize), ringIndex);
+        } catch (IOException _) {
+          failures.put(ringIndex, wholeFailure);
+        }
+      }
+    }
+    return failures;
   }
 
   private long getEnd(FrameHeader frame) {

@@ -15,6 +15,7 @@ import io.onelog.storage.TestCallbacks.Entries;
 import io.onelog.storage.TestCallbacks.ReadResult;
 import io.onelog.storage.TestEntry;
 import io.onelog.storage.log.SharedStore;
+import io.onelog.storage.log.WalMark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -71,7 +72,7 @@ class SharedStoreStressTest {
                 environment,
                 fileSystem,
                 CONFIG,
-                0,
+                WalMark.NONE,
                 loops.stream().map(environment::withLoop).toList(),
                 shardId -> shardId.index() % loopCount);
         ExecutorService threads = Executors.newFixedThreadPool(loopCount)) {

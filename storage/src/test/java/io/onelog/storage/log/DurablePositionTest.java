@@ -1,5 +1,6 @@
 package io.onelog.storage.log;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -10,6 +11,8 @@ import io.onelog.testkit.SimulatedDisk;
 import io.onelog.testkit.SimulatedProcess;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recovery against a position that was recorded outside the store. */
 class DurablePositionTest {
@@ -21,33 +24,59 @@ class DurablePositionTest {
   @Test
   void shouldFlagOlderCopyDurably() throws IOException {
     SimulatedDisk.Image copy = fixture.getDisk().copyImage();
-    long position = appendDurably();
+    WalMark mark = appendDurably();
     fixture.losePower();
     fixture.getDisk().restoreImage(copy);
 
-    assertThat(reopenStore(CONFIG, position).isDamaged()).isTrue();
-    assertThat(reopenStore(CONFIG, 0).isDamaged()).isTrue();
+    assertThat(reopenStore(CONFIG, mark).isDamaged()).isTrue();
+    assertThat(reopenStore(CONFIG, WalMark.NONE).isDamaged()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldFlagCopyWithGreaterPositionFromBeforeErasureOrRollback(boolean isErased)
+      throws IOException {
+    SimulatedDisk.Image shortCopy = fixture.getDisk().copyImage();
+    WalMark longMark = appendDurably();
+    SimulatedDisk.Image longCopy = fixture.getDisk().copyImage();
+    fixture.losePower();
+    if (isErased) {
+      fixture.getDisk().erase();
+    } else {
+      fixture.getDisk().restoreImage(shortCopy);
+    }
+    WalMark currentMark = readMark(reopenStore(CONFIG, isErased ? WalMark.NONE : longMark));
+    assertThat(currentMark.position()).isLessThan(longMark.position());
+    fixture.losePower();
+    fixture.getDisk().restoreImage(longCopy);
+
+    assertThat(reopenStore(CONFIG, currentMark).isDamaged()).isTrue();
   }
 
   @Test
   void shouldNotFlagIntactStoreWhoseWalWasResized() throws IOException {
-    long position = appendDurably();
+    WalMark mark = appendDurably();
     StorageConfig resized = CONFIG.withSizes(2 * CONFIG.walBytes(), CONFIG.segmentBytes());
 
-    assertThat(reopenStore(resized, position).isDamaged()).isFalse();
-    assertThat(reopenStore(resized, position).isDamaged()).isFalse();
+    assertThat(reopenStore(resized, mark).isDamaged()).isFalse();
+    assertThat(reopenStore(resized, mark).isDamaged()).isFalse();
   }
 
-  private long appendDurably() {
+  private WalMark appendDurably() throws IOException {
     store.openLog(new ShardId(1, 0)).append(new TestEntry(1, 1, 0, 1, 0, 10).encode());
     fixture.runUntilIdle();
-    return store.getDurablePosition();
+    return readMark(store);
   }
 
-  private LogStore reopenStore(StorageConfig config, long minPosition) throws IOException {
+  private WalMark readMark(LogStore openStore) throws IOException {
+    Manifest manifest = requireNonNull(Manifest.read(fixture.getProcess().getFileSystem()));
+    return new WalMark(manifest.cursor().walId(), openStore.getDurablePosition());
+  }
+
+  private LogStore reopenStore(StorageConfig config, WalMark expectedMark) throws IOException {
     fixture.losePower();
     SimulatedProcess process = fixture.startProcess();
     return SingleLoopStore.open(
-        process.getEnvironment(), process.getFileSystem(), config, minPosition);
+        process.getEnvironment(), process.getFileSystem(), config, expectedMark);
   }
 }

@@ -24,7 +24,7 @@ record MultiLoopStore(List<LogStore> views) implements LogStore {
             process.getEnvironment(),
             process.getFileSystem(),
             config,
-            0,
+            WalMark.NONE,
             loops.stream().map(SimulatedLoop::getEnvironment).toList(),
             shardId -> getLoopIndex(shardId, loops.size()));
     return new MultiLoopStore(IntStream.range(0, loops.size()).mapToObj(store::getView).toList());

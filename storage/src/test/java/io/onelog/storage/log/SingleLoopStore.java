@@ -13,14 +13,14 @@ public final class SingleLoopStore {
 
   public static LogStore open(Environment environment, FileSystem fileSystem, StorageConfig config)
       throws IOException {
-    return open(environment, fileSystem, config, 0);
+    return open(environment, fileSystem, config, WalMark.NONE);
   }
 
   static LogStore open(
-      Environment environment, FileSystem fileSystem, StorageConfig config, long minPosition)
+      Environment environment, FileSystem fileSystem, StorageConfig config, WalMark expectedMark)
       throws IOException {
     return SharedStore.open(
-            environment, fileSystem, config, minPosition, List.of(environment), _ -> 0)
+            environment, fileSystem, config, expectedMark, List.of(environment), _ -> 0)
         .getView(0);
   }
 }

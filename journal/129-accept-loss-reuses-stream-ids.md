@@ -1,0 +1,12 @@
+# A new stream served the records of a lost one
+
+**Found by** the tester who followed up earlier finds (a model). After `accept-loss` rolled the controller back, a new stream got the id of one
+whose creation was lost, and with it 100 records.
+
+**Cause.** A shard's log is named by its stream id, which is a counter in the controller's log.
+
+**Fix.** [`SkipIdentifiers`](128-accept-loss-reuses-producer-ids.md) skips at least 4,096 stream ids.
+
+**Test.** `IdentifierReuseTest` fails without the fix.
+
+**Cost.** A skipped id counts as deleted, so the nodes delete the logs of a stream whose creation was lost. The command says so before it asks.
