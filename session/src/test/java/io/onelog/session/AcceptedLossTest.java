@@ -36,4 +36,18 @@ class AcceptedLossTest {
     cluster.settle();
     assertThat(device.payloads).containsExactly("first", "first", "second");
   }
+
+  @Test
+  void shouldNotIssueSessionIdOfLostEntryAgain() {
+    InMemoryShard shard = cluster.getSessionShard("d1");
+    int entryCount = shard.getEntryCount();
+    Device lost = new Device(cluster, "d1").connect(0);
+    long lostId = lost.session.sessionId();
+
+    cluster.restartGateway(0);
+    cluster.acceptLoss(shard, entryCount);
+    cluster.runForSeconds(1);
+
+    assertThat(new Device(cluster, "d1").connect(0).session.sessionId()).isGreaterThan(lostId);
+  }
 }

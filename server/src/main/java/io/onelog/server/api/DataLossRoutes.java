@@ -141,6 +141,7 @@ final class DataLossRoutes {
           "in each shard with a damaged replica, the records that only nodes "
               + lostIds
               + " still hold");
+      losses.add("the records of each stream whose creation no running voter holds, on every node");
       pendingWork.add("the controller has no leader");
     }
     for (NodeInfo node : metadata.getNodes()) {

@@ -7,6 +7,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.access.AccessChange;
@@ -275,6 +276,16 @@ public final class SessionCluster {
   public void failOver(InMemoryShard shard, int keptCount) {
     changeLeader(shard, keptCount);
     publishMetadata();
+  }
+
+  /**
+   * Loses the entries of {@code shard} after {@code entryCount}, as an operator's acceptance does.
+   */
+  public void acceptLoss(InMemoryShard shard, int entryCount) {
+    shard.rollBackLog(entryCount);
+    shard.leaderEpoch += ShardInfo.LOSS_EPOCH_STEP;
+    metadata.updateShard(shard.shardId, info -> info.withSkippedEpochs(ShardInfo.LOSS_EPOCH_STEP));
+    failOver(shard, 0);
   }
 
   /** Separates one storage node from every other process. */

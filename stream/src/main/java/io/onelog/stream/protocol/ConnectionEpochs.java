@@ -14,7 +14,17 @@ package io.onelog.stream.protocol;
 public final class ConnectionEpochs {
   private static final int SHARD_INDEX_BITS = 20;
 
+  private static final int LOSS_STEP_BITS = 32;
+
+  /** Leaves half of the range below bit 62 to the counter. */
+  private static final int MAX_LOSS_COUNT = 512;
+
   private ConnectionEpochs() {}
+
+  /** Returns the value that every epoch must exceed after {@code lossCount} accepted losses. */
+  public static long getFloorAfterLosses(int lossCount) {
+    return (long) Math.min(lossCount, MAX_LOSS_COUNT) << (LOSS_STEP_BITS + SHARD_INDEX_BITS);
+  }
 
   /** Returns the epoch that follows {@code lastEpoch}, which is 0 in a new session shard. */
   public static long getNextEpoch(long lastEpoch, int sessionShardIndex) {

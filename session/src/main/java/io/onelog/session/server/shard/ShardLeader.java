@@ -2,6 +2,7 @@ package io.onelog.session.server.shard;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.BudgetedJob;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.Replica;
 import io.onelog.session.CloseReason;
 import io.onelog.session.CredentialChange;
@@ -34,8 +35,10 @@ import io.onelog.session.server.shard.retention.HoldReporter;
 import io.onelog.session.server.shard.sharing.ShareGroups;
 import io.onelog.session.server.shard.sharing.ShareMembers;
 import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.stream.client.FenceClient;
+import io.onelog.stream.protocol.ConnectionEpochs;
 import io.onelog.transport.Endpoint;
 import java.util.Map;
 import java.util.TreeMap;
@@ -265,6 +268,7 @@ public final class ShardLeader {
   }
 
   void start() {
+    skipIdsOfLostEntries();
     cursors.reconcileStreams();
     context.router().addTarget(state.getShardIndex(), inboxRouter);
     wills.publishDueWills();
@@ -298,6 +302,16 @@ public final class ShardLeader {
     connects.close();
     wills.close();
     usedShards.close();
+  }
+
+  /** Stream shards keep state under the ids that were issued before an accepted loss. */
+  private void skipIdsOfLostEntries() {
+    long floor = ConnectionEpochs.getFloorAfterLosses(leaderEpoch / ShardInfo.LOSS_EPOCH_STEP);
+    if (state.getLastConnectionEpoch() < floor) {
+      log.appendOperation(
+          new SessionOperation.SkipIds(
+              ConnectionEpochs.getNextEpoch(floor, state.getShardIndex())));
+    }
   }
 
   /** Handles one request of each channel, and returns false if it can handle none. */

@@ -191,6 +191,10 @@ public sealed interface SessionOperation {
   @TypeId(40)
   record SkipEpoch() implements SessionOperation {}
 
+  /** Consumes every session id and connection epoch up to {@code lastId}. */
+  @TypeId(120)
+  record SkipIds(long lastId) implements SessionOperation {}
+
   /** Replaces the options of a subscription for the records from the shard's cursors on. */
   @TypeId(41)
   record ReplaceSubscription(long sessionId, Subscription subscription)

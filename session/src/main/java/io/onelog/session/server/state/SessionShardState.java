@@ -164,6 +164,7 @@ public final class SessionShardState {
       case SessionOperation.DiscardWill discard -> getSession(discard.sessionId()).clearWill();
       case SessionOperation.Barrier _ -> {}
       case SessionOperation.SkipEpoch _ -> consumeId(getNextConnectionEpoch());
+      case SessionOperation.SkipIds skip -> consumeId(skip.lastId());
       case SessionOperation.DropBacklog drop ->
           dropBacklog(getSession(drop.sessionId()), drop.streamId());
       case SessionOperation.DropCursors drop -> dropCursors(drop.streamId());
