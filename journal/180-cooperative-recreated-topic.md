@@ -11,6 +11,10 @@ topic. The heartbeat of such a member gets `ILLEGAL_GENERATION`, which clients t
 `REBALANCE_IN_PROGRESS`, so neither depends on a commit any more. The consumer protocol had a similar gap: the coordinator ignored deleted topics
 among a member's owned partitions, and could replace the old topic by the new one in a single response.
 
+The first version still accepted any commit with an epoch of the new topic. But a position that has no epoch is not validated, and gets one from
+the next record. Such a commit is now accepted only from a member whose earlier positions had epochs. `TopicRecreationIT`, which allows no
+duplicate, therefore waits for the consumer's first commit.
+
 Removing the partitions from the leader's assignment was rejected without a trial, because an assignor's user data may describe them too.
 
 **Tests.** `RecreatedTopicMembersTest` and `ConsumerProtocolTest.shouldAssignRecreatedTopicOnlyAfterMemberHasGivenUpTheDeletedOne`.

@@ -198,15 +198,7 @@ final class ClassicGroup implements CoordinatedGroup {
       return error;
     }
     Member member = requireNonNull(members.findMember(body.memberId()));
-    Remedy remedy =
-        member.isAwaitingJoin() || !protocolType.equals(ConsumerGroup.PROTOCOL_TYPE)
-            ? Remedy.NONE
-            : member
-                .getPositions()
-                .findRemedy(
-                    member.getSubscription(protocolName),
-                    member.getAssignment(),
-                    client.getMetadata());
+    Remedy remedy = member.isAwaitingJoin() ? Remedy.NONE : findRemedy(member);
     if (remedy != Remedy.NONE && state == STABLE) {
       rebalance();
     }
@@ -251,12 +243,14 @@ final class ClassicGroup implements CoordinatedGroup {
     }
     Errors error =
         checkMember(body.memberId(), body.groupInstanceId(), body.generationIdOrMemberEpoch());
-    if (error == Errors.NONE) {
-      requireNonNull(members.findMember(body.memberId())).getPositions().recordCommit(body);
+    if (error != Errors.NONE || state == COMPLETING_REBALANCE) {
+      return error == Errors.NONE ? Errors.REBALANCE_IN_PROGRESS : error;
     }
-    return error == Errors.NONE && state == COMPLETING_REBALANCE
-        ? Errors.REBALANCE_IN_PROGRESS
-        : error;
+    Member member = requireNonNull(members.findMember(body.memberId()));
+    if (findRemedy(member) == Remedy.NONE) {
+      member.getPositions().recordCommit(body);
+    }
+    return Errors.NONE;
   }
 
   @Override
@@ -265,9 +259,9 @@ final class ClassicGroup implements CoordinatedGroup {
   }
 
   @Override
-  public boolean mayBeAssigned(String memberId, ShardId shardId) {
+  public boolean mayBeAssigned(String memberId, ShardId shardId, boolean hasEpochOfStream) {
     Member member = members.findMember(memberId);
-    return member != null && shardId.streamId() < member.getPositions().getStreamIdLimit();
+    return member != null && member.getPositions().isTrusted(shardId.streamId(), hasEpochOfStream);
   }
 
   @Override
@@ -495,6 +489,15 @@ final class ClassicGroup implements CoordinatedGroup {
     initialDelayEndNanos = 0;
     phaseDeadlineNanos = getNowNanos() + members.getMaxRebalanceTimeout().toNanos();
     joined.forEach(member -> sendGeneration(member, describeGeneration(member)));
+  }
+
+  private Remedy findRemedy(Member member) {
+    byte[] subscription = member.getSubscription(protocolName);
+    return protocolType.equals(ConsumerGroup.PROTOCOL_TYPE)
+        ? member
+            .getPositions()
+            .findRemedy(subscription, member.getAssignment(), client.getMetadata())
+        : Remedy.NONE;
   }
 
   private void renewPositions(Member member) {

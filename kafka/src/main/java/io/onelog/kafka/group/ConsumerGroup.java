@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -216,10 +217,17 @@ final class ConsumerGroup implements CoordinatedGroup {
   }
 
   @Override
-  public boolean mayBeAssigned(String memberId, ShardId shardId) {
+  public boolean mayBeAssigned(String memberId, ShardId shardId, boolean hasEpochOfStream) {
     ConsumerMember member = members.get(memberId);
     return member != null
-        && (member.assigned.contains(shardId) || member.revoking.contains(shardId));
+        && (member.assigned.contains(shardId)
+            || member.revoking.contains(shardId)
+            || (hasEpochOfStream && !ownsDeletedStream(member)));
+  }
+
+  private boolean ownsDeletedStream(ConsumerMember member) {
+    return Stream.concat(member.assigned.stream(), member.revoking.stream())
+        .anyMatch(shard -> client.getMetadata().getStream(shard.streamId()) == null);
   }
 
   /** Assignments have topic ids, so the deletion itself revokes the member's partitions. */

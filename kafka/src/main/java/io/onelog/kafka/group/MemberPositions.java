@@ -35,6 +35,11 @@ final class MemberPositions {
     return streamIdLimit;
   }
 
+  /** A position without an epoch is not validated, and gets the epoch of the next record. */
+  boolean isTrusted(int streamId, boolean hasEpochOfStream) {
+    return streamId < streamIdLimit || (hasEpochOfStream && hasLeaderEpochs);
+  }
+
   /** Raises the limit, unless {@code subscription} carries a stale position into the generation. */
   void startGeneration(byte[] subscription, ClusterMetadata metadata) {
     checkedNextStreamId = UNCHECKED;
@@ -46,13 +51,12 @@ final class MemberPositions {
 
   /** A consumer whose positions have leader epochs finds the start of a new topic by itself. */
   void recordCommit(OffsetCommitRequestData commit) {
-    hasLeaderEpochs =
-        commit.topics().stream()
-                .flatMap(topic -> topic.partitions().stream())
-                .mapToInt(partition -> partition.committedLeaderEpoch())
-                .min()
-                .orElse(0)
-            > 0;
+    commit.topics().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .filter(partition -> partition.committedOffset() > 0)
+        .mapToInt(partition -> partition.committedLeaderEpoch())
+        .min()
+        .ifPresent(minEpoch -> hasLeaderEpochs = minEpoch > 0);
   }
 
   Remedy findRemedy(byte[] subscription, byte[] assignment, ClusterMetadata metadata) {

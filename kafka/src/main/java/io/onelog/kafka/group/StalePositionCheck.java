@@ -75,17 +75,19 @@ final class StalePositionCheck {
    * @param group must have accepted the sender in this task
    */
   Map<ShardId, CommittedOffset> selectOffsets(CoordinatedGroup group) {
-    if (unverifiedOffsets.isEmpty()) {
+    List<Map.Entry<ShardId, CommittedOffset>> checkedOffsets =
+        offsets.entrySet().stream().filter(this::isInRecreatedTopic).toList();
+    if (checkedOffsets.isEmpty()) {
       return offsets;
     }
     Map<ShardId, CommittedOffset> selected = new TreeMap<>(offsets);
     GroupInfo saved = cluster.getClient().getGroups().getGroup(body.groupId());
-    for (Map.Entry<ShardId, CommittedOffset> entry : unverifiedOffsets) {
+    for (Map.Entry<ShardId, CommittedOffset> entry : checkedOffsets) {
       ShardId shardId = entry.getKey();
       boolean isStaleMember =
           body.generationIdOrMemberEpoch() >= 0
               && (getError(shardId) == Errors.OFFSET_OUT_OF_RANGE
-                  || !group.mayBeAssigned(body.memberId(), shardId));
+                  || !group.mayBeAssigned(body.memberId(), shardId, !isUnverified(entry)));
       if (isStaleMember) {
         errorsByShard.put(shardId, group.refuseStalePosition());
       }
@@ -104,11 +106,15 @@ final class StalePositionCheck {
   }
 
   /** A consumer commits offset 0 with its old epoch after it has validated its position. */
+  private boolean isInRecreatedTopic(Map.Entry<ShardId, CommittedOffset> entry) {
+    StreamInfo stream = cluster.getMetadata().getStream(entry.getKey().streamId());
+    return stream != null && stream.inheritedLeaderEpoch() > 0 && entry.getValue().offset() > 0;
+  }
+
   private boolean isUnverified(Map.Entry<ShardId, CommittedOffset> entry) {
     StreamInfo stream = cluster.getMetadata().getStream(entry.getKey().streamId());
     return stream != null
-        && stream.inheritedLeaderEpoch() > 0
-        && entry.getValue().offset() > 0
+        && isInRecreatedTopic(entry)
         && entry.getValue().leaderEpoch() <= stream.inheritedLeaderEpoch();
   }
 }

@@ -72,13 +72,27 @@ class RecreatedTopicMembersTest {
   @Test
   void shouldNotRebalanceMemberThatValidatesLeaderEpochs() {
     rebalance(List.of(), PARTITIONS);
-    var commit = client.createCommit(42);
-    commit.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(1);
-    client.getConnection().call(commit, 8);
+    commitWithLeaderEpoch(1);
     deleteTopic();
     createTopic();
 
     assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  /** A position from {@code auto.offset.reset} has no epoch, and the next record gives it one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldRefuseNewEpochFromMemberWhosePositionHadNone(boolean hasCommitted) {
+    rebalance(List.of(), PARTITIONS);
+    if (hasCommitted) {
+      client.commitOffset(40);
+    }
+    deleteTopic();
+    createTopic();
+
+    commitWithLeaderEpoch(cluster.getShard(0).leaderEpoch());
+
+    assertThat(client.fetchOffset(0).committedOffset()).isZero();
   }
 
   @Test
@@ -106,6 +120,12 @@ class RecreatedTopicMembersTest {
             Utils.toArray(ConsumerProtocol.serializeAssignment(new Assignment(assigned))));
     SyncGroupResponseData response = client.getConnection().call(sync, 5);
     assertError(response.errorCode(), Errors.NONE);
+  }
+
+  private void commitWithLeaderEpoch(int leaderEpoch) {
+    var commit = client.createCommit(42);
+    commit.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(leaderEpoch);
+    client.getConnection().call(commit, 8);
   }
 
   private void deleteTopic() {

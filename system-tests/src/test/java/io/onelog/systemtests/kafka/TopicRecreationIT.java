@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -42,6 +43,10 @@ class TopicRecreationIT {
               new Program(Programs.formatPython("confluent_client.py") + " produce " + arguments)) {
         List<Program> producers = List.of(javaProducer, librdkafkaProducer);
         transferLines(producers, consumer);
+        // Until a commit shows leader epochs, the coordinator restarts the member at offset 0.
+        await()
+            .atMost(LocalCluster.TIMEOUT)
+            .until(() -> sumCommittedOffsets(admin) == nextLineNumber);
         admin.deleteTopics(List.of(TOPIC)).all().get();
         admin.createTopics(topics).all().get();
         transferLines(producers, consumer);
@@ -53,6 +58,17 @@ class TopicRecreationIT {
         assertThat(consumer.readOutput()).doesNotHaveDuplicates();
       }
     }
+  }
+
+  private static long sumCommittedOffsets(Admin admin) throws Exception {
+    return admin
+        .listConsumerGroupOffsets(TOPIC)
+        .partitionsToOffsetAndMetadata()
+        .get()
+        .values()
+        .stream()
+        .mapToLong(OffsetAndMetadata::offset)
+        .sum();
   }
 
   private void transferLines(List<Program> producers, Program consumer) throws IOException {
