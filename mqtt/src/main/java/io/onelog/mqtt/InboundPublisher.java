@@ -82,6 +82,10 @@ final class InboundPublisher implements PublishListener {
   private int pendingWriteCount;
 
   private int pendingPubAckCount;
+
+  /** The QoS of the first publish that needs an acknowledgment, or 0 before it. */
+  private byte firstQos;
+
   private boolean isWaitingForPredecessors;
   private boolean isWaitingForShard;
   private boolean hasLostSession;
@@ -165,7 +169,7 @@ final class InboundPublisher implements PublishListener {
             ? heldPacketIds.getFingerprint(packetId)
             : MessageFingerprint.ABSENT;
     if (qos > 0 && heldFingerprint == MessageFingerprint.ABSENT) {
-      checkReceiveMaximum();
+      checkReceiveMaximum(qos);
     }
     if (!checkWindows(qos, packetBytes)) {
       return false;
@@ -352,11 +356,18 @@ final class InboundPublisher implements PublishListener {
     return publication.setSender(clientKey, session.getOwnershipEpoch());
   }
 
-  private void checkReceiveMaximum() {
+  /**
+   * A Mosquitto bridge begins with a QoS 1 state message that it does not charge to its send quota,
+   * and credits the PUBACK, so it may have one more unfinished publish from then on.
+   */
+  private void checkReceiveMaximum(int qos) {
+    if (firstQos == 0) {
+      firstQos = (byte) qos;
+    }
     int unfinishedCount =
         pendingPubAckCount + (heldPacketIds == null ? 0 : heldPacketIds.getSize());
     int receiveMaximum = context.config.client().receiveMaximum();
-    if (unfinishedCount >= receiveMaximum && isVersion5()) {
+    if (unfinishedCount >= receiveMaximum + (firstQos == 1 ? 1 : 0) && isVersion5()) {
       throw new ProtocolViolationException(
           ReasonCode.RECEIVE_MAXIMUM_EXCEEDED,
           "unfinished publishes exceed receiveMaximum=" + receiveMaximum);

@@ -214,6 +214,23 @@ class PublishTest {
   }
 
   @Test
+  void shouldAllowOneMorePublishAfterInitialQos1Message() {
+    TestClient client = fixture.connect(MQTT_5);
+    client.publish("state", 1, 1);
+    for (int packetId = 2; packetId <= RECEIVE_MAXIMUM + 1; packetId++) {
+      client.publish("a", 2, packetId);
+    }
+    fixture.publisher.commitAll();
+
+    client.publish("a", 2, RECEIVE_MAXIMUM + 2);
+    assertThat(writes).hasSize(RECEIVE_MAXIMUM + 2);
+    assertThat(client.takeEvents()).doesNotContain("closed");
+
+    client.publish("a", 2, RECEIVE_MAXIMUM + 3);
+    assertThat(client.takeEvents()).containsExactly("DISCONNECT 0x93", "closed");
+  }
+
+  @Test
   void shouldSlowDownVersion3ClientThatExceedsReceiveMaximum() {
     TestClient client = fixture.connect(MQTT_3_1_1);
     for (int packetId = 1; packetId <= RECEIVE_MAXIMUM + 2; packetId++) {
