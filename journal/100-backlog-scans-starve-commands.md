@@ -12,6 +12,8 @@ in one queue, and a read of two offsets took 512 KiB. A filter such as `chargers
 - The source caches the key hash of each scanned record, and reads only batches that may match. That serves sessions that resume one after another.
 - Scans have their own queue, and at most half of the reads in flight.
 - A read's size follows the distance between the records that it may select.
+- Waiting payload reads of nearby offsets are merged. Without that, 36,000 devices with 200 commands each spent the first 100 s on the 5% that were
+  in their inboxes, in one run at load average 177.
 
 | Option (reasoned) | Verdict |
 |---|---|

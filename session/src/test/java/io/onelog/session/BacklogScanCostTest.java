@@ -77,6 +77,7 @@ class BacklogScanCostTest {
     assertThat(getScannedCount() - scannedCount).isLessThan(100L * LOG_LENGTH);
 
     long readCount = cluster.getCount("onelog.session.reads");
+    assertThat(readCount).isLessThan(DEVICE_COUNT);
     produceCommands(source, topicFormat);
     assertThat(devices).allMatch(device -> device.payloads.size() == 2 * COMMAND_COUNT);
     assertThat(cluster.getCount("onelog.session.reads")).isEqualTo(readCount);

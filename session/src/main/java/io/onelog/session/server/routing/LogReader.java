@@ -20,17 +20,14 @@ import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads committed records from stream shards on any node, with a limit on reads in flight. The
@@ -39,26 +36,7 @@ import org.jspecify.annotations.Nullable;
  * has no leader.
  */
 public final class LogReader {
-  private record Task(
-      ShardId source,
-      Selection selection,
-      BooleanSupplier isNeeded,
-      Consumer<MessagePage> callback,
-      @Nullable Runnable onScanFailure,
-      int attemptCount,
-      boolean isLarge) {
-
-    boolean isScan() {
-      return onScanFailure != null;
-    }
-
-    Task withAttempt(int newAttemptCount, boolean isNowLarge) {
-      return new Task(
-          source, selection, isNeeded, callback, onScanFailure, newAttemptCount, isNowLarge);
-    }
-  }
-
-  private record Attempt(Task task, Endpoint replica, long deadlineNanos) {}
+  private record Attempt(ReadTask task, Endpoint replica, long deadlineNanos) {}
 
   private enum PermitState {
     RELEASED,
@@ -78,16 +56,16 @@ public final class LogReader {
   private final CoalescingTimer frameTimer;
   private final Counter reads;
   private final Counter retries;
-  private final Queue<Task> waiting = new ArrayDeque<>();
-  private final Queue<Task> waitingScans = new ArrayDeque<>();
-  private final List<Task> failed = new ArrayList<>();
+  private final ReadQueue waiting = new ReadQueue();
+  private final ReadQueue waitingScans = new ReadQueue();
+  private final List<ReadTask> failed = new ArrayList<>();
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final ReadCache cache;
   private final BacklogScanner scanner;
   private final SupersededMessageFilter supersededFilter;
 
   /** The reads that have met a large message. One of them at a time continues. */
-  private final Queue<Task> waitingLarge = new ArrayDeque<>();
+  private final ReadQueue waitingLarge = new ReadQueue();
 
   private final BudgetedJob sendJob;
   private final LargeReadPermit largeReadPermit;
@@ -162,7 +140,7 @@ public final class LogReader {
       BooleanSupplier isNeeded,
       Consumer<MessagePage> callback) {
 
-    waiting.add(new Task(source, selection, isNeeded, callback, null, 0, false));
+    waiting.addTask(new ReadTask(source, selection, isNeeded, callback, null, 0, false));
     sendTimer.request();
   }
 
@@ -178,7 +156,7 @@ public final class LogReader {
       BooleanSupplier isNeeded,
       Consumer<MessagePage> callback,
       Runnable onFailure) {
-    waitingScans.add(new Task(source, selection, isNeeded, callback, onFailure, 0, false));
+    waitingScans.addTask(new ReadTask(source, selection, isNeeded, callback, onFailure, 0, false));
     sendTimer.request();
   }
 
@@ -187,13 +165,13 @@ public final class LogReader {
     long nowNanos = loop.getMonotonicNanos();
     failAttempts(attempt -> nowNanos >= attempt.deadlineNanos());
     if (!failed.isEmpty()) {
-      failed.forEach(task -> getQueue(task).add(task));
+      failed.forEach(task -> getQueue(task).addTask(task));
       failed.clear();
       sendTimer.request();
     }
   }
 
-  private Queue<Task> getQueue(Task task) {
+  private ReadQueue getQueue(ReadTask task) {
     if (task.isLarge()) {
       return waitingLarge;
     }
@@ -201,7 +179,7 @@ public final class LogReader {
   }
 
   /** Scans and other reads alternate. No scan reads while the pages of others await processing. */
-  private Queue<Task> selectNextQueue() {
+  private ReadQueue selectNextQueue() {
     if (permitState == PermitState.GRANTED) {
       return waitingLarge;
     }
@@ -224,11 +202,11 @@ public final class LogReader {
             sendTimer.request();
           });
     }
-    Queue<Task> queue = selectNextQueue();
+    ReadQueue queue = selectNextQueue();
     if (queue.isEmpty() || attempts.size() >= maxReadsInFlight) {
       return false;
     }
-    Task task = queue.remove();
+    ReadTask task = queue.removeTask();
     wasLastReadScan = task.isScan();
     if (task.isNeeded().getAsBoolean()) {
       MessagePage cached = cache.findPage(task.source(), task.selection());
@@ -246,14 +224,14 @@ public final class LogReader {
   }
 
   /** Releases the permit if {@code task} has held it. */
-  private void finishLargeRead(Task task) {
+  private void finishLargeRead(ReadTask task) {
     if (task.isLarge()) {
       permitState = PermitState.RELEASED;
       largeReadPermit.releasePermit();
     }
   }
 
-  private void sendRead(Task task, ClusterMetadata metadata) {
+  private void sendRead(ReadTask task, ClusterMetadata metadata) {
     Selection selection = task.selection();
     reads.increment(task.attemptCount() == 0 ? 1 : 0);
     if (metadata.isStreamDeleted(task.source().streamId())) {
@@ -295,11 +273,11 @@ public final class LogReader {
       return;
     }
     sendTimer.request();
-    Task task = attempt.task();
+    ReadTask task = attempt.task();
     finishLargeRead(task);
     MessagePage page = result.page();
     if (result.hasLargeMessage()) {
-      waitingLarge.add(task.withAttempt(task.attemptCount(), true));
+      waitingLarge.addTask(task.withAttempt(task.attemptCount(), true));
     } else if (page == null) {
       retryLater(attempt.task());
     } else if (attempt.task().isNeeded().getAsBoolean()) {
@@ -319,7 +297,7 @@ public final class LogReader {
     }
   }
 
-  private void retryLater(Task task) {
+  private void retryLater(ReadTask task) {
     retries.increment();
     failed.add(task.withAttempt(task.attemptCount() + 1, task.isLarge()));
     if (task.onScanFailure() != null) {
