@@ -13,7 +13,7 @@ in one queue, and a read of two offsets took 512 KiB. A filter such as `chargers
 - Scans have their own queue, and at most half of the reads in flight.
 - A read's size follows the distance between the records that it may select.
 - Waiting payload reads of nearby offsets are merged. Without that, 36,000 devices with 200 commands each spent the first 100 s on the 5% that were
-  in their inboxes, in one run at load average 177.
+  in their inboxes, in one run at load average 177. With it, all 7.2 million arrived in 43 s, in one run at load average 59.
 
 | Option (reasoned) | Verdict |
 |---|---|
@@ -29,3 +29,13 @@ The nodes scanned 60 million records.
 or one beyond the cache, that runs alone still reads its whole range.
 
 **Test.** `BacklogScanCostTest`.
+
+## Still open: cursors can pause routing
+
+[Routing still pauses](39-memory-budget.md#third-review-cursors-beyond-the-reserve) when cursors beyond their reserve take `sessions` to 170%.
+`SessionMemoryTest` marks that as the expected failure `cursors-pause-routing`. Two designs were considered, and neither was built.
+
+| Option (reasoned) | Obstacle |
+|---|---|
+| A shared vector of offsets, and one bit per session and shard | It removes the pause for keys that are spread over one stream, but not for many streams. |
+| One vector for all sessions that are offline at the limit | A resumed session needs a cursor in every shard of its streams, so resuming needs its own admission. Retention, expiry and SUBSCRIBE must all know the vector. |

@@ -7,6 +7,7 @@ import io.onelog.core.ShardId;
 import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
+import io.onelog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -343,7 +344,8 @@ class SessionMemoryTest {
 
     tiny.publish("devices/d1/commands", 1, "stop");
     tiny.runForSeconds(2);
-    assertThat(other.payloads).isEmpty();
+    ExpectedFailure.expectFailure(
+        "cursors-pause-routing", () -> assertThat(other.payloads).containsExactly("stop"));
 
     devices.forEach(device -> device.connect(0));
     tiny.runForSeconds(20);

@@ -7,11 +7,13 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.SlicedTask;
 import io.onelog.security.Principal;
 import io.onelog.session.Subscription;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,6 +53,46 @@ class SessionShardSnapshotTest {
       assertThat(describeSessions(restored)).isEqualTo(expected);
       assertThat(sliceCount).isGreaterThan(10);
     }
+  }
+
+  @Test
+  void shouldRestoreCursorsQueuesAndGroupsOfVersion4() {
+    // Commit dc5d4cc wrote this snapshot after the operations below.
+    byte[] stored =
+        HexFormat.of()
+            .parseHex(
+                "04808080010102011200000001808080010a0000000004020163808080018080800102020078"
+                    + "00ce020100040203612f23020000000001230200000000000000000102000e0101230e020361"
+                    + "2f2303612f620e000123000e00020000000201230004010002040123020002000e8080800102"
+                    + "000000021080808001020000000203612f2300020100020403612f23020001000e8080800102"
+                    + "000000");
+    long sessionId = state.getNextConnectionEpoch();
+    List.of(
+            new SessionOperation.SetCursors(1, new long[] {7}),
+            new SessionOperation.Connect(
+                "c", sessionId, sessionId, 1, 1, 0, 60, null, Principal.ANONYMOUS),
+            new SessionOperation.Subscribe(sessionId, Subscription.of("a/#", 1)),
+            new SessionOperation.StartRetainedScan(sessionId, 1, "a/#", List.of(SOURCE)),
+            new SessionOperation.Subscribe(sessionId, Subscription.of("#", 1)),
+            new SessionOperation.StartRetainedScan(sessionId, 2, "#", List.of(SOURCE)),
+            new SessionOperation.RefillRetained(sessionId, SOURCE, List.of(), "a/b"),
+            new SessionOperation.Enqueue(
+                SOURCE, 7, new PublishOptions(1, false, 0), List.of("a/#", "#")),
+            new SessionOperation.Enqueue(SOURCE, 8, new PublishOptions(1, false, 0), List.of("#")),
+            new SessionOperation.Share(new ShareChange.AddMember(sessionId, 5)))
+        .forEach(state::apply);
+
+    SessionShardState restored = new SessionShardState(0, new SubscriptionIndex());
+    SessionShardSnapshot.beginRestore(ByteBuffer.wrap(stored), restored)
+        .runSlice(Integer.MAX_VALUE);
+
+    assertThat(encodeState(restored)).isEqualTo(encodeState(state));
+  }
+
+  private static byte[] encodeState(SessionShardState encoded) {
+    WireWriter output = new WireWriter();
+    SessionShardSnapshot.beginEncoding(encoded, output).runSlice(Integer.MAX_VALUE);
+    return output.toByteArray();
   }
 
   private void changeSessions(Random random, int count) {
