@@ -36,6 +36,7 @@ public final class ClusterMetadata {
           AccessControl.INITIAL,
           ClusterMembership.EMPTY,
           List.of(),
+          List.of(),
           List.of());
 
   private final long version;
@@ -47,6 +48,7 @@ public final class ClusterMetadata {
   private final ClusterMembership membership;
   private final List<NodeInfo> nodes;
   private final List<StreamInfo> streams;
+  private final List<StreamDeletion> recentDeletions;
   private final List<Integer> deletedBuiltInStreamIds;
   private final Int2ObjectHashMap<NodeInfo> nodesById = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<StreamInfo> streamsById = new Int2ObjectHashMap<>();
@@ -62,7 +64,9 @@ public final class ClusterMetadata {
       AccessControl accessControl,
       ClusterMembership membership,
       Collection<NodeInfo> nodes,
-      Collection<StreamInfo> streams) {
+      Collection<StreamInfo> streams,
+      List<StreamDeletion> recentDeletions) {
+    this.recentDeletions = List.copyOf(recentDeletions);
     this.version = version;
     this.clusterId = clusterId;
     this.controllerId = controllerId;
@@ -185,6 +189,11 @@ public final class ClusterMetadata {
    */
   public List<Integer> getDeletedBuiltInStreamIds() {
     return deletedBuiltInStreamIds;
+  }
+
+  /** Returns the latest deletions of streams with MQTT topics, oldest first. */
+  public List<StreamDeletion> getRecentDeletions() {
+    return recentDeletions;
   }
 
   /** Returns how many streams have ever been deleted. */

@@ -20,7 +20,11 @@ public interface MetadataView {
   /**
    * Returns whether the image includes every new stream and every change of access that any node
    * has reported as complete. Otherwise a refusal that the image implies must be retriable.
-   * Thread-safe.
    */
-  boolean isUpToDate();
+  default boolean isUpToDate() {
+    return isUpToDate(getMetadata().getVersion());
+  }
+
+  /** As {@link #isUpToDate()}, for this node's image of {@code version}. Thread-safe. */
+  boolean isUpToDate(long version);
 }

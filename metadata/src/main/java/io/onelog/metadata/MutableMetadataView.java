@@ -3,22 +3,22 @@ package io.onelog.metadata;
 import io.onelog.core.loop.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** A view whose owner supplies the images. */
 public final class MutableMetadataView implements MetadataView {
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
-  private final BooleanSupplier isUpToDate;
+  private final LongPredicate isUpToDate;
   private ClusterMetadata metadata = ClusterMetadata.EMPTY;
 
   /** Creates a view whose images always count as up to date. */
   public MutableMetadataView() {
-    this(() -> true);
+    this(_ -> true);
   }
 
   /** {@code isUpToDate} must be thread-safe. */
-  public MutableMetadataView(BooleanSupplier isUpToDate) {
+  public MutableMetadataView(LongPredicate isUpToDate) {
     this.isUpToDate = isUpToDate;
   }
 
@@ -44,8 +44,8 @@ public final class MutableMetadataView implements MetadataView {
   }
 
   @Override
-  public boolean isUpToDate() {
-    return isUpToDate.getAsBoolean();
+  public boolean isUpToDate(long version) {
+    return isUpToDate.test(version);
   }
 
   /** Replaces the image and calls the listeners. */

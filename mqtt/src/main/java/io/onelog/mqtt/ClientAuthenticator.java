@@ -68,6 +68,10 @@ public final class ClientAuthenticator {
     this.tokens = tokens;
   }
 
+  boolean isUpToDate() {
+    return authorizer.isUpToDate();
+  }
+
   void addChangeListener(Runnable listener) {
     authorizer.addChangeListener(listener);
     if (tokens != null) {

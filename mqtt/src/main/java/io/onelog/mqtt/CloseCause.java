@@ -35,6 +35,8 @@ enum CloseCause {
   /** The certificate names another client id, a node, or no user that accepts certificates. */
   BAD_CERTIFICATE(ReasonCode.NOT_AUTHORIZED),
   AUTHENTICATION_OVERLOAD(ReasonCode.SERVER_BUSY),
+  /** Users or rules that may be outdated have refused a CONNECT. */
+  STALE_RULES(ReasonCode.SERVER_BUSY),
   TOKEN_EXPIRED(ReasonCode.MAXIMUM_CONNECT_TIME),
   REVOKED(ReasonCode.NOT_AUTHORIZED),
   /** The device was revoked or deleted while its CONNECT was pending. A retry gets the verdict. */
@@ -67,6 +69,23 @@ enum CloseCause {
       case REVOKED -> REVOKED;
       case FOREIGN_CLIENT_ID -> FOREIGN_CLIENT_ID;
       case ACCESS_CHANGED -> ACCESS_CHANGED;
+    };
+  }
+
+  /**
+   * Returns whether a newer user or rule could prevent this refusal. An unknown user's password
+   * counts as a device's.
+   */
+  boolean dependsOnAccessControl() {
+    return switch (this) {
+      case BAD_DEVICE_PASSWORD,
+          BAD_USER_PASSWORD,
+          BAD_TOKEN,
+          BAD_CERTIFICATE,
+          CLIENT_ID_NOT_AUTHORIZED,
+          WILL_NOT_AUTHORIZED ->
+          true;
+      default -> false;
     };
   }
 

@@ -20,6 +20,7 @@ final class ConnectAttempt {
   private final long arrivalNanos;
   private long turnStartNanos;
   private boolean isAdmitted;
+  private boolean hasStaleRules;
   private @Nullable Cancellable announcement;
 
   ConnectAttempt(
@@ -74,9 +75,15 @@ final class ConnectAttempt {
     if (context.authenticator == null) {
       connection.startSession(request, Login.ANONYMOUS);
     } else {
+      hasStaleRules = !context.authenticator.isUpToDate();
       context.authenticator.authenticate(
           request, socket.getPeerIdentity(), this::finishAuthentication);
     }
+  }
+
+  /** Returns {@code cause}, or a retriable cause if outdated users or rules may have led to it. */
+  CloseCause adjustCloseCause(CloseCause cause) {
+    return hasStaleRules && cause.dependsOnAccessControl() ? CloseCause.STALE_RULES : cause;
   }
 
   /** Called once, when the connection has been established or closed. */

@@ -182,8 +182,7 @@ final class InboundPublisher implements PublishListener {
     }
     ShardId shard = context.publishClient.resolve(publication);
     if (shard == null) {
-      context.loop.schedule(context.config.timeouts().sweepInterval(), connection::resume);
-      return false;
+      return awaitMetadata();
     }
     if (!connection.canPublish(shard.streamId(), publication.getTopic())) {
       return tryRefuseUnauthorized(qos, packetId);
@@ -199,6 +198,11 @@ final class InboundPublisher implements PublishListener {
     }
     append(shard, publication, packetId);
     return true;
+  }
+
+  private boolean awaitMetadata() {
+    context.loop.schedule(context.config.timeouts().sweepInterval(), connection::resume);
+    return false;
   }
 
   private boolean isShardUsed(ShardId shard) {
@@ -493,6 +497,9 @@ final class InboundPublisher implements PublishListener {
 
   /** MQTT 3.1.1 and QoS 0 have no negative acknowledgment, so there the connection is closed. */
   private boolean tryRefuseUnauthorized(int qos, int packetId) {
+    if (!requireNonNull(context.authenticator).isUpToDate()) {
+      return awaitMetadata();
+    }
     resendProbe = null;
     // A user whose password has just changed must resend the message, not drop it.
     connection.checkAccess();

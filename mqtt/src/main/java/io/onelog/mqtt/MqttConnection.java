@@ -341,7 +341,9 @@ final class MqttConnection implements ConnectionHandler {
   }
 
   /** Closes the connection, unless it is closed already. */
-  void close(CloseCause cause) {
+  void close(CloseCause requestedCause) {
+    CloseCause cause =
+        connectAttempt == null ? requestedCause : connectAttempt.adjustCloseCause(requestedCause);
     close(cause, state == State.AWAITING_CONNECT ? null : cause.getReasonCode(), null);
   }
 

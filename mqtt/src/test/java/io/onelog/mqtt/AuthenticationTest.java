@@ -98,6 +98,46 @@ class AuthenticationTest {
   }
 
   @Test
+  void shouldAskForRetryOfLoginThatNewerMetadataMayAllow() {
+    fixture.isMetadataUpToDate = false;
+    TestClient client = sendLogin(MQTT_5, "billing-1", "billing", PASSWORD);
+    fixture.isMetadataUpToDate = true;
+
+    fixture.getSession().listener.onClosed(CloseReason.BAD_PASSWORD);
+    fixture.advanceSeconds(1);
+
+    assertThat(client.takeEvents()).containsExactly("CONNACK 0x89", "closed");
+  }
+
+  @Test
+  void shouldHoldDeniedPublishUntilRulesAreUpToDate() {
+    TestClient client = connectDevice(MQTT_5);
+    fixture.isMetadataUpToDate = false;
+    client.publish(OTHER_TOPIC, 1, 1);
+    fixture.advanceSeconds(3);
+    assertThat(client.takeEvents()).isEmpty();
+
+    fixture.changeAccess(
+        new AccessChange.AddRules(
+            List.of(
+                new AccessRule(Subject.forRole("device"), WRITE, Resource.STREAM, "readings"))));
+    fixture.advanceSeconds(1);
+
+    assertThat(fixture.publisher.getTopics()).containsExactly(OTHER_TOPIC);
+  }
+
+  @Test
+  void shouldCloseRetriablyIfRulesStayStale() {
+    TestClient client = connectDevice(MQTT_5);
+    fixture.isMetadataUpToDate = false;
+
+    client.publish(OTHER_TOPIC, 1, 1);
+    fixture.advanceSeconds(35);
+
+    assertThat(client.takeEvents()).containsExactly("DISCONNECT 0x89", "closed");
+  }
+
+  @Test
   void shouldAskForRetryBeforeMetadataArrives() {
     fixture.metadata.publish(ClusterMetadata.EMPTY);
 

@@ -55,7 +55,8 @@ final class GatewayFixture {
 
   final Simulator simulator = new Simulator(1);
   final SimulatedProcess process = simulator.getHost("gateway").startProcess();
-  final MutableMetadataView metadata = new MutableMetadataView();
+  boolean isMetadataUpToDate = true;
+  final MutableMetadataView metadata = new MutableMetadataView(_ -> isMetadataUpToDate);
   final ClusterMetadataBuilder cluster = new ClusterMetadataBuilder();
   final FakePublishClient publisher = new FakePublishClient();
   final List<FakeSession> sessions = new ArrayList<>();

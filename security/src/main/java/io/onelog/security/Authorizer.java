@@ -41,6 +41,11 @@ public final class Authorizer {
         });
   }
 
+  /** See {@link MetadataView#isUpToDate()}. */
+  public boolean isUpToDate() {
+    return view.isUpToDate();
+  }
+
   /** Reads the view on each call, so that no answer depends on the order of its listeners. */
   @SuppressWarnings("ReferenceEquality") // Images are immutable, and this is the hot path.
   RuleIndex getIndex() {

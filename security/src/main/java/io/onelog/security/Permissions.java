@@ -47,6 +47,11 @@ public final class Permissions {
     return principal instanceof Principal.AuthenticatedUser && findUser() == null;
   }
 
+  /** Returns whether a denial may be final. See {@link Authorizer#isUpToDate}. */
+  public boolean isUpToDate() {
+    return authorizer.isUpToDate();
+  }
+
   /** Returns whether everything is allowed, as it is for an administrator. */
   public boolean isUnrestricted() {
     return getGrants().isUnrestricted();

@@ -101,7 +101,7 @@ final class ScramExchange implements SaslExchange {
       clientKey[i] ^= proof[i];
     }
     if (!Scram.verifyClientKey(sent.credential(), clientKey)) {
-      return Step.FAILURE;
+      return new Step("", authenticator.createRefusal(sent.name(), sent.loginVersion()));
     }
     byte[] signature = signTranscript(sent.credential().serverKey(), transcript);
     return new Step(

@@ -76,7 +76,7 @@ public final class UserAuthenticator {
     if (user != null && user.login().acceptsCertificate()) {
       return new Accepted(new Principal.AuthenticatedUser(user));
     }
-    return isAvailable() ? Refused.BAD_CREDENTIALS : Refused.UNAVAILABLE;
+    return createRefusal(name, user == null ? 0 : user.loginVersion());
   }
 
   /**
@@ -148,6 +148,19 @@ public final class UserAuthenticator {
         : Refused.BAD_CREDENTIALS;
   }
 
+  /**
+   * Refuses a credential that was invalid under {@code loginVersion}, retriably if that version may
+   * be outdated.
+   */
+  Refused createRefusal(String name, long loginVersion) {
+    User user = findUser(name);
+    return isAvailable()
+            && view.isUpToDate()
+            && loginVersion == (user == null ? 0 : user.loginVersion())
+        ? Refused.BAD_CREDENTIALS
+        : Refused.UNAVAILABLE;
+  }
+
   private ScramCredential selectPasswordCredential(String name, @Nullable User user) {
     return user == null || user.login().credentials().isEmpty()
         ? getCredential(name, null, Mechanism.SHA_256)
@@ -156,7 +169,9 @@ public final class UserAuthenticator {
 
   private void finishHash(String name, AcceptedPassword attempt, boolean isValid) {
     AuthenticationResult result =
-        isValid ? createResult(name, attempt.loginVersion()) : Refused.BAD_CREDENTIALS;
+        isValid
+            ? createResult(name, attempt.loginVersion())
+            : createRefusal(name, attempt.loginVersion());
     if (result instanceof Accepted) {
       acceptedPasswords.keySet().removeIf(known -> !hasUser(known));
       acceptedPasswords.put(name, attempt);

@@ -13,6 +13,7 @@ import io.onelog.metadata.access.User;
 import io.onelog.security.Principal;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,6 +189,37 @@ class AccessTest {
     cluster.publish("devices/d1/readings", 1, "fourth");
     cluster.runForSeconds(3);
     assertThat(refused.payloads).containsExactly("fourth");
+  }
+
+  @Test
+  void shouldRefuseNoFilterByStaleRules() {
+    cluster.changeAccess(new AccessChange.RemoveRules(COMMAND_RULES));
+    device.connect(0);
+    cluster.setStaleNode(cluster.getSessionShard("d1").getLeaderId());
+    cluster.changeAccess(new AccessChange.AddRules(COMMAND_RULES));
+    List<SubscribeResult> results = new ArrayList<>();
+
+    device.handle.subscribe(List.of(Subscription.of(COMMAND_TOPIC, 1)), results::addAll);
+    cluster.runForSeconds(2);
+    cluster.setStaleNode(-1);
+    cluster.runForSeconds(2);
+
+    assertThat(results).containsExactly(SubscribeResult.GRANTED);
+  }
+
+  @Test
+  void shouldDisconnectMemberWhoseFilterReachesNewStreamWithoutRule() {
+    Device member = createUser("dashboard", "s1");
+    cluster.changeAccess(
+        new AccessChange.AddRules(
+            List.of(
+                new AccessRule(Subject.parse("user:dashboard"), READ, Resource.STREAM, "mqtt"))));
+    member.connect(0).subscribe("$share/g/site/#", 1);
+
+    cluster.createStream(4, "doors", "site/{key}/door");
+    cluster.runForSeconds(3);
+
+    assertThat(member.closeReason).isEqualTo(CloseReason.ACCESS_CHANGED);
   }
 
   private Device createDevice(String clientId) {

@@ -1,5 +1,6 @@
 package io.onelog.session;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetainedTest {
   private SessionCluster cluster = new SessionCluster();
@@ -136,6 +138,46 @@ class RetainedTest {
     cluster.settle();
 
     assertThat(device.payloads).containsExactly("value", "value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new", ""})
+  void shouldDeliverMessagesThatAreReplacedDuringScan(String replacement) {
+    startBlockedScan();
+    IntStream.range(0, 20).forEach(index -> cluster.publishRetained("t/" + index, 1, replacement));
+
+    finishScan();
+
+    assertThat(device.deliveries).hasSize(40).filteredOn(Delivery::retain).hasSize(20);
+  }
+
+  @Test
+  void shouldDeliverMessagesThatAreReplacedLongBeforeScanResumes() {
+    startBlockedScan();
+    IntStream.range(0, 20).forEach(index -> cluster.publishRetained("t/" + index, 1, "new"));
+    String payload = "x".repeat(100_000);
+    IntStream.range(0, 400)
+        .forEach(index -> cluster.publishRetained("other/" + index % 20, 1, payload));
+
+    finishScan();
+
+    expectFailure(
+        "retained-replaced-during-slow-scan",
+        () -> assertThat(device.deliveries).filteredOn(Delivery::retain).hasSize(20));
+  }
+
+  private void startBlockedScan() {
+    cluster = new SessionCluster(1, SessionCluster.TINY_CONFIG);
+    device = new Device(cluster, "d1").connect(0);
+    IntStream.range(0, 20).forEach(index -> cluster.publishRetained("t/" + index, 1, "old"));
+    device.handle.setWritable(false);
+    subscribe(Subscription.of("t/+", 1));
+  }
+
+  private void finishScan() {
+    cluster.runForSeconds(2);
+    device.handle.setWritable(true);
+    cluster.runForSeconds(5);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.onelog.session;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -7,12 +8,17 @@ import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.KeyEncoding;
 import io.onelog.stream.mapping.Partitioner;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Topics move between the catch-all stream and a stream that is created or deleted. */
 class TopicTransferTest {
   private static final String COMMAND_TOPIC = "devices/d1/commands";
+  private static final String LIMIT_TOPIC = "sites/s1/limit";
 
   private final SessionCluster cluster = new SessionCluster(1, SessionCluster.TINY_CONFIG);
 
@@ -62,5 +68,69 @@ class TopicTransferTest {
     cluster.runForSeconds(3);
 
     assertThat(device.payloads).containsExactly("command");
+  }
+
+  @Test
+  void shouldDeliverBacklogOfCatchAllStreamBeforeMessagesOfNewStream() {
+    Device device = new Device(cluster, "d1").connect(0).subscribe(LIMIT_TOPIC, 1);
+    device.disconnect();
+
+    publishAcrossCreation(50);
+    device.connect(0);
+    cluster.runForSeconds(5);
+
+    assertThat(listValues(device)).hasSize(60).isSorted();
+  }
+
+  @Test
+  void shouldDeliverQueuedBroadcastOfCatchAllStreamBeforeMessagesOfNewStream() {
+    List<Device> devices =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "d" + index)
+            .filter(
+                clientId -> cluster.getSessionShard(clientId).equals(cluster.getSessionShard("d0")))
+            .limit(2)
+            .map(clientId -> new Device(cluster, clientId).connect(0).subscribe(LIMIT_TOPIC, 1))
+            .toList();
+    devices.forEach(Device::disconnect);
+
+    publishAcrossCreation(58);
+    Device device = devices.getFirst().connect(0);
+    cluster.runForSeconds(5);
+
+    assertThat(device.payloads).hasSize(60);
+    expectFailure(
+        "stream-creation-reorders-broadcast", () -> assertThat(listValues(device)).isSorted());
+  }
+
+  @Test
+  void shouldDeliverInheritedRetainedMessageBeforeMessagesOfNewStream() {
+    cluster.publishRetained(LIMIT_TOPIC, 1, "0");
+    cluster.createStream(4, "sites", "sites/{key}/#");
+    Device device = new Device(cluster, "d1").connect(0);
+
+    device.handle.subscribe(List.of(Subscription.of(LIMIT_TOPIC, 1)), _ -> {});
+    for (int value = 1; value < 300; value++) {
+      cluster.publish(LIMIT_TOPIC, 1, Integer.toString(value));
+      cluster.getSimulator().runFor(Duration.ofNanos(200_000));
+    }
+    cluster.runForSeconds(5);
+
+    assertThat(listValues(device)).startsWith(0).endsWith(299).isSorted();
+  }
+
+  private void publishAcrossCreation(int earlierCount) {
+    for (int value = 0; value < 60; value++) {
+      if (value == earlierCount) {
+        cluster.settle();
+        cluster.createStream(4, "sites", "sites/{key}/#");
+      }
+      cluster.publish(LIMIT_TOPIC, 1, Integer.toString(value));
+    }
+    cluster.runForSeconds(5);
+  }
+
+  private static List<Integer> listValues(Device device) {
+    return device.payloads.stream().map(Integer::valueOf).toList();
   }
 }

@@ -3,6 +3,7 @@ package io.onelog.session;
 import static io.onelog.session.testing.SessionCluster.COMMANDS;
 import static io.onelog.session.testing.SessionCluster.SHARD_COUNT;
 import static io.onelog.session.testing.SessionCluster.createMessage;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -87,6 +88,23 @@ class UnavailableSourceTest {
     large.runForSeconds(10);
 
     assertThat(subscriber.payloads).containsExactly("after");
+  }
+
+  @Test
+  void shouldDeliverNoMessageThatWasCommittedJustBeforeOutage() {
+    cluster.runForSeconds(2);
+    produceMessage(0, "before");
+    setAvailable(0, false);
+    cluster.runForSeconds(1);
+
+    subscribeAndWait(TOPIC, Duration.ofSeconds(3));
+    setAvailable(0, true);
+    cluster.runForSeconds(4);
+
+    assertThat(results).containsExactly(SubscribeResult.GRANTED);
+    expectFailure(
+        "subscription-starts-early-in-unavailable-shard",
+        () -> assertThat(device.payloads).isEmpty());
   }
 
   @Test

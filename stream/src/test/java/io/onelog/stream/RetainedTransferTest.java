@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.PublishOutcome;
@@ -92,6 +93,39 @@ class RetainedTransferTest {
     cluster.droppedMessageType = Void.class;
     cluster.simulator.runFor(Duration.ofSeconds(2));
     publishRetained(ALARMS + "new");
+  }
+
+  @Test
+  void shouldRemoveInheritedMessagesThatTheNewStreamHasSuperseded() {
+    List.of("current", "deleted", "replaced").forEach(key -> publishRetained(ALARMS + key));
+    executeCommand(
+        new Command.CreateStream("alarms", 1, StreamConfig.createDefault("alarms"), false));
+
+    publishRetained(ALARMS + "deleted", new byte[0]);
+    publishRetained(ALARMS + "replaced");
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+
+    assertThat(listCatchAllTopics()).containsExactly(ALARMS + "current");
+    cluster.restartAllAfterPowerLoss();
+    assertThat(listCatchAllTopics()).containsExactly(ALARMS + "current");
+  }
+
+  /** Both commands are in one entry of the controller, so no image has the stream. */
+  @Test
+  void shouldRemoveMessagesOfStreamThatTheShardHasNeverSeen() {
+    publishRetained(ALARMS + "old");
+    MetadataClient client = cluster.metadata.getNode(0).getClient();
+    client.submit(
+        new Command.CreateStream("alarms", 1, StreamConfig.createDefault("alarms"), false),
+        _ -> {});
+    client.submit(new Command.DeleteStream(client.getMetadata().getNextStreamId()), _ -> {});
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    publishRetained(ALARMS + "new");
+
+    assertThat(listCatchAllTopics()).containsExactly(ALARMS + "new");
+    cluster.restartAllAfterPowerLoss();
+    assertThat(listCatchAllTopics()).containsExactly(ALARMS + "new");
   }
 
   @Test

@@ -50,7 +50,7 @@ final class ConfigGuards {
                         .setResourceType(item.resourceType())
                         .setResourceName(item.resourceName())
                         .setErrorMessage(null)
-                        .setErrorCode(denyResource(item.resourceType())));
+                        .setErrorCode(denyResource(request, item.resourceType())));
           }
         });
   }
@@ -71,7 +71,7 @@ final class ConfigGuards {
                         .setResourceType(item.resourceType())
                         .setResourceName(item.resourceName())
                         .setErrorMessage(null)
-                        .setErrorCode(denyResource(item.resourceType())));
+                        .setErrorCode(denyResource(request, item.resourceType())));
           }
         });
   }
@@ -93,7 +93,7 @@ final class ConfigGuards {
                         .setResourceType(item.resourceType())
                         .setResourceName(item.resourceName())
                         .setErrorMessage(null)
-                        .setErrorCode(denyResource(item.resourceType())));
+                        .setErrorCode(denyResource(request, item.resourceType())));
           }
         });
   }
@@ -105,7 +105,9 @@ final class ConfigGuards {
         : isClusterAllowed(request, operation);
   }
 
-  private short denyResource(byte type) {
-    return type == ConfigResource.Type.TOPIC.id() ? guards.denyTopic() : guards.denyCluster();
+  private short denyResource(KafkaRequest request, byte type) {
+    return type == ConfigResource.Type.TOPIC.id()
+        ? guards.denyTopic(request)
+        : guards.denyCluster(request);
   }
 }

@@ -94,7 +94,7 @@ final class GroupGuards {
         bodyType,
         (request, body) -> {
           if (!isGroupAllowed(request, READ, getGroupId.apply(body))) {
-            request.respond(createRefusal.apply(guards.denyGroup()));
+            request.respond(createRefusal.apply(guards.denyGroup(request)));
           }
         });
   }
@@ -106,7 +106,7 @@ final class GroupGuards {
     if (request.getVersion() < FIRST_VERSION_WITH_KEY_LIST && !isAllowed.test(body.key())) {
       request.respond(
           new FindCoordinatorResponseData()
-              .setErrorCode(guards.denyGroup())
+              .setErrorCode(guards.denyGroup(request))
               .setErrorMessage(null)
               .setNodeId(-1)
               .setPort(-1));
@@ -122,7 +122,7 @@ final class GroupGuards {
                 .add(
                     new Coordinator()
                         .setKey(key)
-                        .setErrorCode(guards.denyGroup())
+                        .setErrorCode(guards.denyGroup(request))
                         .setErrorMessage(null)
                         .setNodeId(-1)
                         .setPort(-1));
@@ -134,9 +134,11 @@ final class GroupGuards {
       KafkaRequest request, ConsumerGroupHeartbeatRequestData body) {
     List<String> names = requireNonNullElse(body.subscribedTopicNames(), List.of());
     if (!isGroupAllowed(request, READ, body.groupId())) {
-      request.respond(new ConsumerGroupHeartbeatResponseData().setErrorCode(guards.denyGroup()));
+      request.respond(
+          new ConsumerGroupHeartbeatResponseData().setErrorCode(guards.denyGroup(request)));
     } else if (!names.stream().allMatch(name -> isStreamAllowed(request, DESCRIBE, name))) {
-      request.respond(new ConsumerGroupHeartbeatResponseData().setErrorCode(guards.denyTopic()));
+      request.respond(
+          new ConsumerGroupHeartbeatResponseData().setErrorCode(guards.denyTopic(request)));
     }
   }
 
@@ -160,7 +162,7 @@ final class GroupGuards {
                 .add(
                     new ConsumerGroupDescribeResponseData.DescribedGroup()
                         .setGroupId(groupId)
-                        .setErrorCode(guards.denyGroup()));
+                        .setErrorCode(guards.denyGroup(request)));
           }
         });
   }
@@ -200,7 +202,7 @@ final class GroupGuards {
                 .add(
                     new DescribeGroupsResponseData.DescribedGroup()
                         .setGroupId(groupId)
-                        .setErrorCode(guards.denyGroup()));
+                        .setErrorCode(guards.denyGroup(request)));
           }
         });
   }
@@ -226,7 +228,7 @@ final class GroupGuards {
                 .add(
                     new DeletableGroupResult()
                         .setGroupId(groupId)
-                        .setErrorCode(guards.denyGroup()));
+                        .setErrorCode(guards.denyGroup(request)));
           }
         });
   }

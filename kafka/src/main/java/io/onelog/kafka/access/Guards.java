@@ -96,17 +96,20 @@ public final class Guards {
   }
 
   /** Counts a refusal and returns its error code. */
-  short denyTopic() {
+  short denyTopic(KafkaRequest request) {
+    request.markDenied();
     return errors.recordError(TOPIC_AUTHORIZATION_FAILED);
   }
 
   /** Counts a refusal and returns its error code. */
-  short denyGroup() {
+  short denyGroup(KafkaRequest request) {
+    request.markDenied();
     return errors.recordError(GROUP_AUTHORIZATION_FAILED);
   }
 
   /** Counts a refusal and returns its error code. */
-  short denyCluster() {
+  short denyCluster(KafkaRequest request) {
+    request.markDenied();
     return errors.recordError(CLUSTER_AUTHORIZATION_FAILED);
   }
 }

@@ -72,7 +72,8 @@ final class OffsetGuards {
                   .add(
                       new OffsetCommitResponsePartition()
                           .setPartitionIndex(partition.partitionIndex())
-                          .setErrorCode(isMember ? guards.denyTopic() : guards.denyGroup()));
+                          .setErrorCode(
+                              isMember ? guards.denyTopic(request) : guards.denyGroup(request)));
             }
             response.topics().add(result);
           }
@@ -84,7 +85,7 @@ final class OffsetGuards {
 
   private void guardDelete(KafkaRequest request, OffsetDeleteRequestData body) {
     if (!isGroupAllowed(request, MANAGE, body.groupId())) {
-      request.respond(new OffsetDeleteResponseData().setErrorCode(guards.denyGroup()));
+      request.respond(new OffsetDeleteResponseData().setErrorCode(guards.denyGroup(request)));
       return;
     }
     var denied = removeDenied(body.topics(), topic -> isStreamAllowed(request, READ, topic.name()));
@@ -99,7 +100,7 @@ final class OffsetGuards {
                   .add(
                       new OffsetDeleteResponsePartition()
                           .setPartitionIndex(partition.partitionIndex())
-                          .setErrorCode(guards.denyTopic()));
+                          .setErrorCode(guards.denyTopic(request)));
             }
             response.topics().add(result);
           }
@@ -127,7 +128,7 @@ final class OffsetGuards {
                 .add(
                     new OffsetFetchResponseGroup()
                         .setGroupId(group.groupId())
-                        .setErrorCode(guards.denyGroup()));
+                        .setErrorCode(guards.denyGroup(request)));
           }
         });
   }
@@ -146,7 +147,7 @@ final class OffsetGuards {
                   new OffsetFetchResponsePartitions()
                       .setPartitionIndex(partition.partitionIndex())
                       .setCommittedOffset(-1)
-                      .setErrorCode(guards.denyTopic()));
+                      .setErrorCode(guards.denyTopic(request)));
       group.topics().add(topic);
     }
   }
@@ -154,7 +155,7 @@ final class OffsetGuards {
   private void guardSingleGroupFetch(KafkaRequest request, OffsetFetchRequestData body) {
     boolean isGroupVisible = isGroupAllowed(request, DESCRIBE, body.groupId());
     if (!isGroupVisible && request.getVersion() >= FIRST_VERSION_WITH_GROUP_ERROR) {
-      request.respond(new OffsetFetchResponseData().setErrorCode(guards.denyGroup()));
+      request.respond(new OffsetFetchResponseData().setErrorCode(guards.denyGroup(request)));
       return;
     }
     request.editResponse(
@@ -176,7 +177,9 @@ final class OffsetGuards {
                             .setPartitionIndex(partition.partitionIndex())
                             .setCommittedOffset(-1)
                             .setErrorCode(
-                                isGroupVisible ? guards.denyTopic() : guards.denyGroup()));
+                                isGroupVisible
+                                    ? guards.denyTopic(request)
+                                    : guards.denyGroup(request)));
             response.topics().add(topic);
           }
         });

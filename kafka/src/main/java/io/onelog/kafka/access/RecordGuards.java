@@ -74,7 +74,7 @@ final class RecordGuards {
     if (body.acks() == 0 && !denied.isEmpty()) {
       request.closeConnection(
           KafkaCloseReason.FAILED_UNACKNOWLEDGED_PRODUCE,
-          "acks=0, error=" + Errors.forCode(guards.denyTopic()));
+          "acks=0, error=" + Errors.forCode(guards.denyTopic(request)));
       return;
     }
     int throttleTimeMs = quotas.chargeWrite(request, request.getFrameBytes());
@@ -82,11 +82,11 @@ final class RecordGuards {
         ProduceResponseData.class,
         response -> {
           response.setThrottleTimeMs(throttleTimeMs);
-          denied.forEach(topic -> response.responses().add(denyProduce(topic)));
+          denied.forEach(topic -> response.responses().add(denyProduce(request, topic)));
         });
   }
 
-  private TopicProduceResponse denyProduce(TopicProduceData topic) {
+  private TopicProduceResponse denyProduce(KafkaRequest request, TopicProduceData topic) {
     TopicProduceResponse result = new TopicProduceResponse().setName(topic.name());
     for (var partition : topic.partitionData()) {
       result
@@ -95,7 +95,7 @@ final class RecordGuards {
               new PartitionProduceResponse()
                   .setIndex(partition.index())
                   .setBaseOffset(-1)
-                  .setErrorCode(guards.denyTopic()));
+                  .setErrorCode(guards.denyTopic(request)));
     }
     return result;
   }
@@ -104,7 +104,7 @@ final class RecordGuards {
     if (!request.getPermissions().isAllowedOnAny(WRITE, Resource.STREAM)) {
       request.respond(
           new InitProducerIdResponseData()
-              .setErrorCode(guards.denyCluster())
+              .setErrorCode(guards.denyCluster(request))
               .setProducerEpoch((short) -1));
     }
   }
@@ -132,7 +132,7 @@ final class RecordGuards {
     for (FetchableTopicResponse topic : response.responses()) {
       // The rule may have been removed while the fetch waited for records.
       if (!canFetch(request, topic.topic(), topic.topicId())) {
-        topic.partitions().replaceAll(partition -> denyFetch(partition.partitionIndex()));
+        topic.partitions().replaceAll(partition -> denyFetch(request, partition.partitionIndex()));
       }
       for (PartitionData partition : topic.partitions()) {
         sizeBytes += partition.records().sizeInBytes();
@@ -147,7 +147,7 @@ final class RecordGuards {
                   .setTopicId(topic.topicId())
                   .setPartitions(
                       topic.partitions().stream()
-                          .map(query -> denyFetch(query.partition()))
+                          .map(query -> denyFetch(request, query.partition()))
                           .toList()));
     }
     response.setThrottleTimeMs(quotas.chargeRead(request, sizeBytes));
@@ -162,10 +162,10 @@ final class RecordGuards {
     return stream == null || isStreamAllowed(request, READ, stream.name());
   }
 
-  private PartitionData denyFetch(int partitionIndex) {
+  private PartitionData denyFetch(KafkaRequest request, int partitionIndex) {
     return new PartitionData()
         .setPartitionIndex(partitionIndex)
-        .setErrorCode(guards.denyTopic())
+        .setErrorCode(guards.denyTopic(request))
         .setHighWatermark(-1)
         .setRecords(MemoryRecords.EMPTY);
   }
@@ -184,7 +184,7 @@ final class RecordGuards {
                   .add(
                       new ListOffsetsPartitionResponse()
                           .setPartitionIndex(partition.partitionIndex())
-                          .setErrorCode(guards.denyTopic()));
+                          .setErrorCode(guards.denyTopic(request)));
             }
             response.topics().add(result);
           }
@@ -205,7 +205,7 @@ final class RecordGuards {
                   .add(
                       new EpochEndOffset()
                           .setPartition(partition.partition())
-                          .setErrorCode(guards.denyTopic()));
+                          .setErrorCode(guards.denyTopic(request)));
             }
             response.topics().add(result);
           }
@@ -227,7 +227,7 @@ final class RecordGuards {
                       new DeleteRecordsPartitionResult()
                           .setPartitionIndex(partition.partitionIndex())
                           .setLowWatermark(-1)
-                          .setErrorCode(guards.denyTopic()));
+                          .setErrorCode(guards.denyTopic(request)));
             }
             response.topics().add(result);
           }

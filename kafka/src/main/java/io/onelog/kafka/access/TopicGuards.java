@@ -119,7 +119,7 @@ final class TopicGuards {
     return new MetadataResponseTopic()
         .setName(needsName ? "" : topic.name())
         .setTopicId(topic.topicId())
-        .setErrorCode(guards.denyTopic());
+        .setErrorCode(guards.denyTopic(request));
   }
 
   /** Every authenticated client learns the brokers from Metadata anyway. */
@@ -148,7 +148,7 @@ final class TopicGuards {
                 .add(
                     new CreatableTopicResult()
                         .setName(topic.name())
-                        .setErrorCode(guards.denyTopic())
+                        .setErrorCode(guards.denyTopic(request))
                         .setErrorMessage("no rule allows you to manage this stream"));
           }
           for (CreatableTopic topic : deniedTemplates) {
@@ -157,7 +157,7 @@ final class TopicGuards {
                 .add(
                     new CreatableTopicResult()
                         .setName(topic.name())
-                        .setErrorCode(guards.denyCluster())
+                        .setErrorCode(guards.denyCluster(request))
                         .setErrorMessage("an MQTT template needs a rule to manage the cluster"));
           }
         });
@@ -187,7 +187,7 @@ final class TopicGuards {
                     new DeletableTopicResult()
                         .setName(topic.name())
                         .setTopicId(topic.topicId())
-                        .setErrorCode(guards.denyTopic()));
+                        .setErrorCode(guards.denyTopic(request)));
           }
         });
   }
@@ -215,7 +215,7 @@ final class TopicGuards {
                 .add(
                     new CreatePartitionsTopicResult()
                         .setName(topic.name())
-                        .setErrorCode(guards.denyTopic()));
+                        .setErrorCode(guards.denyTopic(request)));
           }
         });
   }

@@ -90,6 +90,7 @@ public final class ApiRegistry {
     }
     RequestGuard<ApiMessage> guard = guardsByBodyType.get(api.bodyType());
     if (guard != null) {
+      request.recordRuleFreshness();
       guard.authorizeRequest(request, body);
     } else if (!request.getPermissions().isUnrestricted()) {
       request.closeConnection(KafkaCloseReason.UNAUTHORIZED_REQUEST, "api=" + api.key());

@@ -167,7 +167,8 @@ final class ClientAuthentication {
               if (result == Refused.UNAVAILABLE) {
                 // Clients give up after an error code, but retry after a closed connection.
                 connection.close(
-                    KafkaCloseReason.AUTHENTICATION_OVERLOADED, "too many password checks");
+                    KafkaCloseReason.AUTHENTICATION_OVERLOADED,
+                    "too many password checks, or the node does not reach the controller");
               } else if (result == Refused.BAD_CREDENTIALS) {
                 sendFailure.run();
                 connection.close(

@@ -17,6 +17,8 @@ public enum KafkaCloseReason {
   CREDENTIAL_REVOKED,
   /** The API has no guard, and the client is not an administrator. */
   UNAUTHORIZED_REQUEST,
+  /** Rules that may be outdated have denied a request. */
+  STALE_RULES,
   CONNECTION_LIMIT,
   MEMORY_LIMIT,
   IDLE_TIMEOUT

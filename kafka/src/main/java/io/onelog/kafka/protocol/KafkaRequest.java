@@ -33,6 +33,8 @@ public final class KafkaRequest {
   private @Nullable Consumer<ApiMessage> responseEditor;
   private @Nullable Consumer<ApiMessage> responseListener;
   private boolean ended;
+  private boolean hasStaleRules;
+  private boolean isDenied;
 
   // Confined to the connection's loop.
   private int memoryBytes;
@@ -154,7 +156,22 @@ public final class KafkaRequest {
     if (responseEditor != null) {
       responseEditor.accept(body);
     }
-    completeWith(body);
+    if (isDenied && hasStaleRules) {
+      // Clients give up after an authorization error, but retry after a closed connection.
+      closeConnection(KafkaCloseReason.STALE_RULES, "the node does not reach the controller");
+    } else {
+      completeWith(body);
+    }
+  }
+
+  /** Records that the response has an authorization error. */
+  public void markDenied() {
+    isDenied = true;
+  }
+
+  /** Call it just before the guard. */
+  void recordRuleFreshness() {
+    hasStaleRules = permissions != null && !permissions.isUpToDate();
   }
 
   /** Completes the request. It gets no response unless {@link #respond} supplied one. */

@@ -193,7 +193,7 @@ public final class KafkaCluster {
       List<StorageNode> shardLoops,
       KafkaConfig config,
       boolean authenticates) {
-    MutableMetadataView view = new MutableMetadataView();
+    MutableMetadataView view = new MutableMetadataView(node.getClient()::isUpToDate);
     node.getClient().addListener(view::publish);
     MutableMetadataView.follow(shardLoops.getLast().replication().getReadableView(), node.process())
         .addListener(

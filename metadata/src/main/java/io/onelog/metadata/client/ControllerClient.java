@@ -77,6 +77,10 @@ public final class ControllerClient implements MetadataClient {
   private long lastUpdateNanos;
   private long confirmedHeartbeatNanos;
   private volatile long leaseEndNanos = Long.MIN_VALUE;
+
+  /** Another loop may still have an older image, from before the lease last lapsed. */
+  private volatile long leaseStartVersion;
+
   private boolean needsSnapshot = true;
   private long registeredIncarnation;
   private boolean isRegistering;
@@ -172,8 +176,8 @@ public final class ControllerClient implements MetadataClient {
   }
 
   @Override
-  public boolean isUpToDate() {
-    return loop.getMonotonicNanos() < leaseEndNanos;
+  public boolean isUpToDate(long imageVersion) {
+    return loop.getMonotonicNanos() < leaseEndNanos && imageVersion >= leaseStartVersion;
   }
 
   @Override
@@ -410,6 +414,9 @@ public final class ControllerClient implements MetadataClient {
   /** The lease counts from the heartbeat, because its answer may have waited in a socket. */
   private void renewLease() {
     if (isRegistered() && getMetadata().getVersion() == received.getVersion()) {
+      if (loop.getMonotonicNanos() >= leaseEndNanos) {
+        leaseStartVersion = received.getVersion();
+      }
       leaseEndNanos = confirmedHeartbeatNanos + config.failureTimeout().toNanos();
     }
   }

@@ -91,8 +91,8 @@ final class LoopMetadataClient implements MetadataClient {
   }
 
   @Override
-  public boolean isUpToDate() {
-    return mainClient.isUpToDate();
+  public boolean isUpToDate(long version) {
+    return mainClient.isUpToDate(version);
   }
 
   @Override

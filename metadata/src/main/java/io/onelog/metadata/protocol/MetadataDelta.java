@@ -3,10 +3,12 @@ package io.onelog.metadata.protocol;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.AddedIn;
 import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamDeletion;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.access.AccessControl;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes the new and changed nodes
  * @param streams the new streams, and those whose settings or shard count changed
  * @param shards the changed shards of the other streams
+ * @param recentDeletions null if they did not change
  */
 public record MetadataDelta(
     long version,
@@ -36,7 +39,8 @@ public record MetadataDelta(
     List<NodeInfo> nodes,
     List<StreamInfo> streams,
     Map<ShardId, ShardInfo> shards,
-    List<Integer> deletedStreamIds) {
+    List<Integer> deletedStreamIds,
+    @AddedIn(formatVersion = 5) @Nullable List<StreamDeletion> recentDeletions) {
 
   /** Returns the delta that turns {@code base} into {@code target}. */
   public static MetadataDelta between(ClusterMetadata base, ClusterMetadata target) {
@@ -71,7 +75,10 @@ public record MetadataDelta(
         target.getNodes().stream().filter(node -> !node.equals(base.getNode(node.id()))).toList(),
         streams,
         shards,
-        base.getStreams().stream().map(StreamInfo::id).filter(target::isStreamDeleted).toList());
+        base.getStreams().stream().map(StreamInfo::id).filter(target::isStreamDeleted).toList(),
+        target.getRecentDeletions().equals(base.getRecentDeletions())
+            ? null
+            : target.getRecentDeletions());
   }
 
   public MetadataDelta withStreams(List<StreamInfo> newStreams) {
@@ -85,7 +92,8 @@ public record MetadataDelta(
         nodes,
         newStreams,
         shards,
-        deletedStreamIds);
+        deletedStreamIds,
+        recentDeletions);
   }
 
   /** Returns the target image, with {@code controllerId} as its controller. */
@@ -120,6 +128,7 @@ public record MetadataDelta(
         accessControl == null ? base.getAccessControl() : accessControl,
         newMembership,
         newNodes.values(),
-        newStreams.values());
+        newStreams.values(),
+        recentDeletions == null ? base.getRecentDeletions() : recentDeletions);
   }
 }

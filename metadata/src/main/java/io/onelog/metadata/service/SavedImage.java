@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 final class SavedImage {
   private static final Logger LOG = LoggerFactory.getLogger(SavedImage.class);
   private static final String PATH = "metadata-image";
-  private static final VersionedCodec<Contents> CODEC = new VersionedCodec<>(Contents.class, 4);
+  private static final VersionedCodec<Contents> CODEC = new VersionedCodec<>(Contents.class, 4, 5);
 
   /**
    * The file's payload.

@@ -14,6 +14,7 @@ import io.onelog.metadata.GroupSize;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamDeletion;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.VoterSet;
@@ -24,12 +25,15 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The controller's tables. It builds an immutable image of them at most once per change. */
 final class ControllerState {
   private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
       new VersionedCodec<>(Snapshot.class, 3, 5);
+
+  private static final int MAX_RECENT_DELETIONS = 256;
 
   /** The index of the last applied log entry. */
   long version;
@@ -64,6 +68,7 @@ final class ControllerState {
   private final SortedMap<String, GroupInfo> groups = new TreeMap<>();
   private ClusterMembership membership = ClusterMembership.EMPTY;
   private int nextStreamId;
+  private List<StreamDeletion> recentDeletions = List.of();
   private AccessControl accessControl = AccessControl.INITIAL;
   private long metadataVersion;
   private long brokersVersion;
@@ -93,7 +98,8 @@ final class ControllerState {
       @AddedIn(formatVersion = 4) long retiredProducerIdLimit,
       @AddedIn(formatVersion = 4) long activityTimeMs,
       @AddedIn(formatVersion = 4) byte[] deletedStreamNames,
-      @AddedIn(formatVersion = 5) long retiredIncarnation) {}
+      @AddedIn(formatVersion = 5) long retiredIncarnation,
+      @AddedIn(formatVersion = 5) List<StreamDeletion> recentDeletions) {}
 
   static ControllerState decodeSnapshot(byte[] bytes) {
     Snapshot snapshot = SNAPSHOT_CODEC.decode(bytes);
@@ -115,6 +121,7 @@ final class ControllerState {
     state.deletedStreamNames = new DeletedStreamNames(snapshot.deletedStreamNames());
     state.retiredProducerIdLimit = snapshot.retiredProducerIdLimit();
     state.retiredIncarnation = snapshot.retiredIncarnation();
+    state.recentDeletions = snapshot.recentDeletions();
     state.accessControl = snapshot.accessControl();
     state.membership = snapshot.membership();
     return state;
@@ -142,7 +149,8 @@ final class ControllerState {
             retiredProducerIdLimit,
             activityTimeMs,
             deletedStreamNames.toByteArray(),
-            retiredIncarnation);
+            retiredIncarnation,
+            recentDeletions);
     return () -> SNAPSHOT_CODEC.encode(snapshot);
   }
 
@@ -250,6 +258,17 @@ final class ControllerState {
     invalidateMetadata();
   }
 
+  /** Adds {@code stream}, which has just been removed, to the recent deletions. */
+  void recordDeletion(StreamInfo stream) {
+    int number = nextStreamId - streams.listStreams().size();
+    recentDeletions =
+        Stream.concat(
+                recentDeletions.stream().skip(recentDeletions.size() / MAX_RECENT_DELETIONS),
+                Stream.of(new StreamDeletion(number, stream.id(), stream.config().template())))
+            .toList();
+    invalidateMetadata();
+  }
+
   @Nullable ShardInfo getShard(ShardId shardId) {
     return streams.getShard(shardId);
   }
@@ -322,7 +341,8 @@ final class ControllerState {
         accessControl,
         membership,
         nodes.values(),
-        includedStreams);
+        includedStreams,
+        recentDeletions);
   }
 
   private void invalidateMetadata() {

@@ -81,6 +81,9 @@ final class StreamRules {
           "stream '" + stream.name() + "' stores every unmatched MQTT topic and cannot be deleted");
     }
     state.removeStream(stream.id());
+    if (state.rulesVersion >= 5 && !stream.config().template().equals(TopicTemplate.NONE)) {
+      state.recordDeletion(stream);
+    }
     GroupRules.removeStream(state, stream);
     if (command.retiresLeaderEpochs()) {
       state.deletedStreamNames.addName(stream.name());

@@ -161,6 +161,7 @@ public final class ClusterMetadataBuilder {
         accessControl,
         membership,
         nodes.values(),
-        streams.values());
+        streams.values(),
+        List.of());
   }
 }

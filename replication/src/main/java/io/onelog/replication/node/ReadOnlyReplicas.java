@@ -18,11 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadOnlyReplicas {
   private final ReplicationContext context;
-  private final MutableMetadataView view = new MutableMetadataView();
+  private final MutableMetadataView view;
   private ReplicaTable replicas = new ReplicaTable();
 
   ReadOnlyReplicas(ReplicationContext context) {
     this.context = context;
+    view = new MutableMetadataView(context.getMetadataClient()::isUpToDate);
   }
 
   /** See {@link io.onelog.replication.ReadableReplicas#getReadableView}. */

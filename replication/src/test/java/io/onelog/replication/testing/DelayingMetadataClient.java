@@ -61,8 +61,8 @@ final class DelayingMetadataClient implements MetadataClient {
   }
 
   @Override
-  public boolean isUpToDate() {
-    return client.isUpToDate();
+  public boolean isUpToDate(long version) {
+    return client.isUpToDate(version);
   }
 
   @Override

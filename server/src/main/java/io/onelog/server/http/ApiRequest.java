@@ -54,6 +54,12 @@ public final class ApiRequest {
     if (permission != Permission.NONE
         && permission != Permission.AUTHENTICATED
         && !caller.isAllowed(permission, resource)) {
+      if (!caller.isUpToDate()) {
+        throw new ApiException(
+            Code.UNAVAILABLE,
+            "cannot confirm the permission '%s' of user '%s': the node does not reach the controller"
+                .formatted(permission.formatRule(resource), caller.getName()));
+      }
       throw new ApiException(
           Code.FORBIDDEN,
           "user '%s' lacks the permission '%s'"

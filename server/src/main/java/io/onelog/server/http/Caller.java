@@ -35,4 +35,9 @@ public interface Caller {
    * @param resource the name of a stream, group or client; empty for all of them
    */
   boolean isAllowed(Permission permission, String resource);
+
+  /** Returns whether a denial by {@link #isAllowed} may be final. */
+  default boolean isUpToDate() {
+    return true;
+  }
 }

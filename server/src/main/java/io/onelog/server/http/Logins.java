@@ -30,6 +30,11 @@ public final class Logins {
     }
 
     @Override
+    public boolean isUpToDate() {
+      return caller.isUpToDate();
+    }
+
+    @Override
     public boolean isAllowed(Permission permission, String resource) {
       return caller.isAllowed(permission, resource);
     }

@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 /** Authenticates HTTP requests as the controller's users, by password or else by certificate. */
 public final class UserHttpAuthenticator implements HttpAuthenticator {
   private final MainLoop mainLoop;
+  private final MetadataView metadata;
   private final UserAuthenticator users;
 
   /** Request threads check rules under its lock, so that they need not wait for the main loop. */
@@ -26,6 +27,7 @@ public final class UserHttpAuthenticator implements HttpAuthenticator {
   /** Call it on the main loop, to which {@code metadata} and {@code users} are confined. */
   public UserHttpAuthenticator(MainLoop mainLoop, MetadataView metadata, UserAuthenticator users) {
     this.mainLoop = mainLoop;
+    this.metadata = metadata;
     this.users = users;
     latestMetadata = metadata.getMetadata();
     metadata.addListener(image -> latestMetadata = image);
@@ -46,8 +48,8 @@ public final class UserHttpAuthenticator implements HttpAuthenticator {
       case AuthenticationResult.Refused.UNAVAILABLE ->
           throw new ApiException(
               Code.UNAVAILABLE,
-              "cannot check credentials now: the node has not reached the controller since it"
-                  + " started, or too many password checks are waiting");
+              "cannot check credentials now: the node does not reach the controller,"
+                  + " or too many password checks are waiting");
     };
   }
 
@@ -81,6 +83,11 @@ public final class UserHttpAuthenticator implements HttpAuthenticator {
     @Override
     public String getName() {
       return principal.name();
+    }
+
+    @Override
+    public boolean isUpToDate() {
+      return metadata.isUpToDate(latestMetadata.getVersion());
     }
 
     @Override

@@ -21,7 +21,8 @@ public class ClusterMember {
 
   final SimulatedProcess process;
   final NetworkMessenger messenger;
-  final MutableMetadataView metadataView = new MutableMetadataView();
+  boolean isMetadataStale;
+  final MutableMetadataView metadataView = new MutableMetadataView(_ -> !isMetadataStale);
 
   /** The messages that the session classes of this process have sent, and their elements. */
   final Map<Class<?>, Long> messageCounts = new HashMap<>();

@@ -3,6 +3,7 @@ package io.onelog.session.testing;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
 import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.server.retained.ReplacedMessages;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.shard.DeletionOffsetSource;
@@ -19,6 +20,7 @@ final class InMemoryRetainedShard
   InMemoryRetainedShard(InMemoryShard shard) {
     this.shard = shard;
     this.table = new RetainedTable(shard.template);
+    table.getReplacedMessages().setCapacity(new ReplacedMessages.Capacity());
   }
 
   @Override

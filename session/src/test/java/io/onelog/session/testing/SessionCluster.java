@@ -67,7 +67,6 @@ public final class SessionCluster {
   private final InMemoryStreams streams = new InMemoryStreams(shards, latestView);
   private final List<StorageNode> nodes = new ArrayList<>();
   private final List<Gateway> gateways = new ArrayList<>();
-  private int staleNodeId = -1;
 
   public SessionCluster() {
     this(1, SessionConfig.DEFAULT);
@@ -259,7 +258,7 @@ public final class SessionCluster {
 
   /** Withholds later metadata from storage node {@code nodeId}, or from none if that is -1. */
   public void setStaleNode(int nodeId) {
-    staleNodeId = nodeId;
+    IntStream.range(0, nodes.size()).forEach(id -> nodes.get(id).isMetadataStale = id == nodeId);
     publishMetadata();
   }
 
@@ -362,7 +361,7 @@ public final class SessionCluster {
     ClusterMetadata image = metadata.build();
     latestView.publish(image);
     getMembers()
-        .filter(member -> member.messenger.getLocalEndpoint().nodeId() != staleNodeId)
+        .filter(member -> !member.isMetadataStale)
         .forEach(member -> member.process.execute(() -> member.metadataView.publish(image)));
   }
 

@@ -53,6 +53,11 @@ public final class StreamInterests {
     return interests.get(streamId);
   }
 
+  /** Returns the interest in the catch-all stream, unless that is not known yet. */
+  public @Nullable StreamInterest findCatchAll() {
+    return interests.values().stream().filter(StreamInterest::isCatchAll).findFirst().orElse(null);
+  }
+
   /** Returns the id below which every stream is either known or deleted. */
   public int getNextStreamId() {
     return nextStreamId;

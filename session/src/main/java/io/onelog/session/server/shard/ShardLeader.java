@@ -102,7 +102,14 @@ public final class ShardLeader {
             new DeliveryGuard(context, state, this::evictConnection));
     members =
         new ShareMembers(
-            context, state, log, attachments, policy, dispatcher::dispatchAfterCommit, leaderEpoch);
+            context,
+            state,
+            log,
+            attachments,
+            policy,
+            dispatcher::dispatchAfterCommit,
+            this::evictConnection,
+            leaderEpoch);
     groups = new ShareGroups(context, replica, state, log, cursors, policy);
     inboxRouter =
         new InboxRouter(

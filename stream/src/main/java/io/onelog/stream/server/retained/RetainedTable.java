@@ -9,7 +9,6 @@ import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.mapping.RecordDecoder;
-import io.onelog.stream.mapping.TopicFilter;
 import io.onelog.stream.record.BatchValidator;
 import io.onelog.stream.record.RecordReader;
 import java.util.ArrayDeque;
@@ -149,8 +148,22 @@ public final class RetainedTable {
     }
   }
 
+  /**
+   * Removes the messages of {@code topics} below {@code checkedOffset}, which a newer stream has
+   * superseded.
+   */
+  @TypeId(20)
+  public record Supersession(long endOffset, long checkedOffset, List<String> topics)
+      implements Change {
+    @Override
+    public long getOffset() {
+      return endOffset - 1;
+    }
+  }
+
   private final NavigableMap<Integer, Transfer> transfersByStreamId = new TreeMap<>();
   private final Tombstones tombstones = new Tombstones();
+  private final ReplacedMessages replaced = new ReplacedMessages();
   private final NavigableMap<String, Stored> messagesByTopic = new TreeMap<>();
   private final Long2ObjectHashMap<Stored> messagesByOffset = new Long2ObjectHashMap<>();
   private final NavigableSet<Stored> expiringMessages =
@@ -181,12 +194,24 @@ public final class RetainedTable {
     return usage.getTotalBytes();
   }
 
+  public ReplacedMessages getReplacedMessages() {
+    return replaced;
+  }
+
   public Tombstones getTombstones() {
     return tombstones;
   }
 
   public boolean hasMessage(String topic) {
     return messagesByTopic.containsKey(topic);
+  }
+
+  /** Returns up to {@code maxCount} topics that sort behind {@code afterTopic}. */
+  public List<String> listTopicsAfter(String afterTopic, int maxCount) {
+    return Stream.iterate(
+            messagesByTopic.higherKey(afterTopic), Objects::nonNull, messagesByTopic::higherKey)
+        .limit(maxCount)
+        .toList();
   }
 
   public boolean hasExpiryBefore(long timeMs) {
@@ -331,7 +356,8 @@ public final class RetainedTable {
    * returns false. Only topics that start with the filter's literal prefix are examined.
    *
    * @param afterTopic where an earlier scan stopped, or the empty string
-   * @param endOffset messages from this offset on are left out
+   * @param endOffset each topic has its last message below this offset, unless {@link
+   *     ReplacedMessages} has evicted it
    * @param maxTopicCount the most topics to examine, which bounds the time on the loop
    * @return the {@code afterTopic} of the next scan, or null if no topic remains
    */
@@ -341,29 +367,13 @@ public final class RetainedTable {
       long endOffset,
       int maxTopicCount,
       Predicate<RetainedMessage> visitor) {
-    String prefix = TopicFilter.getLiteralPrefix(filter);
-    boolean hasWildcard = !prefix.equals(filter);
-    NavigableMap<String, Stored> candidates =
-        afterTopic.isEmpty()
-            ? messagesByTopic.tailMap(prefix, true)
-            : messagesByTopic.tailMap(afterTopic, false);
-    int topicCount = 0;
-    String lastTopic = null;
-    for (Stored stored : candidates.values()) {
-      if (!(hasWildcard ? stored.topic().startsWith(prefix) : stored.topic().equals(prefix))) {
-        return null;
-      }
-      if (lastTopic != null) {
-        return lastTopic;
-      }
-      boolean isSelected =
-          stored.offset() < endOffset && TopicFilter.matches(filter, stored.topic());
-      if ((isSelected && !visitor.test(MESSAGE_CODEC.decode(stored.encoded())))
-          || ++topicCount >= maxTopicCount) {
-        lastTopic = stored.topic();
-      }
-    }
-    return null;
+    return replaced.scanMessages(
+        messagesByTopic,
+        filter,
+        afterTopic,
+        endOffset,
+        maxTopicCount,
+        stored -> visitor.test(MESSAGE_CODEC.decode(stored.encoded())));
   }
 
   /** Returns the committed messages below {@code endOffset}, in the order of their topics. */
@@ -452,6 +462,7 @@ public final class RetainedTable {
     return switch (change) {
       case Update update -> applyUpdate(update);
       case Removal removal -> {
+        replaced.withdrawVersions(removal.endOffset());
         listTopics(removal).stream()
             .filter(messagesByTopic::containsKey)
             .forEach(topic -> deleteTopic(topic, removal));
@@ -473,6 +484,11 @@ public final class RetainedTable {
         removeTransferredMessages(removal.streamId());
         yield true;
       }
+      case Supersession(long _, long checkedOffset, List<String> topics) -> {
+        removeMessages(
+            topics.stream().map(messagesByTopic::get).filter(Objects::nonNull), checkedOffset);
+        yield true;
+      }
       case PendingTombstone tombstone -> {
         tombstones.addTombstone(tombstone);
         yield true;
@@ -487,11 +503,15 @@ public final class RetainedTable {
   private void removeTransferredMessages(int streamId) {
     Transfer transfer = transfersByStreamId.remove(streamId);
     if (transfer != null) {
-      findMessages(transfer.template())
-          .filter(stored -> stored.offset() < transfer.endOffset())
-          .toList()
-          .forEach(stored -> removeMessage(stored.topic()));
+      removeMessages(findMessages(transfer.template()), transfer.endOffset());
     }
+  }
+
+  private void removeMessages(Stream<Stored> messages, long endOffset) {
+    messages
+        .filter(stored -> stored.offset() < endOffset)
+        .toList()
+        .forEach(stored -> removeMessage(stored.topic()));
   }
 
   private List<String> listTopics(Removal removal) {
@@ -515,6 +535,7 @@ public final class RetainedTable {
   /** A message that does not fit still removes its predecessor, which would otherwise be stale. */
   private boolean applyUpdate(Update change) {
     Stored stored = change.stored();
+    replaced.addVersion(messagesByTopic.get(stored.topic()), stored.offset());
     removeMessage(stored.topic());
     reclaimExpiredBytes(change);
     if (stored.encoded().length == 0) {

@@ -1,6 +1,7 @@
 package io.onelog.stream.server.shard;
 
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.StreamDeletion;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.Replica;
@@ -62,6 +63,7 @@ final class RetainedTransfers {
         logChange(endOffset -> new RetainedTable.TransferRemoval(endOffset, streamId));
       }
     }
+    metadata.getRecentDeletions().forEach(this::logDeletionIfNew);
     for (StreamInfo stream : metadata.getStreams()) {
       TopicTemplate template = stream.config().template();
       if (stream.id() >= firstUncheckedStreamId
@@ -73,6 +75,20 @@ final class RetainedTransfers {
       }
     }
     firstUncheckedStreamId = metadata.getNextStreamId();
+  }
+
+  /** Covers a stream that was created and deleted while this shard could log nothing. */
+  private void logDeletionIfNew(StreamDeletion deletion) {
+    if (deletion.number() <= state.getDeletionNumber()) {
+      return;
+    }
+    if (state.getRetainedTable().hasTopicOf(deletion.template())) {
+      logChange(
+          endOffset ->
+              new RetainedTable.Transfer(endOffset, deletion.streamId(), deletion.template()));
+      logChange(endOffset -> new RetainedTable.TransferRemoval(endOffset, deletion.streamId()));
+    }
+    state.getMutator().setDeletionNumber(deletion.number(), appender.getOpenEntry().changes());
   }
 
   private void logChange(LongFunction<RetainedTable.Change> createChange) {

@@ -13,6 +13,7 @@ import io.onelog.stream.mapping.TopicResolver;
 import io.onelog.stream.protocol.InheritanceRequest;
 import io.onelog.stream.protocol.InheritanceResponse;
 import io.onelog.stream.protocol.ShardBatch;
+import io.onelog.stream.protocol.SupersessionQuery;
 import io.onelog.stream.protocol.WriteFrameBatcher;
 import io.onelog.stream.protocol.WriteRequest;
 import io.onelog.stream.protocol.WriteResponse;
@@ -24,6 +25,7 @@ import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.compaction.Compactor;
+import io.onelog.stream.server.retained.ReplacedMessages;
 import io.onelog.stream.server.shard.ShardMetrics.ShardBatchRefusal;
 import io.onelog.stream.server.shard.StreamShard.Leadership;
 import io.onelog.transport.Endpoint;
@@ -80,6 +82,7 @@ public final class ShardServer {
             messenger,
             responses,
             compactor,
+            new ReplacedMessages.Capacity(),
             new ShardBudgets(view, environment));
     this.view = view;
     this.nodeId = messenger.getLocalEndpoint().nodeId();
@@ -90,6 +93,8 @@ public final class ShardServer {
     messenger.register(WriteRequest.class, this::onRequest);
     messenger.register(InheritanceRequest.class, this::onInheritanceRequest);
     messenger.register(InheritanceResponse.class, (_, response) -> onInheritanceResponse(response));
+    messenger.register(SupersessionQuery.class, this::onSupersessionQuery);
+    messenger.register(SupersessionQuery.Reply.class, (_, reply) -> onSupersessionReply(reply));
     replicas.addCommitListener(_ -> responses.sendAll());
   }
 
@@ -213,6 +218,31 @@ public final class ShardServer {
     Leadership leadership = findLeadership(response.request().shard());
     if (leadership != null) {
       leadership.tombstoneCollector().onResponse(response);
+    }
+  }
+
+  /** The table holds only committed changes, so even a deposed leader's answer is true. */
+  private void onSupersessionQuery(Endpoint sender, SupersessionQuery query) {
+    Replica replica = replicas.getReplica(query.shard());
+    if (replica != null
+        && replica.isLeader()
+        && replica.getStateMachine() instanceof StreamShard shard) {
+      List<String> topics =
+          query.topics().stream().filter(shard.getRetainedTable()::hasChangedTopic).toList();
+      if (!topics.isEmpty()) {
+        context
+            .messenger()
+            .send(
+                sender,
+                new SupersessionQuery.Reply(query.catchAllShard(), query.commitOffset(), topics));
+      }
+    }
+  }
+
+  private void onSupersessionReply(SupersessionQuery.Reply reply) {
+    Leadership leadership = findLeadership(reply.catchAllShard());
+    if (leadership != null) {
+      leadership.supersededMessages().onReply(reply);
     }
   }
 

@@ -123,6 +123,11 @@ final class StateMutator {
     logAndApply(StateChanges.writeDeletionOffset(streamId, offset, scratch.clear()), log);
   }
 
+  void setDeletionNumber(int number, WireWriter log) {
+    logAndApply(
+        StateChanges.startChange(StateChanges.DELETION_NUMBER, number, scratch.clear()), log);
+  }
+
   void changeRetainedTransfer(RetainedTable.Change change, WireWriter log) {
     logAndApply(StateChanges.writeRetainedTransfer(change, scratch.clear()), log);
   }

@@ -48,7 +48,8 @@ final class StreamShard
       RetainedQuota retainedQuota,
       RetainedTransfers retainedTransfers,
       TombstoneCollector tombstoneCollector,
-      RetainedExpirer retainedExpirer) {}
+      RetainedExpirer retainedExpirer,
+      SupersededMessageRemover supersededMessages) {}
 
   private record RemovalWaiter(Consumer<Boolean> callback) implements CommitWaiter {
     @Override
@@ -195,9 +196,12 @@ final class StreamShard
             quota,
             transfers,
             new TombstoneCollector(context, replica, state, appender),
-            new RetainedExpirer(context.loop(), replica, state, appender));
+            new RetainedExpirer(context.loop(), replica, state, appender),
+            new SupersededMessageRemover(context, replica, state, appender));
+    state.getRetainedTable().getReplacedMessages().setCapacity(context.replacedCapacity());
     leadership.tombstoneCollector().startCollectionIfDue();
     leadership.retainedExpirer().scheduleCheckIfNeeded();
+    leadership.supersededMessages().scheduleQueryIfNeeded();
     updateRetainedTransfers();
     leadershipListener.accept(leadership);
   }
@@ -210,6 +214,7 @@ final class StreamShard
       leadershipListener.accept(null);
       lost.tombstoneCollector().endCollection();
       lost.retainedExpirer().close();
+      lost.supersededMessages().close();
       lost.appender().abortWaiters();
     }
   }
@@ -224,6 +229,7 @@ final class StreamShard
     if (leadership != null && state.usesRetainedTable()) {
       leadership.tombstoneCollector().startCollectionIfDue();
       leadership.retainedExpirer().scheduleCheckIfNeeded();
+      leadership.supersededMessages().scheduleQueryIfNeeded();
     }
     updateRetainedTransfers();
   }
@@ -281,6 +287,7 @@ final class StreamShard
   public void close() {
     if (leadership != null) {
       leadershipListener.accept(null);
+      leadership.supersededMessages().close();
     }
     accounts.close();
   }

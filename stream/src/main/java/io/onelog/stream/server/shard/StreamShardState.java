@@ -38,6 +38,7 @@ final class StreamShardState {
   private final SortedMap<Integer, Long> deletionOffsets = new TreeMap<>();
   private final StateMutator mutator = new StateMutator(this);
   private CompactionState compaction = CompactionState.EMPTY;
+  private long deletionNumber;
   private boolean usesRetainedTable;
   private boolean hasSizeChange = true;
 
@@ -149,6 +150,10 @@ final class StreamShardState {
     return deletionOffsets;
   }
 
+  long getDeletionNumber() {
+    return deletionNumber;
+  }
+
   CompactionState getCompaction() {
     return compaction;
   }
@@ -222,6 +227,7 @@ final class StreamShardState {
       case StateChanges.PRODUCER_ADOPTED -> producers.adoptProducer(id);
       case StateChanges.PRODUCER_EXPIRED -> producers.expireProducer(id);
 
+      case StateChanges.DELETION_NUMBER -> deletionNumber = id;
       case StateChanges.DELETION_OFFSET ->
           deletionOffsets.put((int) id, input.readUnsignedVarint());
       case StateChanges.APPEND_TIME -> {}
@@ -285,6 +291,9 @@ final class StreamShardState {
     }
     for (AppendTimes.Range range : appendTimes.listRanges()) {
       StateChanges.writeAppendRange(range, 0, log);
+    }
+    if (deletionNumber != 0) {
+      StateChanges.startChange(StateChanges.DELETION_NUMBER, deletionNumber, log);
     }
     deletionOffsets.forEach((id, offset) -> StateChanges.writeDeletionOffset(id, offset, log));
     if (compaction.getLatestIndex().endOffset() > 0) {

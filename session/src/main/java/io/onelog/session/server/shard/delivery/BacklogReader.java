@@ -150,7 +150,8 @@ public final class BacklogReader<T extends InboxOwner> {
         Math.min(MAX_CONCURRENT_READS, Math.min(freeCount, session.getBacklog().size()));
     BacklogCursor cursor =
         owner.getReadCount() < maxReadCount
-            ? owner.findIdleCursor(idle -> !deferUnavailableScan(owner, idle))
+            ? owner.findIdleCursor(
+                idle -> !deferUnavailableScan(owner, idle) && !deferBehindCatchAll(owner, idle))
             : null;
     if (cursor == null) {
       return;
@@ -174,6 +175,14 @@ public final class BacklogReader<T extends InboxOwner> {
       searchLog(owner, cursor, interest, findEndOffset(session, cursor), freeCount / maxReadCount);
     }
     refillInbox(owner);
+  }
+
+  private boolean deferBehindCatchAll(T owner, BacklogCursor cursor) {
+    boolean isBlocked = cursors.getTakeoverOrder().isBlocked(owner.session, cursor.source());
+    if (isBlocked) {
+      scheduleRefill(owner);
+    }
+    return isBlocked;
   }
 
   private boolean isScanBlocked(ShardId source) {

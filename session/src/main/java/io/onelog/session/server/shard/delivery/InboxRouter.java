@@ -202,7 +202,9 @@ public final class InboxRouter implements RouteTarget {
       metrics.offlineQos0Messages.increment();
       return;
     }
-    boolean hasRoom = policy.hasRoomForLiveRecord(session);
+    boolean hasRoom =
+        policy.hasRoomForLiveRecord(session)
+            && !cursors.getTakeoverOrder().isBlocked(session, source);
     if (hasRoom) {
       recipients.add(new SessionOperation.Recipient(session.getSessionId(), options));
     } else {

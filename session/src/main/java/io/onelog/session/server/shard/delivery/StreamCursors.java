@@ -47,6 +47,7 @@ public final class StreamCursors {
   private final Int2IntCounterMap pinCountsByStreamId = new Int2IntCounterMap(0);
   private final BudgetedJob barrierJob;
   private final BacklogRemover backlogRemover;
+  private final TakeoverOrder takeoverOrder;
 
   /** Repeats the barriers that found no offset at which to start reading some shard. */
   private List<Runnable> barrierRetries = new ArrayList<>();
@@ -60,9 +61,14 @@ public final class StreamCursors {
     this.interests = context.router().getInterests();
     this.state = state;
     this.log = log;
+    takeoverOrder = new TakeoverOrder(context);
     barrierJob = new BudgetedJob(context.loop(), this::completeNextBarrier);
     backlogRemover = new BacklogRemover(context.loop(), state, log, this::isUnused);
     state.getCursors().forEach((id, offsets) -> positionsByStreamId.put(id, offsets.clone()));
+  }
+
+  TakeoverOrder getTakeoverOrder() {
+    return takeoverOrder;
   }
 
   long @Nullable [] getPositions(int streamId) {
@@ -253,14 +259,12 @@ public final class StreamCursors {
    */
   private boolean isAwaitingCatchAll(int streamId) {
     List<Integer> deletedIds = interests.getDeletedBuiltInStreamIds();
-    return deletedIds.stream().anyMatch(positionsByStreamId::containsKey)
-        && interests.getInterests().stream()
-            .filter(StreamInterest::isCatchAll)
-            .anyMatch(
-                catchAll ->
-                    getPositions(catchAll.getStreamId()) == null
-                        && catchAll.hasSubscribers(state.getShardIndex())
-                        && (streamId == catchAll.getStreamId() || deletedIds.contains(streamId)));
+    StreamInterest catchAll = interests.findCatchAll();
+    return catchAll != null
+        && deletedIds.stream().anyMatch(positionsByStreamId::containsKey)
+        && getPositions(catchAll.getStreamId()) == null
+        && catchAll.hasSubscribers(state.getShardIndex())
+        && (streamId == catchAll.getStreamId() || deletedIds.contains(streamId));
   }
 
   /** Starts reading {@code catchAll} where the topics of the deleted built-in streams begin. */

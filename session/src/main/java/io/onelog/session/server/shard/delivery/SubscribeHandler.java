@@ -59,6 +59,21 @@ public final class SubscribeHandler {
 
   public void handleSubscribe(Attachment attachment, SessionRequest.Subscribe request) {
     Session session = attachment.session;
+    if (!context.access().isUpToDate()
+        && !request.subscriptions().stream()
+            .allMatch(
+                subscription -> context.access().canSubscribe(session, subscription.filter()))) {
+      context
+          .loop()
+          .schedule(
+              context.config().timeouts().heartbeatInterval(),
+              () -> {
+                if (attachment.isActive()) {
+                  handleSubscribe(attachment, request);
+                }
+              });
+      return;
+    }
     Set<String> newFilters = new HashSet<>();
     SubscriptionQuota quota =
         new SubscriptionQuota(

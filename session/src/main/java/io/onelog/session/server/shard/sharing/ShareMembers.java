@@ -46,6 +46,7 @@ public final class ShareMembers {
   private final AttachmentTable attachments;
   private final InboxPolicy policy;
   private final Consumer<Attachment> onEntriesAdded;
+  private final Consumer<Session> connectionEvictor;
   private final int leaderEpoch;
   private final CoalescingTimer reportTimer;
   private final BudgetedJob reportJob;
@@ -60,6 +61,9 @@ public final class ShareMembers {
   /** By member id, the SUBACK that waits until the group knows the member. */
   private final Map<Long, Runnable> joinWaiters = new HashMap<>();
 
+  /** The members that were connected and authorized at their last report. */
+  private final Set<Long> authorizedMemberIds = new HashSet<>();
+
   private long nextReportNumber;
   private long nextHeartbeatNanos;
   private Iterator<Membership> heartbeatMembers = Collections.emptyIterator();
@@ -72,6 +76,7 @@ public final class ShareMembers {
       AttachmentTable attachments,
       InboxPolicy policy,
       Consumer<Attachment> onEntriesAdded,
+      Consumer<Session> connectionEvictor,
       int leaderEpoch) {
     this.context = context;
     this.state = state;
@@ -79,6 +84,7 @@ public final class ShareMembers {
     this.attachments = attachments;
     this.policy = policy;
     this.onEntriesAdded = onEntriesAdded;
+    this.connectionEvictor = connectionEvictor;
     this.leaderEpoch = leaderEpoch;
     nextReportNumber = (long) leaderEpoch << REPORT_COUNTER_BITS;
     reportJob = new BudgetedJob(context.loop(), this::sendNextReport);
@@ -223,11 +229,22 @@ public final class ShareMembers {
             ? null
             : state.getShares().findMembership(dueMemberIds.removeFirst());
     if (due != null) {
+      evictIfNewlyRefused(due);
       ShareFrame.Report report = createReport(due);
       nextReportNumber++;
       log.runAfterCommit(() -> context.shareTransport().sendReport(report));
     }
     return true;
+  }
+
+  /** MQTT has no other way than a disconnect to tell a member that it gets no more messages. */
+  private void evictIfNewlyRefused(Membership membership) {
+    Attachment connection = findConnection(membership);
+    if (findAttachment(membership) != null) {
+      authorizedMemberIds.add(membership.getMemberId());
+    } else if (authorizedMemberIds.remove(membership.getMemberId()) && connection != null) {
+      connectionEvictor.accept(connection.session);
+    }
   }
 
   private ShareFrame.Report createReport(Membership membership) {

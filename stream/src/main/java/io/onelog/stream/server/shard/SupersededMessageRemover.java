@@ -1,0 +1,105 @@
+package io.onelog.stream.server.shard;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.Cancellable;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.replication.Replica;
+import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.protocol.SupersessionQuery;
+import io.onelog.stream.server.retained.RetainedTable;
+import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Frees, on a leader of the catch-all stream, the retained messages that a newer stream has
+ * replaced or deleted. While any topics are transferred, it asks their shards about one page of
+ * topics per interval.
+ */
+final class SupersededMessageRemover {
+  private static final Duration QUERY_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_PAGE_TOPICS = 1024;
+  private static final int MAX_PAGE_BYTES = 128 << 10;
+
+  private final StreamShardContext context;
+  private final Replica replica;
+  private final StreamShardState state;
+  private final EntryAppender appender;
+  private @Nullable Cancellable timer;
+  private String afterTopic = "";
+
+  SupersededMessageRemover(
+      StreamShardContext context, Replica replica, StreamShardState state, EntryAppender appender) {
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    this.appender = appender;
+  }
+
+  void scheduleQueryIfNeeded() {
+    if (timer == null && !state.getRetainedTable().listTransferStreamIds().isEmpty()) {
+      timer = context.loop().schedule(QUERY_INTERVAL, this::queryNextPage);
+    }
+  }
+
+  void onReply(SupersessionQuery.Reply reply) {
+    if (replica.isWritable()) {
+      EntryBuffer entry = appender.getOpenEntry();
+      state
+          .getMutator()
+          .changeRetainedTransfer(
+              new RetainedTable.Supersession(
+                  entry.batches().getEndOffset(), reply.commitOffset(), reply.topics()),
+              entry.changes());
+    }
+  }
+
+  void close() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private void queryNextPage() {
+    if (state.getRetainedTable().listTopicsAfter(afterTopic, 1).isEmpty()) {
+      afterTopic = "";
+    }
+    Map<ShardId, List<String>> topicsByShard = new TreeMap<>();
+    Publication publication = new Publication();
+    int pageBytes = 0;
+    for (String topic : state.getRetainedTable().listTopicsAfter(afterTopic, MAX_PAGE_TOPICS)) {
+      byte[] bytes = topic.getBytes(StandardCharsets.UTF_8);
+      ShardId shard =
+          context.resolver().resolve(publication.setTopic(ByteBuffer.wrap(bytes), 0, bytes.length));
+      if (shard != null && shard.streamId() > replica.getShardId().streamId()) {
+        topicsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(topic);
+      }
+      afterTopic = topic;
+      pageBytes += bytes.length;
+      if (pageBytes >= MAX_PAGE_BYTES) {
+        break;
+      }
+    }
+    topicsByShard.forEach(this::sendQuery);
+    timer = null;
+    scheduleQueryIfNeeded();
+  }
+
+  private void sendQuery(ShardId shard, List<String> topics) {
+    int leaderId = context.view().getMetadata().getLeaderId(shard);
+    if (leaderId != ShardInfo.NO_NODE) {
+      context
+          .messenger()
+          .send(
+              context.messenger().getShardEndpoint(leaderId, shard),
+              new SupersessionQuery(
+                  replica.getShardId(), replica.getCommitOffset(), shard, topics));
+    }
+  }
+}
