@@ -22,8 +22,9 @@ in one queue, and a read of two offsets took 512 KiB. A filter such as `chargers
 | The cache alone | It does not hold days of commands, and cannot serve wildcards. |
 | A key index on disk | It adds work to every append, and cannot serve wildcards either. |
 
-**Result.** In one run of the tester's script, at load average 79 on 32 cores, all 1.8 million commands and 133,201 new ones arrived in 78 s.
-The nodes scanned 60 million records.
+**Result.** In one run of the tester's script on a shared machine, all 1.8 million commands and 59,928 new ones arrived in 30 s. Before payload reads
+were merged, one run took 78 s and scanned 60 million records. With 30 commands each spread over 48 partitions, and 3,000 of 54,000 devices connected at a time,
+one run took 119 s and scanned 53 records per waiting command.
 
 **Cost.** The cache takes up to 16 MiB per node, or 1% of a small heap. A search may wait for the rest of a pass. A wildcard search,
 or one beyond the cache, that runs alone still reads its whole range.
