@@ -66,6 +66,12 @@ final class RecordGuards {
   }
 
   private void guardProduce(KafkaRequest request, ProduceRequestData body) {
+    // KafkaJS sends such a request once it has confused two brokers, and would take any response
+    // for the acknowledgment of its records. The check precedes the removal of denied topics.
+    if (body.topicData().stream().allMatch(topic -> topic.partitionData().isEmpty())) {
+      request.closeConnection(KafkaCloseReason.EMPTY_PRODUCE, "the request has no partition");
+      return;
+    }
     if (request.isAnonymous()) {
       return;
     }

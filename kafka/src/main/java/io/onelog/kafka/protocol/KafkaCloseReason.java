@@ -7,6 +7,7 @@ public enum KafkaCloseReason {
   UNSUPPORTED_REQUEST,
   UNENCODABLE_RESPONSE,
   FAILED_UNACKNOWLEDGED_PRODUCE,
+  EMPTY_PRODUCE,
   SUPERSEDED_COMMIT,
   ABANDONED_REQUEST,
   /** A request other than ApiVersions and SASL came before authentication. */

@@ -59,6 +59,7 @@ class GuardCoverageTest {
             (request, version) -> {
               if (request instanceof ProduceRequestData produce) {
                 produce.setAcks((short) 1);
+                RequestGenerator.addMissingPartition(produce);
               }
               if (ApiKeys.forId(request.apiKey()).name.startsWith("Sasl")) {
                 return;

@@ -194,6 +194,17 @@ class ProduceHandlerTest {
   }
 
   @Test
+  void shouldCloseConnectionInsteadOfAcknowledgingRequestWithoutPartitions() {
+    leader.send(
+        createProduce(0, createBatch("a"))
+            .setTopicData(new ProduceRequestData.TopicProduceDataCollection()),
+        PRODUCE_VERSION);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(leader.isClosed()).isTrue();
+  }
+
+  @Test
   void shouldRefuseUnknownPartition() {
     assertError(
         produce(leader, KafkaCluster.PARTITION_COUNT, createBatch("a")).errorCode(),

@@ -31,8 +31,9 @@ class ApiCoverageTest {
     List<WireClient.Call<?>> unanswered = new ArrayList<>();
     generator.forEachRequest(
         (request, version) -> {
-          if (request instanceof ProduceRequestData produce && produce.acks() == 0) {
-            produce.setAcks((short) 1);
+          if (request instanceof ProduceRequestData produce) {
+            produce.setAcks(produce.acks() == 0 ? 1 : produce.acks());
+            RequestGenerator.addMissingPartition(produce);
           }
           WireClient client = cluster.connect(random.nextInt(KafkaCluster.NODE_COUNT));
           WireClient.Call<?> call = client.send(request, version);

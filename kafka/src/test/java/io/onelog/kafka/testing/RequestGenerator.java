@@ -13,6 +13,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -100,5 +101,17 @@ public final class RequestGenerator {
       case "RECORDS" -> createBatch("value");
       default -> throw new IllegalArgumentException("no generator for type=" + type);
     };
+  }
+
+  /** Adds a partition to a request that has none, and would therefore close its connection. */
+  public static void addMissingPartition(ProduceRequestData request) {
+    if (request.topicData().stream().allMatch(topic -> topic.partitionData().isEmpty())) {
+      request
+          .topicData()
+          .add(
+              new ProduceRequestData.TopicProduceData()
+                  .setName("added")
+                  .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData())));
+    }
   }
 }
