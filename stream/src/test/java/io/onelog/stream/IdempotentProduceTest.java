@@ -50,6 +50,23 @@ class IdempotentProduceTest {
   }
 
   @Test
+  void shouldAppendOtherRecordsThatReuseLastSequence() {
+    produce(createIdempotentBatch(PRODUCER_ID, 0, 0, "a"));
+    cluster.restartAllAfterPowerLoss();
+
+    assertThat(produce(createIdempotentBatch(PRODUCER_ID, 0, 0, "b")))
+        .isEqualTo(Result.createSuccess(1));
+    assertThat(produce(createIdempotentBatch(PRODUCER_ID, 0, 0, "b")))
+        .isEqualTo(Result.createSuccess(1));
+    assertThat(produce(createIdempotentBatch(PRODUCER_ID, 0, 0, "a")))
+        .isEqualTo(Result.createSuccess(0));
+    produce(createIdempotentBatch(PRODUCER_ID, 0, 1, "c"));
+    assertThat(produceWithRetries(createIdempotentBatch(PRODUCER_ID, 0, 0, "d")).error())
+        .isEqualTo(ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(cluster.readValues()).containsExactly("a", "b", "c");
+  }
+
+  @Test
   void shouldReturnOriginalOffsetAfterRetentionAndPowerLoss() {
     produce(createIdempotentBatch(1, 0, 0, "first"));
     ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, "a");

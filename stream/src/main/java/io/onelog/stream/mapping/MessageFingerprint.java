@@ -1,5 +1,6 @@
 package io.onelog.stream.mapping;
 
+import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.Slice;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,15 @@ public final class MessageFingerprint {
     if (correlationData != null) {
       hash = mixBytes(hash, new Slice().wrap(correlationData));
     }
+    return avoidReservedValues(hash);
+  }
+
+  /** Adds a record's key, value and headers to the fingerprint of a Kafka producer's batch. */
+  static long addRecord(long batchFingerprint, RecordReader record) {
+    return avoidReservedValues(mixBytes(batchFingerprint, record.getBody()));
+  }
+
+  private static long avoidReservedValues(long hash) {
     return hash == UNKNOWN || hash == ABSENT ? 1 : hash;
   }
 

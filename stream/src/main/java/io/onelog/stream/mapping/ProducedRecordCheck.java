@@ -4,6 +4,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.Slice;
 import io.onelog.stream.record.SparseBatchWriter;
@@ -25,6 +26,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   private boolean isCompacted;
   private int retainedRecordCount;
   private long minTimestamp;
+  private long fingerprint;
 
   public ProducedRecordCheck(TopicResolver resolver, StreamInfo stream, int shardIndex) {
     this.resolver = resolver;
@@ -39,11 +41,15 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     isCompacted = isStreamCompacted;
     retainedRecordCount = 0;
     minTimestamp = Long.MAX_VALUE;
+    fingerprint = MessageFingerprint.UNKNOWN;
   }
 
   @Override
   public void accept(RecordReader record) {
     minTimestamp = Math.min(minTimestamp, record.getTimestamp());
+    if (record.getBatch().getProducerId() != RecordBatch.NO_PRODUCER_ID) {
+      fingerprint = MessageFingerprint.addRecord(fingerprint, record);
+    }
     Slice key = record.getKey();
     if (isCompacted && key.isNull()) {
       throw createError("a record of a compacted topic needs a key");
@@ -72,6 +78,11 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   /** Returns the lowest record timestamp of the current batch. */
   public long getMinTimestamp() {
     return minTimestamp;
+  }
+
+  /** Returns the fingerprint of the current batch, if its producer is idempotent. */
+  public long getFingerprint() {
+    return fingerprint;
   }
 
   /** Returns whether a record had the RETAIN flag in the current batch. */

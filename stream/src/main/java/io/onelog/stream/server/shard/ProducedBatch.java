@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param sent the bytes as the producer sent them
  * @param converted {@code sent} in the codec that the stream prescribes
  * @param maxTimestamp the greatest record timestamp as sent
+ * @param fingerprint as in {@link ProducerTable.Batch}
  * @param error why the batch may not be appended
  * @param duplicateError why the batch is refused even as a duplicate, which is not judged by
  *     settings that may have changed since the original was accepted
@@ -28,6 +29,7 @@ public record ProducedBatch(
     ByteBuffer converted,
     long minTimestamp,
     long maxTimestamp,
+    long fingerprint,
     boolean hasRetainedRecord,
     @Nullable InvalidBatchException error,
     @Nullable InvalidBatchException duplicateError,

@@ -82,6 +82,7 @@ public final class ProducedBatchValidator {
         converted,
         recordCheck.getMinTimestamp(),
         maxTimestamp,
+        recordCheck.getFingerprint(),
         recordCheck.hasRetainedRecord(),
         error,
         duplicateError,

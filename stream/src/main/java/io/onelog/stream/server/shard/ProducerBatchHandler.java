@@ -79,7 +79,7 @@ final class ProducerBatchHandler {
     ProducerTable.Batch original;
     boolean isDuplicate;
     try {
-      original = findOriginal(produced.sent());
+      original = findOriginal(produced.sent(), produced.fingerprint());
       isDuplicate = original != null || state.getProducers().isForgottenDuplicate(batch);
       InvalidBatchException error = isDuplicate ? produced.duplicateError() : produced.error();
       if (error != null) {
@@ -114,10 +114,10 @@ final class ProducerBatchHandler {
     }
   }
 
-  private ProducerTable.@Nullable Batch findOriginal(ByteBuffer source) {
+  private ProducerTable.@Nullable Batch findOriginal(ByteBuffer source, long fingerprint) {
     return batch.wrap(source, source.position()).getProducerId() == RecordBatch.NO_PRODUCER_ID
         ? null
-        : state.getProducers().findDuplicate(batch);
+        : state.getProducers().findDuplicate(batch, fingerprint);
   }
 
   /** Returns {@code produced} as it is to be stored, which {@link #batch} then views. */
@@ -290,7 +290,8 @@ final class ProducerBatchHandler {
                   loggedTimeMs,
                   Math.max(
                       sentMaxTimestamp,
-                      state.getProducers().getMaxTimestamp(batch.getProducerId()))),
+                      state.getProducers().getMaxTimestamp(batch.getProducerId())),
+                  produced.fingerprint()),
               entry.changes());
     }
     appender.awaitCommit(

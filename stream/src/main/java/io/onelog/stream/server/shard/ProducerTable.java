@@ -1,5 +1,6 @@
 package io.onelog.stream.server.shard;
 
+import io.onelog.stream.mapping.MessageFingerprint;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
@@ -18,7 +19,7 @@ final class ProducerTable {
   private static final int REMEMBERED_BATCH_COUNT = 5;
 
   /** The heap cost of a producer with all of its batches. */
-  static final int PRODUCER_BYTES = 400;
+  static final int PRODUCER_BYTES = 440;
 
   /** The {@link Batch#maxTimestamp} of a batch that version 0.1.0 has appended. */
   static final long UNKNOWN_TIMESTAMP = Long.MIN_VALUE;
@@ -40,6 +41,8 @@ final class ProducerTable {
    * @param appendTimeMillis as in {@link ProduceResult}
    * @param loggedTimeMs the time for which the shard had been led, which no clock jump affects
    * @param maxTimestamp the greatest timestamp that the producer has sent, in this batch or earlier
+   * @param fingerprint a hash of the records without their timestamps, which a retry may renew, or
+   *     {@link MessageFingerprint#UNKNOWN}
    */
   record Batch(
       long producerId,
@@ -49,7 +52,17 @@ final class ProducerTable {
       long baseOffset,
       long appendTimeMillis,
       long loggedTimeMs,
-      long maxTimestamp) {
+      long maxTimestamp,
+      long fingerprint) {
+    boolean hasSequences(RecordBatch batch) {
+      return epoch == batch.getProducerEpoch()
+          && baseSequence == batch.getBaseSequence()
+          && recordCount == batch.getRecordCount();
+    }
+
+    boolean mayHaveFingerprint(long otherFingerprint) {
+      return fingerprint == otherFingerprint || fingerprint == MessageFingerprint.UNKNOWN;
+    }
 
     /** Sequences wrap to 0 after {@link Integer#MAX_VALUE}. */
     int getNextSequence() {
@@ -58,18 +71,17 @@ final class ProducerTable {
   }
 
   /** Returns the appended batch that {@code batch} repeats, if it is still remembered. */
-  @Nullable Batch findDuplicate(RecordBatch batch) {
+  @Nullable Batch findDuplicate(RecordBatch batch, long fingerprint) {
     ArrayDeque<Batch> batches = batchesByProducer.get(batch.getProducerId());
     if (batches != null) {
       for (Batch appended : batches) {
-        if (appended.epoch() == batch.getProducerEpoch()
-            && appended.baseSequence() == batch.getBaseSequence()
-            && appended.recordCount() == batch.getRecordCount()) {
+        if (appended.hasSequences(batch) && appended.mayHaveFingerprint(fingerprint)) {
           return appended;
         }
       }
     }
-    return pinnedBatches.findDuplicate(batch);
+    Batch pinned = pinnedBatches.findDuplicate(batch);
+    return pinned != null && pinned.mayHaveFingerprint(fingerprint) ? pinned : null;
   }
 
   /** Returns the batch that the producer's next one removes from its last five, if any. */
@@ -125,7 +137,9 @@ final class ProducerTable {
     }
     int expectedSequence =
         last != null && batch.getProducerEpoch() == last.epoch() ? last.getNextSequence() : 0;
-    if (batch.getBaseSequence() != expectedSequence) {
+    // KafkaJS gives the sequences of an unanswered batch to the records of another send.
+    boolean reusesLastSequences = last != null && last.hasSequences(batch);
+    if (batch.getBaseSequence() != expectedSequence && !reusesLastSequences) {
       throw new InvalidBatchException(
           ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER,
           "baseSequence=" + batch.getBaseSequence() + ", expectedSequence=" + expectedSequence);

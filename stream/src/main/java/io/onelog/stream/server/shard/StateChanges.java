@@ -5,6 +5,7 @@ import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.storage.Entry;
+import io.onelog.stream.mapping.MessageFingerprint;
 import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
 import io.onelog.stream.server.compaction.PassResult;
@@ -40,7 +41,8 @@ import java.nio.ByteBuffer;
  * 30 PRODUCER_ADOPTED producerId (its first batch here has a sequence above 0)
  * 31 PRODUCER_TIMESTAMPED_BATCH as PRODUCER_BATCH, which it replaces, then int64 maxTimestamp
  * 32 EXPIRED_PRODUCER_RANGE     firstId, lastId, int64 maxTimestamp
- * 33 PINNED_BATCH               as PRODUCER_TIMESTAMPED_BATCH
+ * 33 PINNED_BATCH               as PRODUCER_HASHED_BATCH
+ * 34 PRODUCER_HASHED_BATCH as PRODUCER_TIMESTAMPED_BATCH, which it replaces, then int64 fingerprint
  * 40 RETAINED_PUBLISHER offset, int64 clientKey (of a retained record of the entry)
  * 41 RETAINED_REMOVAL   0, then a RetainedTable.Removal
  * 42 RETAINED_CHANGE    0, then a RetainedTable.Change (only in snapshots)
@@ -76,6 +78,7 @@ final class StateChanges {
   static final byte PRODUCER_TIMESTAMPED_BATCH = 31;
   static final byte EXPIRED_PRODUCER_RANGE = 32;
   static final byte PINNED_BATCH = 33;
+  static final byte PRODUCER_HASHED_BATCH = 34;
   static final byte RETAINED_PUBLISHER = 40;
   static final byte RETAINED_REMOVAL = 41;
   static final byte RETAINED_CHANGE = 42;
@@ -164,7 +167,7 @@ final class StateChanges {
   }
 
   static WireWriter writeProducerBatch(ProducerTable.Batch batch, WireWriter log) {
-    return writeBatch(PRODUCER_TIMESTAMPED_BATCH, batch, log);
+    return writeBatch(PRODUCER_HASHED_BATCH, batch, log);
   }
 
   static WireWriter writePinnedBatch(ProducerTable.Batch batch, WireWriter log) {
@@ -180,7 +183,10 @@ final class StateChanges {
         input.readUnsignedVarint(),
         input.readUnsignedVarint() - 1,
         input.readUnsignedVarint(),
-        type == PRODUCER_BATCH ? ProducerTable.UNKNOWN_TIMESTAMP : input.readLong());
+        type == PRODUCER_BATCH ? ProducerTable.UNKNOWN_TIMESTAMP : input.readLong(),
+        type == PRODUCER_BATCH || type == PRODUCER_TIMESTAMPED_BATCH
+            ? MessageFingerprint.UNKNOWN
+            : input.readLong());
   }
 
   private static WireWriter writeBatch(byte type, ProducerTable.Batch batch, WireWriter log) {
@@ -191,7 +197,8 @@ final class StateChanges {
         .writeUnsignedVarint(batch.baseOffset())
         .writeUnsignedVarint(batch.appendTimeMillis() + 1)
         .writeUnsignedVarint(batch.loggedTimeMs())
-        .writeLong(batch.maxTimestamp());
+        .writeLong(batch.maxTimestamp())
+        .writeLong(batch.fingerprint());
   }
 
   static WireWriter writeExpiredProducers(ExpiredProducers.Range range, WireWriter log) {

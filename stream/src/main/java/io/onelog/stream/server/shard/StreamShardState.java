@@ -213,7 +213,9 @@ final class StreamShardState {
       case StateChanges.RESENDS_ENDED -> sessions.endResends(id);
       case StateChanges.SESSION_CLOSED -> sessions.removeSession(id);
 
-      case StateChanges.PRODUCER_BATCH, StateChanges.PRODUCER_TIMESTAMPED_BATCH ->
+      case StateChanges.PRODUCER_BATCH,
+          StateChanges.PRODUCER_TIMESTAMPED_BATCH,
+          StateChanges.PRODUCER_HASHED_BATCH ->
           producers.addBatch(StateChanges.readBatch(type, id, input));
       case StateChanges.PINNED_BATCH ->
           producers.getPinnedBatches().addBatch(StateChanges.readBatch(type, id, input));

@@ -29,7 +29,7 @@ class StreamShardStateFuzzTest {
     state.getMutator().holdPacketId(4, 6, 7, log);
     state.getMutator().raiseClientFence(-1, 5, 5, log);
     state.getMutator().collectClientFences(log);
-    state.getMutator().addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 9), log);
+    state.getMutator().addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 9, 6), log);
     state
         .getMutator()
         .addPassResult(

@@ -50,7 +50,7 @@ class StreamShardStateTest {
     state
         .getMutator()
         .addProducerBatch(
-            new ProducerTable.Batch(9, 0, 0, 1, 0, -1, 0, ProducerTable.UNKNOWN_TIMESTAMP), log);
+            new ProducerTable.Batch(9, 0, 0, 1, 0, -1, 0, ProducerTable.UNKNOWN_TIMESTAMP, 6), log);
     state.getMutator().boundUnknownTimestamps(9, 5000, log);
     state.getMutator().expireProducer(9, log);
     StreamShardState follower = new StreamShardState(TopicTemplate.NONE);
@@ -147,8 +147,8 @@ class StreamShardStateTest {
       addBatch(1, 0, sequence, 0);
     }
 
-    assertThat(state.getProducers().findDuplicate(wrapBatch(1, 0, 0))).isNull();
-    assertThat(state.getProducers().findDuplicate(wrapBatch(1, 0, 1))).isNotNull();
+    assertThat(state.getProducers().findDuplicate(wrapBatch(1, 0, 0), 6)).isNull();
+    assertThat(state.getProducers().findDuplicate(wrapBatch(1, 0, 1), 6)).isNotNull();
   }
 
   @Test
@@ -239,11 +239,13 @@ class StreamShardStateTest {
           leader
               .getMutator()
               .addProducerBatch(
-                  new ProducerTable.Batch(id, number / 4, 1, 2, 3, number - 1, 4, number), log);
+                  new ProducerTable.Batch(id, number / 4, 1, 2, 3, number - 1, 4, number, 6), log);
       case 4 -> {
         leader.getMutator().expireProducer(id, log);
         leader.getMutator().adoptProducer(number, log);
-        leader.getMutator().pinBatch(new ProducerTable.Batch(id, 0, number, 2, 3, -1, 4, 5), log);
+        leader
+            .getMutator()
+            .pinBatch(new ProducerTable.Batch(id, 0, number, 2, 3, -1, 4, 5, 6), log);
       }
       case 5, 6 -> leader.getMutator().releasePacketId(id, number, log);
       default -> leader.getMutator().holdPacketId(id, number, number + 1L, log);
@@ -254,7 +256,8 @@ class StreamShardStateTest {
     state
         .getMutator()
         .addProducerBatch(
-            new ProducerTable.Batch(producerId, epoch, sequence, 1, sequence, -1, loggedTimeMs, 1),
+            new ProducerTable.Batch(
+                producerId, epoch, sequence, 1, sequence, -1, loggedTimeMs, 1, 6),
             log);
   }
 
