@@ -48,6 +48,9 @@ import org.slf4j.LoggerFactory;
 public final class ControllerClient implements MetadataClient {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerClient.class);
 
+  /** A deposed leader steps down long before it has answered this many heartbeats in time. */
+  private static final int MAX_OLDER_UPDATE_COUNT = 50;
+
   private final EventLoop loop;
   private final MetadataConfig config;
   private final NodeDescriptor node;
@@ -76,6 +79,7 @@ public final class ControllerClient implements MetadataClient {
   private int controllerId = NO_NODE;
   private long lastUpdateNanos;
   private long confirmedHeartbeatNanos;
+  private int olderUpdateCount;
   private volatile long leaseEndNanos = Long.MIN_VALUE;
 
   /** Another loop may still have an older image, from before the lease last lapsed. */
@@ -306,11 +310,14 @@ public final class ControllerClient implements MetadataClient {
   }
 
   private void onUpdate(Endpoint sender, MetadataUpdate update) {
-    if ((clusterId != 0 && update.clusterId() != clusterId)
-        || update.term() < controllerTerm
-        || update.version() < version) {
+    if (clusterId != 0 && update.clusterId() != clusterId) {
       return;
     }
+    if (update.term() < controllerTerm || update.version() < version) {
+      countOlderUpdate(update);
+      return;
+    }
+    olderUpdateCount = 0;
     boolean isSnapshot = update.baseVersion() == 0;
     UpdateAssembler parts =
         update.partCount() == 0
@@ -344,6 +351,18 @@ public final class ControllerClient implements MetadataClient {
       clusterChannel.sendBatch();
       groupChannel.sendBatch();
       voteReporter.sendVotes();
+    }
+  }
+
+  /** Stops a node without a disk, whose restart then registers with the restored controller. */
+  private void countOlderUpdate(MetadataUpdate update) {
+    long ageNanos = loop.getMonotonicNanos() - update.heartbeatSentAtNanos();
+    if (identityManager == null
+        && ageNanos < config.failureTimeout().toNanos()
+        && ++olderUpdateCount > MAX_OLDER_UPDATE_COUNT) {
+      throw new IllegalStateException(
+          "the controller was restored from a backup: it has term=%d and version=%d, after term=%d and version=%d; restart this gateway"
+              .formatted(update.term(), update.version(), controllerTerm, version));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.onelog.metadata.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.onelog.metadata.Command;
 import io.onelog.metadata.NodeRole;
@@ -62,6 +63,29 @@ class BackupRestoreTest extends ClusterTestBase {
     assertThat(listVoterIds()).contains(originalVoterIds.get(1));
     cluster.getNode(2).getClient().stopWaitingFor(List.of(0, 1));
     cluster.waitUntilReady();
+  }
+
+  @Test
+  void shouldStopGatewayWhoseImageIsNewerThanTheRestoredController() {
+    VOTER_NODE_IDS.forEach(this::startNode);
+    cluster.startNode(3);
+    cluster.waitUntilReady();
+    VOTER_NODE_IDS.forEach(this::crashNode);
+    List<SimulatedDisk.Image> copies =
+        VOTER_NODE_IDS.stream().map(nodeId -> getDisk(nodeId).copyImage()).toList();
+    int entryCount = cluster.getConsensus().getEntryCount();
+    for (int count = 0; count < 5; count++) {
+      VOTER_NODE_IDS.forEach(this::startNode);
+      simulator.runFor(TIMEOUT);
+      VOTER_NODE_IDS.forEach(this::crashNode);
+    }
+
+    cluster.getConsensus().rollBackLogs(entryCount);
+    VOTER_NODE_IDS.forEach(nodeId -> getDisk(nodeId).restoreImage(copies.get(nodeId)));
+    VOTER_NODE_IDS.forEach(this::startNode);
+
+    assertThatThrownBy(() -> simulator.runFor(Duration.ofMinutes(1)))
+        .hasStackTraceContaining("restored from a backup");
   }
 
   private void restoreRollingBackup(List<Integer> nodeIds) {
