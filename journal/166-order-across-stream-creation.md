@@ -7,8 +7,9 @@ inherited retained message after a live one.
 
 **Fix.** `TakeoverOrder` keeps a newer stream's records behind the session's own cursor while it has a retained scan in `mqtt`, or a backlog
 there below offsets that a barrier found after the creation. An unavailable shard of `mqtt` delays nothing, since every wildcard overlaps it.
+A session that has queued broadcasts of both streams takes them one per commit, and stops while a range of `mqtt` is being read.
 
-**What remains.** Records that reach a session through a broadcast queue bypass its cursors, and a session shard that is catching up polls both
-streams independently. The first needs another `Dequeue` operation that stops at a range.
+**What remains.** A session shard polls both streams independently, so the order is lost if its routing of `mqtt` lags across the creation, as
+in an outage or a failover.
 
-**Tests.** Three cases of `TopicTransferTest`, of which the broadcast is expected to fail.
+**Tests.** Four cases of `TopicTransferTest`, of which the outage is expected to fail.

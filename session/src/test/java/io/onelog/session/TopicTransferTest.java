@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
 import io.onelog.session.testing.Device;
+import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.KeyEncoding;
 import io.onelog.stream.mapping.Partitioner;
@@ -82,8 +83,9 @@ class TopicTransferTest {
     assertThat(listValues(device)).hasSize(60).isSorted();
   }
 
-  @Test
-  void shouldDeliverQueuedBroadcastOfCatchAllStreamBeforeMessagesOfNewStream() {
+  @ParameterizedTest
+  @ValueSource(ints = {10, 50, 58})
+  void shouldDeliverQueuedBroadcastOfCatchAllStreamBeforeMessagesOfNewStream(int earlierCount) {
     List<Device> devices =
         IntStream.range(0, 100)
             .mapToObj(index -> "d" + index)
@@ -94,13 +96,28 @@ class TopicTransferTest {
             .toList();
     devices.forEach(Device::disconnect);
 
-    publishAcrossCreation(58);
+    publishAcrossCreation(earlierCount);
     Device device = devices.getFirst().connect(0);
     cluster.runForSeconds(5);
 
+    assertThat(listValues(device)).hasSize(60).isSorted();
+  }
+
+  @Test
+  void shouldKeepOrderAcrossCreationWhileCatchAllShardIsUnavailable() {
+    Device device = new Device(cluster, "d1").connect(0).subscribe(LIMIT_TOPIC, 1);
+    InMemoryShard source =
+        cluster.getShard(
+            cluster.getStreams().resolveShard(SessionCluster.createMessage(LIMIT_TOPIC, 1, "")));
+    source.setAvailable(false, false);
+
+    publishAcrossCreation(50);
+    source.setAvailable(true, true);
+    cluster.runForSeconds(15);
+
     assertThat(device.payloads).hasSize(60);
     expectFailure(
-        "stream-creation-reorders-broadcast", () -> assertThat(listValues(device)).isSorted());
+        "stream-creation-reorders-during-outage", () -> assertThat(listValues(device)).isSorted());
   }
 
   @Test

@@ -78,6 +78,14 @@ public final class FilterQueues {
     listRuns(session).forEach(run -> visitor.accept(run.source(), run.first().offset()));
   }
 
+  /** Returns the sources that are queued for {@code session}, by their first unread record. */
+  public static List<ShardId> listQueuedSources(Session session) {
+    return listRuns(session).stream()
+        .sorted(Comparator.comparingLong(Run::getSequence))
+        .map(Run::source)
+        .toList();
+  }
+
   /** Returns the queues by filter. None is empty. */
   public NavigableMap<String, FilterQueue> getQueuesByFilter() {
     return Collections.unmodifiableNavigableMap(queuesByFilter);

@@ -59,7 +59,15 @@ public final class Dispatcher {
     payloads = new PayloadReader(context, log, cache, this::dispatchInbox);
     withholder = new EntryWithholder(context, policy, guard, this::dispatchInbox);
     resumeJob = new BudgetedJob(context.loop(), this::resumeNextConnection);
-    queues = new QueueReader(context, replica, log, policy, cache, this::dispatchAfterCommit);
+    queues =
+        new QueueReader(
+            context,
+            replica,
+            log,
+            policy,
+            cache,
+            cursors.getTakeoverOrder(),
+            this::dispatchAfterCommit);
     backlogs =
         new BacklogReader<>(
             context, replica, log, cache::offerMessage, cursors, policy, this::dispatchAfterCommit);

@@ -35,13 +35,14 @@ final class QueueReader {
   private final OperationLog log;
   private final InboxPolicy policy;
   private final MessageCache cache;
+  private final TakeoverOrder order;
   private final Consumer<Attachment> onTaken;
   private final BudgetedJob job;
 
   /** The channels that may have a waiting connection and room for its records. */
   private final SequencedSet<GatewayChannel> readyChannels = new LinkedHashSet<>();
 
-  private final SequencedSet<Attachment> waitingForMemory = new LinkedHashSet<>();
+  private final SequencedSet<Attachment> deferredReaders = new LinkedHashSet<>();
 
   private int uncommittedCount;
 
@@ -51,12 +52,14 @@ final class QueueReader {
       OperationLog log,
       InboxPolicy policy,
       MessageCache cache,
+      TakeoverOrder order,
       Consumer<Attachment> onTaken) {
     this.context = context;
     this.replica = replica;
     this.log = log;
     this.policy = policy;
     this.cache = cache;
+    this.order = order;
     this.onTaken = onTaken;
     job = new BudgetedJob(context.loop(), this::serveNextConnection);
   }
@@ -83,11 +86,11 @@ final class QueueReader {
     }
   }
 
-  /** Gives some of the connections that lacked memory for their cursors another turn. */
+  /** Gives some of the connections that waited for memory or for older records another turn. */
   void retryWaitingConnections() {
     policy.getMemoryAdmission().releaseReadRanges();
-    for (int count = 0; count < SLICE_RECORDS && !waitingForMemory.isEmpty(); count++) {
-      addReader(waitingForMemory.removeFirst());
+    for (int count = 0; count < SLICE_RECORDS && !deferredReaders.isEmpty(); count++) {
+      addReader(deferredReaders.removeFirst());
     }
   }
 
@@ -121,16 +124,16 @@ final class QueueReader {
 
   private void takeRecords(Attachment attachment, int maxCount) {
     Session session = attachment.session;
-    if (!policy.getMemoryAdmission().admitQueuedRanges(session)) {
+    int dequeueCount =
+        order.limitDequeueCount(session, Math.min(maxCount, policy.getFreeCount(session)));
+    if (dequeueCount == 0 || !policy.getMemoryAdmission().admitQueuedRanges(session)) {
       context.loop().getWorkBudget().charge(TURN_RECORDS);
-      waitingForMemory.add(attachment);
+      deferredReaders.add(attachment);
       return;
     }
     Inbox inbox = session.getInbox();
     long firstSequence = inbox.getEndSequence();
-    log.appendOperation(
-        new SessionOperation.Dequeue(
-            session.getSessionId(), Math.min(maxCount, policy.getFreeCount(session))));
+    log.appendOperation(new SessionOperation.Dequeue(session.getSessionId(), dequeueCount));
     attachment.dequeuedSequence = inbox.getEndSequence();
     for (long sequence = firstSequence; sequence < inbox.getEndSequence(); sequence++) {
       InboxEntry entry = Objects.requireNonNull(inbox.getEntry(sequence));
