@@ -24,10 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Submits the commands of one lane. One batch is in flight at a time and is repeated unchanged
- * until it is answered. The controller remembers the last batch's results, so each command is
- * applied at most once and in order, and the commands that queue up meanwhile share the next round
- * trip.
+ * Submits the commands of one lane. One batch is in flight at a time and is repeated until it is
+ * answered. The controller remembers the last batch's results, so each command is applied at most
+ * once and in order, and the commands that queue up meanwhile share the next round trip.
  */
 final class CommandChannel {
   private static final Logger LOG = LoggerFactory.getLogger(CommandChannel.class);
@@ -164,11 +163,19 @@ final class CommandChannel {
     sendTimer.request();
   }
 
-  /** Sends the batch in flight, if there is one. */
+  /**
+   * Sends the batch in flight, if there is one. A barrier replaces each command that has timed out,
+   * which could otherwise undo a later change when a partition ends.
+   */
   void sendBatch() {
+    expireCommandsInFlight();
     if (!inFlight.isEmpty()) {
       lastSendNanos = loop.getMonotonicNanos();
-      List<Command> commands = inFlight.stream().map(submission -> submission.command).toList();
+      List<Command> commands =
+          inFlight.stream()
+              .map(
+                  submission -> submission.isCompleted ? new Command.Barrier() : submission.command)
+              .toList();
       sender.accept(
           new CommandRequest(
               new CommandBatch(
@@ -182,13 +189,18 @@ final class CommandChannel {
     if (nowNanos - lastSendNanos >= config.retryInterval().toNanos()) {
       sendBatch();
     }
+    expireCommandsInFlight();
+    while (!queue.isEmpty() && queue.getFirst().deadlineNanos <= nowNanos) {
+      reportTimeout(removeFirst());
+    }
+  }
+
+  private void expireCommandsInFlight() {
+    long nowNanos = loop.getMonotonicNanos();
     for (Submission submission : inFlight) {
       if (!submission.isCompleted && submission.deadlineNanos <= nowNanos) {
         reportTimeout(submission);
       }
-    }
-    while (!queue.isEmpty() && queue.getFirst().deadlineNanos <= nowNanos) {
-      reportTimeout(removeFirst());
     }
   }
 

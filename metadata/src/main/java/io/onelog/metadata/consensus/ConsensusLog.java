@@ -84,8 +84,8 @@ public interface ConsensusLog {
   boolean ensureVoter(int nodeId, long voterId);
 
   /**
-   * On the leader, takes the vote from {@code nodeId}, which may be the leader's own node. Does
-   * nothing if that is done or under way.
+   * On the leader, takes the vote from {@code nodeId}, or transfers the leadership if that is the
+   * leader's own node. Does nothing if that is done or under way.
    *
    * @return whether every entry that is appended from now on follows a configuration without it
    */

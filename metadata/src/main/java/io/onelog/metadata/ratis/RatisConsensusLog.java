@@ -139,6 +139,15 @@ public final class RatisConsensusLog implements ConsensusLog {
   @Override
   public boolean ensureNonVoter(int nodeId) {
     RatisVoter current = voter;
+    if (current != null
+        && nodeId == messenger.getLocalEndpoint().nodeId()
+        && current.getInfo().isLeader()) {
+      // A Ratis leader that removes itself closes its server under a lock that appends wait for.
+      submitRequest(
+          running -> running.transferLeadership(running.findSuccessor(), config.requestTimeout()),
+          _ -> {});
+      return false;
+    }
     return current != null
         && ensureChange(new PeerChange(nodeId, null), !current.hasVoterOn(nodeId));
   }
@@ -236,7 +245,7 @@ public final class RatisConsensusLog implements ConsensusLog {
    */
   private void stepDown(String reason) {
     LOG.info("Stepping down because {}", reason);
-    submitRequest(running -> running.stepDown(config.requestTimeout()), _ -> {});
+    submitRequest(running -> running.transferLeadership(null, config.requestTimeout()), _ -> {});
   }
 
   private void onCandidacy(Endpoint sender, CrashElection.Candidacy candidacy) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -205,14 +206,24 @@ final class RatisVoter {
             .build());
   }
 
-  CompletableFuture<RaftClientReply> stepDown(Duration timeout) throws IOException {
+  /** Returns the follower that has answered last, or null if there is none. */
+  @Nullable RaftPeerId findSuccessor() {
+    return getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+        .min(Comparator.comparingLong(follower -> follower.getLastRpcElapsedTimeMs()))
+        .map(follower -> RaftPeerId.valueOf(follower.getId().getId()))
+        .orElse(null);
+  }
+
+  /** If {@code successorId} is null, this voter steps down and may well be elected again. */
+  CompletableFuture<RaftClientReply> transferLeadership(
+      @Nullable RaftPeerId successorId, Duration timeout) throws IOException {
     return server.transferLeadershipAsync(
         new TransferLeadershipRequest(
             clientId,
             server.getId(),
             getGroupId(),
             nextCallId.incrementAndGet(),
-            null,
+            successorId,
             timeout.toMillis()));
   }
 

@@ -330,6 +330,24 @@ class RatisConsensusLogTest {
     commitEntries(3);
   }
 
+  @Test
+  void shouldOpenNewVoterAfterRemovalOfLeaderDuringAppends() {
+    commitEntries(1);
+    int removedId = waitForLeader();
+    TestVoter removed = requireNonNull(voters.get(removedId));
+    waitUntil(
+        () -> {
+          removed.append("periodic");
+          int leaderId = waitForLeader();
+          return requireNonNull(voters.get(leaderId)).ensureNonVoter(removedId)
+              && leaderId != removedId;
+        });
+
+    removed.replaceVoter(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0));
+
+    waitUntil(() -> removed.isOpen);
+  }
+
   /** Neither the next segment nor the probe file can be created, as on a full disk. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -100,6 +100,29 @@ class CommandSubmissionTest extends ClusterTestBase {
     }
   }
 
+  @Test
+  void shouldNotSendCommandAgainAfterItsTimeout() {
+    cluster.startVoters();
+    SimulatedMetadataCluster.Node node = startAndRegister(3);
+    for (int voterId = 0; voterId < 3; voterId++) {
+      simulator
+          .getNetwork()
+          .blockLink(
+              cluster.getNode(voterId).process().getHost().getName(),
+              node.process().getHost().getName());
+    }
+    simulator.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.executeCommand(3, new Command.DeleteGroup("g")).status())
+        .isEqualTo(Status.TIMEOUT);
+    assertThat(cluster.executeCommand(0, createCommit(1)).isOk()).isTrue();
+
+    simulator.getNetwork().heal();
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.executeCommand(3, new Command.ProtectGroup("g")).status())
+        .isEqualTo(Status.OK);
+  }
+
   private static Command.CommitOffsets createCommit(long offset) {
     return new Command.CommitOffsets("g", -1, Map.of(SHARD, new CommittedOffset(offset, -1, "")));
   }

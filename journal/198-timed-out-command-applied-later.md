@@ -1,0 +1,11 @@
+# A timed-out command was applied when its node returned
+
+**Found by** the tester of request histories (a model). A `group release` timed out on a node that was cut off. When the links returned 30 s after
+a successful `protect`, it released the group, and retention deleted 5,000 unread records.
+
+**Cause.** `CommandChannel` repeated its batch until it was answered, including the commands whose timeout it had reported.
+
+**Fix.** A barrier replaces each such command, of any kind. The batch keeps its sequence number and length, so the controller's remembered results
+still fit if the original was applied. A copy that was sent before the timeout can still be applied.
+
+**Test.** `CommandSubmissionTest.shouldNotSendCommandAgainAfterItsTimeout`.
