@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves one {@link Query.ReadRecords}, shard after shard, until a budget is spent. It starts at a
  * random shard, so that repeated queries starve none. It moves to the loop of each shard in turn,
- * and calls its callback on any of them.
+ * and calls its callback on any of them. The result omits a shard that it can neither read nor
+ * report the end of.
  */
 final class RecordScan implements ReadListener {
   /** Bounds both the bytes read and the bytes returned, each but for its last item. */
@@ -52,6 +53,9 @@ final class RecordScan implements ReadListener {
   private long scannedBytes;
   private long returnedBytes;
   private boolean isAtEnd = true;
+
+  /** Each failed confirmation takes a timeout, so a scan attempts no further one. */
+  private boolean hasFailedConfirmation;
 
   // The shard that is being read.
   private int shardIndex;
@@ -84,14 +88,32 @@ final class RecordScan implements ReadListener {
   }
 
   private void readShard(ShardLoopAccess owner) {
-    Replica replica = owner.findLeader(new ShardId(stream.id(), shardIndex));
-    if (replica == null) {
-      callback.accept(
-          new QueryResult.Unavailable("the leader of shard " + shardIndex + " is changing"));
+    Replica replica = owner.replicas().getReplica(new ShardId(stream.id(), shardIndex));
+    if (replica != null && replica.isLeader() && !hasFailedConfirmation) {
+      replica.confirmLeadership(
+          isConfirmed -> {
+            hasFailedConfirmation = !isConfirmed;
+            readReplica(owner, isConfirmed);
+          });
+    } else {
+      readReplica(owner, false);
+    }
+  }
+
+  /** Only a leader that {@code isConfirmed} knows the end of the log. */
+  private void readReplica(ShardLoopAccess owner, boolean isConfirmed) {
+    Replica replica = owner.replicas().getReplica(new ShardId(stream.id(), shardIndex));
+    long requested = requireNonNull(query.offsets().get(shardIndex));
+    isAtEnd &= isConfirmed;
+    if (replica == null
+        || !replica.canServeReads()
+        || !replica.isStateCurrent()
+        || !(isConfirmed || (requested >= 0 && requested < replica.getCommitOffset()))) {
+      readNextShard();
       return;
     }
+
     RecordSource source = replica.getStateMachine().extendRecords(replica);
-    long requested = requireNonNull(query.offsets().get(shardIndex));
     commitOffset = source.getCommitOffset();
     nextOffset =
         Math.max(

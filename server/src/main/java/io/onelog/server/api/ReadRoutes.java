@@ -13,17 +13,25 @@ import io.onelog.stream.mapping.TopicFilter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads committed records from the leaders of a stream's shards. It keeps no state. */
+/**
+ * Reads committed records from the leaders of a stream's shards, or else their followers. It keeps
+ * no state.
+ */
 public final class ReadRoutes {
   private static final int MAX_RECORDS_PER_NODE = 2000;
+
+  /** The leader, which may be absent, and three in-sync replicas. */
+  private static final int MAX_ATTEMPT_COUNT = 4;
 
   /**
    * The body of {@code POST /v1/streams/NAME/read}.
@@ -82,13 +90,22 @@ public final class ReadRoutes {
     Set<Integer> unavailableShards = new TreeSet<>(offsets.keySet());
     List<QueryResult.StoredRecord> records = new ArrayList<>();
     boolean isAtEnd = true;
-    for (QueryResult answer :
-        context.queries().queryNodes(createQueries(stream, offsets, read)).values()) {
-      if (answer instanceof QueryResult.Records part) {
-        records.addAll(part.records());
-        offsets.putAll(part.nextOffsets());
-        unavailableShards.removeAll(part.nextOffsets().keySet());
-        isAtEnd &= part.isAtEnd();
+    Set<Integer> failedNodeIds = new HashSet<>(Set.of(ShardInfo.NO_NODE));
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !unavailableShards.isEmpty(); attempt++) {
+      Map<Integer, Long> unreadOffsets = new TreeMap<>(offsets);
+      unreadOffsets.keySet().retainAll(unavailableShards);
+      Map<Integer, Query> queries = createQueries(stream, unreadOffsets, read, attempt);
+      queries.keySet().removeAll(failedNodeIds);
+      for (Map.Entry<Integer, QueryResult> answer :
+          context.queries().queryNodes(queries).entrySet()) {
+        if (answer.getValue() instanceof QueryResult.Records part) {
+          records.addAll(part.records());
+          offsets.putAll(part.nextOffsets());
+          unavailableShards.removeAll(part.nextOffsets().keySet());
+          isAtEnd &= part.isAtEnd();
+        } else {
+          failedNodeIds.add(answer.getKey());
+        }
       }
     }
     return new Page(
@@ -118,23 +135,32 @@ public final class ReadRoutes {
   }
 
   private static Map<Integer, Query> createQueries(
-      StreamInfo stream, Map<Integer, Long> offsets, ReadRequest read) {
-    Map<Integer, Map<Integer, Long>> offsetsByLeader = new TreeMap<>();
+      StreamInfo stream, Map<Integer, Long> offsets, ReadRequest read, int attempt) {
+    Map<Integer, Map<Integer, Long>> offsetsByNode = new TreeMap<>();
     offsets.forEach(
         (index, offset) ->
-            offsetsByLeader
-                .computeIfAbsent(stream.shards().get(index).leaderId(), _ -> new TreeMap<>())
+            offsetsByNode
+                .computeIfAbsent(
+                    selectReplica(stream.shards().get(index), attempt), _ -> new TreeMap<>())
                 .put(index, offset));
-    offsetsByLeader.remove(ShardInfo.NO_NODE);
     byte[] key = read.key() == null ? null : read.key().decodeBytes();
     Map<Integer, Query> queries = new TreeMap<>();
-    offsetsByLeader.forEach(
-        (leaderId, part) ->
+    offsetsByNode.forEach(
+        (nodeId, part) ->
             queries.put(
-                leaderId,
+                nodeId,
                 new Query.ReadRecords(
                     stream.id(), part, read.topicFilter(), key, MAX_RECORDS_PER_NODE)));
     return queries;
+  }
+
+  /** Returns the leader for the first attempt, and then each other in-sync replica. */
+  private static int selectReplica(ShardInfo shard, int attempt) {
+    return Stream.concat(Stream.of(shard.leaderId()), shard.isr().stream())
+        .distinct()
+        .skip(attempt)
+        .findFirst()
+        .orElse(ShardInfo.NO_NODE);
   }
 
   /** Producers choose timestamps, so the sort key is the greatest one so far in the shard. */

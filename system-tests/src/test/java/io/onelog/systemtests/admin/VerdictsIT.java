@@ -2,12 +2,14 @@ package io.onelog.systemtests.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.onelog.systemtests.client.KafkaClients;
 import io.onelog.systemtests.client.Program;
 import io.onelog.systemtests.cluster.ClusterNode;
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +31,36 @@ class VerdictsIT {
 
     assertThat(cli.runCommand(1, "node", "wait", "--wait-timeout=0").errors())
         .contains("not complete");
+  }
+
+  @Test
+  void shouldReadEveryShardButReportNoEndWithoutQuorum() throws Exception {
+    cli.readOutput("stream", "create", "orders", "--shards=3");
+    cli.readOutput("node", "wait");
+    try (var producer = new KafkaClients(CLUSTER).createProducer("none")) {
+      for (int index = 0; index < 3; index++) {
+        producer.send(new ProducerRecord<>("orders", index, "k", "v")).get();
+      }
+    }
+    // A handover leaves every replica with the commit offset.
+    for (ClusterNode restarted : CLUSTER.getNodes()) {
+      restarted.terminate();
+      restarted.restart();
+      CLUSTER.awaitRecovery();
+    }
+    cli.readOutput("node", "wait");
+    List.of(1, 2).parallelStream().map(CLUSTER::getNode).forEach(ClusterNode::kill);
+
+    for (int index = 0; index < 3; index++) {
+      JsonNode page =
+          api.sendRequest("POST /v1/streams/orders/read", "{'offsets': {'" + index + "': -1}}")
+              .parseJson();
+      assertThat(page.get("is_at_end").asBoolean()).isFalse();
+      assertThat(page.get("unavailable_shards")).hasSize(1);
+    }
+    JsonNode page = api.sendRequest("POST /v1/streams/orders/read", "{}").parseJson();
+    assertThat(page.get("records")).hasSize(3);
+    assertThat(page.get("is_at_end").asBoolean()).isFalse();
   }
 
   @Test
