@@ -4,7 +4,7 @@
  *
  * The search shows that a commit is lost, or a node isolated, only in a history that
  * IS_CRASH_EQUIVALENT describes. In such a history the answering nodes have exactly the identity
- * files of one in which the suspect lost power when it was copied, and for which the three
+ * files of one in which the suspect lost power when it was copied, and for which the
  * availability assertions forbid waiting. So no rule has both properties: removing CRASH_EXEMPTION
  * prints the loss, and removing VOUCHER_SUFFICES prints the outage.
  */
@@ -13,14 +13,13 @@
 #define OLDER_GENERATION 1 /* A directory below a witnessed generation loses its vote. */
 #define VOUCHER_REQUIRED 2 /* Without a voucher, a node waits for every absent node. */
 #define VOUCHER_SUFFICES 3 /* With a voucher, it does not wait. */
-#define VOUCHED_MAJORITY 4 /* The voucher must be running, or be vouched for itself. */
+#define RUNNING_VOUCHER 4  /* The voucher must have been verified itself. */
 #define PAUSED_WITNESS 5   /* A witness that was paused must first hear another node again. */
 #define RELAYED_VERSIONS 6 /* Nodes pass on the generations that they have witnessed. */
 #define WAL_POSITION 7     /* The identity file records how far the log was durable. */
 #define FORK_ISOLATION 8   /* Nodes with conflicting histories exchange nothing. */
-#define PLANNED_STOP 9     /* After a graceful stop, only a running node can vouch. */
-#define DELAYED_WITNESS 10 /* An announcement that echoes an old generation counts as a pause. */
-#define CRASH_EXEMPTION 11 /* No rule of the code: the assertions exempt IS_CRASH_EQUIVALENT. */
+#define DELAYED_WITNESS 9  /* An announcement that echoes an old generation counts as a pause. */
+#define CRASH_EXEMPTION 10 /* No rule of the code: the assertions exempt IS_CRASH_EQUIVALENT. */
 
 /* Bounds, from models/checks.txt: MAX_TICKS, MAX_COMMITS, MAX_STOPS, MAX_DELAYS, and WINDOW in generations. */
 #define ALL_NODES 7
@@ -38,29 +37,26 @@
 #define IS_REFUTED(node, witness) (HAS_RULE(OLDER_GENERATION) && IS_OLDER(node, witness))
 #define IS_VOUCHED(node, witness) \
   (IS_RECENT(node, witness) && !IS_REFUTED(node, witness) && \
-   !(HAS_RULE(PLANNED_STOP) && CONTAINS(planned, node) && !CONTAINS(running, witness)) && \
    !(HAS_RULE(PAUSED_WITNESS) && CONTAINS(interrupted, witness)) && \
    !(HAS_RULE(DELAYED_WITNESS) && CONTAINS(saw_old_echo, witness)))
 /* IdentityVerifier.decideRestart, while the third node is absent. */
 #define MAY_START(node, witness) \
   (!HAS_RULE(VOUCHER_REQUIRED) || \
    (HAS_RULE(VOUCHER_SUFFICES) && IS_VOUCHED(node, witness) && \
-    (!HAS_RULE(VOUCHED_MAJORITY) || CONTAINS(running, witness) || IS_VOUCHED(witness, node))))
+    (!HAS_RULE(RUNNING_VOUCHER) || CONTAINS(running, witness))))
 /* DiskVersion.conflictsWith */
 #define IS_SEPARATED(set) (HAS_RULE(FORK_ISOLATION) && ((set) & informed) && ((set) & branch))
 
 /*
  * The witness lost contact with the suspect within the window before the copy, has learned nothing
- * of it since, and either has run without a pause or crashed at that time.
+ * of it since, and runs without a pause.
  */
 #define IS_CRASH_EQUIVALENT(witness) \
   (!CONTAINS(informed, witness) && IS_RECENT(SUSPECT, witness) && \
-   (CONTAINS(running, witness) -> !CONTAINS((interrupted | learned_late), witness) \
-    : IS_RECENT(witness, SUSPECT) && !(planned & (BIT(witness) | BIT(SUSPECT)))))
+   CONTAINS(running, witness) && !CONTAINS((interrupted | learned_late), witness))
 
 byte running = ALL_NODES;
 byte paused;
-byte planned; /* the stopped nodes whose identity records a graceful stop */
 byte diverged;
 byte voting = ALL_NODES;
 byte connected = ALL_NODES; /* the nodes that exchanged announcements in the last interval */
@@ -75,7 +71,6 @@ byte queued_witnessed[3];
 
 bool has_copy;
 byte copy_witnessed[3];
-byte copy_planned;
 byte copy_log;
 byte copy_recorded_log;
 
@@ -215,7 +210,6 @@ inline finish_boot(node, is_older, is_equivalent) {
     fi
   fi;
   suspect_disk = (node == SUSPECT && suspect_disk != INTACT -> RESTARTED : suspect_disk);
-  planned = planned & ~BIT(node);
   running = running | BIT(node)
 }
 
@@ -229,10 +223,9 @@ inline boot_with_one(node, witness) {
       finish_boot(node, IS_REFUTED(node, witness), IS_CRASH_EQUIVALENT(witness))
     :: else ->
       printf("node %d waits in spite of the answer of node %d\n", node, witness);
-      /* Availability: two nodes after a common power loss, and a node that joins a survivor. */
+      /* Availability: a node joins a survivor. */
       assert(suspect_disk != INTACT || CONTAINS((interrupted | saw_old_echo), witness) ||
-             (!CONTAINS(running, witness) && planned & (BIT(node) | BIT(witness))) ||
-             !IS_SUBSET(BIT(node) | BIT(witness), in_contact))
+             !CONTAINS(running, witness) || !IS_SUBSET(BIT(node) | BIT(witness), in_contact))
     fi
   }
 }
@@ -247,11 +240,10 @@ inline boot_with_all(node, a, b) {
   }
 }
 
-inline stop_node(node, is_planned) {
+inline stop_node(node) {
   d_step {
     stop_count < MAX_STOPS && CONTAINS(running | paused, node) ->
-    printf("node %d stops, with is_planned=%d\n", node, is_planned);
-    planned = planned | is_planned << node;
+    printf("node %d stops\n", node);
     stop_count++;
     running = running & ~BIT(node);
     paused = paused & ~BIT(node);
@@ -289,7 +281,7 @@ inline resume_node(node) {
 #define NODE_STEPS(node, a, b) \
   :: run_interval((BIT(a) | BIT(b))) :: commit_entry(a, b) :: follow_quorum(node, a, b) \
   :: boot_with_one(node, a) :: boot_with_one(node, b) :: boot_with_all(node, a, b) \
-  :: stop_node(node, 0) :: stop_node(node, 1) \
+  :: stop_node(node) \
   :: pause_node(node) :: resume_node(node) :: isolate_node(node)
 
 active proctype cluster() {
@@ -306,7 +298,6 @@ end:
       printf("the suspect's directory is copied\n");
       has_copy = true;
       FOR_EACH(i, 3, copy_witnessed[i] = WITNESSED(SUSPECT, i));
-      copy_planned = planned & BIT(SUSPECT);
       copy_log = logs[SUSPECT];
       copy_recorded_log = recorded_log
     }
@@ -317,7 +308,6 @@ end:
       FOR_EACH(i, 3, WITNESSED(SUSPECT, i) = copy_witnessed[i]);
       logs[SUSPECT] = copy_log;
       recorded_log = copy_recorded_log;
-      planned = planned & ~BIT(SUSPECT) | copy_planned;
       informed = informed & ~BIT(SUSPECT)
     }
   :: d_step {

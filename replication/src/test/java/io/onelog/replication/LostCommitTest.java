@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
+import io.onelog.testkit.ExpectedFailure;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 /** Elections in which a follower has lost commits that only the previous leader still holds. */
 class LostCommitTest {
   private static final Duration SETTLE_DURATION = Duration.ofSeconds(3);
+  private static final int SPARE_NODE_ID = 6;
 
   private final TestCluster cluster = new TestCluster(Options.DEFAULT.withSeparateController());
   private final int holderId = cluster.getLeaderId();
@@ -28,21 +30,8 @@ class LostCommitTest {
 
   @Test
   void shouldElectLongestRemainingLogAndKeepEntriesOfReturningHolder() {
-    cluster.writeBatches(1);
-    cluster.runFor(SETTLE_DURATION);
-    cluster.crashNode(laggingId);
-    cluster.writeBatches(2);
-    cluster.runFor(SETTLE_DURATION);
-    List.of(holderId, damagedId).forEach(cluster::crashNode);
-    damagedDisk.erase();
-    List.of(damagedId, laggingId).forEach(cluster.getCluster()::startNode);
-    cluster.runFor(SETTLE_DURATION);
-    assertThat(cluster.getShard().hasLeader()).isFalse();
+    continueWithoutHolder();
 
-    cluster.getHistory(SHARD).acceptLoss();
-    assertThat(acceptLossOfHolder()).isEqualTo(CommandResult.OK);
-
-    assertThat(cluster.waitForWritableLeader().getEndOffset()).isEqualTo(10);
     for (int bootCount = 0; bootCount < 2; bootCount++) {
       cluster.getCluster().startNode(holderId);
       cluster.runFor(SETTLE_DURATION);
@@ -104,6 +93,62 @@ class LostCommitTest {
 
     assertThat(cluster.waitForWritableLeader().getEndOffset()).isEqualTo(10);
     cluster.verifyConvergence();
+  }
+
+  /**
+   * The disk equals one whose last write was torn, and the survivor has heard its node until the
+   * end.
+   */
+  @Test
+  void shouldWaitForHolderAfterDiskHasLostItsLastSync() {
+    cluster.runFor(SETTLE_DURATION);
+    cluster.blockLink(holderId, laggingId);
+    SimulatedDisk.Image copy = damagedDisk.copyImage();
+    cluster.writeBatches(1);
+    List.of(holderId, damagedId).forEach(cluster::crashNode);
+    damagedDisk.restoreImage(copy);
+    cluster.getHistory(SHARD).acceptLoss();
+
+    cluster.getCluster().startNode(damagedId);
+    cluster.runFor(SETTLE_DURATION.multipliedBy(4));
+
+    ExpectedFailure.expectFailure(
+        "lost-last-sync-keeps-vote", () -> assertThat(cluster.getShard().hasLeader()).isFalse());
+  }
+
+  @Test
+  void shouldKeepEntriesOfHolderWhoseReplicaHasMovedAway() {
+    continueWithoutHolder();
+    cluster.getCluster().startNode(SPARE_NODE_ID);
+    cluster.runFor(SETTLE_DURATION);
+    cluster
+        .getCluster()
+        .getMetadataCluster()
+        .executeCommand(laggingId, new Command.SetDraining(holderId, true));
+    cluster.runUntil(() -> !cluster.getShard().replicas().contains(holderId));
+
+    cluster.getCluster().startNode(holderId);
+    cluster.runFor(SETTLE_DURATION);
+
+    assertThat(cluster.getNode(holderId).store().openLog(SHARD).getCommitOffset()).isEqualTo(30);
+  }
+
+  private void continueWithoutHolder() {
+    cluster.writeBatches(1);
+    cluster.runFor(SETTLE_DURATION);
+    cluster.crashNode(laggingId);
+    cluster.writeBatches(2);
+    cluster.runFor(SETTLE_DURATION);
+    List.of(holderId, damagedId).forEach(cluster::crashNode);
+    damagedDisk.erase();
+    List.of(damagedId, laggingId).forEach(cluster.getCluster()::startNode);
+    cluster.runFor(SETTLE_DURATION);
+    assertThat(cluster.getShard().hasLeader()).isFalse();
+
+    cluster.getHistory(SHARD).acceptLoss();
+    assertThat(acceptLossOfHolder()).isEqualTo(CommandResult.OK);
+
+    assertThat(cluster.waitForWritableLeader().getEndOffset()).isEqualTo(10);
   }
 
   private CommandResult acceptLossOfHolder() {

@@ -1,6 +1,9 @@
 package io.onelog.metadata.consensus;
 
+import java.io.IOException;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +93,20 @@ public interface ConsensusLog {
    * @return whether every entry that is appended from now on follows a configuration without it
    */
   boolean ensureNonVoter(int nodeId);
+
+  /**
+   * Makes this voter the only one, without a quorum, so that it can admit the others. Entries that
+   * it lacks are lost. Does nothing if that is done, and a failure is silent.
+   */
+  void forceSoleVoter();
+
+  /**
+   * Passes the latest snapshot that {@code voterId} has stored, if any, and each later entry with
+   * its index. Unlike the other methods, it blocks and may run on any thread.
+   */
+  void replayStoredLog(
+      long voterId, Consumer<byte[]> snapshotHandler, ObjLongConsumer<byte[]> entryHandler)
+      throws IOException;
 
   /** Stops this voter, which has lost its vote, until {@link #open} with a new id. */
   void retireVoter();

@@ -109,6 +109,18 @@ final class ActiveController {
     proposeDueChanges();
   }
 
+  /**
+   * Makes this term commit one {@link ControllerRecord.SkipIdentifiers} before it answers further
+   * heartbeats.
+   */
+  void requireIdentifierSkip() {
+    if (skipRecord == null && stateMachine.isInitialized()) {
+      skipRecord =
+          new ControllerRecord.SkipIdentifiers(
+              random.nextInt(MIN_SKIPPED_ID_COUNT, 2 * MIN_SKIPPED_ID_COUNT));
+    }
+  }
+
   void close() {
     proposals.close();
     expiryTimer.cancel();
@@ -122,13 +134,11 @@ final class ActiveController {
    * replaced.
    */
   void answerHeartbeat(int nodeId, Heartbeat heartbeat) {
-    if (heartbeat.isLossAccepted() && stateMachine.isInitialized() && !hasSkippedIdentifiers) {
-      // The sender keeps its flag until it has an answer.
-      if (skipRecord == null) {
-        skipRecord =
-            new ControllerRecord.SkipIdentifiers(
-                random.nextInt(MIN_SKIPPED_ID_COUNT, 2 * MIN_SKIPPED_ID_COUNT));
-      }
+    if (heartbeat.isLossAccepted()) {
+      requireIdentifierSkip();
+    }
+    if (skipRecord != null && !hasSkippedIdentifiers) {
+      // A node keeps its flag until it has an answer.
       proposals.proposeOnce(skipRecord);
       return;
     }

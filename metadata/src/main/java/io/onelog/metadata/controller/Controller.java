@@ -86,6 +86,7 @@ public final class Controller implements ConsensusLog.Listener {
    */
   public void start(DiskIdentity identity, Runnable onVoterIdSettled) {
     startCallback = onVoterIdSettled;
+    identityManager.setQuorumLossListener(log::forceSoleVoter);
     messenger.register(Heartbeat.class, this::onHeartbeat);
     messenger.register(
         CommandRequest.class,
@@ -202,6 +203,9 @@ public final class Controller implements ConsensusLog.Listener {
             new UpdatePublisher(environment.loop(), messenger, stateMachine, clusterId, term),
             new VoterReconciler(stateMachine, log, voterTracker),
             identityManager::isNodeStarting);
+    if (identityManager.getDurableIdentity().evidence().isLossAccepted()) {
+      active.requireIdentifierSkip();
+    }
     active.start();
     detector.forEachResponsiveNode(this::answerHeartbeat);
   }

@@ -49,8 +49,8 @@ public record DiskIdentity(
    * @param isStopPlanned whether the process was stopping gracefully
    * @param isDiverged whether the cluster has abandoned the history in this directory
    * @param walId the write-ahead log to which {@code walPosition} belongs, or 0
-   * @param isLossAccepted whether this voter continues after an accepted loss, and has not
-   *     registered since
+   * @param isLossAccepted whether this voter continues after an accepted loss, and has not heard a
+   *     leader since
    */
   public record Evidence(
       long minVouchingGeneration,
@@ -86,6 +86,10 @@ public record DiskIdentity(
 
   long generation() {
     return version.generation();
+  }
+
+  boolean hasRegistered() {
+    return generation() >= INCARNATION_GENERATION_STEP;
   }
 
   DiskIdentity withCluster(long newClusterId, Map<Integer, Long> newFounders) {

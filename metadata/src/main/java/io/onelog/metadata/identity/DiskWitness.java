@@ -155,7 +155,7 @@ final class DiskWitness {
   /** Returns whether the other nodes that follow a leader with their logs are a majority. */
   boolean hasQuorumWithoutSelf(VoterSet voters) {
     Map<Integer, VoterStatus> statuses = collectVoterStatuses();
-    statuses.values().removeIf(voter -> !voter.hasUsableLog() || !voter.isControllerReachable());
+    statuses.values().removeIf(voter -> !voter.isFollowingLeader());
     return VouchingRule.isMajority(voters, statuses::containsKey);
   }
 

@@ -33,8 +33,8 @@ import io.onelog.transport.PeerListener;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -73,6 +73,7 @@ public final class IdentityManager {
   private MetadataView savedView = new MutableMetadataView();
   private @Nullable IdentityVerifier verifier;
   private Consumer<DiskIdentity> verificationCallback = _ -> {};
+  private Runnable quorumLossListener = () -> {};
   private long walId;
   private LongSupplier walPosition;
 
@@ -151,12 +152,7 @@ public final class IdentityManager {
     if (verifier != null && getClusterId() != 0 && !verifier.listAwaitedNodeIds().isEmpty()) {
       awaitedNodeIds.put(node.id(), verifier.listAwaitedNodeIds());
     }
-    Map<Integer, DiskState> states = witness.collectStates();
-    states.put(node.id(), getState());
-    Map<Integer, VoterStatus> voters = witness.collectVoterStatuses();
-    voters.put(node.id(), getVoterStatus());
-    Map<Integer, String> logFailures = new TreeMap<>();
-    voters.forEach((nodeId, voter) -> logFailures.compute(nodeId, (_, _) -> voter.logFailure()));
+    RunningNodes running = collectRunningNodes();
     return new DiskStatus(
         awaitedNodeIds,
         isDiverged() ? List.of(node.id()) : witness.listExcludedNodeIds(),
@@ -164,12 +160,17 @@ public final class IdentityManager {
         voterTracker.getVoters().getNodeIds().stream()
             .filter(id -> id != node.id() && !witness.isResponsive(id))
             .toList(),
-        states.keySet().stream().filter(id -> states.get(id) != DiskState.REGISTERED).toList(),
-        states.keySet().stream()
-            .filter(
-                id -> states.get(id) == DiskState.REFUTED || states.get(id) == DiskState.REPLACED)
-            .toList(),
-        logFailures);
+        running.listUnregisteredIds(),
+        running.listOutdatedIds(),
+        running.collectLogFailures());
+  }
+
+  private RunningNodes collectRunningNodes() {
+    Map<Integer, DiskState> states = witness.collectStates();
+    states.put(node.id(), getState());
+    Map<Integer, VoterStatus> statuses = witness.collectVoterStatuses();
+    statuses.put(node.id(), getVoterStatus());
+    return new RunningNodes(voterTracker.getVoters(), states, statuses);
   }
 
   /** Returns whether a process of {@code nodeId} runs, and may still register with its votes. */
@@ -223,7 +224,15 @@ public final class IdentityManager {
    */
   public boolean canReplaceVoter() {
     return !voterTracker.getVoters().contains(node.id())
-        || witness.hasQuorumWithoutSelf(voterTracker.getVoters());
+        || witness.hasQuorumWithoutSelf(voterTracker.getVoters())
+        || (listAcceptedLossNodeIds().contains(node.id())
+            && witness.collectVoterStatuses().values().stream()
+                .anyMatch(VoterStatus::isControllerReachable));
+  }
+
+  /** Sets what runs when an accepted loss leaves no quorum, and this node has the newest log. */
+  public void setQuorumLossListener(Runnable listener) {
+    quorumLossListener = listener;
   }
 
   /** Takes a new voter id, and calls {@code onDurable} once the old one cannot return. */
@@ -311,9 +320,12 @@ public final class IdentityManager {
             getDurableIdentity().founders(),
             voterTracker.getVoters(),
             witness.listInterruptedNodeIds(sender.nodeId()),
-            loop.getMonotonicNanos() < acceptedLossEndNanos ? acceptedLossNodeIds : List.of(),
+            listAcceptedLossNodeIds(),
             IsrPeers.computePeers(image, sender.nodeId()),
-            image.getMembership().removedIds()));
+            image.getMembership().removedIds(),
+            metadata.isControllerReachable()
+                && image.getNode(sender.nodeId()) == null
+                && !image.getMembership().isRemoved(sender.nodeId())));
   }
 
   private void onResponse(Endpoint sender, IdentityResponse response) {
@@ -323,6 +335,9 @@ public final class IdentityManager {
         voterTracker.adoptVoters(response.getClusterId(), response.voters());
       }
       compareHistories(sender.nodeId(), response.disks());
+      if (verifier != null && verifier.isRegistrationLost()) {
+        markDiverged("the controller has continued from before this node was added");
+      }
       tryFinishVerification();
     }
   }
@@ -364,7 +379,14 @@ public final class IdentityManager {
     acceptedLossEndNanos = loop.getMonotonicNanos() + config.failureTimeout().toNanos();
     if (verifier != null) {
       verifier.acceptLoss(nodeIds);
+    } else if (collectRunningNodes().findRecoverySource(nodeIds).equals(Optional.of(node.id()))) {
+      isLossAccepted = true;
+      writer.runAfterNextWrite(quorumLossListener);
     }
+  }
+
+  private List<Integer> listAcceptedLossNodeIds() {
+    return loop.getMonotonicNanos() < acceptedLossEndNanos ? acceptedLossNodeIds : List.of();
   }
 
   private void tryFinishVerification() {
@@ -400,6 +422,7 @@ public final class IdentityManager {
   }
 
   private DiskIdentity createNextGeneration(DiskIdentity identity) {
+    isLossAccepted &= !requireNonNull(client).isControllerReachable();
     DiskVersion version =
         isEveryNodeAlive() ? identity.version().withoutOldRuns() : identity.version();
     return identity
@@ -418,7 +441,7 @@ public final class IdentityManager {
                 isStopPlanned,
                 isDiverged(),
                 walId,
-                isLossAccepted && incarnation == 0));
+                isLossAccepted));
   }
 
   private boolean isEveryNodeAlive() {

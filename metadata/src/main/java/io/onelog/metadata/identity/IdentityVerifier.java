@@ -29,6 +29,12 @@ final class IdentityVerifier {
    */
   static final int COLD_START_TIMEOUT_COUNT = 5;
 
+  /**
+   * The failure timeouts after which a leader has declared a stopped node dead, or has stepped down
+   * without its vote.
+   */
+  private static final int STOP_DETECTION_TIMEOUT_COUNT = 3;
+
   private final EventLoop loop;
   private final long timeoutNanos;
   private final IdentityWriter writer;
@@ -114,6 +120,11 @@ final class IdentityVerifier {
     return getVoters().getNodeIds().stream().anyMatch(acceptedLossNodeIds::contains);
   }
 
+  /** Returns whether this node has registered before, and a majority of the voters denies that. */
+  boolean isRegistrationLost() {
+    return isMajority(createRule()::deniesRegistration);
+  }
+
   boolean isVouched() {
     return stored.clusterId() != 0 && createRule().isVouched();
   }
@@ -153,11 +164,14 @@ final class IdentityVerifier {
 
   /**
    * Only the first voter forms a cluster, and only when every voter has said that it has none. Any
-   * silent voter might hold the existing cluster.
+   * silent voter might hold the existing cluster. A sole voter has nobody to ask, so it waits for
+   * the announcement of a cluster that has since gained voters.
    */
   private @Nullable DiskIdentity decideFormation() {
     List<Integer> voterNodeIds = getVoters().voterIds();
-    if (getVoters().version() > 0
+    boolean isAnnouncementDue = voterNodeIds.size() == 1 && !hasControllerNoticedStop();
+    if (isAnnouncementDue
+        || getVoters().version() > 0
         || stored.nodeId() != voterNodeIds.getFirst()
         || !voterNodeIds.stream().allMatch(this::isPresent)) {
       return null;
@@ -181,9 +195,33 @@ final class IdentityVerifier {
       return null;
     }
     DiskIdentity joined = stored.withCluster(first.getClusterId(), first.founders());
-    return rule.isOlderCopy()
-        ? joined.withNewDisk(rule.findWitnessedVersion(), loop.getRandom())
-        : joined;
+    if (!rule.isOlderCopy()) {
+      return joined;
+    }
+    DiskVersion witnessed = rule.findWitnessedVersion();
+    if (mayGiveUpVote(rule)) {
+      return joined.withNewDisk(witnessed, loop.getRandom());
+    }
+    // A new disk would refute the previous one, which may only be unmounted. So it waits as an
+    // older copy.
+    stored =
+        joined
+            .withVersion(new DiskVersion(stored.voterId(), stored.generation(), witnessed.runs()))
+            .withRefutation(witnessed);
+    writer.rewriteGeneration(stored);
+    return null;
+  }
+
+  /** Returns whether this node is no voter, or the controller has a leader without it. */
+  private boolean mayGiveUpVote(VouchingRule rule) {
+    return !getVoters().contains(stored.nodeId())
+        || isMajority(rule::isFollowingLeader)
+        || (hasControllerNoticedStop()
+            && rule.witnesses().keySet().stream().anyMatch(rule::isFollowingLeader));
+  }
+
+  private boolean hasControllerNoticedStop() {
+    return loop.getMonotonicNanos() - startNanos > STOP_DETECTION_TIMEOUT_COUNT * timeoutNanos;
   }
 
   private @Nullable DiskIdentity decideRestart(VouchingRule rule) {
@@ -202,12 +240,15 @@ final class IdentityVerifier {
     if (rule.isOlderCopy()) {
       return decideOlderCopy(rule);
     }
+    // Copies from after a common power loss vouch for each other too, unless a later run would be
+    // known.
+    boolean mayStartWithoutSurvivor =
+        !rule.mayHaveRunUnobserved()
+            && loop.getMonotonicNanos() - lastMinorityNanos
+                > COLD_START_TIMEOUT_COUNT * timeoutNanos;
     // A run that starts without a quorum would branch the history, and gain no availability.
     boolean mayRunWithoutHolders =
-        hasVouchedMajority
-            && (isMajorityWithSelf(rule::isVerified)
-                || loop.getMonotonicNanos() - lastMinorityNanos
-                    > COLD_START_TIMEOUT_COUNT * timeoutNanos);
+        hasVouchedMajority && (isMajorityWithSelf(rule::isVerified) || mayStartWithoutSurvivor);
     boolean hasNoHolder = rule.findPossibleHolders().isEmpty();
     boolean isConfirmed = hasNoHolder && acceptedLossNodeIds.isEmpty();
     return mayRunWithoutHolders || hasNoHolder
@@ -222,15 +263,20 @@ final class IdentityVerifier {
    */
   private @Nullable DiskIdentity decideOlderCopy(VouchingRule rule) {
     DiskVersion witnessed = rule.findWitnessedVersion();
-    boolean isVoterIdReplaced =
-        witnessed.voterId() != stored.voterId()
-            && witnessed.voterId() != DiskIdentityV2.UNKNOWN_VOTER_ID;
-    if (!getVoters().contains(stored.nodeId())
-        || isVoterIdReplaced
-        || witness.hasQuorumWithoutSelf(getVoters())) {
+    if (mayGiveUpVote(rule)) {
       return stored.withNewDisk(witnessed, loop.getRandom());
     }
-    if (!listAbsentVoters().isEmpty() || !isVoterLossAccepted() || !rule.isInNewestMajority()) {
+    if (!listAbsentVoters().isEmpty() || !isVoterLossAccepted()) {
+      return null;
+    }
+    boolean hasVote =
+        witnessed.voterId() == DiskIdentityV2.UNKNOWN_VOTER_ID
+            ? stored.consensusIndex() > 0
+            : witnessed.voterId() == stored.voterId();
+    if (!hasVote) {
+      return stored.withNewDisk(witnessed, loop.getRandom());
+    }
+    if (!rule.isInNewestMajority()) {
       return null;
     }
     LOG.warn(

@@ -135,12 +135,16 @@ final class IdentityWriter {
       return;
     }
     isWriting = true;
+    current = identity;
     executor.submit(
         () -> {
           file.write(identity);
           return file.write(identity);
         },
-        _ -> isWriting = false,
+        written -> {
+          isWriting = false;
+          durable = written;
+        },
         this::onWriteFailed);
   }
 

@@ -71,10 +71,15 @@ record VouchingRule(
         || (appliedIndex == stored.consensusIndex() && nodeId > stored.nodeId());
   }
 
+  /** Returns whether this node could have registered again without any voter that has answered. */
+  boolean mayHaveRunUnobserved() {
+    return isMajority(voters, id -> id == stored.nodeId() || isAbsent.test(id));
+  }
+
   /** Returns the absent nodes with which this one could have committed without any witness. */
   Set<Integer> findPossibleHolders() {
     Set<Integer> holderIds = new TreeSet<>(isrPeerIds);
-    if (isMajority(voters, id -> id == stored.nodeId() || isAbsent.test(id))) {
+    if (mayHaveRunUnobserved()) {
       holderIds.addAll(voters.getNodeIds());
     } else if (stored.evidence().isStopPlanned()) {
       // The recorded run has ended, and a later one would have registered with an answering voter.
@@ -98,6 +103,16 @@ record VouchingRule(
   /** Returns whether the witness {@code nodeId} has been verified, and keeps its vote. */
   boolean isVerified(int nodeId) {
     return isInState(nodeId, DiskState.VERIFIED) || isInState(nodeId, DiskState.REGISTERED);
+  }
+
+  boolean isFollowingLeader(int nodeId) {
+    IdentityResponse witness = witnesses.get(nodeId);
+    return witness != null && witness.disks().voter().isFollowingLeader();
+  }
+
+  boolean deniesRegistration(int nodeId) {
+    IdentityResponse witness = witnesses.get(nodeId);
+    return witness != null && witness.isNodeUnknown() && stored.hasRegistered();
   }
 
   boolean isVerifiedOrVouched(int nodeId) {

@@ -18,6 +18,7 @@ import java.util.Map;
  * @param isrPeers the nodes that share an ISR with the asking node, with their addresses, in the
  *     latest image that the answering node has
  * @param removedNodeIds the removed nodes in that image
+ * @param isNodeUnknown whether the controller is reachable, and has no record of the asking node
  */
 @TypeId(106)
 public record IdentityResponse(
@@ -28,7 +29,8 @@ public record IdentityResponse(
     List<Integer> interruptedNodeIds,
     List<Integer> acceptedLossNodeIds,
     Map<Integer, HostPort> isrPeers,
-    List<Integer> removedNodeIds)
+    List<Integer> removedNodeIds,
+    boolean isNodeUnknown)
     implements Message {
   /** Returns 0 if the answering node belongs to no cluster yet. */
   public long getClusterId() {

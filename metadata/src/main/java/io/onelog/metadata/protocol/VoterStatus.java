@@ -16,4 +16,8 @@ public record VoterStatus(
   public boolean hasUsableLog() {
     return appliedIndex > 0 && logFailure == null;
   }
+
+  public boolean isFollowingLeader() {
+    return hasUsableLog() && isControllerReachable;
+  }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -150,6 +151,30 @@ public final class RatisConsensusLog implements ConsensusLog {
     }
     return current != null
         && ensureChange(new PeerChange(nodeId, null), !current.hasVoterOn(nodeId));
+  }
+
+  @Override
+  public void forceSoleVoter() {
+    Run current = run;
+    runOnVoter(
+        running -> {
+          if (current != null && !running.isSoleVoter()) {
+            LOG.warn(
+                "Continuing from this voter's log alone, as the loss of the others is accepted");
+            try {
+              running.appendSoleVoterConfiguration();
+            } finally {
+              current.restartVoter();
+            }
+          }
+        });
+  }
+
+  @Override
+  public void replayStoredLog(
+      long voterId, Consumer<byte[]> snapshotHandler, ObjLongConsumer<byte[]> entryHandler)
+      throws IOException {
+    OfflineConsensusLog.replayLog(directories.getRoot(), voterId, snapshotHandler, entryHandler);
   }
 
   @Override

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -31,6 +33,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -38,6 +41,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a Ratis server. Only its {@code get} and {@code has} methods do not block. */
 final class RatisVoter {
+  /**
+   * Exceeds the terms that lost voters may have reached, so that no entry of theirs matches a new
+   * one.
+   */
+  private static final long SKIPPED_TERM_COUNT = 1 << 20;
+
+  private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(10);
+
   private final RaftServer server;
   private final RaftServer.Division division;
   private final MessengerRpc rpc;
@@ -227,6 +238,26 @@ final class RatisVoter {
             timeout.toMillis()));
   }
 
+  boolean isSoleVoter() {
+    return getPeers().stream().map(RaftPeer::getId).toList().equals(List.of(server.getId()));
+  }
+
+  /** Bypasses the server, which must restart to load the term and the configuration. */
+  void appendSoleVoterConfiguration() throws IOException {
+    RaftLog log = division.getRaftLog();
+    long term = getInfo().getCurrentTerm() + SKIPPED_TERM_COUNT;
+    log.persistMetadata(RaftStorageMetadata.valueOf(term, server.getId()));
+    RaftPeer self = RaftPeer.newBuilder().setId(server.getId()).build();
+    LogEntryProto entry =
+        LogEntryProto.newBuilder()
+            .setTerm(term)
+            .setIndex(readLastEntry().getIndex() + 1)
+            .setConfigurationEntry(
+                RaftConfigurationProto.newBuilder().addPeers(self.getRaftPeerProto()))
+            .build();
+    Futures.awaitResult(log.appendEntry(entry), APPEND_TIMEOUT, "appending the configuration");
+  }
+
   /** Returns what the next server must recover. This one must be closed. */
   LogExpectation createExpectation(LogExpectation previous) {
     long appliedIndex = Math.max(previous.appliedIndex(), getInfo().getLastAppliedIndex());
@@ -248,6 +279,10 @@ final class RatisVoter {
     SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
     long snapshotIndex = snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
     TermIndex last = readLastEntry();
+    // Every log starts with a configuration, and Ratis ignores a damaged copy of a purged one.
+    if (last.getIndex() > 0 && division.getRaftConf().getLogEntryIndex() < 0) {
+      throw new IOException("raft-meta.conf is missing or damaged, so the voters are unknown");
+    }
     if ((minimumIndex > 0 && Math.max(last.getIndex(), snapshotIndex) < minimumIndex)
         || log.getStartIndex() > snapshotIndex + 1
         || getInfo().getCurrentTerm() < last.getTerm()) {

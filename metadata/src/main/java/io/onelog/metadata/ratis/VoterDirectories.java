@@ -54,6 +54,10 @@ final class VoterDirectories {
     }
   }
 
+  Path getRoot() {
+    return root;
+  }
+
   Path getDirectory(long voterId) {
     return root.resolve("voter-" + Long.toHexString(voterId));
   }

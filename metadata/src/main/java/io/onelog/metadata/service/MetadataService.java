@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.Environment;
 import io.onelog.core.HostPort;
 import io.onelog.core.disk.FileSystem;
+import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.MetadataView;
@@ -14,10 +16,14 @@ import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.client.ControllerClient;
 import io.onelog.metadata.consensus.ConsensusLog;
 import io.onelog.metadata.controller.Controller;
+import io.onelog.metadata.identity.DiskIdentity;
 import io.onelog.metadata.identity.IdentityManager;
 import io.onelog.metadata.identity.VoterTracker;
+import io.onelog.metadata.state.ControllerEntry;
+import io.onelog.metadata.state.ControllerStateMachine;
 import io.onelog.transport.Messenger;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A node's metadata client, with its disk identity and its controller voter if it has them. */
@@ -77,7 +83,8 @@ public final class MetadataService {
                 config,
                 client,
                 requireNonNull(fileSystem),
-                requireNonNull(identityManager)::getUnrefutedDiskId)
+                requireNonNull(identityManager)::getUnrefutedDiskId,
+                this::createLogReplay)
             : null;
     this.lagMonitor =
         controller == null
@@ -170,6 +177,27 @@ public final class MetadataService {
     if (log != null) {
       log.close();
     }
+  }
+
+  /** Returns a blocking task that rebuilds the image that the local voter has applied, if any. */
+  private IoExecutor.Task<Optional<ClusterMetadata>> createLogReplay() {
+    DiskIdentity identity = getIdentityManager().getDurableIdentity();
+    if (log == null || identity.consensusIndex() == 0) {
+      return Optional::empty;
+    }
+    return () -> {
+      ControllerStateMachine state = new ControllerStateMachine();
+      log.replayStoredLog(
+          identity.voterId(),
+          state::restoreSnapshot,
+          (entry, index) -> {
+            if (index <= identity.consensusIndex()) {
+              state.apply(index, ControllerEntry.CODEC.decode(entry), (_, _) -> {});
+            }
+          });
+      return Optional.of(state.getMetadata())
+          .filter(_ -> state.getVersion() >= identity.consensusIndex());
+    };
   }
 
   private boolean isVoter() {

@@ -17,6 +17,7 @@ import io.onelog.metadata.state.VersionedCodec;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,19 +44,26 @@ final class SavedImage {
   private final FileSystem fileSystem;
   private final IoExecutor executor;
   private final LongSupplier unrefutedDiskId;
+  private final Supplier<IoExecutor.Task<Optional<ClusterMetadata>>> replayFactory;
   private final CoalescingTimer saveTimer;
   private final MutableMetadataView view = new MutableMetadataView();
   private long savedAccessVersion;
   private boolean isSaving;
   private boolean hasLoggedFailure;
 
-  /** {@code unrefutedDiskId} gives 0 while the disk is known to be old or damaged. */
+  /**
+   * {@code unrefutedDiskId} gives 0 while the disk is known to be old or damaged. {@code
+   * replayFactory} gives the task that stands in for a missing file, which release 0.1.0 did not
+   * write.
+   */
   SavedImage(
       EventLoop loop,
       MetadataConfig config,
       MetadataClient client,
       FileSystem fileSystem,
-      LongSupplier unrefutedDiskId) {
+      LongSupplier unrefutedDiskId,
+      Supplier<IoExecutor.Task<Optional<ClusterMetadata>>> replayFactory) {
+    this.replayFactory = replayFactory;
     this.loop = loop;
     this.config = config;
     this.client = client;
@@ -82,11 +90,20 @@ final class SavedImage {
 
   private void loadImage() {
     if (client.getIncarnation() == 0) {
+      IoExecutor.Task<Optional<ClusterMetadata>> replay = replayFactory.get();
+      long diskId = unrefutedDiskId.getAsLong();
       executor.submit(
-          this::readContents,
+          () ->
+              fileSystem.exists(PATH)
+                  ? readContents()
+                  : replay.run().map(image -> createContents(diskId, image)),
           contents -> contents.ifPresent(this::publishImage),
           failure -> LOG.warn("Cannot read {}: {}", PATH, failure.toString()));
     }
+  }
+
+  private static Contents createContents(long diskId, ClusterMetadata image) {
+    return new Contents(diskId, MetadataDelta.between(ClusterMetadata.EMPTY, image));
   }
 
   private Optional<Contents> readContents() throws IOException {
@@ -133,8 +150,7 @@ final class SavedImage {
     long diskId = unrefutedDiskId.getAsLong();
     executor.submit(
         () -> {
-          Contents contents =
-              new Contents(diskId, MetadataDelta.between(ClusterMetadata.EMPTY, image));
+          Contents contents = createContents(diskId, image);
           fileSystem.replaceFile(PATH, ChecksumFrame.wrap(CODEC.encode(contents)));
           return true;
         },

@@ -84,6 +84,21 @@ class VoterRecoveryTest {
     assertThat(voter.isLeader).isFalse();
   }
 
+  @Test
+  void shouldNotFallBackOnFoundersIfStoredConfigurationIsDamaged() throws IOException {
+    Path configuration = findOpenSegment().resolveSibling("raft-meta.conf");
+    for (int index = 0; index < 100; index++) {
+      commitEntry("x".repeat(100) + index);
+    }
+    voter.stop();
+    Files.write(configuration, new byte[16]);
+
+    voter = startVoter(voter.state.index());
+    RatisConsensusLogTest.waitUntil(() -> voter.isDamaged || voter.isOpen);
+
+    assertThat(voter.isOpen).isFalse();
+  }
+
   private TestVoter startVoter(long minimumIndex) {
     return new TestVoter(
         0,

@@ -88,6 +88,30 @@ class BackupRestoreTest extends ClusterTestBase {
         .hasStackTraceContaining("restored from a backup");
   }
 
+  @Test
+  void shouldIsolateNodeThatWasAddedAfterBackup() {
+    cluster.startVoters();
+    VOTER_NODE_IDS.forEach(this::crashNode);
+    List<SimulatedDisk.Image> copies =
+        VOTER_NODE_IDS.stream().map(id -> getDisk(id).copyImage()).toList();
+    int entryCount = cluster.getConsensus().getEntryCount();
+    startNode(3);
+    cluster.startVoters();
+    simulator.runFor(GAP);
+    List.of(0, 1, 2, 3).forEach(this::crashNode);
+    VOTER_NODE_IDS.forEach(id -> getDisk(id).restoreImage(copies.get(id)));
+    cluster.getConsensus().rollBackLogs(entryCount);
+    cluster.startVoters();
+
+    startNode(3);
+    simulator.runFor(GAP);
+
+    assertThat(cluster.getNode(0).getClient().getDiskStatus().divergedNodeIds()).containsExactly(3);
+    VOTER_NODE_IDS.forEach(this::crashNode);
+    VOTER_NODE_IDS.forEach(this::startNode);
+    simulator.runUntil(() -> cluster.getNode(0).getClient().isControllerReachable(), TIMEOUT);
+  }
+
   private void restoreRollingBackup(List<Integer> nodeIds) {
     nodeIds.forEach(this::startNode);
     cluster.waitUntilReady();

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.onelog.metadata.Command;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.metadata.testing.SimulatedMetadataCluster;
 import io.onelog.testkit.SimulatedDisk;
 import io.onelog.testkit.Simulator;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,6 +43,28 @@ class DiskIdentityTest extends ClusterTestBase {
     simulator.runFor(TIMEOUT);
     assertThat(cluster.getConsensus().getClusterCount()).isEqualTo(1);
     assertThat(cluster.getControllerLeaderId()).isEqualTo(ShardInfo.NO_NODE);
+  }
+
+  @Test
+  void shouldNotFormSecondClusterFromErasedSoleFounder() {
+    Simulator grownSimulator = new Simulator(2);
+    SimulatedMetadataCluster grown = new SimulatedMetadataCluster(grownSimulator, 1, SETTINGS);
+    List.of(0, 1, 2)
+        .forEach(
+            id -> grown.startNode(ClusterMetadataBuilder.createDescriptor(id, NodeRole.values())));
+    grown.waitUntilReady();
+    for (int nodeId : List.of(1, 2)) {
+      grown.executeCommand(0, new Command.SetVoter(nodeId, true));
+      grownSimulator.runFor(Duration.ofSeconds(2));
+    }
+    grown.getNode(0).process().crash();
+    grownSimulator.getHost("node0").getDisk().erase();
+
+    grown.startNode(0);
+    grownSimulator.runFor(TIMEOUT);
+
+    assertThat(grown.getConsensus().getClusterCount()).isOne();
+    grown.waitUntilReady();
   }
 
   @Test
@@ -190,6 +215,19 @@ class DiskIdentityTest extends ClusterTestBase {
     getDisk(2).failReads((path, _) -> path.equals("identity-0"));
 
     startAndRegister(2);
+  }
+
+  /** Release 0.1.0 saved no image, and a node that waits needs the users to accept a loss. */
+  @Test
+  void shouldReadMetadataFromConsensusLogIfNoImageWasSaved() throws IOException {
+    startAndRun();
+    List.of(0, 1, 2).forEach(this::crashNode);
+
+    cluster.startNode(0).process().getFileSystem().delete("metadata-image");
+    simulator.runFor(TIMEOUT);
+
+    assertThat(cluster.getNode(0).service().getSavedView().getMetadata().getVersion())
+        .isEqualTo(getMetadata().getVersion());
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.metadata.testing.SimulatedMetadataCluster.Node;
+import io.onelog.testkit.ExpectedFailure;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,16 +84,42 @@ class DiskVouchingTest extends ClusterTestBase {
 
   @ParameterizedTest
   @CsvSource({"0, 1, 0", "1, 2, 0", "2, 0, 0", "0, 1, 200", "1, 2, 200", "2, 0, 200"})
-  void shouldRecoverWithAnyTwoNodesAfterCommonPowerLoss(int firstId, int secondId, int gapMillis) {
+  void shouldRecoverWithAnyTwoNodesAfterCommonPowerLossOnceLossIsAccepted(
+      int firstId, int secondId, int gapMillis) {
     for (int nodeId : ALL_NODE_IDS) {
       losePower(nodeId);
       simulator.runFor(Duration.ofMillis(gapMillis));
     }
 
-    cluster.startNode(firstId);
-    startAndRegister(secondId);
+    startWithoutNode(3 - firstId - secondId);
 
     assertControllerCommits(secondId);
+    assertThat(getShards()).allMatch(shard -> shard.hasLeader() && shard.damaged().isEmpty());
+  }
+
+  /** The image has the original's files, so no file attribute could show the rollback. */
+  @Test
+  void shouldWaitForHolderIfCopyFromCommonPowerLossIsRestored() {
+    restoreCopyFromCommonPowerLoss();
+    crashNode(0);
+
+    startAndRun(1, 2);
+    assertThat(cluster.getControllerLeaderId()).isEqualTo(ShardInfo.NO_NODE);
+
+    cluster.startNode(0);
+    cluster.waitUntilReady();
+    assertThat(getShards()).allMatch(shard -> shard.damaged().equals(List.of(1)));
+  }
+
+  @Test
+  void shouldRecoverWithoutStorageNodeAfterCommonPowerLoss() {
+    addStorageNodes();
+    List.of(0, 1, 2, 3, 4).forEach(this::losePower);
+
+    startWithRole(3, NodeRole.STORAGE);
+    cluster.startVoters();
+
+    assertControllerCommits(3);
   }
 
   @ParameterizedTest
@@ -190,7 +217,7 @@ class DiskVouchingTest extends ClusterTestBase {
     SimulatedDisk.Image copy = copyDiskAndRun(1);
     cluster.getNode(2).process().pause();
     isolateNode(2);
-    startAndRun(0, 1);
+    startWithoutNode(2);
     assertControllerCommits(1);
     List.of(0, 1).forEach(this::losePower);
     getDisk(1).restoreImage(copy);
@@ -228,8 +255,9 @@ class DiskVouchingTest extends ClusterTestBase {
 
   @Test
   void shouldRecoverFromCommonPowerLossDespitePauseDuringVerification() {
-    ALL_NODE_IDS.forEach(this::losePower);
-    List.of(1, 2).forEach(cluster::startNode);
+    addStorageNodes();
+    List.of(0, 1, 2, 3, 4).forEach(this::losePower);
+    ALL_NODE_IDS.forEach(cluster::startNode);
     simulator.runFor(GAP);
     cluster.getNode(2).process().pause();
     resumeAfter(2, GAP);
@@ -277,7 +305,7 @@ class DiskVouchingTest extends ClusterTestBase {
   void shouldIsolateHolderAfterManyRestartsOfRestoredNode() {
     restoreCopyFromCommonPowerLoss();
     crashNode(0);
-    startAndRun(1, 2);
+    startWithoutNode(0);
     for (int restartCount = 0; restartCount < 20; restartCount++) {
       crashNode(1);
       startAndRun(1);
@@ -292,7 +320,7 @@ class DiskVouchingTest extends ClusterTestBase {
   void shouldIsolateHolderAfterDiskOfRestoredNodeIsReplaced() {
     restoreCopyFromCommonPowerLoss();
     crashNode(0);
-    startAndRun(1, 2);
+    startWithoutNode(0);
     crashNode(1);
     getDisk(1).erase();
     startAndRun(1);
@@ -432,12 +460,14 @@ class DiskVouchingTest extends ClusterTestBase {
     assertThat(getShards()).allMatch(shard -> shard.damaged().equals(List.of(1)));
   }
 
-  /** Nodes 1 and 2 have the same disks as after one common power loss, so they must start. */
+  /**
+   * Nodes 1 and 2 have the same disks as after one common power loss, and an operator starts them.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void shouldIsolateHolderAfterIndistinguishableRollback(boolean isHolderPaused) {
     restoreCopyFromCommonPowerLoss();
-    startAndRun(1, 2);
+    startWithoutNode(0);
 
     if (isHolderPaused) {
       cluster.getNode(0).process().resume();
@@ -460,14 +490,42 @@ class DiskVouchingTest extends ClusterTestBase {
     assertThat(getStatus(1).divergedNodeIds()).isEmpty();
   }
 
+  /** Node 2 cannot tell the partition from a crash of both others. */
+  @Test
+  void shouldNotTrustSurvivorThatWasCutOffWhenCopyWasTaken() {
+    SimulatedDisk.Image copy = getDisk(1).copyImage();
+    isolateNode(2);
+    losePower(1);
+    losePower(0);
+    startWithoutNode(2);
+    assertControllerCommits(1);
+    List.of(0, 1).forEach(this::losePower);
+    getDisk(1).restoreImage(copy);
+    simulator.runFor(TIMEOUT);
+    simulator.getNetwork().heal();
+
+    startAndRun(1);
+
+    ExpectedFailure.expectFailure(
+        "copy-at-partition-passes-as-current",
+        () -> assertThat(getStatus(1).awaitedNodeIds()).containsEntry(1, List.of(0)));
+  }
+
   /** Leaves node 0 paused, as the only holder of a run of node 1. The others are stopped. */
   private void restoreCopyFromCommonPowerLoss() {
     ALL_NODE_IDS.forEach(this::losePower);
     SimulatedDisk.Image copy = getDisk(1).copyImage();
-    startAndRun(0, 1);
+    startWithoutNode(2);
     cluster.getNode(0).process().pause();
     crashNode(1);
     getDisk(1).restoreImage(copy);
+  }
+
+  private void startWithoutNode(int lostId) {
+    ALL_NODE_IDS.stream().filter(id -> id != lostId).forEach(cluster::startNode);
+    simulator.runFor(GAP);
+    cluster.getNode((lostId + 1) % 3).getClient().stopWaitingFor(List.of(lostId));
+    simulator.runFor(TIMEOUT);
   }
 
   private void resumeAfter(int nodeId, Duration pauseDuration) {

@@ -92,6 +92,13 @@ public final class SimulatedConsensus {
     return unreadableVoterIds.contains(voterId);
   }
 
+  List<byte[]> listEntries(long voterId) {
+    return groups.values().stream()
+        .filter(group -> group.voters.containsValue(voterId))
+        .flatMap(group -> group.committed.stream())
+        .toList();
+  }
+
   Group getGroup(ConsensusLog.Membership membership) {
     return groups.computeIfAbsent(membership.clusterId(), _ -> new Group(membership.founders()));
   }

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +90,24 @@ final class SimulatedConsensusLog implements ConsensusLog, PeerListener {
   public boolean ensureNonVoter(int nodeId) {
     runIfOpen(open -> open.requestedVoters.put(nodeId, NO_VOTER));
     return voter != null && !voter.group.voters.containsKey(nodeId);
+  }
+
+  @Override
+  public void forceSoleVoter() {
+    runIfOpen(
+        open -> {
+          open.group.voters.clear();
+          open.group.voters.put(open.nodeId, open.membership.voterId());
+        });
+  }
+
+  @Override
+  public void replayStoredLog(
+      long voterId, Consumer<byte[]> snapshotHandler, ObjLongConsumer<byte[]> entryHandler) {
+    long index = 0;
+    for (byte[] entry : consensus.listEntries(voterId)) {
+      entryHandler.accept(entry, ++index);
+    }
   }
 
   @Override

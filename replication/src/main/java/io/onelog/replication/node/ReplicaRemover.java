@@ -5,6 +5,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.storage.ShardLog;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -85,6 +86,12 @@ final class ReplicaRemover {
   private void resolveSuspension(ShardId shardId) {
     ShardInfo shard = context.getMetadata().getShard(shardId);
     if (shard == null || !shard.replicas().contains(context.getNodeId())) {
+      if (shard != null && mayHoldLostCommits(shardId, shard)) {
+        context
+            .getMetadataClient()
+            .reportDivergence("shardId=" + shardId + " has moved away after an accepted loss");
+        return;
+      }
       deleteReplica(shardId);
       context.countEvent(ReplicationEvent.REPLICAS_DELETED);
       return;
@@ -93,5 +100,15 @@ final class ReplicaRemover {
     if (replica != null) {
       replicas.addReplica(replica);
     }
+  }
+
+  /** Returns whether no leader has compared the log since a loss was accepted in its shard. */
+  private boolean mayHoldLostCommits(ShardId shardId, ShardInfo shard) {
+    if (!isSuspended(shardId) || suspended.get(shardId) != null) {
+      return false;
+    }
+    ShardLog log = context.getStore().openLog(shardId);
+    return log.getEndOffset() > 0
+        && shard.leaderEpoch() - log.getLastEpoch() >= ShardInfo.LOSS_EPOCH_STEP;
   }
 }

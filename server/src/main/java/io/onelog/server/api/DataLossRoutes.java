@@ -5,6 +5,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.state.DataLossRules;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.Permission;
@@ -42,6 +43,9 @@ final class DataLossRoutes {
       lostIds.forEach(nodeId -> requireLostNode(snapshot, nodeId));
     }
     DataLossReport report = describeLoss(snapshot, lostIds);
+    if (report.pendingWork().isEmpty()) {
+      requireCompleteSelection(snapshot.getMetadata(), lostIds);
+    }
     if (selection.accept()) {
       recoveringIds = report.pendingWork().isEmpty() ? List.of() : lostIds;
       MetadataClient client = context.node().getMetadataService().getClient();
@@ -70,6 +74,27 @@ final class DataLossRoutes {
     return report;
   }
 
+  /** Refuses {@code lostIds} if a shard waits for one of them together with other dead nodes. */
+  static void requireCompleteSelection(ClusterMetadata metadata, List<Integer> lostIds) {
+    metadata.forEachShard(
+        (_, shard) -> {
+          List<Integer> deadIds =
+              shard.isr().stream()
+                  .filter(id -> shard.isIntactIsrMember(id) && !metadata.isAlive(id))
+                  .sorted()
+                  .toList();
+          if (!Collections.disjoint(deadIds, lostIds)
+              && DataLossRules.isWaitingFor(
+                  shard, deadIds, metadata::isAlive, metadata.getCommitQuorum())) {
+            throw new ApiException(
+                ApiException.Code.CONFLICT,
+                "shards wait for any of nodes "
+                    + deadIds
+                    + "; start one, or name all of them in one command");
+          }
+        });
+  }
+
   private static boolean isRunning(ClusterSnapshot snapshot, int nodeId) {
     return nodeId == snapshot.getLocalNodeId()
         || snapshot.getDiskStatus().responsiveNodeIds().contains(nodeId)
@@ -89,6 +114,7 @@ final class DataLossRoutes {
 
   private static void requireLostNode(ClusterSnapshot snapshot, int nodeId) {
     if (snapshot.getDiskStatus().outdatedNodeIds().contains(nodeId)
+        || snapshot.getDiskStatus().logFailures().containsKey(nodeId)
         || !listWaitingShards(snapshot, List.of(nodeId)).isEmpty()) {
       return;
     }

@@ -22,14 +22,14 @@ class BackupRestoreIT {
   void shouldContinueFromNewestCopyOfRollingBackup() throws Exception {
     List<Path> copies = new ArrayList<>();
     for (ClusterNode node : CLUSTER.getNodes()) {
-      runKcat("-P", "before-copy-" + node.getId());
+      runKcat("-p 0 -P", "before-copy-" + node.getId());
       runCommand("node can-stop " + node.getId() + " --wait");
       node.terminate();
       copies.add(DataFiles.copyDirectory(node));
       node.restart();
       CLUSTER.awaitRecovery();
     }
-    runKcat("-P", "after-backup");
+    runKcat("-p 0 -P", "after-backup");
 
     CLUSTER.getNodes().forEach(ClusterNode::kill);
     for (ClusterNode node : CLUSTER.getNodes()) {
@@ -40,9 +40,32 @@ class BackupRestoreIT {
     runCommand("node accept-loss 0 1 --yes");
     runCommand("node wait");
 
-    runKcat("-P", "after-restore");
-    assertThat(runKcat("-C -e -q"))
+    runKcat("-p 0 -P", "after-restore");
+    assertThat(runKcat("-p 0 -C -e -q"))
         .containsExactly("before-copy-0", "before-copy-1", "before-copy-2", "after-restore");
+  }
+
+  @Test
+  void shouldContinueFromOnlyRemainingDirectory() throws Exception {
+    runKcat("-p 1 -P", "before-loss");
+    runCommand("node wait");
+    for (ClusterNode node : CLUSTER.getNodes().subList(0, 2)) {
+      node.terminate();
+    }
+    for (ClusterNode node : CLUSTER.getNodes().subList(0, 2)) {
+      node.eraseData();
+      node.restart();
+    }
+
+    DiskRollbackIT.awaitHealthProblem(newest, "onelog node accept-loss 0 1");
+    runCommand("node accept-loss 0 1 --yes");
+    runCommand("node wait");
+
+    newest.kill();
+    runKcat("-p 1 -P", "after-loss");
+    assertThat(runKcat("-p 1 -C -e -q")).containsExactly("before-loss", "after-loss");
+    newest.restart();
+    CLUSTER.awaitRecovery();
   }
 
   private void runCommand(String arguments) throws IOException, InterruptedException {
@@ -54,6 +77,7 @@ class BackupRestoreIT {
   private List<String> runKcat(String options, String... inputLines)
       throws IOException, InterruptedException {
     return Program.run(
-        "kcat -b %s -t readings -p 0 %s".formatted(newest.getKafkaAddress(), options), inputLines);
+        "kcat -b %s -t readings %s".formatted(CLUSTER.getNode(0).getKafkaAddress(), options),
+        inputLines);
   }
 }

@@ -1,0 +1,33 @@
+package io.onelog.server.api;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DataLossRoutesTest {
+  @Test
+  void shouldRefuseOneOfTwoNodesForWhichShardWaits() {
+    ClusterMetadata metadata =
+        new ClusterMetadataBuilder()
+            .addNodes(3)
+            .addInitialStreams(1)
+            .updateNode(1, node -> node.withAlive(false))
+            .updateNode(2, node -> node.withAlive(false))
+            .updateShard(
+                new ShardId(1, 0),
+                shard ->
+                    shard
+                        .withElection(ShardInfo.NO_NODE, ShardInfo.NO_NODE)
+                        .withIsr(List.of(1, 2), List.of()))
+            .build();
+
+    DataLossRoutes.requireCompleteSelection(metadata, List.of(0));
+    assertThatThrownBy(() -> DataLossRoutes.requireCompleteSelection(metadata, List.of(1)))
+        .hasMessageContaining("nodes [1, 2]");
+  }
+}
