@@ -37,6 +37,10 @@ final class SocketConnection extends SocketHandle implements Connection {
   private int firstFragment = NO_FRAGMENT;
   private int lastFragment = NO_FRAGMENT;
   private int stagedBytes;
+
+  /** The queued tasks that offer {@link #receiveBuffer} again. No input may overtake them. */
+  private int pendingRedeliveryCount;
+
   private boolean readEnabled = true;
   private boolean closing;
   private boolean outputFailed;
@@ -177,15 +181,21 @@ final class SocketConnection extends SocketHandle implements Connection {
   @Override
   public void setReadEnabled(boolean enabled) {
     if (enabled && !readEnabled) {
+      pendingRedeliveryCount++;
       loop.execute(
           () -> {
-            if (readEnabled && !closing) {
+            pendingRedeliveryCount--;
+            if (canDeliverInput() && !closing) {
               receiveBuffer.redeliver(requireNonNull(handler));
             }
           });
     }
     readEnabled = enabled;
     updateInterest();
+  }
+
+  private boolean canDeliverInput() {
+    return readEnabled && pendingRedeliveryCount == 0;
   }
 
   private void updateInterest() {
@@ -213,7 +223,7 @@ final class SocketConnection extends SocketHandle implements Connection {
       }
       if (readable) {
         readInput(exceptional);
-      } else if (!writable && (readEnabled || !clientSocket)) {
+      } else if (!writable && (canDeliverInput() || !clientSocket)) {
         abort();
       }
     } catch (IOException | NotYetConnectedException _) {
@@ -236,7 +246,7 @@ final class SocketConnection extends SocketHandle implements Connection {
 
   private void readInput(boolean exceptional) throws IOException {
     for (int count = 0;
-        count < MAX_READS_PER_CYCLE && (readEnabled || closing) && socket.isOpen();
+        count < MAX_READS_PER_CYCLE && (canDeliverInput() || closing) && socket.isOpen();
         count++) {
       int length = socket.recv(readBuffer, 0, readBuffer.capacity());
       if (length < 0) {

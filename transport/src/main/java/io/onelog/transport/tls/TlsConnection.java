@@ -29,6 +29,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
   private @Nullable WireWriter earlyOutput;
   private boolean isReadEnabled = true;
   private boolean isInputEnded;
+  private int pendingRedeliveryCount;
   private boolean isClosing;
   private boolean isExpedited;
 
@@ -168,6 +169,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
   @Override
   public void setReadEnabled(boolean enabled) {
     if (enabled && !isReadEnabled) {
+      pendingRedeliveryCount++;
       network.loop.execute(this::redeliverPlaintext);
     }
     isReadEnabled = enabled;
@@ -177,7 +179,8 @@ final class TlsConnection implements Connection, ConnectionHandler {
   }
 
   private void redeliverPlaintext() {
-    if (isReadEnabled && !isClosing) {
+    // Only the latest task follows that of a handler which keeps bytes of its own.
+    if (--pendingRedeliveryCount == 0 && isReadEnabled && !isClosing) {
       receiveBuffer.redeliver(requireNonNull(handler));
       closeIfInputIsDelivered();
     }

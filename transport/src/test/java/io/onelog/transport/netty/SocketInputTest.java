@@ -30,6 +30,7 @@ class SocketInputTest implements ConnectionHandler {
   private Socket client;
   private Connection connection;
   private int receivedBytes;
+  private boolean pausesAfterEachByte;
 
   @BeforeEach
   void connectClient() throws Exception {
@@ -60,8 +61,12 @@ class SocketInputTest implements ConnectionHandler {
 
   @Override
   public void onData(ByteBuffer data) {
-    receivedBytes += data.remaining();
-    data.position(data.limit());
+    int length = pausesAfterEachByte ? 1 : data.remaining();
+    receivedBytes += length;
+    data.position(data.position() + length);
+    if (pausesAfterEachByte) {
+      connection.setReadEnabled(false);
+    }
   }
 
   @Override
@@ -123,6 +128,31 @@ class SocketInputTest implements ConnectionHandler {
       loop.call(connection::pollInputState);
     }
     loop.execute(() -> connection.setReadEnabled(true));
+
+    assertThat(receivedBytesAtClose.get()).isEqualTo(1000);
+  }
+
+  @Test
+  void shouldOfferKeptBytesBeforeEndOfInput() throws Exception {
+    client.getOutputStream().write(new byte[1000]);
+    waitForStateOtherThan(InputState.IDLE);
+    client.close();
+    waitForStateOtherThan(InputState.READABLE);
+
+    // Each onReady stands for a poll that precedes the queued tasks.
+    loop.execute(
+        () -> {
+          SocketConnection socket = (SocketConnection) connection;
+          pausesAfterEachByte = true;
+          socket.setReadEnabled(true);
+          loop.execute(
+              () -> {
+                socket.onReady(true, false, true);
+                pausesAfterEachByte = false;
+                socket.setReadEnabled(true);
+                socket.onReady(true, false, true);
+              });
+        });
 
     assertThat(receivedBytesAtClose.get()).isEqualTo(1000);
   }
