@@ -6,6 +6,7 @@ import io.onelog.mqtt.codec.DisallowedCharacters;
 import io.onelog.mqtt.codec.DisconnectPacket;
 import io.onelog.mqtt.codec.PacketType;
 import io.onelog.mqtt.codec.ProtocolVersion;
+import io.onelog.mqtt.codec.ProtocolViolationException;
 import io.onelog.mqtt.codec.ReasonCode;
 import io.onelog.mqtt.codec.SubscribePacket;
 import io.onelog.mqtt.codec.UnsubscribePacket;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class ClientSession implements SessionListener {
 
   private static final Duration INPUT_POLL_INTERVAL = Duration.ofMillis(5);
+
+  /** Ends before the drain does, so that a deferred DISCONNECT still discards the will. */
+  private static final Duration INPUT_TIMEOUT = SessionHandle.MAX_DRAIN_TIME.minusMillis(100);
 
   /** The objects of one decoded filter, without its characters. */
   private static final int FILTER_OVERHEAD_BYTES = 80;
@@ -136,13 +140,23 @@ final class ClientSession implements SessionListener {
 
   /**
    * Detaches from the session and publishes or defers the will, unless DISCONNECT has already
-   * detached.
+   * detached. A refused CONNECT has no will.
+   *
+   * @param deferredDisconnect a DISCONNECT that was read and is still waiting for its turn
    */
-  void detach(CloseCause cause) {
+  void detach(CloseCause cause, @Nullable ByteBuffer deferredDisconnect) {
+    boolean isAccepted = publisher != null;
+    if (isAccepted && deferredDisconnect != null && !cause.isCausedByPacket()) {
+      try {
+        handlePacket(PacketType.DISCONNECT, deferredDisconnect, deferredDisconnect.remaining());
+      } catch (ProtocolViolationException violation) {
+        context.metrics.countInvalidPacket(violation.getReasonCode());
+      }
+    }
     if (cause == CloseCause.SHUTDOWN) {
       handle.release();
     } else {
-      handle.disconnect(true, SessionHandle.KEEP_EXPIRY);
+      handle.disconnect(isAccepted || cause == CloseCause.SOCKET_CLOSED, SessionHandle.KEEP_EXPIRY);
     }
   }
 
@@ -196,10 +210,13 @@ final class ClientSession implements SessionListener {
     }
     isTakenOver = true;
     connection.saveRateUsage();
+    if (isAwaitingReply) {
+      publisher.skipPublishesBehindLostCall();
+    }
     if (publisher.cancelSessionCalls() || isAwaitingReply) {
       connection.resume();
     }
-    closeAfterInput(context.loop.getMonotonicNanos() + SessionHandle.MAX_DRAIN_TIME.toNanos());
+    closeAfterInput(context.loop.getMonotonicNanos() + INPUT_TIMEOUT.toNanos());
   }
 
   @Override
@@ -246,6 +263,7 @@ final class ClientSession implements SessionListener {
    */
   private boolean tryStartCall(int packetBytes, int filterCount) {
     if (isTakenOver) {
+      Objects.requireNonNull(publisher).skipPublishesBehindLostCall();
       return false;
     }
     isAwaitingReply = true;

@@ -89,6 +89,15 @@ enum CloseCause {
     };
   }
 
+  /** Returns whether a packet of the client ended the connection, so that no later one counts. */
+  boolean isCausedByPacket() {
+    return switch (this) {
+      case CLIENT_DISCONNECT, PROTOCOL_VIOLATION, PUBLISH_NOT_AUTHORIZED, RETAINED_QUOTA_EXCEEDED ->
+          true;
+      default -> false;
+    };
+  }
+
   /** Returns the reason to send to the client, or null to close without a packet. */
   @Nullable ReasonCode getReasonCode() {
     return reasonCode;

@@ -1,7 +1,10 @@
 package io.onelog.mqtt;
 
+import io.onelog.mqtt.codec.FixedHeader;
+import io.onelog.mqtt.codec.PacketType;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies of a connection's packets that must wait for their turn. Setting them aside lets the
@@ -38,6 +41,13 @@ final class DeferredPackets {
 
   ByteBuffer getFirst() {
     return packets.getFirst();
+  }
+
+  @Nullable ByteBuffer findDisconnect() {
+    return packets.stream()
+        .filter(packet -> FixedHeader.getType(packet) == PacketType.DISCONNECT)
+        .findFirst()
+        .orElse(null);
   }
 
   void removeFirst() {

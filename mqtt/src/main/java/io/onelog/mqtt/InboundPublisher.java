@@ -91,7 +91,9 @@ final class InboundPublisher implements PublishListener {
   private boolean hasLostSession;
 
   private boolean isWaitingForWindow;
-  private boolean isFinishing;
+
+  /** Set once the connection starts no further exchange. */
+  private @Nullable SkippedPublishes skipped;
 
   /** When the oldest pending acknowledgment became the oldest. */
   private long waitStartNanos;
@@ -129,9 +131,14 @@ final class InboundPublisher implements PublishListener {
    * Returns whether the earlier ones are complete.
    */
   boolean finishExchanges() {
-    isFinishing = true;
+    skipped = skipped == null ? new SkippedPublishes(context, false) : skipped;
     return acknowledgments.getSize() == 0
         && (heldPacketIds == null || heldPacketIds.getSize() == 0);
+  }
+
+  /** No publish may take effect without an earlier change of a session that continues. */
+  void skipPublishesBehindLostCall() {
+    skipped = isDurable ? new SkippedPublishes(context, true) : skipped;
   }
 
   /** Returns whether a fence could now refuse a message that a healthy cluster would commit. */
@@ -161,7 +168,7 @@ final class InboundPublisher implements PublishListener {
     Publication publication = decodePublication(packet, packetBytes);
     int packetId = context.publishDecoder.getPacketId();
     int qos = publication.getQos();
-    if (isFinishing && qos > 0) {
+    if (skipped != null && skipped.trySkip(publication)) {
       return true;
     }
     long heldFingerprint =
@@ -188,7 +195,7 @@ final class InboundPublisher implements PublishListener {
       return tryRefuseUnauthorized(qos, packetId);
     }
     if (qos == 2 && isDurable && !isShardUsed(shard)) {
-      return trySkipOrUseShard(shard);
+      return trySkipOrUseShard(shard, publication);
     }
     if (!context.capacityWaiters.checkOrAwaitCapacity(shard, connection)) {
       return false;
@@ -216,10 +223,10 @@ final class InboundPublisher implements PublishListener {
   }
 
   /** A displaced connection cannot open {@code shard}, and leaves the message to its successor. */
-  private boolean trySkipOrUseShard(ShardId shard) {
+  private boolean trySkipOrUseShard(ShardId shard, Publication publication) {
     if (hasLostSession) {
-      isFinishing = true;
-      return true;
+      skipped = new SkippedPublishes(context, false);
+      return skipped.trySkip(publication);
     }
     isWaitingForShard = true;
     session.useShard(shard, () -> addUsedShard(shard));

@@ -80,6 +80,9 @@ final class MqttConnection implements ConnectionHandler {
   /** The memory of the CONNECT, SUBSCRIBE or UNSUBSCRIBE that waits for its reply. */
   private int pendingRequestBytes;
 
+  /** The pauses of reading whose buffered bytes the socket has not offered again. */
+  private int unfinishedPauseCount;
+
   private long lastPacketNanos;
   private long suspendedSinceNanos;
   private boolean isSuspended;
@@ -138,7 +141,10 @@ final class MqttConnection implements ConnectionHandler {
 
   /** Returns whether packets that have reached this host may still be handled. */
   boolean hasUnhandledInput() {
-    return !isClosed() && (deferred != null || socket.pollInputState() != InputState.IDLE);
+    return !isClosed()
+        && (deferred != null
+            || unfinishedPauseCount > 0
+            || socket.pollInputState() != InputState.IDLE);
   }
 
   boolean hasPacketsBeforeSession() {
@@ -293,6 +299,11 @@ final class MqttConnection implements ConnectionHandler {
       isReading = shouldRead;
       lastPacketNanos = context.loop.getMonotonicNanos();
       socket.setReadEnabled(shouldRead);
+      if (shouldRead) {
+        context.loop.execute(() -> unfinishedPauseCount--);
+      } else {
+        unfinishedPauseCount++;
+      }
       context.connections.requestCheck(this);
     }
     boolean shouldWrite = !output.isCongested() && !isSocketClosed;
@@ -512,7 +523,7 @@ final class MqttConnection implements ConnectionHandler {
       socketCloser.run();
     }
     if (session != null) {
-      session.detach(cause);
+      session.detach(cause, deferred == null ? null : deferred.findDisconnect());
     }
     if (previousState == State.ESTABLISHED) {
       saveRateUsage();

@@ -127,7 +127,7 @@ class ConnectTest {
     fixture.advanceSeconds(31);
 
     assertThat(client.takeEvents()).containsExactly(connAck, "closed");
-    assertThat(fixture.getSession().calls).containsExactly("disconnect will=true expiry=-1");
+    assertThat(fixture.getSession().calls).containsExactly("disconnect will=false expiry=-1");
   }
 
   @Test

@@ -37,6 +37,7 @@ final class FakePublishClient implements PublishClient {
   final Set<ShardId> olderShards = new HashSet<>();
   final Set<ShardId> fullShards = new HashSet<>();
   boolean hasStreams = true;
+  Runnable onNextPublish = () -> {};
   int maxPayloadBytes = Integer.MAX_VALUE;
   final List<Runnable> capacityCallbacks = new ArrayList<>();
 
@@ -91,6 +92,8 @@ final class FakePublishClient implements PublishClient {
       int packetId,
       PublishListener listener,
       int token) {
+    onNextPublish.run();
+    onNextPublish = () -> {};
     return publication.getPayload().getLength() <= maxPayloadBytes
         && writes.add(
             new Write(
