@@ -8,7 +8,8 @@ import java.util.function.Consumer;
 /**
  * One connection's access to its session. Only {@link #disconnect} may be called before {@link
  * SessionListener#onConnected}. After {@link #disconnect} or {@link SessionListener#onClosed}, no
- * method sends a request and no callback runs.
+ * method sends a request and no callback runs, except that {@link #disconnect} can still discard
+ * the will after a takeover.
  *
  * <p>Calls that take a callback are executed one at a time, in order; the caller bounds how many it
  * queues. Acknowledgments of packet ids that are not in flight are ignored.

@@ -222,6 +222,30 @@ class AccessTest {
     assertThat(member.closeReason).isEqualTo(CloseReason.ACCESS_CHANGED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldPublishWillAfterLoginChangeUnlessUserIsDeleted(boolean isDeleted) {
+    Device service = createUser("dispatch", "s1");
+    cluster.changeAccess(
+        new AccessChange.AddRules(
+            List.of(
+                new AccessRule(Subject.parse("user:dispatch"), WRITE, Resource.STREAM, "mqtt"))));
+    service.will = new Will(createMessage("status/s1", 1, "offline"), 0);
+    service.connect(0);
+    User user = getUser("dispatch");
+    User.Login login = new User.Login(List.of(), false);
+
+    cluster.changeAccess(
+        isDeleted
+            ? new AccessChange.DeleteUser(user.name())
+            : new AccessChange.UpdateUser(
+                user, new User(user.name(), user.roles(), login, user.quota(), 0)));
+    service.dropConnection();
+    cluster.settle();
+
+    assertThat(cluster.getStreams().getPublishedWills()).hasSize(isDeleted ? 0 : 1);
+  }
+
   private Device createDevice(String clientId) {
     Device created = new Device(cluster, clientId);
     created.login = new Login(new Principal.Device(clientId), null);

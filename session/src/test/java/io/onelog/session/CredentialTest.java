@@ -11,12 +11,14 @@ import io.onelog.security.Principal;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CredentialTest {
@@ -180,6 +182,36 @@ class CredentialTest {
 
     assertThat(device.connect(0).closeReason).isEqualTo(CloseReason.REVOKED);
     assertThat(changeDevice(RESTORE).changedCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REVOKE, 0", "REVOKE, 60", "DELETE, 0", "DELETE, 60"})
+  void shouldDiscardDueWillThatWaitsForItsShard(CredentialChange.Kind kind, int expirySeconds) {
+    cluster.getStreams().setWillsBlocked(true);
+    device.expirySeconds = expirySeconds;
+    device.connect(0).dropConnection();
+    cluster.settle();
+
+    changeDevice(kind);
+    cluster.getStreams().setWillsBlocked(false);
+    cluster.settle();
+
+    assertThat(wills).isEmpty();
+    assertThat(cluster.getStreams().getOpenSessions()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 10, 15, 20, 25, 30, 35, 40, 45})
+  void shouldPublishNoWillAfterRevocationIsConfirmed(int revocationDelayMs) {
+    device.connect(0).dropConnection();
+    cluster.getSimulator().runFor(Duration.ofMillis(revocationDelayMs));
+    List<Integer> willCounts = new ArrayList<>();
+
+    cluster.startCredentialChanges(
+        List.of(CredentialChange.of(REVOKE, "d1")), _ -> willCounts.add(wills.size()));
+    cluster.runForSeconds(1);
+
+    assertThat(willCounts).containsExactly(wills.size());
   }
 
   private CredentialOutcome changeDevice(CredentialChange.Kind kind) {

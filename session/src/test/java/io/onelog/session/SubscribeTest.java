@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SubscribeTest {
   private static final String TOPIC = "devices/d1/commands";
@@ -232,5 +234,26 @@ class SubscribeTest {
     cluster.settle();
 
     assertThat(device.releases).containsExactly(device.deliveries.getFirst().packetId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void shouldReportRemovedFiltersWhetherOrNotFailoverKeepsUnsubscribe(int keptCount) {
+    Device client = new Device(cluster, "c1").connect(0);
+    client.subscribe("a", 1).subscribe("$share/g/b", 1);
+    cluster.runForSeconds(2);
+    InMemoryShard sessionShard = cluster.getSessionShard("c1");
+    sessionShard.setCommitsHeld(true);
+    List<String> filters = List.of("a", "unknown", "$share/g/b");
+    List<List<Boolean>> results = new ArrayList<>();
+    client.handle.unsubscribe(filters, results::add);
+    client.handle.unsubscribe(filters, results::add);
+    cluster.settle();
+
+    cluster.failOver(sessionShard, keptCount);
+    sessionShard.setCommitsHeld(false);
+    cluster.runForSeconds(2);
+
+    assertThat(results).containsExactly(List.of(true, false, true), List.of(false, false, false));
   }
 }

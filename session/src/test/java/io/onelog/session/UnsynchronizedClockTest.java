@@ -50,6 +50,24 @@ class UnsynchronizedClockTest {
     assertThat(cluster.getStreams().getPublishedWills()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"P40D", "-P40D"})
+  void shouldEndNeitherWillDelayNorSessionEarlyIfLeaderChangesBeforeAgreement(Duration error) {
+    chooseWrongClock(error.toMillis());
+    device.expirySeconds = 120;
+    device.will = new Will(createMessage("status/d1", 1, "offline"), 30);
+    device.connect(0).dropConnection();
+    cluster.runForSeconds(1);
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+
+    cluster.runForSeconds(28);
+    assertThat(cluster.getCount("onelog.session.expired")).isZero();
+    assertThat(cluster.getStreams().getPublishedWills()).isEmpty();
+    cluster.runForSeconds(20);
+    assertThat(cluster.getStreams().getPublishedWills()).hasSize(1);
+    assertThat(device.connect(0).session.sessionPresent()).isTrue();
+  }
+
   private void chooseWrongClock(long errorMillis) {
     clock.setCalibration(
         new Calibration(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.session.testing.Device;
+import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WillTest {
@@ -258,5 +260,80 @@ class WillTest {
     cluster.settle();
 
     assertThat(watcher.deliveries).hasSize(retain ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldDiscardWillIfConnectOvertakesEndOfConnection(boolean isReleased) {
+    connectWithWill(0);
+    InMemoryShard shard = cluster.getSessionShard("d1");
+    shard.setCommitsHeld(true);
+    Device successor = new Device(cluster, "d1");
+    successor.startConnect(1);
+    cluster.settle();
+
+    if (isReleased) {
+      device.handle.release();
+    } else {
+      device.handle.disconnect(false, SessionHandle.KEEP_EXPIRY);
+    }
+    shard.setCommitsHeld(false);
+    cluster.settle();
+    assertThat(successor.handle.arePublishesHeld()).isFalse();
+    cluster.failOver(shard, 0);
+    cluster.runForSeconds(20);
+
+    assertThat(wills).isEmpty();
+    assertThat(successor.closeReason).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldApplyDisconnectThatIsHandledAfterTakeover(boolean publishWill) {
+    device.hasPendingPublishes = true;
+    connectWithWill(0);
+    Device successor = new Device(cluster, "d1").connect(1);
+    cluster.runUntil(() -> device.closeReason == CloseReason.TAKEN_OVER);
+
+    device.handle.disconnect(publishWill, SessionHandle.KEEP_EXPIRY);
+    device.hasPendingPublishes = false;
+    cluster.settle();
+
+    assertThat(wills).hasSize(publishWill ? 1 : 0);
+    assertThat(successor.handle.arePublishesHeld()).isFalse();
+  }
+
+  @Test
+  void shouldDiscardWillOfConnectThatIsReleasedBeforeConnack() {
+    InMemoryShard shard = cluster.getSessionShard("d1");
+    shard.setCommitsHeld(true);
+    device.will = new Will(createMessage("status/d1", 1, "offline"), 0);
+    device.startConnect(0);
+    cluster.settle();
+
+    device.handle.release();
+    shard.setCommitsHeld(false);
+    cluster.runForSeconds(20);
+
+    assertThat(wills).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3600, 0", "3600, 3, 0", "3, 3600, 9", "3600, 3, 9"})
+  void shouldApplyInheritedDeadlinesAsOfArrivalOfConnect(
+      int delaySeconds, int expirySeconds, int queueSeconds) {
+    device.expirySeconds = expirySeconds;
+    connectWithWill(delaySeconds);
+    device.dropConnection();
+    cluster.runForSeconds(1);
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    cluster.runForSeconds(9);
+
+    device.queueTime = Duration.ofSeconds(queueSeconds);
+    device.connect(0);
+
+    int offlineSeconds = 10 - queueSeconds;
+    assertThat(wills).hasSize(offlineSeconds > 3 ? 1 : 0);
+    assertThat(device.session.sessionPresent()).isEqualTo(offlineSeconds < expirySeconds);
   }
 }

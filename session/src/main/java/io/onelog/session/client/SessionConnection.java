@@ -66,7 +66,10 @@ final class SessionConnection implements SessionHandle {
 
   private boolean arePublishesHeld;
 
-  private int subscribeCount;
+  /** Set from a takeover until the leader has been told to discard the will. */
+  private boolean canDiscardDueWill;
+
+  private int callCount;
   private boolean established;
   private boolean writable = true;
   private boolean hasNoLocalSubscription;
@@ -101,7 +104,7 @@ final class SessionConnection implements SessionHandle {
   public void subscribe(
       List<Subscription> subscriptions, Consumer<List<SubscribeResult>> callback) {
     addCall(
-        new SessionRequest.Subscribe(connectionId, ++subscribeCount, List.copyOf(subscriptions)),
+        new SessionRequest.Subscribe(connectionId, ++callCount, List.copyOf(subscriptions)),
         reply -> {
           SessionEvent.Subscribed subscribed = (SessionEvent.Subscribed) reply;
           hasNoLocalSubscription = subscribed.hasNoLocalSubscription();
@@ -114,7 +117,7 @@ final class SessionConnection implements SessionHandle {
   @Override
   public void unsubscribe(List<String> filters, Consumer<List<Boolean>> callback) {
     addCall(
-        new SessionRequest.Unsubscribe(connectionId, List.copyOf(filters)),
+        new SessionRequest.Unsubscribe(connectionId, ++callCount, List.copyOf(filters)),
         reply -> {
           SessionEvent.Unsubscribed unsubscribed = (SessionEvent.Unsubscribed) reply;
           hasNoLocalSubscription = unsubscribed.hasNoLocalSubscription();
@@ -180,6 +183,11 @@ final class SessionConnection implements SessionHandle {
   @Override
   public void disconnect(boolean publishWill, long expirySeconds) {
     if (listener == null) {
+      if (canDiscardDueWill && !publishWill) {
+        canDiscardDueWill = false;
+        channel.sendRequest(
+            new SessionRequest.Disconnect(connectionId, options.clientId(), false, expirySeconds));
+      }
       return;
     }
     endConnection();
@@ -198,8 +206,8 @@ final class SessionConnection implements SessionHandle {
       endConnection();
       disconnectRequest = new SessionRequest.Release(connectionId);
       channel.sendRequest(disconnectRequest);
-    } else {
-      disconnect(true, KEEP_EXPIRY);
+    } else if (listener != null) {
+      disconnect(false, KEEP_EXPIRY);
     }
   }
 
@@ -264,6 +272,7 @@ final class SessionConnection implements SessionHandle {
   }
 
   private void handleClosed(CloseReason reason) {
+    canDiscardDueWill |= hasWill && listener != null && reason == CloseReason.TAKEN_OVER;
     close(reason);
     if (reason == CloseReason.TAKEN_OVER && drainingListener == null) {
       channel.sendRequest(new SessionRequest.Drain(connectionId, options.clientId(), true));
@@ -278,7 +287,9 @@ final class SessionConnection implements SessionHandle {
     if (established && receiver.hasPendingPublishes()) {
       drainingListener = receiver;
       channel.setDraining(this, true);
-      reportDrain(receiver, loop.getMonotonicNanos());
+      channel.sendRequest(new SessionRequest.Drain(connectionId, options.clientId(), false));
+      long startNanos = loop.getMonotonicNanos();
+      schedulePoll(0, () -> reportDrain(receiver, startNanos));
     }
   }
 

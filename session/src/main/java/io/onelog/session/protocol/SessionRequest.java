@@ -64,8 +64,8 @@ public sealed interface SessionRequest {
   record Release(long connectionId) implements SessionRequest {}
 
   /**
-   * Answered by {@link SessionEvent.Subscribed}. {@code callNumber} rises with each SUBSCRIBE, from
-   * 1.
+   * Answered by {@link SessionEvent.Subscribed}. {@code callNumber} rises with each SUBSCRIBE and
+   * UNSUBSCRIBE, from 1.
    */
   @TypeId(4)
   record Subscribe(long connectionId, long callNumber, List<Subscription> subscriptions)
@@ -73,7 +73,8 @@ public sealed interface SessionRequest {
 
   /** Answered by {@link SessionEvent.Unsubscribed}. */
   @TypeId(5)
-  record Unsubscribe(long connectionId, List<String> filters) implements SessionRequest {}
+  record Unsubscribe(long connectionId, long callNumber, List<String> filters)
+      implements SessionRequest {}
 
   /** Answered by {@link SessionEvent.ShardOpened}. */
   @TypeId(6)

@@ -3,6 +3,7 @@ package io.onelog.session.server.shard;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.access.User;
 import io.onelog.security.Authorizer;
 import io.onelog.security.Permissions;
 import io.onelog.security.Principal;
@@ -97,8 +98,15 @@ public final class SessionAccess {
     return getPermissions(session).mayReceiveAny(filter);
   }
 
+  /** A will outlasts a change of its user's login, and follows that user's current rules. */
   public boolean canPublish(Session session, String topic) {
-    return session.isAnonymous() || getPermissions(session).canPublish(topic);
+    Principal principal = session.getPrincipal();
+    if (principal instanceof Principal.AuthenticatedUser) {
+      User user = view.getMetadata().getAccessControl().getUser(principal.name());
+      principal = user == null ? principal : new Principal.AuthenticatedUser(user);
+    }
+    return session.isAnonymous()
+        || authorizer.getPermissions(principal, session.getClientId()).canPublish(topic);
   }
 
   /** Returns whether the session's user was deleted, or has had its password changed. */

@@ -104,7 +104,7 @@ public final class SessionAdministration {
     }
     if (action == Action.DELETE) {
       // A clean start that no connection follows.
-      lifecycle.prepareResume(session, true);
+      lifecycle.prepareResume(session, true, 0);
     }
     return description;
   }

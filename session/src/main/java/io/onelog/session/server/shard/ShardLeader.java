@@ -388,7 +388,7 @@ public final class ShardLeader {
           dispatcher.setWritable(attachment, change.writable());
       case SessionRequest.Subscribe subscribe -> subscribes.handleSubscribe(attachment, subscribe);
       case SessionRequest.Unsubscribe unsubscribe ->
-          subscribes.handleUnsubscribe(attachment, unsubscribe.filters());
+          subscribes.handleUnsubscribe(attachment, unsubscribe);
       case SessionRequest.AwaitPredecessors _ -> connects.resumeAfterPredecessors(attachment);
       case SessionRequest.UseShard use -> handleUseShard(attachment, use.shard());
       default -> throw new IllegalArgumentException("request=" + request + " needs no attachment");

@@ -43,6 +43,9 @@ public final class Session {
   private long retainedCallNumber;
   private @Nullable Will will;
 
+  /** The connection's latest UNSUBSCRIBE that removed a subscription. */
+  private SessionOperation.@Nullable RecordUnsubscribe lastUnsubscribe;
+
   /** The size of the latest connection's will, which stays charged so that the next one fits. */
   private int willReserveBytes;
 
@@ -117,6 +120,14 @@ public final class Session {
    */
   public long getRetainedCallNumber() {
     return retainedCallNumber;
+  }
+
+  public SessionOperation.@Nullable RecordUnsubscribe getLastUnsubscribe() {
+    return lastUnsubscribe;
+  }
+
+  void setLastUnsubscribe(SessionOperation.RecordUnsubscribe answer) {
+    lastUnsubscribe = answer;
   }
 
   void setRetainedCallNumber(long callNumber) {
@@ -220,6 +231,7 @@ public final class Session {
 
   void disconnect(SessionOperation.Disconnect disconnect) {
     disconnectedAtMs = disconnect.atMs();
+    lastUnsubscribe = null;
     expirySeconds = disconnect.expirySeconds();
     startedSequence = Math.max(startedSequence, disconnect.startedSequence());
     if (!disconnect.keepWill()) {
@@ -364,7 +376,8 @@ public final class Session {
         subscriptions.stream().mapToLong(subscription -> subscription.queuePosition).toArray(),
         willReserveBytes,
         backlog == null ? List.of() : indexFilters(backlog.stream().map(CursorImage.Named::of)),
-        replacedOptions);
+        replacedOptions,
+        lastUnsubscribe);
   }
 
   static Session restoreImage(Image image) {
@@ -372,6 +385,7 @@ public final class Session {
     session.connect(image.connect());
     session.willReserveBytes = Math.max(session.willReserveBytes, image.willReserveBytes());
     session.disconnectedAtMs = image.disconnectedAtMs();
+    session.lastUnsubscribe = image.lastUnsubscribe();
     session.startedSequence = image.startedSequence();
     session.retainedCallNumber = image.retainedCallNumber();
     image.subscriptions().forEach(session::addSubscription);
@@ -412,5 +426,6 @@ public final class Session {
       @AddedIn(formatVersion = 4) long[] queuePositions,
       @AddedIn(formatVersion = 4) int willReserveBytes,
       @AddedIn(formatVersion = 5) List<CursorImage> cursors,
-      @AddedIn(formatVersion = 5) Map<Integer, ReplacedOptions> replacedOptions) {}
+      @AddedIn(formatVersion = 5) Map<Integer, ReplacedOptions> replacedOptions,
+      @AddedIn(formatVersion = 5) SessionOperation.@Nullable RecordUnsubscribe lastUnsubscribe) {}
 }

@@ -62,6 +62,15 @@ public sealed interface SessionOperation {
   @TypeId(7)
   record Unsubscribe(long sessionId, String filter) implements SessionOperation {}
 
+  /**
+   * Keeps the answer to an UNSUBSCRIBE for its replay. It precedes the removals.
+   *
+   * @param existedBits the words of a bit set, by index of the filter
+   */
+  @TypeId(210)
+  record RecordUnsubscribe(long sessionId, long callNumber, long[] existedBits)
+      implements SessionOperation {}
+
   /** Records that QoS 2 state may exist in {@code shard} or, if {@code open}, that it does. */
   @TypeId(8)
   record UseShard(long sessionId, ShardId shard, boolean open) implements SessionOperation {}

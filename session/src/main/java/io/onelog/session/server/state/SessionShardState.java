@@ -155,6 +155,8 @@ public final class SessionShardState {
           replaceSubscription(getSession(replace.sessionId()), replace.subscription());
       case SessionOperation.Unsubscribe unsubscribe ->
           unsubscribe(getSession(unsubscribe.sessionId()), unsubscribe.filter());
+      case SessionOperation.RecordUnsubscribe answer ->
+          getSession(answer.sessionId()).setLastUnsubscribe(answer);
       case SessionOperation.UseShard use ->
           getSession(use.sessionId()).addUsedShard(use.shard(), use.open());
       case SessionOperation.CompleteClose complete -> endedSessions.remove(complete.sessionId());

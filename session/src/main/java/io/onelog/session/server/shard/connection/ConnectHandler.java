@@ -96,7 +96,10 @@ public final class ConnectHandler {
         return;
       }
       lifecycle.getConnectOrder().removeRequest(channel, connectionId, options.clientId());
-      Session resumed = session == null ? null : takeOver(session, options.cleanStart());
+      Session resumed =
+          session == null
+              ? null
+              : takeOver(session, options.cleanStart(), getAgeMs(channel, request));
       session = connectSession(resumed, channel, request);
     }
     Attachment attachment =
@@ -171,6 +174,9 @@ public final class ConnectHandler {
               : limitExpiry(request.expirySeconds());
       lifecycle.disconnectSession(session, request.publishWill(), expirySeconds);
     } else {
+      if (!request.publishWill()) {
+        drains.discardWill(channel, request.connectionId());
+      }
       lifecycle
           .getConnectOrder()
           .removeRequest(channel, request.connectionId(), request.clientId());
@@ -183,7 +189,8 @@ public final class ConnectHandler {
    */
   public void endConnection(Session session, CloseReason reason, boolean keepWill) {
     Attachment attachment = attachments.findActiveAttachment(session);
-    lifecycle.disconnectSession(session, keepWill, session.getExpirySeconds());
+    boolean isRefused = attachment != null && !attachment.established;
+    lifecycle.disconnectSession(session, keepWill && !isRefused, session.getExpirySeconds());
     if (attachment != null) {
       sendClosed(attachment.channel, attachment.connectionId, reason);
     }
@@ -225,16 +232,24 @@ public final class ConnectHandler {
       attachments.releaseAttachment(attachment);
       lifecycle.startGracePeriod(attachment);
     }
+    drains.discardWill(channel, request.connectionId());
     sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
   }
 
+  private long getAgeMs(GatewayChannel channel, SessionRequest.Connect request) {
+    long arrivalNanos = channel.getClock().toLeaderNanos(request.arrivalNanos());
+    return Math.max(
+        0, Duration.ofNanos(context.loop().getMonotonicNanos() - arrivalNanos).toMillis());
+  }
+
   /** Frees {@code session} for a new connection, and returns it unless that ended it. */
-  private @Nullable Session takeOver(Session session, boolean cleanStart) {
+  private @Nullable Session takeOver(Session session, boolean cleanStart, long connectAgeMs) {
     if (session.isConnected()) {
       // A device that returns within the grace period of its lost gateway was never offline.
       Attachment previous = attachments.findActiveAttachment(session);
       if (previous != null && previous.channel.isResponsive()) {
-        drains.startDrain(previous.channel, previous.connectionId, session.getClientId());
+        long epoch = session.getConnectionEpoch();
+        drains.startTakeoverDrain(previous, () -> lifecycle.getWills().discardDueWill(epoch));
       }
       lifecycle.disconnectSession(session, previous != null, session.getExpirySeconds());
       if (previous != null) {
@@ -243,7 +258,7 @@ public final class ConnectHandler {
         log.runAfterCommit(() -> drains.restartTimeout(previous.channel, previous.connectionId));
       }
     }
-    return lifecycle.prepareResume(session, cleanStart) ? session : null;
+    return lifecycle.prepareResume(session, cleanStart, connectAgeMs) ? session : null;
   }
 
   private Session connectSession(

@@ -63,7 +63,20 @@ public final class CredentialHandler {
         new CredentialRequest.Reply(request.requestId(), request.shardIndex(), version, outcome);
     // "Unchanged" is true only if this replica still leads, which the commit of a write proves.
     log.appendOperation(new SessionOperation.Barrier());
-    log.runAfterCommit(() -> replySender.accept(reply));
+    // A will that has been sent cannot be discarded, and must not follow the confirmation.
+    lifecycle
+        .getWills()
+        .runAfterRunningWills(
+            request.changes().stream()
+                .filter(CredentialHandler::endsConnection)
+                .map(CredentialChange::clientId)
+                .iterator(),
+            () -> log.runAfterCommit(() -> replySender.accept(reply)));
+  }
+
+  private static boolean endsConnection(CredentialChange change) {
+    return change.kind() == CredentialChange.Kind.DELETE
+        || change.kind() == CredentialChange.Kind.REVOKE;
   }
 
   private CredentialOutcome applyChange(CredentialChange change) {
@@ -76,10 +89,7 @@ public final class CredentialHandler {
           case DELETE -> stored.withoutPassword();
         };
     boolean isDelete = change.kind() == CredentialChange.Kind.DELETE;
-    Session session =
-        isDelete || change.kind() == CredentialChange.Kind.REVOKE
-            ? state.findSession(change.clientId())
-            : null;
+    Session session = endsConnection(change) ? state.findSession(change.clientId()) : null;
     Credential empty = Credential.createEmpty(change.clientId());
     if (session == null
         && stored.equals(empty)
@@ -93,6 +103,9 @@ public final class CredentialHandler {
     }
     if (session != null) {
       lifecycle.cancelWill(session, isDelete);
+    }
+    if (endsConnection(change)) {
+      lifecycle.getWills().discardDueWills(change.clientId());
     }
     boolean isModified = !updated.equals(stored);
     if (isModified) {

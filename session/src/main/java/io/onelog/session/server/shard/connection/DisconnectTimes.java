@@ -1,7 +1,6 @@
 package io.onelog.session.server.shard.connection;
 
 import io.onelog.core.time.ClusterClock;
-import io.onelog.session.Will;
 import io.onelog.session.server.state.Session;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -25,17 +24,14 @@ final class DisconnectTimes {
 
   /**
    * Returns the latest time that may be right, so that a leader which inherits it expires nothing
-   * early. A delayed will needs the earliest, by which it becomes due.
+   * early.
    */
-  long recordDisconnect(Session session, boolean keepWill) {
+  long recordDisconnect(Session session) {
     if (!clock.hasSeenAgreement()) {
       unverifiedBySessionId.put(
           session.getSessionId(), new Unverified(session, clock.getMonotonicMillis()));
     }
-    Will will = session.getWill();
-    return keepWill && will != null && will.delaySeconds() > 0
-        ? clock.getEarliestMillis()
-        : clock.getLatestMillis();
+    return clock.getLatestMillis();
   }
 
   /** Must be called when {@code session} resumes or ends. */

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,10 @@ public final class PublishDrains {
   private static final class Drain {
     final String clientId;
     boolean isComplete;
+
+    /** Discards the will that a takeover has made due. */
+    @Nullable Runnable willDiscarder;
+
     @Nullable Runnable onComplete;
     @Nullable Cancellable timeout;
 
@@ -67,8 +72,23 @@ public final class PublishDrains {
         });
   }
 
+  /** As {@link #startDrain}, and {@link #discardWill} runs {@code willDiscarder} until its end. */
+  void startTakeoverDrain(Attachment previous, Runnable willDiscarder) {
+    startDrain(previous.channel, previous.connectionId, previous.session.getClientId());
+    Objects.requireNonNull(findDrain(previous.channel, previous.connectionId)).willDiscarder =
+        willDiscarder;
+  }
+
+  /** Discards the will of a connection that had ended in order when it was taken over. */
+  void discardWill(GatewayChannel channel, long connectionId) {
+    Drain drain = findDrain(channel, connectionId);
+    if (drain != null && drain.willDiscarder != null) {
+      drain.willDiscarder.run();
+    }
+  }
+
   void restartTimeout(GatewayChannel channel, long connectionId) {
-    Drain drain = drains.get(new ConnectionKey(channel.getGatewayId(), connectionId));
+    Drain drain = findDrain(channel, connectionId);
     if (drain != null) {
       cancelTimeout(drain);
       drain.timeout =
@@ -106,6 +126,10 @@ public final class PublishDrains {
 
   void close() {
     drains.values().forEach(PublishDrains::cancelTimeout);
+  }
+
+  private @Nullable Drain findDrain(GatewayChannel channel, long connectionId) {
+    return drains.get(new ConnectionKey(channel.getGatewayId(), connectionId));
   }
 
   private static void cancelTimeout(Drain drain) {

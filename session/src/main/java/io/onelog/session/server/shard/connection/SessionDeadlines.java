@@ -4,6 +4,8 @@ import io.onelog.core.time.ClusterClock;
 import io.onelog.session.Will;
 import io.onelog.session.server.state.Session;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +22,20 @@ final class SessionDeadlines {
       Comparator.comparingLong(Deadline::atMs)
           .thenComparingLong(deadline -> deadline.session().getSessionId());
 
+  /** A will is at most this late for lack of a monotonic deadline. */
+  private static final long CLOCK_TOLERANCE_MS = 1000;
+
   private final ClusterClock clock;
   private final NavigableSet<Deadline> willDeadlines = new TreeSet<>(ORDER);
   private final NavigableSet<Deadline> expiryDeadlines = new TreeSet<>(ORDER);
+
+  /**
+   * Second deadlines, by the monotonic clock, of the wills whose logged disconnect time is still in
+   * the future. That time is an upper bound, and may be late by the error of a clock.
+   */
+  private final NavigableSet<Deadline> monotonicDeadlines = new TreeSet<>(ORDER);
+
+  private final Map<Long, Deadline> monotonicDeadlinesBySessionId = new HashMap<>();
 
   SessionDeadlines(ClusterClock clock) {
     this.clock = clock;
@@ -30,28 +43,54 @@ final class SessionDeadlines {
 
   void addSession(Session session) {
     (session.getWill() == null ? expiryDeadlines : willDeadlines).add(getDeadline(session));
+    if (session.getWill() != null
+        && session.getDisconnectedAtMs() > clock.getEarliestMillis() + CLOCK_TOLERANCE_MS) {
+      long atMs = clock.getMonotonicMillis() + getDelaySeconds(session) * 1000;
+      monotonicDeadlines.add(
+          monotonicDeadlinesBySessionId.computeIfAbsent(
+              session.getSessionId(), _ -> new Deadline(atMs, session)));
+    }
   }
 
   void removeSession(Session session) {
     Deadline deadline = getDeadline(session);
     willDeadlines.remove(deadline);
     expiryDeadlines.remove(deadline);
+    Deadline monotonic = monotonicDeadlinesBySessionId.remove(session.getSessionId());
+    if (monotonic != null) {
+      monotonicDeadlines.remove(monotonic);
+    }
   }
 
-  /** A delay of 0 is due whatever the clocks say. */
-  boolean isDue(Session session) {
-    long nowMs = session.getWill() == null ? clock.getAgreedMillis() : clock.getEarliestMillis();
-    return getDelaySeconds(session) == 0 || getDeadline(session).atMs() <= nowMs;
+  /**
+   * Returns whether the next deadline had passed {@code ageMs} ago. A delay of 0 is due whatever
+   * the clocks say.
+   */
+  boolean isDue(Session session, long ageMs) {
+    if (session.getWill() == null) {
+      return hasExpired(session, ageMs);
+    }
+    Deadline monotonic = monotonicDeadlinesBySessionId.get(session.getSessionId());
+    return getDelaySeconds(session) == 0
+        || getDeadline(session).atMs() <= clock.getEarliestMillis() - ageMs
+        || (monotonic != null && monotonic.atMs() <= clock.getMonotonicMillis() - ageMs);
+  }
+
+  boolean hasExpired(Session session, long ageMs) {
+    long expiryMs = session.getExpirySeconds() * 1000;
+    return expiryMs == 0
+        || session.getDisconnectedAtMs() + expiryMs <= clock.getAgreedMillis() - ageMs;
   }
 
   @Nullable Session findDueSession() {
     Session session = findDueSession(willDeadlines);
+    session = session != null ? session : findDueSession(monotonicDeadlines);
     return session != null ? session : findDueSession(expiryDeadlines);
   }
 
   private @Nullable Session findDueSession(NavigableSet<Deadline> deadlines) {
     Session first = deadlines.isEmpty() ? null : deadlines.first().session();
-    return first != null && isDue(first) ? first : null;
+    return first != null && isDue(first, 0) ? first : null;
   }
 
   private static Deadline getDeadline(Session session) {

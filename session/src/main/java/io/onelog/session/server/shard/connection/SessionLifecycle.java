@@ -1,6 +1,5 @@
 package io.onelog.session.server.shard.connection;
 
-import io.onelog.session.Will;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.retention.HoldScan;
@@ -83,6 +82,10 @@ public final class SessionLifecycle {
                     .iterator()));
   }
 
+  WillPublisher getWills() {
+    return wills;
+  }
+
   public ConnectOrder getConnectOrder() {
     return connectOrder;
   }
@@ -113,7 +116,7 @@ public final class SessionLifecycle {
     Attachment attachment = attachments.detachSession(session);
     long startedSequence =
         attachment == null ? session.getInbox().getEndSequence() : attachment.sendSequence;
-    long nowMs = disconnectTimes.recordDisconnect(session, keepWill);
+    long nowMs = disconnectTimes.recordDisconnect(session);
     countUnsentQos0Entries(session, attachment);
     context
         .loop()
@@ -131,20 +134,26 @@ public final class SessionLifecycle {
   /**
    * Stops the timers of a disconnected {@code session} for a new connection, and returns whether
    * the session still exists. The connection's own will replaces one that is still delayed.
+   *
+   * @param connectAgeMs how long the CONNECT has waited in the cluster, which no deadline counts
    */
-  public boolean prepareResume(Session session, boolean cleanStart) {
+  public boolean prepareResume(Session session, boolean cleanStart, long connectAgeMs) {
     if (hasEnded(session)) {
       return false;
     }
+    // After a failover or an outage, a will or an expiry may be due and not logged yet.
+    boolean hasExpired = deadlines.hasExpired(session, connectAgeMs);
+    boolean ends = cleanStart || hasExpired;
+    boolean isWillDue =
+        session.getWill() != null && (ends || deadlines.isDue(session, connectAgeMs));
     deadlines.removeSession(session);
     disconnectTimes.removeSession(session);
-    Will will = session.getWill();
-    // After a failover, a will or an expiry that was due at once may not have been logged.
-    boolean ends = cleanStart || session.getExpirySeconds() == 0;
-    if (will != null && (ends || will.delaySeconds() == 0)) {
+    if (isWillDue) {
       wills.triggerWill(session);
     }
-    if (ends) {
+    if (hasExpired) {
+      expireSession(session);
+    } else if (cleanStart) {
       endSession(session);
     }
     return !ends;
@@ -260,7 +269,7 @@ public final class SessionLifecycle {
 
   /** Does what is due for a disconnected {@code session}, and schedules what is not. */
   private void checkDeadline(Session session) {
-    if (!deadlines.isDue(session)) {
+    if (!deadlines.isDue(session, 0)) {
       deadlines.addSession(session);
       return;
     }
@@ -269,11 +278,15 @@ public final class SessionLifecycle {
       wills.triggerWill(session);
       checkDeadline(session);
     } else {
-      if (session.getExpirySeconds() > 0) {
-        context.metrics().expiredSessions.increment();
-      }
-      endSession(session);
+      expireSession(session);
     }
+  }
+
+  private void expireSession(Session session) {
+    if (session.getExpirySeconds() > 0) {
+      context.metrics().expiredSessions.increment();
+    }
+    endSession(session);
   }
 
   private void endSession(Session session) {

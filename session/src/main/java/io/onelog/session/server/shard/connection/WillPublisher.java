@@ -14,7 +14,11 @@ import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.PublishListener;
 import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.Publication;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -33,6 +37,7 @@ public final class WillPublisher {
   private final UsedShardManager usedShards;
   private final ClientTaskQueue tasks;
   private final Publication publication = new Publication();
+  private final Map<String, WillTask> runningTasksByClientId = new HashMap<>();
   private boolean closed;
 
   public WillPublisher(
@@ -77,48 +82,124 @@ public final class WillPublisher {
     closed = true;
   }
 
+  /** Discards the due will of a connection, unless it has been sent to its stream shard. */
+  void discardDueWill(long connectionEpoch) {
+    DueWill will = state.getDueWills().get(connectionEpoch);
+    if (will == null) {
+      return;
+    }
+    WillTask task = runningTasksByClientId.get(will.clientId());
+    if (task == null || task.will.connectionEpoch() != connectionEpoch) {
+      clearWill(will, List.of());
+    } else if (!task.isSent) {
+      task.completeTask();
+    }
+  }
+
+  void discardDueWills(String clientId) {
+    if (tasks.getTaskCount(clientId) > 0) {
+      // The latest goes first, because the end of a running task starts the next.
+      state.getDueWills().values().stream()
+          .filter(will -> will.clientId().equals(clientId))
+          .toList()
+          .reversed()
+          .forEach(will -> discardDueWill(will.connectionEpoch()));
+    }
+  }
+
+  /**
+   * Runs {@code action} once the wills of {@code clientIds} that are being published are cleared.
+   */
+  void runAfterRunningWills(Iterator<String> clientIds, Runnable action) {
+    while (clientIds.hasNext()) {
+      WillTask task = runningTasksByClientId.get(clientIds.next());
+      if (task != null) {
+        task.callbacks.add(() -> runAfterRunningWills(clientIds, action));
+        return;
+      }
+    }
+    action.run();
+  }
+
   private void startWill(DueWill will) {
-    // A committed epoch at which the will's connection had ended.
-    long endEpoch = state.getLastConnectionEpoch();
-    tasks.addTask(
-        will.clientId(),
-        onComplete -> log.runAfterCommit(() -> publishWill(will, endEpoch, onComplete)));
+    tasks.addTask(will.clientId(), new WillTask(will, state.getLastConnectionEpoch())::startTask);
   }
 
-  private void publishWill(DueWill will, long endEpoch, Runnable onComplete) {
-    if (closed) {
-      return;
-    }
-    PublishClient client = fences.getPublishClient();
-    ShardId shard = client.resolve(publication.setMessage(will.message()));
-    if (shard == null) {
-      completeWill(will, List.of(), false, onComplete);
-      return;
-    }
-    if (!client.hasCapacity(shard)) {
-      client.awaitCapacity(shard, () -> publishWill(will, endEpoch, onComplete));
-      return;
-    }
-    publication.setSender(ClientKeys.computeClientKey(will.clientId()), endEpoch);
-    long epoch = will.connectionEpoch();
-    long willId = SessionIds.getWillId(epoch);
-    fences.openSession(shard, willId, epoch, () -> {});
-    PublishListener listener =
-        (_, outcome) ->
-            completeWill(will, List.of(shard), outcome == PublishOutcome.COMMITTED, onComplete);
-    if (!client.publish(shard, publication, willId, epoch, WILL_PACKET_ID, listener, 0)) {
-      completeWill(will, List.of(shard), false, onComplete);
-    }
-  }
-
-  private void completeWill(
-      DueWill will, List<ShardId> openedShards, boolean published, Runnable onComplete) {
-    if (closed) {
-      return;
-    }
-    (published ? context.metrics().publishedWills : context.metrics().droppedWills).increment();
+  private void clearWill(DueWill will, List<ShardId> openedShards) {
     log.appendOperation(new SessionOperation.CompleteWill(will.connectionEpoch(), openedShards));
     usedShards.closeEndedSession(SessionIds.getWillId(will.connectionEpoch()));
-    log.runAfterCommit(onComplete);
+  }
+
+  /**
+   * The publication of one will. A publish cannot be recalled, so it is sent only once the stream
+   * shard has committed the opening of the will's session.
+   */
+  private final class WillTask {
+    private final DueWill will;
+
+    /** A committed epoch at which the will's connection had ended. */
+    private final long endEpoch;
+
+    private final List<ShardId> openedShards = new ArrayList<>();
+    private final List<Runnable> callbacks = new ArrayList<>();
+    private boolean isSent;
+
+    WillTask(DueWill will, long endEpoch) {
+      this.will = will;
+      this.endEpoch = endEpoch;
+    }
+
+    void startTask(Runnable onComplete) {
+      if (isDue()) {
+        callbacks.add(onComplete);
+        runningTasksByClientId.put(will.clientId(), this);
+        log.runAfterCommit(this::publishWill);
+      } else {
+        log.runAfterCommit(onComplete);
+      }
+    }
+
+    private boolean isDue() {
+      return !closed && state.getDueWills().containsKey(will.connectionEpoch());
+    }
+
+    private void publishWill() {
+      if (!isDue()) {
+        return;
+      }
+      PublishClient client = fences.getPublishClient();
+      ShardId shard = client.resolve(publication.setMessage(will.message()));
+      long epoch = will.connectionEpoch();
+      long willId = SessionIds.getWillId(epoch);
+      if (shard == null) {
+        handleOutcome(false);
+      } else if (!client.hasCapacity(shard)) {
+        client.awaitCapacity(shard, this::publishWill);
+      } else if (!openedShards.contains(shard)) {
+        openedShards.add(shard);
+        fences.openSession(shard, willId, epoch, this::publishWill);
+      } else {
+        publication.setSender(ClientKeys.computeClientKey(will.clientId()), endEpoch);
+        PublishListener listener =
+            (_, outcome) -> handleOutcome(outcome == PublishOutcome.COMMITTED);
+        isSent = client.publish(shard, publication, willId, epoch, WILL_PACKET_ID, listener, 0);
+        if (!isSent) {
+          handleOutcome(false);
+        }
+      }
+    }
+
+    private void handleOutcome(boolean published) {
+      if (!closed) {
+        (published ? context.metrics().publishedWills : context.metrics().droppedWills).increment();
+        completeTask();
+      }
+    }
+
+    void completeTask() {
+      runningTasksByClientId.remove(will.clientId());
+      clearWill(will, List.copyOf(openedShards));
+      callbacks.forEach(log::runAfterCommit);
+    }
   }
 }

@@ -18,6 +18,7 @@ import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.session.server.state.SubscriptionQuota;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Adds and removes subscriptions, and queues the retained messages that they ask for. */
 public final class SubscribeHandler {
@@ -142,14 +144,14 @@ public final class SubscribeHandler {
         .start();
   }
 
-  public void handleUnsubscribe(Attachment attachment, List<String> filters) {
+  public void handleUnsubscribe(Attachment attachment, SessionRequest.Unsubscribe request) {
     Session session = attachment.session;
-    List<Boolean> existed = new ArrayList<>();
-    for (String filter : filters) {
-      existed.add(hasSubscription(session, filter));
-      if (existed.getLast() && SharedFilter.isShared(filter)) {
+    List<Boolean> existed = recordUnsubscribe(session, request);
+    for (String filter : request.filters()) {
+      boolean exists = hasSubscription(session, filter);
+      if (exists && SharedFilter.isShared(filter)) {
         members.leaveGroup(session, filter);
-      } else if (existed.getLast()) {
+      } else if (exists) {
         log.appendOperation(new SessionOperation.Unsubscribe(session.getSessionId(), filter));
       }
     }
@@ -159,6 +161,30 @@ public final class SubscribeHandler {
             attachment.connectionId, existed, session.hasNoLocalSubscription()));
     // A cursor may have been waiting for a queued record or a retained scan of a removed filter.
     resumeBacklog(attachment);
+  }
+
+  /**
+   * Returns, per filter, whether a subscription existed at the first attempt of {@code request}.
+   */
+  private List<Boolean> recordUnsubscribe(Session session, SessionRequest.Unsubscribe request) {
+    List<String> filters = request.filters();
+    SessionOperation.RecordUnsubscribe last = session.getLastUnsubscribe();
+    BitSet existed = new BitSet();
+    if (last != null && last.callNumber() == request.callNumber()) {
+      existed.or(BitSet.valueOf(last.existedBits()));
+    } else {
+      Set<String> removedFilters = new HashSet<>();
+      for (int index = 0; index < filters.size(); index++) {
+        String filter = filters.get(index);
+        existed.set(index, hasSubscription(session, filter) && removedFilters.add(filter));
+      }
+      if (!existed.isEmpty()) {
+        log.appendOperation(
+            new SessionOperation.RecordUnsubscribe(
+                session.getSessionId(), request.callNumber(), existed.toLongArray()));
+      }
+    }
+    return IntStream.range(0, filters.size()).mapToObj(existed::get).toList();
   }
 
   private void resumeBacklog(Attachment attachment) {
