@@ -91,6 +91,8 @@ public final class WillPublisher {
     WillTask task = runningTasksByClientId.get(will.clientId());
     if (task == null || task.will.connectionEpoch() != connectionEpoch) {
       clearWill(will, List.of());
+      // Requests the write now, because a new leader would publish the will.
+      log.runAfterCommit(() -> {});
     } else if (!task.isSent) {
       task.completeTask();
     }

@@ -1,0 +1,15 @@
+# A will was published after a normal DISCONNECT
+
+**Found by** the tester of MQTT ingestion (a model). A client that sent UNSUBSCRIBE and DISCONNECT and reconnected at once caused 92 to 94
+wills in 100 connections.
+
+**Cause.** The new CONNECT reached the session shard first, and the takeover made the will due. The gateway did not report a DISCONNECT that
+it handled after the takeover, and the leader ignored one that arrived after it.
+
+**Fix.** The will already waits for the old connection's drain. The gateway now reports a normal DISCONNECT before it ends the drain, and
+the leader then clears the due will.
+
+**Test.** `WillTest.shouldApplyDisconnectThatIsHandledAfterTakeover` and `shouldDiscardWillIfConnectOvertakesEndOfConnection`.
+
+**Cost and limits.** The will is still published if the drain ends first: the old gateway is silent for 0.3 s, or the leader changes.
+`WillTest.shouldDiscardWillIfStalledGatewayHoldsDisconnect` is expected to fail.
