@@ -109,6 +109,8 @@ public final class OnelogCommand implements CommandLine.IVersionProvider {
     int exitCode =
         switch (failure) {
           case CommandException e -> e.getExitCode();
+          // A service manager does not retry after ExitCodes.USAGE.
+          case ConfigException e when e.isRetriable() -> ExitCodes.FAILURE;
           case ConfigException _ -> ExitCodes.USAGE;
           case IOException _, UncheckedIOException _ -> ExitCodes.FAILURE;
           default -> throw failure;

@@ -10,7 +10,7 @@ import io.onelog.mqtt.MqttConfig;
 import io.onelog.storage.StorageConfig;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -211,10 +211,14 @@ public final class NodeConfigReader {
             .take(table + ".listen", HostPort::parse)
             .orElse(new HostPort("127.0.0.1", defaultPort));
     Optional<HostPort> advertised = settings.take(table + ".advertise", HostPort::parse);
-    InetAddress bindAddress = new InetSocketAddress(bind.host(), bind.port()).getAddress();
-    require(bindAddress != null, table + ".listen: cannot resolve host " + bind.host());
+    InetAddress bindAddress;
+    try {
+      bindAddress = InetAddress.getByName(bind.host());
+    } catch (UnknownHostException e) {
+      throw new ConfigException(table + ".listen: cannot resolve host " + bind.host(), e);
+    }
     require(
-        advertised.isPresent() || !requireNonNull(bindAddress).isAnyLocalAddress(),
+        advertised.isPresent() || !bindAddress.isAnyLocalAddress(),
         table + ".advertise is required when " + table + ".listen is a wildcard address");
     return new ListenerAddress(bind, advertised.orElse(bind));
   }

@@ -7,11 +7,14 @@ import io.onelog.systemtests.client.KafkaClients;
 import io.onelog.systemtests.client.Program;
 import io.onelog.systemtests.cluster.ClusterNode;
 import io.onelog.systemtests.cluster.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -99,6 +102,20 @@ class VerdictsIT {
 
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.errors()).contains("argument 4 is not valid UTF-8");
+  }
+
+  @Test
+  void shouldExitWithRetriableCodeIfListenHostDoesNotResolve(@TempDir Path directory)
+      throws Exception {
+    // An invalid literal fails like an unknown name, and needs no name server.
+    Path file =
+        Files.writeString(
+            directory.resolve("onelog.toml"),
+            "node_id = 0\ndata_dir = '%s'\n[mqtt]\nlisten = '[1::2::3]:1883'\n"
+                .formatted(directory));
+
+    assertThat(cli.runCommand(1, "server", "--config", file.toString()).errors())
+        .contains("cannot resolve host");
   }
 
   private Program.Result publishBytes(String variables, String key, String printfFormat)
