@@ -124,8 +124,7 @@ public record CertificateAuthority(CertifiedKey signer) {
     return new CertifiedKey(List.copyOf(chain), keys.getPrivate());
   }
 
-  private List<byte[]> encodeLeafExtensions(
-      PeerIdentity.Kind kind, String name, List<String> hosts) {
+  List<byte[]> encodeLeafExtensions(PeerIdentity.Kind kind, String name, List<String> hosts) {
     List<byte[]> names = new ArrayList<>();
     names.add(
         encodeValue(
@@ -156,7 +155,7 @@ public record CertificateAuthority(CertifiedKey signer) {
     return extensions;
   }
 
-  private static X509Certificate signCertificate(
+  static X509Certificate signCertificate(
       CertifiedKey signer,
       byte[] issuer,
       byte[] subject,
@@ -202,7 +201,7 @@ public record CertificateAuthority(CertifiedKey signer) {
   }
 
   /** The common name is for display, and is truncated to its limit. The URN has the whole name. */
-  private static byte[] encodeName(String commonName) {
+  static byte[] encodeName(String commonName) {
     int[] codePoints = commonName.codePoints().limit(MAX_COMMON_NAME_LENGTH).toArray();
     byte[] value = new String(codePoints, 0, codePoints.length).getBytes(UTF_8);
     return encodeSequence(
@@ -211,7 +210,7 @@ public record CertificateAuthority(CertifiedKey signer) {
             encodeSequence(encodeIdentifier(COMMON_NAME), encodeValue(Der.UTF8_STRING, value))));
   }
 
-  private static byte[] encodeExtension(String identifier, boolean isCritical, byte[] value) {
+  static byte[] encodeExtension(String identifier, boolean isCritical, byte[] value) {
     return encodeSequence(
         encodeIdentifier(identifier),
         isCritical ? encodeTrue() : new byte[0],

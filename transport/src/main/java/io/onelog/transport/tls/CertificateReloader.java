@@ -125,15 +125,23 @@ final class CertificateReloader {
   }
 
   private boolean checkValidity(CertifiedKey identity, List<String> errors) {
-    Instant notBefore = identity.getCertificate().getNotBefore().toInstant();
-    Instant notAfter = identity.getCertificate().getNotAfter().toInstant();
+    return identity.chain().stream().allMatch(link -> checkValidity(link, errors));
+  }
+
+  private boolean checkValidity(X509Certificate certificate, List<String> errors) {
+    Instant notBefore = certificate.getNotBefore().toInstant();
+    Instant notAfter = certificate.getNotAfter().toInstant();
     boolean isValid =
         clock.getLatestMillis() >= notBefore.toEpochMilli()
             && clock.getEarliestMillis() <= notAfter.toEpochMilli();
     if (!isValid) {
       errors.add(
-          "the certificate in %s is valid only from %s to %s"
-              .formatted(settings.certificateFile(), notBefore, notAfter));
+          "the certificate in %s is valid only from %s to %s (subject=%s)"
+              .formatted(
+                  settings.certificateFile(),
+                  notBefore,
+                  notAfter,
+                  certificate.getSubjectX500Principal()));
     }
     return isValid;
   }

@@ -11,8 +11,7 @@ final class Issuers {
 
   /**
    * Returns the {@code authorities} that issued a certificate of {@code chain}, or all of them if
-   * none did: a resumed session lacks its intermediate certificates. Signatures are checked only if
-   * the names are ambiguous.
+   * none did. Signatures are checked only if the names are ambiguous.
    */
   static List<X509Certificate> selectIssuers(
       List<X509Certificate> chain, List<X509Certificate> authorities) {

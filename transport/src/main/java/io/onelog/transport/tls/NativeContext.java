@@ -89,7 +89,7 @@ final class NativeContext {
     }
     SSLContext.setCipherSuite(contextAddress, TLS_1_2_CIPHERS, false);
     // The library's default list changes between its versions.
-    SSLContext.setCurvesList(contextAddress, "X25519MLKEM768", "X25519", "P-256", "P-384");
+    SSLContext.setCurvesList(contextAddress, "X25519MLKEM768", "X25519", "P-256", "P-384", "P-521");
     SSLContext.setSessionIdContext(contextAddress, "onelog".getBytes(US_ASCII));
     SSLContext.setSessionCacheTimeout(contextAddress, TicketKeys.TICKET_LIFETIME.toSeconds());
     SSLContext.setNumTickets(contextAddress, 1);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Date;
@@ -68,8 +69,13 @@ final class PeerVerifier {
   }
 
   /** Repeats the checks whose result can change during the life of a session ticket. */
-  VerifiedPeer verifyLeaf(X509Certificate certificate) throws RefusedException {
-    return identifyPeer(List.of(certificate), chooseDate(List.of(certificate)));
+  VerifiedPeer verifyResumedChain(List<X509Certificate> chain) throws RefusedException {
+    return identifyPeer(chain, chooseDate(chain));
+  }
+
+  /** Returns the remaining validity of the certificate of {@code peer}. */
+  Duration computeRemainingValidity(VerifiedPeer peer) {
+    return Duration.ofMillis(Math.max(0, peer.notAfterMillis() - clock.getTimeMillis()));
   }
 
   /**

@@ -21,6 +21,9 @@ final class TicketKeys {
   /** BoringSSL's fixed lifetime of a TLS 1.3 ticket. */
   static final Duration TICKET_LIFETIME = Duration.ofDays(2);
 
+  /** How long after a full handshake BoringSSL renews TLS 1.3 tickets. */
+  static final Duration MAX_SESSION_LIFETIME = Duration.ofDays(7);
+
   private static final String ALGORITHM = "HmacSHA384";
   private static final int PART_BYTES = 16;
   private static final byte[] PROCESS_SECRET = new byte[32];

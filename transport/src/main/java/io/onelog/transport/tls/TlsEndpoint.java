@@ -114,9 +114,27 @@ public final class TlsEndpoint {
           new NativeContext(material, settings.clientCertificates(), verifier, ticketKeys, clock));
     } else {
       checkOwnCertificate(material, verifier, clusterNodeId);
-      replaceContext(
+      NativeContext candidate =
           new NativeContext(
-              material, TlsSettings.ClientCertificates.REQUIRED, verifier, null, clock));
+              material, TlsSettings.ClientCertificates.REQUIRED, verifier, null, clock);
+      try {
+        checkOwnHandshake(candidate);
+        replaceContext(candidate.retain());
+      } finally {
+        candidate.release();
+      }
+    }
+  }
+
+  /**
+   * Applies BoringSSL's limits on keys and chains. {@link CertificateReloader} checks the dates.
+   */
+  private void checkOwnHandshake(NativeContext candidate) throws IOException {
+    HandshakeFailure failure = SelfHandshake.findFailure(candidate);
+    if (failure != null && failure.reason() != HandshakeFailure.Reason.EXPIRED) {
+      throw new IOException(
+          "other nodes would refuse %s: %s; use an RSA, P-256 or P-384 key and a chain below 16 KiB"
+              .formatted(settings.certificateFile(), failure.detail()));
     }
   }
 

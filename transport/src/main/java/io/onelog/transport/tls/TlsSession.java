@@ -2,6 +2,7 @@ package io.onelog.transport.tls;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.netty.channel.unix.Buffer;
 import io.netty.internal.tcnative.CertificateVerifier;
@@ -12,7 +13,9 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,7 +130,11 @@ final class TlsSession {
     byte[] certificate = step.isResumed ? SSL.getPeerCertificate(ssl) : null;
     try {
       if (certificate != null) {
-        peer = context.getVerifier().verifyLeaf(Pem.decodeCertificate(certificate));
+        // On a server, getPeerCertChain omits the leaf and returns null for an empty result.
+        List<X509Certificate> chain =
+            decodeChain(requireNonNullElse(SSL.getPeerCertChain(ssl), new byte[0][]));
+        chain.addFirst(Pem.decodeCertificate(certificate));
+        peer = context.getVerifier().verifyResumedChain(chain);
       }
       step.isComplete = true;
     } catch (CertificateException e) {
@@ -140,11 +147,9 @@ final class TlsSession {
     StepContext current = STEP_CONTEXT.get();
     TlsSession session = requireNonNull(current.session);
     try {
-      X509Certificate[] chain = new X509Certificate[encodedChain.length];
-      for (int index = 0; index < chain.length; index++) {
-        chain[index] = Pem.decodeCertificate(encodedChain[index]);
-      }
+      X509Certificate[] chain = decodeChain(encodedChain).toArray(X509Certificate[]::new);
       session.peer = session.context.getVerifier().verifyChain(chain, !session.isServer);
+      session.limitSessionLifetime(session.peer);
       return CertificateVerifier.X509_V_OK;
     } catch (CertificateException | RuntimeException e) {
       HandshakeFailure failure = classifyRefusal(e);
@@ -154,6 +159,26 @@ final class TlsSession {
         case WRONG_IDENTITY -> CertificateVerifier.X509_V_ERR_CERT_REJECTED;
         default -> CertificateVerifier.X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY;
       };
+    }
+  }
+
+  private static List<X509Certificate> decodeChain(byte[][] encodedChain)
+      throws CertificateException {
+    List<X509Certificate> chain = new ArrayList<>();
+    for (byte[] encoded : encodedChain) {
+      chain.add(Pem.decodeCertificate(encoded));
+    }
+    return chain;
+  }
+
+  /**
+   * Makes the session's tickets, also renewed ones, expire with the certificate. BoringSSL then
+   * ignores them, and a full handshake lets the client present a new certificate.
+   */
+  private void limitSessionLifetime(VerifiedPeer verified) {
+    long remainingSeconds = context.getVerifier().computeRemainingValidity(verified).toSeconds();
+    if (remainingSeconds < TicketKeys.MAX_SESSION_LIFETIME.toSeconds()) {
+      SSL.setTimeout(ssl, Math.min(remainingSeconds, TicketKeys.TICKET_LIFETIME.toSeconds()));
     }
   }
 

@@ -181,4 +181,21 @@ class NodeAuthenticationTest {
     accepted.close();
     waitUntil(() -> received.contains("refused 2/0"));
   }
+
+  @Test
+  void shouldKeepCertificateIfPeersCannotVerifyKeyOfRenewal() throws Exception {
+    TlsEndpoint endpoint =
+        openEndpoint(1, ExternalPki.issueCertificate("secp384r1", Kind.NODE, "1"));
+
+    fixture.writeSettings(
+        "node-1",
+        ExternalPki.issueCertificate("secp521r1", Kind.NODE, "1"),
+        ClientCertificates.REQUIRED);
+    endpoint.checkFiles();
+    endpoint.checkFiles();
+
+    assertThat(fixture.metrics.get("onelog.tls.files.invalid").gauge().value()).isEqualTo(1);
+    sendNote(startNode(1, endpoint), 2, startNode(2, 2).address(), "note");
+    waitUntil(() -> received.size() == 1);
+  }
 }

@@ -1,5 +1,6 @@
 package io.onelog.transport.tls;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static io.onelog.transport.tls.TlsFixture.CA;
 import static io.onelog.transport.tls.TlsFixture.OTHER_CA;
 import static io.onelog.transport.tls.TlsFixture.createClient;
@@ -11,6 +12,7 @@ import static io.onelog.transport.tls.TlsFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.onelog.core.HostPort;
@@ -33,6 +35,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -237,8 +240,9 @@ class TlsListenerTest {
     assertThat(fixture.getCount("onelog.tls.handshakes", "type", "resumed")).isEqualTo(2);
   }
 
-  @Test
-  void shouldNotResumeSessionWhoseCertificateHasExpired() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {TLS_1_2, TLS_1_3})
+  void shouldNotResumeSessionWhoseCertificateHasExpired(String protocol) throws Exception {
     HostPort address = listenWithIdentityReply(ClientCertificates.REQUIRED);
     assertThat(fetchReply(createClient(issueCertificate(CA, Kind.USER, "u")), address, TLS_1_3))
         .isEqualTo("USER u");
@@ -246,8 +250,21 @@ class TlsListenerTest {
     SSLContext client =
         createClient(
             CA.issueCertificate(Kind.DEVICE, "d", List.of(), new Validity(Instant.EPOCH, expiry)));
+    assertThat(fetchReply(client, address, protocol)).isEqualTo("DEVICE d");
+    waitUntil(() -> Instant.now().isAfter(expiry.plusSeconds(1)));
+
+    // Only a full handshake ends with an alert, and it lets a client present a renewed certificate.
+    expectRefusal(client, address, protocol, "expired");
+  }
+
+  @Test
+  void shouldRefuseTicketWhoseCertificateHasExpiredOnlyInClusterTime() throws Exception {
+    HostPort address = listenWithIdentityReply(ClientCertificates.REQUIRED);
+    SSLContext client = createClient(issueCertificate(CA, Kind.DEVICE, "d"));
     assertThat(fetchReply(client, address, TLS_1_3)).isEqualTo("DEVICE d");
-    waitUntil(() -> Instant.now().isAfter(expiry));
+
+    fixture.setClusterTime(Duration.ofDays(2), true);
+
     try (SSLSocket socket = openSocket(client, address, TLS_1_3)) {
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
@@ -355,6 +372,107 @@ class TlsListenerTest {
   private static Object fetchCertificate(HostPort address) throws IOException {
     try (SSLSocket socket = openSocket(createClient(null), address, TLS_1_3)) {
       return socket.getSession().getPeerCertificates()[0];
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TLS_1_2, TLS_1_3})
+  void shouldKeepResumedSessionOfIntermediateWhenOtherAuthorityIsRemoved(String protocol)
+      throws Exception {
+    TlsSettings settings = writeSettings(ClientCertificates.REQUIRED);
+    String kept = Pem.formatCertificates(CA.signer().chain());
+    Path caFile = requireNonNull(settings.caFile());
+    Files.writeString(caFile, kept + Pem.formatCertificates(OTHER_CA.signer().chain()));
+    TlsEndpoint endpoint = openEndpoint(settings);
+    HostPort address = fixture.listenWithIdentityReply(endpoint);
+    SSLContext client =
+        createClient(
+            issueCertificate(ExternalPki.createIntermediate(TlsFixture.VALID), Kind.DEVICE, "d"));
+    assertThat(fetchReply(client, address, protocol)).isEqualTo("DEVICE d");
+
+    try (SSLSocket resumed = openSocket(client, address, protocol);
+        SSLSocket removed =
+            openSocket(
+                createClient(issueCertificate(OTHER_CA, Kind.DEVICE, "e")), address, protocol)) {
+      resumed.startHandshake();
+      removed.startHandshake();
+      waitUntil(() -> fixture.getCount("onelog.tls.handshakes") == 3);
+      assertThat(fixture.getCount("onelog.tls.handshakes", "type", "resumed")).isEqualTo(1);
+      Files.writeString(caFile, kept);
+      endpoint.checkFiles();
+      endpoint.checkFiles();
+
+      assertThat(removed.getInputStream().read()).isNegative();
+      resumed.getOutputStream().write(0);
+      assertThat(resumed.getInputStream().readAllBytes()).asString(UTF_8).isEqualTo("DEVICE d");
+    }
+  }
+
+  @Test
+  void shouldKeepCertificateIfRenewalHasExpiredIntermediate() throws Exception {
+    TlsEndpoint endpoint = openEndpoint(writeSettings(ClientCertificates.NONE));
+    HostPort address = fixture.listenWithIdentityReply(endpoint);
+    Object previous = fetchCertificate(address);
+    CertificateAuthority expired =
+        ExternalPki.createIntermediate(new Validity(Instant.EPOCH, Instant.now().minusSeconds(60)));
+
+    fixture.writeSettings(
+        "node", issueCertificate(expired, Kind.NODE, "0"), ClientCertificates.NONE);
+    endpoint.checkFiles();
+    endpoint.checkFiles();
+
+    assertThat(fixture.metrics.get("onelog.tls.files.invalid").gauge().value()).isEqualTo(1);
+    assertThat(fetchCertificate(address)).isEqualTo(previous);
+  }
+
+  @Test
+  void shouldAcceptClientCertificateWithP521Key() throws Exception {
+    HostPort address = listenWithIdentityReply(ClientCertificates.OPTIONAL);
+    SSLContext client = createClient(ExternalPki.issueCertificate("secp521r1", Kind.DEVICE, "d"));
+
+    expectFailure(
+        "p521-peer-refused",
+        () ->
+            assertThatCode(() -> fetchReply(client, address, TLS_1_3)).doesNotThrowAnyException());
+  }
+
+  @Test
+  void shouldContinueAfterManyConsecutiveKeyUpdates() throws Exception {
+    HostPort address = listenWithIdentityReply(ClientCertificates.NONE);
+    try (SSLSocket socket = openSocket(createClient(null), address, TLS_1_3)) {
+      socket.startHandshake();
+
+      expectFailure(
+          "key-update-aborts-consumer",
+          () ->
+              assertThatCode(
+                      () -> {
+                        for (int count = 0; count < 40; count++) {
+                          socket.startHandshake();
+                        }
+                        socket.getOutputStream().write(0);
+                        assertThat(socket.getInputStream().readAllBytes())
+                            .asString(UTF_8)
+                            .isEqualTo("none");
+                      })
+                  .doesNotThrowAnyException());
+    }
+  }
+
+  @Test
+  void shouldNotRequestOptionalCertificateFromBrowser() throws Exception {
+    HostPort address = listenWithIdentityReply(ClientCertificates.OPTIONAL);
+    // The client sends its certificate exactly if the server requests one.
+    try (SSLSocket socket =
+        openSocket(createClient(issueCertificate(CA, Kind.USER, "u")), address, TLS_1_3)) {
+      SSLParameters parameters = socket.getSSLParameters();
+      parameters.setApplicationProtocols(new String[] {"http/1.1"});
+      socket.setSSLParameters(parameters);
+      socket.startHandshake();
+
+      expectFailure(
+          "browser-websocket-refused",
+          () -> assertThat(socket.getSession().getLocalCertificates()).isNull());
     }
   }
 }
