@@ -26,7 +26,7 @@ public interface Caller {
 
   String getName();
 
-  /** Returns false once the user has been deleted or its password has changed. */
+  /** Returns false once the user has been deleted or its credential is no longer valid. */
   boolean isValid();
 
   /**

@@ -11,7 +11,10 @@ interface HttpExchange {
 
   boolean isEncrypted();
 
-  /** Returns the identity in the caller's verified certificate, or null if there is none. */
+  /**
+   * Verifies the caller's certificate now, also after the connection has closed. Returns its
+   * identity, or null if there is no valid one.
+   */
   @Nullable PeerIdentity readPeerIdentity();
 
   /** Blocks until the body has arrived. Call it at most once, with the checked Content-Length. */

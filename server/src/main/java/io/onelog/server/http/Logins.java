@@ -18,27 +18,7 @@ public final class Logins {
   private static final int TOKEN_BYTES = 32;
 
   /** The caller behind a token. */
-  private record Login(String token, Caller caller, long startNanos) implements Caller {
-    @Override
-    public String getName() {
-      return caller.getName();
-    }
-
-    @Override
-    public boolean isValid() {
-      return caller.isValid();
-    }
-
-    @Override
-    public boolean isUpToDate() {
-      return caller.isUpToDate();
-    }
-
-    @Override
-    public boolean isAllowed(Permission permission, String resource) {
-      return caller.isAllowed(permission, resource);
-    }
-  }
+  private record Login(String token, Caller caller, long startNanos) implements ForwardingCaller {}
 
   private final SequencedMap<String, Login> logins = new LinkedHashMap<>();
   private final HttpConfig config;

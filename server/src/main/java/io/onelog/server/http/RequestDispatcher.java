@@ -93,9 +93,14 @@ final class RequestDispatcher {
 
   private Caller authenticateRequest(HttpExchange exchange) {
     String token = RequestParser.findAuthorization(exchange, "Bearer");
-    return token != null
-        ? logins.authenticateToken(token)
-        : authenticator.authenticate(RequestParser.parseCredentials(exchange));
+    if (token != null) {
+      return logins.authenticateToken(token);
+    }
+    HttpAuthenticator.Credentials credentials = RequestParser.parseCredentials(exchange);
+    Caller caller = authenticator.authenticate(credentials);
+    return credentials.password() == null && credentials.peerIdentity() != null
+        ? new CertificateCaller(caller, exchange)
+        : caller;
   }
 
   private int getBodyLength(HttpHeaders headers, Routes.Route route) {
