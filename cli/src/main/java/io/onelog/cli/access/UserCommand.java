@@ -72,7 +72,8 @@ public final class UserCommand {
         description = "The user's password, or - for standard input. The default is to prompt.")
     private @Nullable Path file;
 
-    String readPassword() throws IOException {
+    String readPassword(ApiClient client) throws IOException {
+      client.checkPasswordTransport();
       String password = Secrets.readSecret(file, "New password", "--new-password-file");
       if (file == null
           && !password.equals(Secrets.readSecret(null, "Repeat it", "--new-password-file"))) {
@@ -152,7 +153,7 @@ public final class UserCommand {
           output,
           "POST",
           name,
-          options.createSettings(needsPassword ? password.readPassword() : null));
+          options.createSettings(needsPassword ? password.readPassword(client) : null));
     }
   }
 
@@ -183,7 +184,11 @@ public final class UserCommand {
     @Override
     protected int runCommand(ApiClient client, Output output) throws IOException {
       return saveUser(
-          client, output, "PUT", name, new UserOptions().createSettings(password.readPassword()));
+          client,
+          output,
+          "PUT",
+          name,
+          new UserOptions().createSettings(password.readPassword(client)));
     }
   }
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.UnknownHostException;
@@ -45,6 +46,29 @@ public final class ApiClient {
     this.authorization = authorization;
     this.socketFactory = socketFactory;
     this.timeout = timeout;
+  }
+
+  /** Throws unless a request body with a password may be sent to every server. */
+  public void checkPasswordTransport() {
+    checkPasswordTransport(servers);
+  }
+
+  static void checkPasswordTransport(List<URI> serverUris) {
+    for (URI uri : serverUris) {
+      if (uri.getScheme().equals("http") && !isLoopbackHost(uri.getHost())) {
+        throw new CommandException(
+            ExitCodes.USAGE,
+            "refusing to send a password unencrypted to " + uri + "; use https:// or --ca-file");
+      }
+    }
+  }
+
+  private static boolean isLoopbackHost(String host) {
+    try {
+      return host.equals("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
   }
 
   /** Replaces each {@code %s} of {@code pattern} with a percent-encoded value. */

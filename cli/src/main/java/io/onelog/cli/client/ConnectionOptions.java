@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.transport.tls.JdkTls;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
@@ -121,13 +120,7 @@ final class ConnectionOptions {
   }
 
   private String createAuthorization(List<URI> serverUris) throws IOException {
-    for (URI uri : serverUris) {
-      if (uri.getScheme().equals("http") && !isLoopbackHost(uri.getHost())) {
-        throw new CommandException(
-            ExitCodes.USAGE,
-            "refusing to send a password unencrypted to " + uri + "; use https:// or --ca-file");
-      }
-    }
+    ApiClient.checkPasswordTransport(serverUris);
     String password = System.getenv("ONELOG_CLI_PASSWORD");
     if (passwordFile != null || password == null) {
       password =
@@ -136,13 +129,5 @@ final class ConnectionOptions {
     }
     return "Basic "
         + Base64.getEncoder().encodeToString((userName + ":" + password).getBytes(UTF_8));
-  }
-
-  private static boolean isLoopbackHost(String host) {
-    try {
-      return host.equals("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
-    } catch (IllegalArgumentException _) {
-      return false;
-    }
   }
 }

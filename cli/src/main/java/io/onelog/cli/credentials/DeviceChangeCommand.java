@@ -56,6 +56,7 @@ public abstract class DeviceChangeCommand extends ApiCommand {
 
     @Override
     protected int runCommand(ApiClient client, Output output) throws IOException {
+      client.checkPasswordTransport();
       String password =
           source.generates
               ? generatePassword()

@@ -35,6 +35,9 @@ public final class ImportCommand extends ApiCommand {
 
   @Override
   protected int runCommand(ApiClient client, Output output) throws IOException {
+    if (!isDryRun) {
+      client.checkPasswordTransport();
+    }
     CredentialPolicy policy = client.fetchDocument("/v1/device-policy", CredentialPolicy.class);
     byte[] content =
         file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
