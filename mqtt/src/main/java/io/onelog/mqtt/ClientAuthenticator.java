@@ -14,6 +14,7 @@ import io.onelog.security.device.JwtAuthenticator;
 import io.onelog.security.device.JwtResult;
 import io.onelog.security.device.JwtVerifier;
 import io.onelog.security.device.PasswordDigester;
+import io.onelog.session.CloseReason;
 import io.onelog.session.Login;
 import io.onelog.session.Will;
 import java.time.Duration;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * there is a password                                         the same, if its session shard agrees
  * </pre>
  *
- * <p>Revocation and the ownership of the session are left to the session shard.
+ * <p>Revocation and the ownership of the session are left to the session shard, and so is reporting
+ * a denial to a device whose password it has yet to check.
  */
 public final class ClientAuthenticator {
   /** Longer than any process runs, and short enough to add to the monotonic clock. */
@@ -157,13 +159,20 @@ public final class ClientAuthenticator {
   private Outcome authorizeLogin(
       ConnectRequest request, Login login, JwtResult.@Nullable Accepted token) {
     Permissions permissions = authorizer.getPermissions(login.principal(), request.clientId());
+    CloseReason denial = findDenial(permissions, request.packet().will());
+    if (denial != null && login.passwordDigest() == null) {
+      return new Refused(CloseCause.fromSessionReason(denial));
+    }
+    return new Accepted(
+        new Login(login.principal(), login.passwordDigest(), denial), permissions, token);
+  }
+
+  private static @Nullable CloseReason findDenial(Permissions permissions, @Nullable Will will) {
     if (!permissions.canConnect()) {
-      return new Refused(CloseCause.CLIENT_ID_NOT_AUTHORIZED);
+      return CloseReason.CLIENT_ID_NOT_AUTHORIZED;
     }
-    Will will = request.packet().will();
-    if (will != null && !permissions.canPublish(will.message().topic())) {
-      return new Refused(CloseCause.WILL_NOT_AUTHORIZED);
-    }
-    return new Accepted(login, permissions, token);
+    return will == null || permissions.canPublish(will.message().topic())
+        ? null
+        : CloseReason.WILL_NOT_AUTHORIZED;
   }
 }

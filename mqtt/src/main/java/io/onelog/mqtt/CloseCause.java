@@ -67,6 +67,8 @@ enum CloseCause {
       case CONNECTION_LOST -> SESSION_LOST;
       case BAD_PASSWORD -> BAD_DEVICE_PASSWORD;
       case REVOKED -> REVOKED;
+      case CLIENT_ID_NOT_AUTHORIZED -> CLIENT_ID_NOT_AUTHORIZED;
+      case WILL_NOT_AUTHORIZED -> WILL_NOT_AUTHORIZED;
       case FOREIGN_CLIENT_ID -> FOREIGN_CLIENT_ID;
       case ACCESS_CHANGED -> ACCESS_CHANGED;
     };
@@ -101,5 +103,10 @@ enum CloseCause {
   /** Returns the reason to send to the client, or null to close without a packet. */
   @Nullable ReasonCode getReasonCode() {
     return reasonCode;
+  }
+
+  /** Returns whether the refusal is delayed, so that its time reveals no user name. */
+  boolean isBadSecret() {
+    return this == BAD_USER_PASSWORD || this == BAD_DEVICE_PASSWORD || this == BAD_TOKEN;
   }
 }

@@ -513,7 +513,7 @@ final class MqttConnection implements ConnectionHandler {
             socket.close();
           }
         };
-    if (cause == CloseCause.BAD_USER_PASSWORD || cause == CloseCause.BAD_DEVICE_PASSWORD) {
+    if (cause.isBadSecret()) {
       long waitedNanos = context.loop.getMonotonicNanos() - suspendedSinceNanos;
       socket.setReadEnabled(false);
       context.loop.schedule(

@@ -59,9 +59,21 @@ class AuthenticationTest {
 
   @ParameterizedTest
   @CsvSource({"MQTT_5, 0x87", "MQTT_3_1_1, 0x05"})
-  void shouldRefuseMissingCredentialsAndForeignWillWithoutAskingTheShard(
-      ProtocolVersion version, String code) {
-    TestClient anonymous = fixture.sendConnect(version, "d42");
+  void shouldRefuseMissingCredentialsWithoutAskingTheShard(ProtocolVersion version, String code) {
+    assertThat(fixture.sendConnect(version, "d42").takeEvents())
+        .containsExactly("CONNACK " + code, "closed");
+    assertThat(fixture.sessions).isEmpty();
+    assertThat(fixture.getCount("connections.closed", "cause", "no_credentials")).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MQTT_5, BAD_PASSWORD, 0x86, bad_device_password",
+    "MQTT_5, WILL_NOT_AUTHORIZED, 0x87, will_not_authorized",
+    "MQTT_3_1_1, WILL_NOT_AUTHORIZED, 0x05, will_not_authorized"
+  })
+  void shouldRefuseForeignWillOnlyAfterPasswordCheck(
+      ProtocolVersion version, CloseReason reason, String code, String cause) {
     TestClient withWill = fixture.openSocket(version);
     withWill.send(
         createLogin(version, "d42", "d42", PASSWORD)
@@ -70,11 +82,14 @@ class AuthenticationTest {
             .willMessage(new byte[1])
             .build());
 
-    assertThat(anonymous.takeEvents()).containsExactly("CONNACK " + code, "closed");
+    assertThat(withWill.takeEvents()).isEmpty();
+    assertThat(fixture.getSession().options.login().denial())
+        .isEqualTo(CloseReason.WILL_NOT_AUTHORIZED);
+    fixture.getSession().listener.onClosed(reason);
+    fixture.advanceSeconds(1);
+
     assertThat(withWill.takeEvents()).containsExactly("CONNACK " + code, "closed");
-    assertThat(fixture.sessions).isEmpty();
-    assertThat(fixture.getCount("connections.closed", "cause", "no_credentials")).isOne();
-    assertThat(fixture.getCount("connections.closed", "cause", "will_not_authorized")).isOne();
+    assertThat(fixture.getCount("connections.closed", "cause", cause)).isOne();
   }
 
   @ParameterizedTest
@@ -148,8 +163,10 @@ class AuthenticationTest {
   @Test
   void shouldAcceptTokenOfClientIdUntilItExpires() throws JOSEException {
     SignedJWT token = signToken();
-    assertThat(sendLogin(MQTT_5, "d43", "d42", token.serialize()).takeEvents())
-        .containsExactly("CONNACK 0x86", "closed");
+    TestClient refused = sendLogin(MQTT_5, "d43", "d42", token.serialize());
+    assertThat(refused.takeEvents()).as("events before the refusal delay").isEmpty();
+    fixture.advanceSeconds(1);
+    assertThat(refused.takeEvents()).containsExactly("CONNACK 0x86", "closed");
     assertThat(fixture.getCount("tokens.refused", "reason", "wrong_subject")).isOne();
 
     TestClient client =

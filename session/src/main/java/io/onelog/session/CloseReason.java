@@ -24,6 +24,10 @@ public enum CloseReason {
 
   /** The client id's session or password belongs to another principal. */
   FOREIGN_CLIENT_ID,
+  /** No rule allows the client id. */
+  CLIENT_ID_NOT_AUTHORIZED,
+  /** No rule allows the topic of the will. */
+  WILL_NOT_AUTHORIZED,
 
   /** The connection holds messages that its principal may no longer receive, but must not drop. */
   ACCESS_CHANGED,

@@ -54,6 +54,18 @@ class CredentialTest {
   }
 
   @Test
+  void shouldReportDenialOfGatewayOnlyAfterRightPassword() {
+    Principal principal = new Principal.Device("d1");
+    Device other = createDevice("d1", "wrong");
+    other.login = new Login(principal, "wrong".getBytes(UTF_8), CloseReason.WILL_NOT_AUTHORIZED);
+    device.login = new Login(principal, "first".getBytes(UTF_8), CloseReason.WILL_NOT_AUTHORIZED);
+
+    assertThat(other.connect(0).closeReason).isEqualTo(CloseReason.BAD_PASSWORD);
+    assertThat(device.connect(0).closeReason).isEqualTo(CloseReason.WILL_NOT_AUTHORIZED);
+    assertThat(wills).isEmpty();
+  }
+
+  @Test
   void shouldKeepConnectionWhenPasswordChanges() {
     device.connect(0);
     cluster.changeCredentials(createPasswordChange("d1", "second"));

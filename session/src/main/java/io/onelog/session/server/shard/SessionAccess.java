@@ -57,6 +57,9 @@ public final class SessionAccess {
     if (passwordDigest != null && !credential.matchesPassword(passwordDigest)) {
       return CloseReason.BAD_PASSWORD;
     }
+    if (options.login().denial() != null) {
+      return options.login().denial();
+    }
     if (credential.isRevoked()) {
       return CloseReason.REVOKED;
     }
