@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -32,9 +34,10 @@ final class AdminAudit {
     }
   }
 
-  private static boolean isChange(ApiMessage body) {
+  static boolean isChange(ApiMessage body) {
     return switch (body) {
       case CreateTopicsRequestData data -> !data.validateOnly();
+      case CreatePartitionsRequestData data -> !data.validateOnly();
       case AlterConfigsRequestData data -> !data.validateOnly();
       case IncrementalAlterConfigsRequestData data -> !data.validateOnly();
       case DeleteTopicsRequestData _,
@@ -56,9 +59,11 @@ final class AdminAudit {
     }
   }
 
-  private static Stream<Short> listErrorCodes(ApiMessage response) {
+  static Stream<Short> listErrorCodes(ApiMessage response) {
     return switch (response) {
       case CreateTopicsResponseData data -> data.topics().stream().map(item -> item.errorCode());
+      case CreatePartitionsResponseData data ->
+          data.results().stream().map(item -> item.errorCode());
       case AlterConfigsResponseData data -> data.responses().stream().map(item -> item.errorCode());
       case IncrementalAlterConfigsResponseData data ->
           data.responses().stream().map(item -> item.errorCode());
