@@ -2,80 +2,80 @@ package io.onelog.kafka.access;
 
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.protocol.KafkaRequest;
+import io.onelog.kafka.protocol.RequestThrottle;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.access.User;
+import io.onelog.security.Permissions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
- * Holds each user to its {@link User.Quota} on this node. Bytes are charged after the fact, and the
- * connection that exceeded the quota starts no request until its rate is within it. Nothing is
+ * Holds each user to its {@link User.Quota} on this node. Bytes are charged after the fact, and no
+ * connection of the user starts a Produce or Fetch until that rate is within the quota. Nothing is
  * refused. The I/O loops share one tracker.
  */
-public final class QuotaTracker {
+public final class QuotaTracker implements RequestThrottle {
   private static final double NANOS_PER_SECOND = 1e9;
 
-  /** How much unused quota an idle user may save. */
-  private static final Duration BURST = Duration.ofSeconds(1);
+  /** Clients pause for the reported delay, which would otherwise outlast a raised quota. */
+  private static final Duration MAX_REPORTED_DELAY = Duration.ofMinutes(1);
 
-  /** Bounds the delay after a huge request, which would otherwise outlast a raised quota. */
-  private static final Duration MAX_DELAY = Duration.ofMinutes(1);
+  private record UsageKey(String userName, short apiId) {}
 
-  private final Map<String, Long> writesChargedUntilNanos = new HashMap<>();
-  private final Map<String, Long> readsChargedUntilNanos = new HashMap<>();
+  /** A leaky bucket. It may hold one second of the quota without a delay. */
+  private record Usage(double bytes, long bytesPerSecond, long updatedNanos) {
+    double computeBytes(long nowNanos) {
+      return Math.max(0, bytes - (nowNanos - updatedNanos) / NANOS_PER_SECOND * bytesPerSecond);
+    }
+  }
+
+  private final Map<UsageKey, Usage> usages = new HashMap<>();
 
   public QuotaTracker(EventLoop mainLoop, MetadataView view) {
     view.addListener(_ -> removeIdleUsers(mainLoop.getMonotonicNanos()));
   }
 
-  static User.Quota getQuota(KafkaRequest request) {
-    User user = request.getPermissions().findUser();
-    return user == null ? User.Quota.UNLIMITED : user.quota();
+  /** Returns the user's bytes per second for {@code apiId}, or 0 if they are unlimited. */
+  static long getQuota(Permissions permissions, short apiId) {
+    User user = permissions.findUser();
+    User.Quota quota = user == null ? User.Quota.UNLIMITED : user.quota();
+    if (apiId == ApiKeys.PRODUCE.id) {
+      return quota.writeBytesPerSecond();
+    }
+    return apiId == ApiKeys.FETCH.id ? quota.readBytesPerSecond() : 0;
+  }
+
+  @Override
+  public long computeDelayNanos(Permissions permissions, short apiId, long nowNanos) {
+    return addUsage(permissions, apiId, 0, nowNanos);
   }
 
   /** Returns the delay in milliseconds, for the response's {@code throttle_time_ms}. */
-  int chargeWrite(KafkaRequest request, long bytes) {
-    return chargeBytes(
-        request, writesChargedUntilNanos, bytes, getQuota(request).writeBytesPerSecond());
+  int chargeBytes(KafkaRequest request, ApiKeys api, long bytes) {
+    long delayNanos =
+        addUsage(request.getPermissions(), api.id, bytes, request.getLoop().getMonotonicNanos());
+    return (int) Duration.ofNanos(Math.min(delayNanos, MAX_REPORTED_DELAY.toNanos())).toMillis();
   }
 
-  /** Returns the delay in milliseconds, for the response's {@code throttle_time_ms}. */
-  int chargeRead(KafkaRequest request, long bytes) {
-    return chargeBytes(
-        request, readsChargedUntilNanos, bytes, getQuota(request).readBytesPerSecond());
-  }
-
-  private int chargeBytes(
-      KafkaRequest request, Map<String, Long> chargedUntilNanos, long bytes, long bytesPerSecond) {
+  /** Returns the nanoseconds until the user is within its quota. */
+  private long addUsage(Permissions permissions, short apiId, long addedBytes, long nowNanos) {
+    long bytesPerSecond = getQuota(permissions, apiId);
     if (bytesPerSecond == 0) {
       return 0;
     }
-    String name = request.getPermissions().getPrincipal().name();
-    long costNanos = (long) (bytes * NANOS_PER_SECOND / bytesPerSecond);
-    long delayNanos =
-        extendCharge(chargedUntilNanos, name, costNanos, request.getLoop().getMonotonicNanos());
-    if (delayNanos <= 0) {
-      return 0;
+    UsageKey key = new UsageKey(permissions.getPrincipal().name(), apiId);
+    synchronized (this) {
+      Usage previous = usages.get(key);
+      double bytes = addedBytes + (previous == null ? 0 : previous.computeBytes(nowNanos));
+      usages.put(key, new Usage(bytes, bytesPerSecond, nowNanos));
+      return (long) (Math.max(0, bytes / bytesPerSecond - 1) * NANOS_PER_SECOND);
     }
-    Duration delay = Duration.ofNanos(delayNanos);
-    request.delayNextRequest(delay);
-    return (int) delay.toMillis();
-  }
-
-  private synchronized long extendCharge(
-      Map<String, Long> chargedUntilNanos, String name, long costNanos, long nowNanos) {
-    long earliestNanos = nowNanos - BURST.toNanos();
-    long startNanos = Math.max(earliestNanos, chargedUntilNanos.getOrDefault(name, earliestNanos));
-    long delayNanos = Math.min(startNanos - nowNanos + costNanos, MAX_DELAY.toNanos());
-    chargedUntilNanos.put(name, nowNanos + delayNanos);
-    return delayNanos;
   }
 
   /** Each change of users causes a new image, so deleted users do not accumulate. */
   private synchronized void removeIdleUsers(long nowNanos) {
-    long earliestNanos = nowNanos - BURST.toNanos();
-    writesChargedUntilNanos.values().removeIf(nanos -> nanos < earliestNanos);
-    readsChargedUntilNanos.values().removeIf(nanos -> nanos < earliestNanos);
+    usages.values().removeIf(usage -> usage.computeBytes(nowNanos) == 0);
   }
 }

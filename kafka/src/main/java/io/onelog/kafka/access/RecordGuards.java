@@ -39,6 +39,7 @@ import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
@@ -57,6 +58,7 @@ final class RecordGuards {
   }
 
   void registerGuards(ApiRegistry registry) {
+    registry.setThrottle(quotas);
     registry.registerGuard(ProduceRequestData.class, this::guardProduce);
     registry.registerGuard(InitProducerIdRequestData.class, this::guardInitProducerId);
     registry.registerGuard(FetchRequestData.class, this::guardFetch);
@@ -83,7 +85,7 @@ final class RecordGuards {
           "acks=0, error=" + Errors.forCode(guards.denyTopic(request)));
       return;
     }
-    int throttleTimeMs = quotas.chargeWrite(request, request.getFrameBytes());
+    int throttleTimeMs = quotas.chargeBytes(request, ApiKeys.PRODUCE, request.getFrameBytes());
     request.editResponse(
         ProduceResponseData.class,
         response -> {
@@ -124,7 +126,7 @@ final class RecordGuards {
     if (!denied.isEmpty()) {
       body.setMaxWaitMs(0);
     }
-    long bytesPerSecond = QuotaTracker.getQuota(request).readBytesPerSecond();
+    long bytesPerSecond = QuotaTracker.getQuota(request.getPermissions(), ApiKeys.FETCH.id);
     if (bytesPerSecond > 0) {
       body.setMaxBytes((int) Math.min(body.maxBytes(), bytesPerSecond));
       body.setMinBytes(Math.min(body.minBytes(), body.maxBytes()));
@@ -156,7 +158,7 @@ final class RecordGuards {
                           .map(query -> denyFetch(request, query.partition()))
                           .toList()));
     }
-    response.setThrottleTimeMs(quotas.chargeRead(request, sizeBytes));
+    response.setThrottleTimeMs(quotas.chargeBytes(request, ApiKeys.FETCH, sizeBytes));
   }
 
   /** The handler looks an unknown id up in the same image, and reports it. */

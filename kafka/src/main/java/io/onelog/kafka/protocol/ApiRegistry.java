@@ -33,6 +33,7 @@ public final class ApiRegistry {
   private final Map<Class<?>, RequestGuard<ApiMessage>> guardsByBodyType = new HashMap<>();
 
   private final @Nullable MainLoopApis mainLoopApis;
+  private RequestThrottle throttle = (_, _, _) -> 0;
 
   /** Creates the registry of the main loop. */
   public ApiRegistry() {
@@ -73,6 +74,14 @@ public final class ApiRegistry {
   public <T extends ApiMessage> void registerGuard(Class<T> bodyType, RequestGuard<T> guard) {
     guardsByBodyType.put(
         bodyType, (request, body) -> guard.authorizeRequest(request, bodyType.cast(body)));
+  }
+
+  public void setThrottle(RequestThrottle throttle) {
+    this.throttle = throttle;
+  }
+
+  RequestThrottle getThrottle() {
+    return throttle;
   }
 
   /** The only path to a handler. */

@@ -113,9 +113,8 @@ public final class ConnectionAcceptor {
   }
 
   /** Counts a delay that a quota causes, and runs {@code onEnd} after it. */
-  void startQuotaDelay(Duration delay, Runnable onEnd) {
+  void countQuotaDelay() {
     environment.metrics().counter("onelog.kafka.quota.delays").increment();
-    environment.loop().schedule(delay, onEnd);
   }
 
   RequestScheduler getScheduler() {

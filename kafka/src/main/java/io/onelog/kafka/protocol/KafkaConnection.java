@@ -9,7 +9,6 @@ import io.onelog.core.net.InputState;
 import io.onelog.core.net.RateLimiter;
 import io.onelog.security.Permissions;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -46,6 +45,7 @@ final class KafkaConnection implements ConnectionHandler {
   private final String remoteHost;
   private final ConnectionLimits limits;
   private final RateLimiter rateLimiter;
+  private final QuotaWait quotaWait;
   private final RequestScheduler scheduler;
   private final ClientAuthentication authentication;
   private final KafkaConnectionState clientState;
@@ -75,6 +75,7 @@ final class KafkaConnection implements ConnectionHandler {
     this.remoteHost = socket.getRemoteAddress().host();
     this.limits = limits;
     this.scheduler = acceptor.getScheduler();
+    this.quotaWait = new QuotaWait(this, acceptor);
     this.authentication = acceptor.createAuthentication(this, socket);
     this.lastActivityNanos = acceptor.getMonotonicNanos();
     this.clientState = acceptor.createClientState();
@@ -113,6 +114,9 @@ final class KafkaConnection implements ConnectionHandler {
       nextIsProduce = data.getShort(frameStart) == ApiKeys.PRODUCE.id;
       if (!canStartNextRequest()) {
         pauseReading();
+        return;
+      }
+      if (!quotaWait.admitRequest(data.getShort(frameStart))) {
         return;
       }
       if (scheduler.isPacingExpensiveWork() && !hasExpensiveTurn && mayBeExpensive(size)) {
@@ -194,11 +198,6 @@ final class KafkaConnection implements ConnectionHandler {
 
   boolean isClosed() {
     return closed;
-  }
-
-  void delayNextRequest(Duration delay) {
-    suspensionCount++;
-    acceptor.startQuotaDelay(delay, this::endSuspension);
   }
 
   Runnable suspendReading() {

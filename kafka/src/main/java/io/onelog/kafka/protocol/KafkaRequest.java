@@ -9,7 +9,6 @@ import io.onelog.core.net.Connection;
 import io.onelog.security.Authorizer;
 import io.onelog.security.Permissions;
 import io.onelog.security.Principal;
-import java.time.Duration;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -96,11 +95,6 @@ public final class KafkaRequest {
   /** Shows {@code listener} the handler's response, before any editor. */
   void setResponseListener(Consumer<ApiMessage> listener) {
     responseListener = listener;
-  }
-
-  /** Starts none of the connection's later requests before {@code delay} has passed. */
-  public void delayNextRequest(Duration delay) {
-    connection.delayNextRequest(delay);
   }
 
   /**

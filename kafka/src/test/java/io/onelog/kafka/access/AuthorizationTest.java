@@ -232,6 +232,41 @@ class AuthorizationTest {
   }
 
   @Test
+  void shouldDelayFirstProduceOfNewConnectionUntilQuotaIsRaised() {
+    secured.addRules(STREAM, TOPIC, WRITE);
+    secured.updateUser(user -> user.withQuota(new User.Quota(100, 0)));
+    sendProduce(client, 20_000).awaitResponse();
+
+    WireClient.Call<?> call = sendProduce(secured.logIn(USER), 1);
+
+    assertThat(cluster.getSimulator().tryRunUntil(call::isDone, Duration.ofSeconds(90))).isFalse();
+    secured.updateUser(user -> user.withQuota(new User.Quota(100_000, 0)));
+    assertThat(cluster.getSimulator().tryRunUntil(call::isDone, Duration.ofSeconds(3))).isTrue();
+  }
+
+  @Test
+  void shouldHoldManyConnectionsToWriteQuota() {
+    secured.addRules(STREAM, TOPIC, WRITE);
+    secured.updateUser(user -> user.withQuota(new User.Quota(1_000, 0)));
+    List<WireClient.Call<?>> calls = new ArrayList<>();
+    for (int index = 0; index < 24; index++) {
+      WireClient producer = secured.logIn(USER);
+      calls.add(sendProduce(producer, 9_900));
+      calls.add(sendProduce(producer, 9_900));
+    }
+
+    cluster.runFor(Duration.ofSeconds(125));
+
+    assertThat(calls.stream().filter(WireClient.Call::isDone).count()).isBetween(12L, 14L);
+  }
+
+  private static WireClient.Call<ProduceResponseData> sendProduce(
+      WireClient producer, int valueBytes) {
+    return producer.send(
+        Requests.createProduce(0, createBatch("x".repeat(valueBytes))), Requests.PRODUCE_VERSION);
+  }
+
+  @Test
   void shouldDelayFetchAboveReadQuota() {
     secured.addRules(STREAM, TOPIC, READ);
     secured.updateUser(user -> user.withQuota(new User.Quota(0, 1_000)));
