@@ -6,7 +6,7 @@ Each rejoined and deleted its records. The second also made the restored nodes c
 **Cause.** Only a shard's leader compares logs, and no shard named these nodes any more.
 
 **Fix.** A node marks itself as diverged instead of deleting an unopened log whose shard has since passed an accepted loss. It does the same if it has
-registered before and the controller has no record of it. That check needs a running controller, so it misses a newer node that starts together with the restored ones.
+registered before and the controller has no record of it. If most voters are behind what it has witnessed, it waits for their controller first.
 
 **Tests.** `LostCommitTest.shouldKeepEntriesOfHolderWhoseReplicaHasMovedAway` and `BackupRestoreTest.shouldIsolateNodeThatWasAddedAfterBackup` fail without the fixes.
 

@@ -240,6 +240,10 @@ final class IdentityVerifier {
     if (rule.isOlderCopy()) {
       return decideOlderCopy(rule);
     }
+    // Only a running controller can tell whether restored voters know this node.
+    if (isMajority(rule::isRestoredWithoutSelf) && !isMajority(rule::isFollowingLeader)) {
+      return null;
+    }
     // Copies from after a common power loss vouch for each other too, unless a later run would be
     // known.
     boolean mayStartWithoutSurvivor =

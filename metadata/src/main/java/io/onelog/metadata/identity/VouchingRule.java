@@ -110,6 +110,18 @@ record VouchingRule(
     return witness != null && witness.disks().voter().isFollowingLeader();
   }
 
+  /**
+   * Returns whether {@code nodeId} is behind what this node has witnessed, and knows it as no
+   * voter.
+   */
+  boolean isRestoredWithoutSelf(int nodeId) {
+    IdentityResponse witness = witnesses.get(nodeId);
+    return witness != null
+        && !witness.voters().contains(stored.nodeId())
+        && witness.disks().versions().getOrDefault(nodeId, NO_VERSION).generation()
+            < stored.evidence().witnessedVersions().getOrDefault(nodeId, NO_VERSION).generation();
+  }
+
   boolean deniesRegistration(int nodeId) {
     IdentityResponse witness = witnesses.get(nodeId);
     return witness != null && witness.isNodeUnknown() && stored.hasRegistered();

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores all nodes from copies that were taken during a rolling restart. */
 class BackupRestoreTest extends ClusterTestBase {
@@ -88,8 +90,9 @@ class BackupRestoreTest extends ClusterTestBase {
         .hasStackTraceContaining("restored from a backup");
   }
 
-  @Test
-  void shouldIsolateNodeThatWasAddedAfterBackup() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_000})
+  void shouldIsolateNodeThatWasAddedAfterBackup(int startDelayMillis) {
     cluster.startVoters();
     VOTER_NODE_IDS.forEach(this::crashNode);
     List<SimulatedDisk.Image> copies =
@@ -101,9 +104,13 @@ class BackupRestoreTest extends ClusterTestBase {
     List.of(0, 1, 2, 3).forEach(this::crashNode);
     VOTER_NODE_IDS.forEach(id -> getDisk(id).restoreImage(copies.get(id)));
     cluster.getConsensus().rollBackLogs(entryCount);
-    cluster.startVoters();
+    VOTER_NODE_IDS.forEach(this::startNode);
+    simulator.runFor(Duration.ofMillis(startDelayMillis));
 
     startNode(3);
+    simulator.runFor(GAP);
+    // Node 3 may have shown the voters to be older copies.
+    cluster.getNode(0).getClient().stopWaitingFor(VOTER_NODE_IDS);
     simulator.runFor(GAP);
 
     assertThat(cluster.getNode(0).getClient().getDiskStatus().divergedNodeIds()).containsExactly(3);

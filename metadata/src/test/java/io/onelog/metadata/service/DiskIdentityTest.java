@@ -8,6 +8,7 @@ import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.metadata.testing.SimulatedMetadataCluster;
+import io.onelog.testkit.ExpectedFailure;
 import io.onelog.testkit.SimulatedDisk;
 import io.onelog.testkit.Simulator;
 import java.io.IOException;
@@ -47,6 +48,22 @@ class DiskIdentityTest extends ClusterTestBase {
 
   @Test
   void shouldNotFormSecondClusterFromErasedSoleFounder() {
+    SimulatedMetadataCluster grown = restartErasedSoleFounder(false);
+
+    assertThat(grown.getConsensus().getClusterCount()).isOne();
+    grown.waitUntilReady();
+  }
+
+  @Test
+  void shouldNotFormSecondClusterFromErasedSoleFounderWhileOthersAreDown() {
+    SimulatedMetadataCluster grown = restartErasedSoleFounder(true);
+
+    ExpectedFailure.expectFailure(
+        "lone-erased-founder-forms-second-cluster",
+        () -> assertThat(grown.getConsensus().getClusterCount()).isOne());
+  }
+
+  private static SimulatedMetadataCluster restartErasedSoleFounder(boolean areOthersDown) {
     Simulator grownSimulator = new Simulator(2);
     SimulatedMetadataCluster grown = new SimulatedMetadataCluster(grownSimulator, 1, SETTINGS);
     List.of(0, 1, 2)
@@ -60,11 +77,12 @@ class DiskIdentityTest extends ClusterTestBase {
     grown.getNode(0).process().crash();
     grownSimulator.getHost("node0").getDisk().erase();
 
+    if (areOthersDown) {
+      List.of(1, 2).forEach(nodeId -> grown.getNode(nodeId).process().crash());
+    }
     grown.startNode(0);
     grownSimulator.runFor(TIMEOUT);
-
-    assertThat(grown.getConsensus().getClusterCount()).isOne();
-    grown.waitUntilReady();
+    return grown;
   }
 
   @Test
