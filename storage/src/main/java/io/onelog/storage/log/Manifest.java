@@ -71,9 +71,14 @@ record Manifest(WalCursor cursor, int walBytes, boolean damaged, List<LogImage> 
     return null;
   }
 
-  /** Returns whether the two copies in the file differ. */
-  static boolean hasDamagedCopy(FileSystem fileSystem) throws IOException {
-    byte[] contents = fileSystem.readFile(DataPaths.MANIFEST);
+  /** Returns whether the two copies in the file differ, or one of them is unreadable. */
+  static boolean hasDamagedCopy(FileSystem fileSystem) {
+    byte[] contents;
+    try {
+      contents = fileSystem.readFile(DataPaths.MANIFEST);
+    } catch (IOException _) {
+      return true;
+    }
     return contents != null
         && !Arrays.equals(
             contents, 0, contents.length / 2, contents, contents.length / 2, contents.length);
