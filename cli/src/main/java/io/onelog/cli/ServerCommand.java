@@ -45,6 +45,8 @@ final class ServerCommand implements Callable<Integer> {
     if (config.dataDirectory() != null) {
       OwnerOnlyFiles.restrictExistingFiles(config.dataDirectory());
     }
+    // Picocli does not catch an Error, and the loops' threads would keep the process alive.
+    Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     Server server = new Server(config, ServerCommand::haltProcess);
     if (config.pidFile() != null) {
       AtomicFiles.writeString(config.pidFile(), ProcessHandle.current().pid() + "\n");

@@ -22,6 +22,7 @@ public final class StartupChecks {
   /** Throws a {@link ConfigException} that names the first fault and its remedy. */
   public static void checkHost(NodeConfig config) {
     config.budget().checkMinimums();
+    config.modules().checkSizeLimits();
     checkTemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")));
     if (config.hasRole(NodeRole.STORAGE)) {
       List.of(Compression.SNAPPY, Compression.ZSTD).forEach(StartupChecks::loadCodec);

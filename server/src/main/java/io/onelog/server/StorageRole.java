@@ -57,6 +57,7 @@ final class StorageRole {
         createEnvironments(environment, loopFactory, messenger.getShardLoopCount());
     IdentityManager identity = metadata.getIdentityManager();
     DiskIdentity.Evidence evidence = identity.getDurableIdentity().evidence();
+    config.budget().checkStoredWal(SharedStore.readStoredWalBytes(fileSystem));
     SharedStore store =
         SharedStore.open(
             environment,

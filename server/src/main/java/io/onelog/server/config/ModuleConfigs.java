@@ -1,6 +1,7 @@
 package io.onelog.server.config;
 
 import io.onelog.kafka.KafkaConfig;
+import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.clock.ClockConfig;
@@ -32,6 +33,31 @@ public record ModuleConfigs(
     ReleaseConfig release,
     KafkaConfig kafka,
     HttpConfig http) {
+  /** An entry may take half of the log, and holds headers and up to twice the largest record. */
+  private static final long MIN_RECORDS_PER_WAL = 8;
+
+  /** Bounds what the key and the header names add to the size of a PUBLISH. */
+  private static final long RECORD_OVERHEAD_BYTES = 64 << 10;
+
+  /** Throws a {@link ConfigException} if one module admits a size that the next cannot store. */
+  public void checkSizeLimits() {
+    long minRecordBytes = mqtt.client().maxPacketBytes() + RECORD_OVERHEAD_BYTES;
+    if (publish.maxRecordBytes() < minRecordBytes) {
+      throw new ConfigException(
+          ("tuning.mqtt.client.max_packet_bytes=%d needs tuning.publish.max_record_bytes of at"
+                  + " least %d, got %d")
+              .formatted(mqtt.client().maxPacketBytes(), minRecordBytes, publish.maxRecordBytes()));
+    }
+    int recordBytes =
+        Math.max(
+            BatchConfig.MAX_BATCH_BYTES,
+            Math.max(publish.maxRecordBytes(), stream.shards().entryBytes()));
+    if (storage.walBytes() < MIN_RECORDS_PER_WAL * recordBytes) {
+      throw new ConfigException(
+          "tuning.storage.wal_bytes=%d must be at least %d, for records and batches of %d bytes"
+              .formatted(storage.walBytes(), MIN_RECORDS_PER_WAL * recordBytes, recordBytes));
+    }
+  }
 
   static ModuleConfigs createDefault(ClusterSettings clusterSettings, MqttConfig mqtt) {
     return new ModuleConfigs(

@@ -65,6 +65,20 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
     }
   }
 
+  /** Throws a {@link ConfigException} if the write-ahead log of the last run cannot be loaded. */
+  public void checkStoredWal(long storedWalBytes) {
+    if (storedWalBytes > walBytes
+        && resources.directBytes() < storedWalBytes + MIN_SPARE_DIRECT_BYTES) {
+      throw new ConfigException(
+          ("direct memory is limited to %d MiB, and shrinking the stored write-ahead log of %d MiB"
+                  + " needs more: start once with -XX:MaxDirectMemorySize=%dm in JAVA_OPTS")
+              .formatted(
+                  resources.directBytes() / MIB,
+                  storedWalBytes / MIB,
+                  Math.ceilDiv(storedWalBytes + MIN_SPARE_DIRECT_BYTES, MIB)));
+    }
+  }
+
   /** Each gateway or Kafka loop has its own buffers, which must hold the largest packet. */
   int getMaxDefaultThreadCount() {
     return resources.heapBytes() == NodeDescriptor.UNKNOWN_HEAP_BYTES

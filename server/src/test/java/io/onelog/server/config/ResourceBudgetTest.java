@@ -3,6 +3,7 @@ package io.onelog.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.onelog.server.StartupChecks;
 import io.onelog.server.http.HttpConfig;
 import java.nio.file.Path;
 import java.util.Map;
@@ -107,5 +108,29 @@ class ResourceBudgetTest {
     assertThatThrownBy(parseConfig(resources, "").budget()::checkMinimums)
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "storage.wal_bytes, 4MiB, wal_bytes=4194304 must be at least 16777216",
+    "publish.max_record_bytes, 64MiB, wal_bytes=268435456 must be at least 536870912",
+    "mqtt.client.max_packet_bytes, 4MiB, max_record_bytes of at least 4259840"
+  })
+  void shouldRefuseSizeThatCannotBeStored(String key, String value, String expectedText) {
+    NodeConfig config = parseConfig(SMALL, "tuning.%s = '%s'".formatted(key, value));
+
+    assertThatThrownBy(() -> StartupChecks.checkHost(config))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(expectedText);
+  }
+
+  @Test
+  void shouldNameDirectMemoryThatStoredWalNeeds() {
+    ResourceBudget budget =
+        new ResourceBudget(new NodeResources(192 * MIB, 192 * MIB, 20_000), true, 64 * MIB);
+
+    budget.checkStoredWal(128 * MIB);
+    assertThatThrownBy(() -> budget.checkStoredWal(256 * MIB))
+        .hasMessageContaining("-XX:MaxDirectMemorySize=316m");
   }
 }

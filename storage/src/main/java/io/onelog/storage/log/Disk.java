@@ -137,6 +137,8 @@ final class Disk {
 
   void close() {
     inService.set(false);
+    // A gauge refers to this object, and the handlers to the ring of the write-ahead log.
+    failureHandlers.clear();
   }
 
   private long measureFreeBytes() throws IOException {

@@ -88,6 +88,11 @@ final class SharedJournal implements WriteAheadLog.Listener {
     requireSuccessorFrames();
   }
 
+  void startLoops() {
+    mainLoop.start();
+    journals.forEach(journal -> journal.getLoop().start());
+  }
+
   WriteAheadLog getWal() {
     return wal;
   }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,6 +75,30 @@ public final class SharedStore implements AutoCloseable {
       List<Environment> shardLoops,
       ToIntFunction<ShardId> getLoopIndex)
       throws IOException {
+    SharedStore store =
+        tryOpen(environment, fileSystem, config, expectedMark, shardLoops, getLoopIndex);
+    return store != null
+        ? store
+        : open(environment, fileSystem, config, WalMark.NONE, shardLoops, getLoopIndex);
+  }
+
+  /** Returns the direct memory that {@link #open} needs for the stored write-ahead log, if any. */
+  public static long readStoredWalBytes(FileSystem fileSystem) throws IOException {
+    return Math.max(0, StoreFiles.getWalSize(fileSystem));
+  }
+
+  /**
+   * Returns null after draining a write-ahead log that must be recreated. Its ring is unreachable
+   * then, so the JVM can free that direct memory for the new ring.
+   */
+  private static @Nullable SharedStore tryOpen(
+      Environment environment,
+      FileSystem fileSystem,
+      StorageConfig config,
+      WalMark expectedMark,
+      List<Environment> shardLoops,
+      ToIntFunction<ShardId> getLoopIndex)
+      throws IOException {
     StoreFiles files =
         StoreFiles.open(fileSystem, config.walBytes(), environment.loop().getRandom());
     SharedServices services =
@@ -96,8 +121,9 @@ public final class SharedStore implements AutoCloseable {
       store.checkpointer.drainAtStartup();
       store.disk.close();
       files.wal().close();
-      return open(environment, fileSystem, config, WalMark.NONE, shardLoops, getLoopIndex);
+      return null;
     }
+    services.journal().startLoops();
     store.registerGauges(environment.metrics());
     store.disk.startMonitoring();
     return store;

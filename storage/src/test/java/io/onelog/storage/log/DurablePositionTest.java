@@ -4,12 +4,20 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.disk.FileSystem;
 import io.onelog.storage.LogStore;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.TestEntry;
 import io.onelog.testkit.SimulatedDisk;
 import io.onelog.testkit.SimulatedProcess;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +68,43 @@ class DurablePositionTest {
 
     assertThat(reopenStore(resized, mark).isDamaged()).isFalse();
     assertThat(reopenStore(resized, mark).isDamaged()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldReleaseOldRingBeforeAllocatingResizedRing(boolean isRolledBack) throws IOException {
+    SimulatedDisk.Image copy = fixture.getDisk().copyImage();
+    WalMark mark = appendDurably();
+    fixture.losePower();
+    if (isRolledBack) {
+      fixture.getDisk().restoreImage(copy);
+    }
+    SimulatedProcess process = fixture.startProcess();
+    List<WeakReference<Object>> rings = new ArrayList<>();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Object result =
+              MethodHandles.lookup()
+                  .unreflect(method)
+                  .bindTo(process.getFileSystem())
+                  .invokeWithArguments(arguments);
+          if (result instanceof ByteBuffer buffer && buffer.capacity() >= CONFIG.walBytes()) {
+            // The JVM does the same when direct memory is exhausted.
+            System.gc();
+            assertThat(rings).allMatch(ring -> ring.refersTo(null));
+            rings.add(new WeakReference<>(buffer));
+          }
+          return result;
+        };
+    Class<?>[] types = {FileSystem.class};
+
+    SingleLoopStore.open(
+        process.getEnvironment(),
+        (FileSystem) Proxy.newProxyInstance(getClass().getClassLoader(), types, handler),
+        CONFIG.withSizes(2 * CONFIG.walBytes(), CONFIG.segmentBytes()),
+        mark);
+
+    assertThat(rings).hasSize(2);
   }
 
   private WalMark appendDurably() throws IOException {
