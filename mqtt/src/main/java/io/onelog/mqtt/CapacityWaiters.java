@@ -17,6 +17,11 @@ final class CapacityWaiters {
   /** A shard is present exactly while its callback is outstanding. */
   private final Map<ShardId, SequencedSet<MqttConnection>> waitersByShard = new LinkedHashMap<>();
 
+  /** Those with a large publish, which wait for the buffer that all shards share. */
+  private final SequencedSet<MqttConnection> sharedWaiters = new LinkedHashSet<>();
+
+  private boolean isAwaitingSharedCapacity;
+
   CapacityWaiters(PublishClient publishClient) {
     this.publishClient = publishClient;
   }
@@ -30,7 +35,18 @@ final class CapacityWaiters {
     return false;
   }
 
+  /** The same for a publish of {@code sizeBytes}. */
+  boolean checkOrAwaitCapacity(ShardId shard, int sizeBytes, MqttConnection connection) {
+    if (publishClient.hasSharedCapacity(sizeBytes)) {
+      return checkOrAwaitCapacity(shard, connection);
+    }
+    sharedWaiters.add(connection);
+    requestSharedCapacity();
+    return false;
+  }
+
   void cancel(MqttConnection connection) {
+    sharedWaiters.remove(connection);
     waitersByShard.values().forEach(waiters -> waiters.remove(connection));
   }
 
@@ -49,5 +65,20 @@ final class CapacityWaiters {
     } else {
       publishClient.awaitCapacity(shard, () -> resumeWaiters(shard, waiters));
     }
+  }
+
+  private void requestSharedCapacity() {
+    if (!isAwaitingSharedCapacity && !sharedWaiters.isEmpty()) {
+      isAwaitingSharedCapacity = true;
+      publishClient.awaitSharedCapacity(this::resumeSharedWaiters);
+    }
+  }
+
+  private void resumeSharedWaiters() {
+    while (!sharedWaiters.isEmpty() && publishClient.hasSharedCapacity(Integer.MAX_VALUE)) {
+      sharedWaiters.removeFirst().resume();
+    }
+    isAwaitingSharedCapacity = false;
+    requestSharedCapacity();
   }
 }

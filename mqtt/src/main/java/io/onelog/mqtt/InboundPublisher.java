@@ -197,7 +197,7 @@ final class InboundPublisher implements PublishListener {
     if (qos == 2 && isDurable && !isShardUsed(shard)) {
       return trySkipOrUseShard(shard, publication);
     }
-    if (!context.capacityWaiters.checkOrAwaitCapacity(shard, connection)) {
+    if (!context.capacityWaiters.checkOrAwaitCapacity(shard, packetBytes, connection)) {
       return false;
     }
     if (qos == 2 && isDurable && needsProbe(shard, publication)) {

@@ -36,6 +36,7 @@ final class FakePublishClient implements PublishClient {
   final List<Write> probes = new ArrayList<>();
   final Set<ShardId> olderShards = new HashSet<>();
   final Set<ShardId> fullShards = new HashSet<>();
+  int sharedCapacityBytes = Integer.MAX_VALUE;
   boolean hasStreams = true;
   Runnable onNextPublish = () -> {};
   int maxPayloadBytes = Integer.MAX_VALUE;
@@ -54,6 +55,7 @@ final class FakePublishClient implements PublishClient {
 
   void restoreCapacity() {
     fullShards.clear();
+    sharedCapacityBytes = Integer.MAX_VALUE;
     List<Runnable> callbacks = List.copyOf(capacityCallbacks);
     capacityCallbacks.clear();
     callbacks.forEach(Runnable::run);
@@ -80,6 +82,16 @@ final class FakePublishClient implements PublishClient {
 
   @Override
   public void awaitCapacity(ShardId shard, Runnable callback) {
+    capacityCallbacks.add(callback);
+  }
+
+  @Override
+  public boolean hasSharedCapacity(int sizeBytes) {
+    return sizeBytes <= sharedCapacityBytes;
+  }
+
+  @Override
+  public void awaitSharedCapacity(Runnable callback) {
     capacityCallbacks.add(callback);
   }
 

@@ -10,7 +10,9 @@ import static io.onelog.stream.client.PublishOutcome.STREAM_DELETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicationConfig;
 import io.onelog.stream.StreamCluster.Connection;
@@ -332,5 +334,41 @@ class PublishClientTest {
 
     cluster.new Connection(FIRST_GATEWAY, NO_SESSION, 0).publish("small", NO_PACKET_ID);
     assertThat(cluster.readValues()).containsExactly("small");
+  }
+
+  @Test
+  void shouldBoundLargePublishesToManyShardsAndAdmitSmallOnes() {
+    int shardCount = 32;
+    int maxBufferBytes = 1 << 20;
+    byte[] payload = new byte[100 << 10];
+    PublishConfig defaults = PublishConfig.DEFAULT;
+    StreamCluster cluster = new StreamCluster(1, defaults.withSizes(512, 4096, maxBufferBytes));
+    PublishClient client = cluster.getClient(FIRST_GATEWAY);
+    var metadataClient = cluster.metadata.getNode(FIRST_GATEWAY).getClient();
+    int streamId = metadataClient.getMetadata().getNextStreamId();
+    metadataClient.submit(
+        new Command.CreateStream("logs", shardCount, StreamConfig.createDefault("logs"), false),
+        _ -> {});
+    cluster.waitUntil(() -> metadataClient.getMetadata().getStream(streamId) != null);
+    Publication publication =
+        new Publication()
+            .setMessage(new MqttMessage("logs/a", 1, false, payload, MessageProperties.NONE));
+    client.resolve(publication);
+
+    int admittedCount = 0;
+    while (admittedCount < shardCount && client.hasSharedCapacity(payload.length)) {
+      ShardId shard = new ShardId(streamId, admittedCount++);
+      client.publish(shard, publication, NO_SESSION, 0, 0, (_, _) -> {}, 0);
+    }
+
+    assertThat((admittedCount - 1) * payload.length)
+        .isLessThan(maxBufferBytes + defaults.maxRecordBytes());
+    assertThat(client.hasSharedCapacity(1000)).isTrue();
+    boolean hasCapacityAfterWait =
+        cluster.waitForResult(
+            done ->
+                client.awaitSharedCapacity(
+                    () -> done.accept(client.hasSharedCapacity(payload.length))));
+    assertThat(hasCapacityAfterWait).isTrue();
   }
 }

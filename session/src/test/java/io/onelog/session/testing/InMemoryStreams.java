@@ -170,6 +170,16 @@ public final class InMemoryStreams {
       }
 
       @Override
+      public boolean hasSharedCapacity(int sizeBytes) {
+        return true;
+      }
+
+      @Override
+      public void awaitSharedCapacity(Runnable callback) {
+        loop.execute(callback);
+      }
+
+      @Override
       public boolean publish(
           ShardId shard,
           Publication publication,

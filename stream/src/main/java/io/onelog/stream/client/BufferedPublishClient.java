@@ -63,6 +63,21 @@ final class BufferedPublishClient implements PublishClient {
   }
 
   @Override
+  public boolean hasSharedCapacity(int sizeBytes) {
+    return writer.hasSharedCapacity(sizeBytes);
+  }
+
+  @Override
+  public void awaitSharedCapacity(Runnable callback) {
+    if (hasSharedCapacity(Integer.MAX_VALUE)) {
+      loop.execute(callback);
+    } else {
+      capacityWaits.increment();
+      writer.addCapacityWaiter(callback);
+    }
+  }
+
+  @Override
   public boolean publish(
       ShardId shard,
       Publication publication,

@@ -195,6 +195,7 @@ final class Channel extends OperationQueue {
       completeFirst(getFirstOutcome(result));
     }
     dispatcher.inFlightLimit.recordCommit(previousSentBytes - getSentBytes(), nowNanos);
+    writer.resumeCapacityWaiters();
     while (capacityWaiters != null && !capacityWaiters.isEmpty() && hasCapacity()) {
       capacityWaiters.remove().run();
     }
@@ -257,6 +258,7 @@ final class Channel extends OperationQueue {
       dispatcher.countDeletedStreamOperation();
       completeFirst(PublishOutcome.STREAM_DELETED);
     }
+    writer.resumeCapacityWaiters();
     while (capacityWaiters != null && !capacityWaiters.isEmpty()) {
       capacityWaiters.remove().run();
     }

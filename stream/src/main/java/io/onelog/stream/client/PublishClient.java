@@ -38,15 +38,27 @@ public interface PublishClient {
    */
   @Nullable ShardId resolve(Publication publication);
 
-  /** Returns whether the buffer has room for another publish to {@code shard}, of any size. */
+  /** Returns whether the part of the buffer for {@code shard} has room for another publish. */
   boolean hasCapacity(ShardId shard);
 
   /** Runs {@code callback} once, never from within this call, when {@code shard} has capacity. */
   void awaitCapacity(ShardId shard, Runnable callback);
 
   /**
+   * Returns whether the buffer that all shards share has room for a publish of {@code sizeBytes}.
+   * It always has for one within an equal share per shard, which {@link #hasCapacity} bounds.
+   */
+  boolean hasSharedCapacity(int sizeBytes);
+
+  /**
+   * Runs {@code callback} once, never from within this call, when {@link #hasSharedCapacity} holds
+   * for any size.
+   */
+  void awaitSharedCapacity(Runnable callback);
+
+  /**
    * Copies {@code publication} into the buffer. The caller bounds the buffer by checking {@link
-   * #hasCapacity} first.
+   * #hasCapacity} and {@link #hasSharedCapacity} first.
    *
    * @param shard the result of {@link #resolve} for the current topic of {@code publication}
    * @param packetId the QoS 2 packet id to hold, or {@link #NO_PACKET_ID}. A resend of the message

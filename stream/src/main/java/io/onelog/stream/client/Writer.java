@@ -2,7 +2,9 @@ package io.onelog.stream.client;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.ShardMap;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** One epoch of an idempotent writer: its channels, one per shard, and their shared byte limit. */
@@ -13,6 +15,7 @@ final class Writer {
   private final WriteDispatcher dispatcher;
   private final long id;
   private final ShardMap<Channel> channels = new ShardMap<>();
+  private final Queue<Runnable> capacityWaiters = new ArrayDeque<>(0);
   private OperationStore store = new OperationStore();
   private int channelCount;
   private long epoch;
@@ -77,6 +80,23 @@ final class Writer {
     return channelBytes < config.maxShardBufferBytes()
         && (getBufferedBytes() < config.maxBufferBytes()
             || (long) channelBytes * channelCount < config.maxBufferBytes());
+  }
+
+  /** One shard alone does not reach this limit, so its stall delays no other shard. */
+  boolean hasSharedCapacity(int sizeBytes) {
+    PublishConfig config = dispatcher.getConfig();
+    return getBufferedBytes() < (long) config.maxBufferBytes() + config.maxRecordBytes()
+        || (long) sizeBytes * channelCount < config.maxBufferBytes();
+  }
+
+  void addCapacityWaiter(Runnable waiter) {
+    capacityWaiters.add(waiter);
+  }
+
+  void resumeCapacityWaiters() {
+    while (!capacityWaiters.isEmpty() && hasSharedCapacity(Integer.MAX_VALUE)) {
+      capacityWaiters.remove().run();
+    }
   }
 
   boolean isCancelled() {
