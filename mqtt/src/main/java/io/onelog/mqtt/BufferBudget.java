@@ -1,8 +1,12 @@
 package io.onelog.mqtt;
 
+import io.onelog.core.net.Connection;
+import io.onelog.core.net.IncompleteFrame;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.ToLongFunction;
 
 /**
@@ -10,10 +14,12 @@ import java.util.function.ToLongFunction;
  * incomplete and deferred packets. Growth only adds to an upper bound. When that passes the limit
  * the buffers are measured, and the connections with the largest are closed until a quarter of the
  * limit is free. So measuring stays rare. The direction that holds more gives way, so that clients
- * that do not read cannot displace a publisher in the middle of a large packet.
+ * that do not read cannot displace a publisher in the middle of a large packet. The output of
+ * closed connections is dropped first, and the oldest packets that are still arriving go last.
  */
 final class BufferBudget {
   private final ConnectionTable connections;
+  private final SequencedSet<Connection> closingSockets = new LinkedHashSet<>();
   private final long maxBytes;
   private final long maxInputBytes;
 
@@ -31,6 +37,16 @@ final class BufferBudget {
     headroomBytes -= addedBytes;
   }
 
+  /** Closes {@code socket}, whose unsent output counts until {@link #removeClosedSocket}. */
+  void closeSocket(Connection socket) {
+    socket.close();
+    closingSockets.add(socket);
+  }
+
+  void removeClosedSocket(Connection socket) {
+    closingSockets.remove(socket);
+  }
+
   /** May close any connection, the caller's included. */
   void enforceLimit() {
     if (headroomBytes >= 0) {
@@ -38,13 +54,35 @@ final class BufferBudget {
     }
     Backlog output = new Backlog(MqttConnection::getUnsentOutputBytes);
     Backlog input = new Backlog(MqttConnection::getUnhandledInputBytes);
-    while (output.totalBytes + input.totalBytes > maxBytes - maxBytes / 4) {
+    IncompleteFrame.prioritizeOldest(
+        input.buffers,
+        buffer -> buffer.connection().getPacketGrowingSinceNanos(),
+        Backlog.Buffer::sizeBytes,
+        Math.min(maxBytes, maxInputBytes) / 2);
+    long targetBytes = maxBytes - maxBytes / 4;
+    long closingBytes = trimClosingSockets(targetBytes - output.totalBytes - input.totalBytes);
+    while (output.totalBytes + input.totalBytes > targetBytes) {
       (output.totalBytes >= input.totalBytes ? output : input).closeLargest();
     }
     while (input.totalBytes > maxInputBytes - maxInputBytes / 4) {
       input.closeLargest();
     }
-    headroomBytes = Math.min(maxBytes - output.totalBytes, maxInputBytes) - input.totalBytes;
+    headroomBytes =
+        Math.min(maxBytes - closingBytes - output.totalBytes, maxInputBytes) - input.totalBytes;
+  }
+
+  /** Aborts the oldest closing sockets above {@code allowedBytes}, and returns what remains. */
+  private long trimClosingSockets(long allowedBytes) {
+    long totalBytes = closingSockets.stream().mapToLong(Connection::getOutputMemoryBytes).sum();
+    while (totalBytes > Math.max(0, allowedBytes)) {
+      Connection socket = closingSockets.removeFirst();
+      long sizeBytes = socket.getOutputMemoryBytes();
+      if (sizeBytes > 0) {
+        totalBytes -= sizeBytes;
+        socket.abort();
+      }
+    }
+    return totalBytes;
   }
 
   /** The buffers of one direction as they were when it was created, by ascending size. */

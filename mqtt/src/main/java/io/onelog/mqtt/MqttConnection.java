@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.loop.WorkBudget;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.IncompleteFrame;
 import io.onelog.core.net.InputState;
 import io.onelog.core.net.RateLimiter;
 import io.onelog.mqtt.codec.FixedHeader;
@@ -75,7 +76,8 @@ final class MqttConnection implements ConnectionHandler {
 
   private int tableIndex;
   private int keepAliveSeconds;
-  private int incompletePacketBytes;
+  private int receiveBufferBytes;
+  private @Nullable IncompleteFrame incompletePacket;
 
   /** The memory of the CONNECT, SUBSCRIBE or UNSUBSCRIBE that waits for its reply. */
   private int pendingRequestBytes;
@@ -110,11 +112,15 @@ final class MqttConnection implements ConnectionHandler {
   }
 
   long getUnsentOutputBytes() {
-    return socket.getQueuedBytes();
+    return socket.getOutputMemoryBytes();
+  }
+
+  long getPacketGrowingSinceNanos() {
+    return IncompleteFrame.getGrowingSinceNanos(incompletePacket, context.loop.getCycleNanos());
   }
 
   long getUnhandledInputBytes() {
-    return incompletePacketBytes
+    return receiveBufferBytes
         + pendingRequestBytes
         + (deferred == null ? 0L : deferred.getSizeBytes());
   }
@@ -161,7 +167,7 @@ final class MqttConnection implements ConnectionHandler {
 
   @Override
   public int prefetchState() {
-    return incompletePacketBytes
+    return receiveBufferBytes
         + rateLimiter.prefetchState()
         + output.prefetchState()
         + (publisher == null ? 0 : publisher.prefetchInputState());
@@ -175,13 +181,26 @@ final class MqttConnection implements ConnectionHandler {
     } catch (ProtocolViolationException violation) {
       reject(violation);
     }
-    trackIncompletePacket(data.remaining());
+    IncompleteFrame previous = data.position() == startPosition ? incompletePacket : null;
+    incompletePacket =
+        IncompleteFrame.recordProgress(previous, data.remaining(), context.loop.getCycleNanos());
+    // An emptied receive buffer is released next, which enforces the limit without it.
+    if (data.hasRemaining() || receiveBufferBytes == 0) {
+      context.bufferBudget.enforceLimit();
+    }
     if (isClosed()) {
       data.position(data.limit());
     } else if (data.position() != startPosition) {
       lastPacketNanos = context.loop.getCycleNanos();
       updateFlowControl();
     }
+  }
+
+  @Override
+  public void onInputMemoryChanged(int deltaBytes) {
+    receiveBufferBytes += deltaBytes;
+    context.bufferBudget.addBytes(Math.max(0, deltaBytes));
+    context.bufferBudget.enforceLimit();
   }
 
   @Override
@@ -195,6 +214,8 @@ final class MqttConnection implements ConnectionHandler {
   @Override
   public void onClosed() {
     isSocketClosed = true;
+    receiveBufferBytes = 0;
+    context.bufferBudget.removeClosedSocket(socket);
     if (deferred == null) {
       close(CloseCause.SOCKET_CLOSED);
     } else {
@@ -386,12 +407,6 @@ final class MqttConnection implements ConnectionHandler {
     return deadlineNanos;
   }
 
-  private void trackIncompletePacket(int sizeBytes) {
-    context.bufferBudget.addBytes(Math.max(0, sizeBytes - incompletePacketBytes));
-    incompletePacketBytes = sizeBytes;
-    context.bufferBudget.enforceLimit();
-  }
-
   private void receivePackets(ByteBuffer data) {
     MqttConfig.ClientLimits limits = context.config.client();
     WorkBudget budget = context.loop.getWorkBudget();
@@ -506,11 +521,10 @@ final class MqttConnection implements ConnectionHandler {
           if (reason != null) {
             output.sendCloseReason(previousState == State.ESTABLISHED, reason, description);
           }
-          // A closed connection is outside the buffer budget, so it must not keep a long queue.
           if (cause == CloseCause.BUFFER_OVERLOAD || output.isCongested()) {
             socket.abort();
-          } else {
-            socket.close();
+          } else if (!isSocketClosed) {
+            context.bufferBudget.closeSocket(socket);
           }
         };
     if (cause.isBadSecret()) {

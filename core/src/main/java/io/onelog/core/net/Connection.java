@@ -19,6 +19,11 @@ public interface Connection {
   /** Returns the number of written bytes that the kernel has not yet accepted. */
   long getQueuedBytes();
 
+  /** Returns the memory that holds the queued bytes. It outlasts a {@link #close}. */
+  default long getOutputMemoryBytes() {
+    return getQueuedBytes();
+  }
+
   /**
    * Stops or resumes calls to {@link ConnectionHandler#onData}. On resumption, bytes that the
    * handler left unconsumed are offered again.

@@ -15,6 +15,12 @@ public interface ConnectionHandler extends Prefetchable {
   /** Called when {@link Connection#getQueuedBytes} has returned to zero. */
   default void onDrained() {}
 
+  /**
+   * Called when the heap that holds the unconsumed bytes has changed by {@code deltaBytes}. A close
+   * frees that memory without a call.
+   */
+  default void onInputMemoryChanged(int deltaBytes) {}
+
   /** Called exactly once, last, whichever side closed the connection. */
   void onClosed();
 }

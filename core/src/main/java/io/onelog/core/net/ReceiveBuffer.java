@@ -14,6 +14,8 @@ public final class ReceiveBuffer implements Prefetchable {
 
   private final ReceiveBufferPool pool;
   private @Nullable ByteBuffer remainder;
+  private int reportedCapacity;
+  private boolean isClosed;
 
   /** Creates a buffer that recycles no memory. */
   public ReceiveBuffer() {
@@ -32,9 +34,9 @@ public final class ReceiveBuffer implements Prefetchable {
     if (remainder == null) {
       int limit = data.limit();
       handler.onData(data);
-      append(data.limit(limit));
+      append(data.limit(limit), handler);
     } else {
-      append(data);
+      copyBytes(data);
       redeliver(handler);
     }
   }
@@ -50,17 +52,41 @@ public final class ReceiveBuffer implements Prefetchable {
     if (kept != null) {
       int limit = kept.limit();
       handler.onData(kept);
-      if (!kept.limit(limit).hasRemaining()) {
+      if (isClosed) {
+        return;
+      } else if (!kept.limit(limit).hasRemaining()) {
         remainder = null;
         pool.releaseBuffer(kept);
       } else if (kept.capacity() / MAX_CAPACITY_FACTOR > kept.remaining()) {
         remainder = moveBytes(kept, kept.remaining());
       }
+      reportCapacity(handler);
     }
   }
 
   /** Copies {@code data} behind the kept bytes without offering it. */
-  public void append(ByteBuffer data) {
+  public void append(ByteBuffer data, ConnectionHandler handler) {
+    if (!isClosed) {
+      copyBytes(data);
+      reportCapacity(handler);
+    }
+  }
+
+  /** Drops the kept bytes and keeps no more. The pool gets nothing: a handler may be reading. */
+  public void close() {
+    isClosed = true;
+    remainder = null;
+  }
+
+  private void reportCapacity(ConnectionHandler handler) {
+    int deltaBytes = (remainder == null ? 0 : remainder.capacity()) - reportedCapacity;
+    if (deltaBytes != 0) {
+      reportedCapacity += deltaBytes;
+      handler.onInputMemoryChanged(deltaBytes);
+    }
+  }
+
+  private void copyBytes(ByteBuffer data) {
     int length = data.remaining();
     if (length == 0) {
       return;
@@ -70,7 +96,8 @@ public final class ReceiveBuffer implements Prefetchable {
       kept = pool.acquireBuffer(length).limit(0);
     } else if (kept.capacity() - kept.limit() < length) {
       // The spare half keeps the copying linear when a handler consumes little at a time.
-      kept = moveBytes(kept, kept.remaining() * 3 / 2 + length);
+      int spareBytes = kept.position() == 0 ? 0 : kept.remaining() / 2;
+      kept = moveBytes(kept, kept.remaining() + spareBytes + length);
     }
     int end = kept.limit();
     remainder = kept.limit(end + length).put(end, data, data.position(), length);

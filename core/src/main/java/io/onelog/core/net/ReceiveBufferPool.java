@@ -15,6 +15,9 @@ public final class ReceiveBufferPool {
   /** A larger buffer is for a rare record, and would stay idle in every loop that has seen one. */
   private static final int MAX_POOLED_BYTES = 4 << 20;
 
+  /** From this size on, capacities grow by half, so that the largest frames fit small budgets. */
+  private static final int MIN_HALF_STEP_BYTES = 1 << 20;
+
   private static final int MAX_IDLE_COUNT = 32;
 
   private final long maxIdleBytes;
@@ -34,7 +37,9 @@ public final class ReceiveBufferPool {
     if (2 * minBytes < MIN_POOLED_BYTES) {
       return ByteBuffer.allocate(2 * minBytes);
     }
-    int capacity = 2 * Integer.highestOneBit(minBytes);
+    int powerOfTwo = Integer.highestOneBit(minBytes);
+    int stepBytes = powerOfTwo < MIN_HALF_STEP_BYTES ? powerOfTwo : powerOfTwo / 2;
+    int capacity = (minBytes / stepBytes + 1) * stepBytes;
     for (int index = idleBuffers.size() - 1; index >= 0; index--) {
       if (idleBuffers.get(index).capacity() == capacity) {
         idleBytes -= capacity;

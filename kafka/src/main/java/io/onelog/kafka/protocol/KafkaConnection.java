@@ -5,6 +5,7 @@ import static io.onelog.core.Invariants.checkInvariant;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.IncompleteFrame;
 import io.onelog.core.net.InputState;
 import io.onelog.core.net.RateLimiter;
 import io.onelog.security.Permissions;
@@ -52,7 +53,8 @@ final class KafkaConnection implements ConnectionHandler {
   private final Deque<KafkaRequest> startedRequests = new ArrayDeque<>();
   private long lastActivityNanos;
   private long stalledSinceNanos;
-  private long receivedBytes;
+  private long receiveBufferBytes;
+  private @Nullable IncompleteFrame incompleteFrame;
   private long requestBytes;
   private long pipelinedFrameBytes;
   private long chargedBytes;
@@ -68,6 +70,7 @@ final class KafkaConnection implements ConnectionHandler {
   private boolean paused;
   private boolean nextIsProduce;
   private boolean closed;
+  private boolean isSocketClosed;
 
   KafkaConnection(ConnectionAcceptor acceptor, Connection socket, ConnectionLimits limits) {
     this.acceptor = acceptor;
@@ -86,8 +89,11 @@ final class KafkaConnection implements ConnectionHandler {
   @Override
   public void onData(ByteBuffer data) {
     authentication.startIfNeeded();
+    int startPosition = data.position();
     startRequests(data);
-    receivedBytes = data.remaining();
+    IncompleteFrame previous = data.position() == startPosition ? incompleteFrame : null;
+    incompleteFrame =
+        IncompleteFrame.recordProgress(previous, data.remaining(), getLoop().getCycleNanos());
     updateMemory();
   }
 
@@ -169,6 +175,12 @@ final class KafkaConnection implements ConnectionHandler {
   }
 
   @Override
+  public void onInputMemoryChanged(int deltaBytes) {
+    receiveBufferBytes += deltaBytes;
+    updateMemory();
+  }
+
+  @Override
   public void onDrained() {
     measureMemory();
     resumeIfPossible();
@@ -176,6 +188,7 @@ final class KafkaConnection implements ConnectionHandler {
 
   @Override
   public void onClosed() {
+    isSocketClosed = true;
     abandonRequests();
     acceptor.removeConnection(this);
   }
@@ -229,8 +242,10 @@ final class KafkaConnection implements ConnectionHandler {
     if (transientBytes == 0) {
       stalledSinceNanos = acceptor.getMonotonicNanos();
     }
-    transientBytes = closed ? 0 : receivedBytes + requestBytes + socket.getQueuedBytes();
-    long bytes = closed ? 0 : transientBytes + clientState.getMemoryBytes();
+    transientBytes =
+        (closed ? 0 : receiveBufferBytes + requestBytes)
+            + (isSocketClosed ? 0 : socket.getOutputMemoryBytes());
+    long bytes = transientBytes + (closed ? 0 : clientState.getMemoryBytes());
     acceptor.getMemory().addUsage(bytes - chargedBytes);
     chargedBytes = bytes;
   }
@@ -239,8 +254,19 @@ final class KafkaConnection implements ConnectionHandler {
     return chargedBytes;
   }
 
-  /** Returns the charged bytes times the time since they arose or a request completed. */
+  long getFrameGrowingSinceNanos() {
+    return IncompleteFrame.getGrowingSinceNanos(
+        closed ? null : incompleteFrame, getLoop().getCycleNanos());
+  }
+
+  /**
+   * Returns the charged bytes times the time since they arose or a request completed, or infinity
+   * for the unsent responses of a closed connection.
+   */
   double getStalledByteNanos() {
+    if (closed && chargedBytes > 0) {
+      return Double.POSITIVE_INFINITY;
+    }
     double nowNanos = 1.0 + acceptor.getMonotonicNanos();
     return transientBytes * (nowNanos - Math.max(stalledSinceNanos, lastActivityNanos))
         + (chargedBytes - transientBytes) * (nowNanos - lastActivityNanos);
@@ -278,10 +304,12 @@ final class KafkaConnection implements ConnectionHandler {
   void close(KafkaCloseReason reason, String detail) {
     if (!closed) {
       acceptor.recordClose(socket, reason, detail);
-      if (reason == KafkaCloseReason.MEMORY_LIMIT) {
-        socket.abort();
-      }
       close();
+    }
+    if (reason == KafkaCloseReason.MEMORY_LIMIT) {
+      socket.abort();
+      isSocketClosed = true;
+      measureMemory();
     }
   }
 

@@ -2,6 +2,7 @@ package io.onelog.kafka.protocol;
 
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.LoopCalls;
+import io.onelog.core.net.IncompleteFrame;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,13 +16,15 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>Nothing waits for memory, because a stalled client could then block the others. Fetch
  * responses shrink as the budget fills. Above the limit, the connections with the greatest product
- * of bytes and time without progress are closed.
+ * of bytes and time without progress are closed. Unsent responses of closed connections go first,
+ * and the oldest requests that are still arriving go last.
  */
 final class MemoryBudget {
   /** One response may take this fraction of the free memory. */
   private static final int RESPONSE_SHARE_DIVISOR = 8;
 
-  private record Usage(KafkaConnection connection, long bytes, double stalledByteNanos) {}
+  private record Usage(
+      KafkaConnection connection, long bytes, double stalledByteNanos, long growingSinceNanos) {}
 
   private final long maxBytes;
   private final List<ConnectionAcceptor> acceptors = new CopyOnWriteArrayList<>();
@@ -66,13 +69,18 @@ final class MemoryBudget {
 
   private static Usage measureUsage(KafkaConnection connection) {
     connection.measureMemory();
-    return new Usage(connection, connection.getChargedBytes(), connection.getStalledByteNanos());
+    return new Usage(
+        connection,
+        connection.getChargedBytes(),
+        connection.getStalledByteNanos(),
+        connection.getFrameGrowingSinceNanos());
   }
 
   private List<KafkaConnection> selectConnections(List<List<Usage>> usagesByLoop) {
     List<Usage> usages = new ArrayList<>();
     usagesByLoop.forEach(usages::addAll);
     usages.sort(Comparator.comparingDouble(Usage::stalledByteNanos));
+    IncompleteFrame.prioritizeOldest(usages, Usage::growingSinceNanos, Usage::bytes, maxBytes / 2);
     long excessBytes = usages.stream().mapToLong(Usage::bytes).sum() - maxBytes;
     List<KafkaConnection> selected = new ArrayList<>();
     while (excessBytes > 0) {

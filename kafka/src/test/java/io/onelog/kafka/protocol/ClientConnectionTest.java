@@ -47,7 +47,7 @@ class ClientConnectionTest {
           1_000,
           4,
           1 << 10,
-          120 << 10,
+          136 << 10,
           new RateLimit(1_000, 100, Long.MAX_VALUE),
           Duration.ofMinutes(1));
 
@@ -199,6 +199,51 @@ class ClientConnectionTest {
   }
 
   @Test
+  void shouldChargeCapacityOfReceiveBuffers() {
+    List<WireClient> stalled = List.of(cluster.connect(0), cluster.connect(0), cluster.connect(0));
+    for (WireClient sender : stalled) {
+      sender.sendBytes(ByteBuffer.allocate(33 << 10).putInt(0, LIMITS.maxRequestBytes()));
+      cluster.runFor(Duration.ofMillis(100));
+    }
+
+    assertClosed(stalled.getFirst(), "memory_limit");
+  }
+
+  @Test
+  void shouldKeepOldestGrowingRequestWhenMemoryIsExhausted() {
+    List<WireClient> senders = List.of(cluster.connect(0), cluster.connect(0), cluster.connect(0));
+    for (int round = 0; round < 12; round++) {
+      for (WireClient sender : senders) {
+        sender.sendBytes(ByteBuffer.allocate(5 << 10).putInt(0, LIMITS.maxRequestBytes()));
+        cluster.runFor(Duration.ofMillis(100));
+      }
+    }
+
+    assertThat(senders.getFirst().isClosed()).isFalse();
+    assertThat(senders).anyMatch(WireClient::isClosed);
+  }
+
+  @Test
+  void shouldChargeUnsentResponsesOfClosedConnections() {
+    int leaderId = cluster.getShard(0).leaderId();
+    WireClient first = cluster.connect(leaderId);
+    appendValues(first, "x".repeat(60_000));
+    cluster.getSimulator().getNetwork().setWindowBytes(1000);
+
+    for (WireClient reader : List.of(first, cluster.connect(leaderId), cluster.connect(leaderId))) {
+      reader.setReadEnabled(false);
+      var _ = reader.send(createFetch(0, 0), FETCH_VERSION);
+      cluster.runFor(Duration.ofMillis(100));
+      reader.sendBytes(ByteBuffer.allocate(Integer.BYTES).putInt(0, -1));
+      cluster.runFor(Duration.ofMillis(100));
+      assertThat(getMemoryBytes(leaderId)).isBetween(50_000.0, (double) LIMITS.maxMemoryBytes());
+    }
+
+    cluster.runFor(Duration.ofSeconds(6));
+    assertThat(getMemoryBytes(leaderId)).isLessThan(1000);
+  }
+
+  @Test
   void shouldDelayRequestsAboveTheRateLimit() {
     List<WireClient.Call<MetadataResponseData>> calls = new ArrayList<>();
     for (int count = 0; count < 3 * LIMITS.rate().controlPerSecond(); count++) {
@@ -215,5 +260,9 @@ class ClientConnectionTest {
     assertThat(connection.isClosed()).isTrue();
     assertThat(cluster.getCount(0, "onelog.kafka.connections.closed", "reason", reason))
         .isEqualTo(1);
+  }
+
+  private double getMemoryBytes(int nodeId) {
+    return cluster.getGauge(nodeId, "onelog.kafka.connections.memory.bytes");
   }
 }

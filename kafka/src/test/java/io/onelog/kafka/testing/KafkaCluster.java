@@ -166,6 +166,10 @@ public final class KafkaCluster {
     return nodes.getNode(nodeId).getEnvironment().metrics().counter(name, tags).count();
   }
 
+  public double getGauge(int nodeId, String name) {
+    return nodes.getNode(nodeId).getEnvironment().metrics().get(name).gauge().value();
+  }
+
   private boolean isWritable(int partition) {
     Replica leader = nodes.findLeader(new ShardId(getStream().id(), partition));
     return leader != null && leader.isWritable();

@@ -41,6 +41,11 @@ abstract class ConnectionAdapter implements Connection, ConnectionHandler {
   }
 
   @Override
+  public long getOutputMemoryBytes() {
+    return socket.getOutputMemoryBytes();
+  }
+
+  @Override
   public long getQueuedBytes() {
     return socket.getQueuedBytes();
   }
@@ -93,6 +98,11 @@ abstract class ConnectionAdapter implements Connection, ConnectionHandler {
   @Override
   public int prefetchState() {
     return handler == null ? 0 : handler.prefetchState();
+  }
+
+  @Override
+  public void onInputMemoryChanged(int deltaBytes) {
+    getHandler().onInputMemoryChanged(deltaBytes);
   }
 
   @Override

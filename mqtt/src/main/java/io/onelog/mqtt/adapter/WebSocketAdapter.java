@@ -147,13 +147,13 @@ public final class WebSocketAdapter extends ConnectionAdapter {
 
   @Override
   public void abort() {
-    state = State.CLOSED;
+    markClosed();
     socket.abort();
   }
 
   @Override
   public void onClosed() {
-    state = State.CLOSED;
+    markClosed();
     super.onClosed();
   }
 
@@ -288,7 +288,12 @@ public final class WebSocketAdapter extends ConnectionAdapter {
     if (state == State.OPEN) {
       writeFrame(CLOSE, ByteBuffer.allocate(Short.BYTES).putShort(0, (short) status));
     }
-    state = State.CLOSED;
+    markClosed();
     socket.close();
+  }
+
+  private void markClosed() {
+    state = State.CLOSED;
+    unconsumed.close();
   }
 }

@@ -11,9 +11,15 @@ import java.util.Deque;
 /** The bytes of one connection that wait for room in the kernel's send buffer. */
 final class OverflowQueue {
   private static final int MIN_CHUNK_BYTES = 4 << 10;
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
 
   private final Deque<ByteBuf> chunks = new ArrayDeque<>();
   private long size;
+  private long capacity;
+
+  long getCapacity() {
+    return capacity;
+  }
 
   long getSize() {
     return size;
@@ -22,11 +28,18 @@ final class OverflowQueue {
   /** Copies and consumes {@code data}. */
   void append(ByteBuffer data) {
     size += data.remaining();
-    if (chunks.isEmpty() || chunks.getLast().writableBytes() < data.remaining()) {
-      chunks.add(
-          ByteBufAllocator.DEFAULT.directBuffer(Math.max(data.remaining(), MIN_CHUNK_BYTES)));
+    while (data.hasRemaining()) {
+      if (chunks.isEmpty() || !chunks.getLast().isWritable()) {
+        // The allocator would round any other size up.
+        int chunkBytes =
+            Math.clamp(Integer.highestOneBit(data.remaining()), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        chunks.add(ByteBufAllocator.DEFAULT.directBuffer(chunkBytes));
+        capacity += chunks.getLast().capacity();
+      }
+      int length = Math.min(data.remaining(), chunks.getLast().writableBytes());
+      chunks.getLast().writeBytes(data.slice(data.position(), length));
+      data.position(data.position() + length);
     }
-    chunks.getLast().writeBytes(data);
   }
 
   /** Sends as much as the kernel takes. */
@@ -39,6 +52,7 @@ final class OverflowQueue {
       if (chunk.skipBytes(sentBytes).isReadable()) {
         return;
       }
+      capacity -= chunk.capacity();
       chunks.removeFirst().release();
     }
   }

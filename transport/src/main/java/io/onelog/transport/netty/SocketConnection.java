@@ -174,6 +174,11 @@ final class SocketConnection extends SocketHandle implements Connection {
   }
 
   @Override
+  public long getOutputMemoryBytes() {
+    return stagedBytes + (overflow == null ? 0 : overflow.getCapacity());
+  }
+
+  @Override
   public long getQueuedBytes() {
     return stagedBytes + (overflow == null ? 0 : overflow.getSize());
   }
@@ -274,6 +279,7 @@ final class SocketConnection extends SocketHandle implements Connection {
   public void close() {
     if (!closing) {
       closing = true;
+      receiveBuffer.close();
       closeTimeout = loop.schedule(CLOSE_TIMEOUT, this::abort);
       updateInterest();
       checkDrained();
@@ -286,6 +292,7 @@ final class SocketConnection extends SocketHandle implements Connection {
       return;
     }
     closing = true;
+    receiveBuffer.close();
     closeHandle();
     leaveLimiter();
     if (closeTimeout != null) {

@@ -102,7 +102,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
     TlsSession.InputState state = requireNonNull(session).decryptRecords(records, plaintext);
     plaintext.flip();
     if (!isReadEnabled) {
-      receiveBuffer.append(plaintext);
+      receiveBuffer.append(plaintext, requireNonNull(handler));
     } else if (plaintext.hasRemaining()) {
       receiveBuffer.deliver(plaintext, requireNonNull(handler));
     }
@@ -160,6 +160,11 @@ final class TlsConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public long getOutputMemoryBytes() {
+    return getQueuedBytes() - socket.getQueuedBytes() + socket.getOutputMemoryBytes();
+  }
+
+  @Override
   public long getQueuedBytes() {
     return socket.getQueuedBytes()
         + network.buffers.getStagedBytes(this)
@@ -195,7 +200,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
       return;
     }
     network.buffers.flushOutput();
-    isClosing = true;
+    markClosing();
     ByteBuffer alert = network.buffers.outputRecords.clear();
     session.encryptClosure(alert);
     socket.write(alert.flip());
@@ -204,11 +209,16 @@ final class TlsConnection implements Connection, ConnectionHandler {
 
   @Override
   public void abort() {
-    isClosing = true;
+    markClosing();
     if (handshake != null) {
       handshake.cancel();
     }
     socket.abort();
+  }
+
+  private void markClosing() {
+    isClosing = true;
+    receiveBuffer.close();
   }
 
   @Override
@@ -221,6 +231,11 @@ final class TlsConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public void onInputMemoryChanged(int deltaBytes) {
+    requireNonNull(handler).onInputMemoryChanged(deltaBytes);
+  }
+
+  @Override
   public void onDrained() {
     if (session != null && getQueuedBytes() == 0) {
       requireNonNull(handler).onDrained();
@@ -230,7 +245,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
   @Override
   public void onClosed() {
     network.trustMonitor.removeConnection(this);
-    isClosing = true;
+    markClosing();
     if (handshake != null) {
       handshake.cancel();
     } else if (session != null) {
