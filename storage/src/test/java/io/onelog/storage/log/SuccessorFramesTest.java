@@ -26,8 +26,8 @@ class SuccessorFramesTest {
             process.getEnvironment(), process.getFileSystem(), CONFIG, 1, files.wal());
     SharedJournal shared = services.journal();
     StoreLoop loop = new StoreLoop(process, services.disk());
-    loop.start();
     shared.addJournal(new Journal(loop, shared, CONFIG, Long.MAX_VALUE, _ -> {}));
+    shared.startLoops();
     // The direct executor stands for a loop on another thread that reacts without delay.
     WalClient client = shared.getWal().addClient(Runnable::run, shared::requireSuccessorFrames);
 
