@@ -77,8 +77,8 @@ public record ReplicationConfig(
    * @param responseTimeout how long a peer may take to answer; also the limit of a handover, and
    *     how long a leader that cannot commit waits before it resigns
    * @param transferTimeout how long a follower may take to store a chunk, which waits behind its
-   *     live writes
-   * @param maxLag the lag at which a follower leaves the ISR
+   *     live writes; also how long a disk read may take before the node's leaders resign
+   * @param maxLag the lag at which a follower leaves the ISR, or a leader resigns
    * @param admissionDelay how long a follower tracks the log's end before it joins the ISR
    * @param preferredLeaderDelay how long the preferred replica tracks it before it leads again
    * @param retentionInterval the time between retention checks

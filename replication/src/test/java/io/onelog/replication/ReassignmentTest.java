@@ -7,10 +7,14 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.NodeRole;
 import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.storage.StorageConfig;
+import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moves of one shard between its three first nodes and two spare ones, with balancing off. */
@@ -130,6 +134,30 @@ class ReassignmentTest {
 
     writeUntilMoveEnds();
     cluster.verifyConvergence();
+  }
+
+  /** Covers each position of the new replica in the target, whose first node is to lead. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 2", "false, 0", "false, 2"})
+  void shouldFinishMoveWhileEveryOldReplicaHasFullDisk(boolean isLeaderLeaving, int spareIndex) {
+    startCluster(2);
+    cluster.runFor(Duration.ofSeconds(1));
+    for (int nodeId : cluster.getShard().replicas()) {
+      SimulatedDisk disk = cluster.getHost(nodeId).getDisk();
+      disk.setCapacityBytes(disk.getUsedBytes() + StorageConfig.SMALL.minFreeBytes() - 1);
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+    // The responses tell the leader that the followers' disks are full.
+    cluster.getReplica(leaderId).confirmLeadership(_ -> {});
+    List<Integer> target =
+        new ArrayList<>(List.of(stayingId, isLeaderLeaving ? leavingId : leaderId));
+    target.add(spareIndex, SPARE_ID);
+
+    startMove(target.toArray(Integer[]::new));
+    cluster.runUntil(() -> cluster.getShard().move() == null);
+
+    assertThat(cluster.getShard().isr()).containsExactlyInAnyOrderElementsOf(target);
+    cluster.runUntil(() -> cluster.listFiles(isLeaderLeaving ? leaderId : leavingId, "").isEmpty());
   }
 
   private void startCluster(int commitQuorum) {

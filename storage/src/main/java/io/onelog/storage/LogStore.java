@@ -2,6 +2,7 @@ package io.onelog.storage;
 
 import io.onelog.core.ShardId;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -43,6 +44,9 @@ public interface LogStore extends AutoCloseable {
    * Changes are taken in any case, so that retention can free space; the excess waits on the heap.
    */
   WriteCapacity getWriteCapacity();
+
+  /** Returns whether the disk has been executing one read of entries for over {@code duration}. */
+  boolean hasReadOlderThan(Duration duration);
 
   /** Returns whether there is room for records. */
   default boolean isAcceptingWrites() {

@@ -144,12 +144,16 @@ public final class MovePlanner {
     return null;
   }
 
+  /** Only the replica that leaves may be out of sync, as it is on a node with a full disk. */
   private @Nullable List<Integer> chooseBalancedTarget(ShardInfo shard) {
-    if (!isSettled(shard)) {
+    List<Integer> outOfSyncIds =
+        shard.replicas().stream().filter(id -> !shard.isIntactIsrMember(id)).toList();
+    if (shard.move() != null || outOfSyncIds.size() > 1) {
       return null;
     }
+    List<Integer> sourceIds = outOfSyncIds.isEmpty() ? shard.replicas() : outOfSyncIds;
     List<Load> sources =
-        shard.replicas().stream()
+        sourceIds.stream()
             .map(this::getLoad)
             .sorted(
                 Comparator.<Load>comparingInt(load -> countRackPeers(shard, load, load))

@@ -41,6 +41,22 @@ class PlacementTest {
     assertThat(ClusterProgress.findPendingWork(builder.build())).isEmpty();
   }
 
+  /** A node with a full disk is alive, and leaves the ISR of every shard that is written. */
+  @Test
+  void shouldMoveOnlyTheOutOfSyncReplicaOfLiveNode() {
+    builder
+        .build()
+        .forEachShard(
+            (shardId, _) ->
+                builder.updateShard(
+                    shardId, shard -> shard.withLeader(0).withIsr(List.of(0, 1), List.of())));
+    builder.addNodes(4);
+
+    assertThat(MovePlanner.planMoves(builder.build(), MAX_MOVES_PER_NODE))
+        .isNotEmpty()
+        .allMatch(move -> move.target().containsAll(List.of(0, 1, 3)));
+  }
+
   @Test
   void shouldSpreadStreamsOfOneShard() {
     for (int streamId = 0; streamId < 20; streamId++) {

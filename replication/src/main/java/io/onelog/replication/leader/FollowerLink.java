@@ -105,19 +105,24 @@ final class FollowerLink {
 
   /** Returns whether the follower can be expected to make a new entry durable promptly. */
   boolean isInSync() {
-    return mode == Mode.STREAMING && hasDiskSpace() && !lagTracker.isLagging();
+    return isCaughtUp() && hasDiskSpace();
   }
 
-  private boolean hasDiskSpace() {
+  /** Returns whether the follower is at the log's end, even if its disk has no space for more. */
+  boolean isCaughtUp() {
+    return mode == Mode.STREAMING && !lagTracker.isLagging();
+  }
+
+  boolean hasDiskSpace() {
     return channel.getWriteCapacity().admitsWrite(leaderState.mayUseReserve());
   }
 
   /**
-   * Returns whether the follower has been in sync for {@code duration}. It then also holds the
+   * Returns whether the follower has been caught up for {@code duration}. It then also holds the
    * epoch-start entry, and every entry whose commit may have counted on a disk that it has lost.
    */
   boolean hasTrackedFor(Duration duration) {
-    return isInSync() && durableIndex >= admissionIndex && lagTracker.hasTrackedFor(duration);
+    return isCaughtUp() && durableIndex >= admissionIndex && lagTracker.hasTrackedFor(duration);
   }
 
   /**
@@ -339,10 +344,12 @@ final class FollowerLink {
   /**
    * A follower with a full disk is only probed, which still tells it the log start. If commits
    * depend on it, the shard is not writable, and it gets the bounded tail so that a log-start entry
-   * can commit and free space.
+   * can commit and free space. The same holds for a move, whose end frees space.
    */
   private boolean maySendEntries() {
-    return hasDiskSpace() || leaderState.isRequiredForCommit(this);
+    return hasDiskSpace()
+        || leaderState.isRequiredForCommit(this)
+        || leaderState.isRequiredForMove(this);
   }
 
   private void beginTransfer(boolean isSnapshot) {

@@ -177,7 +177,7 @@ final class InSyncSet {
       boolean isAlive = metadata.isAlive(link.getNodeId());
       if (intactMembers.contains(link)
           ? !link.isLagging() && (isAlive || link.isResponsive() || mayDeferRemoval(link))
-          : isAlive && link.hasTrackedFor(admissionDelay)) {
+          : isAlive && link.hasDiskSpace() && link.hasTrackedFor(admissionDelay)) {
         desired.add(link);
       }
     }
@@ -197,9 +197,10 @@ final class InSyncSet {
         && countInSyncTargets(followers) == shard.getTargetReplicas().size() - 1;
   }
 
+  /** A full disk does not count against a target, because the end of a move is what frees space. */
   private long countInSyncTargets(List<FollowerLink> followers) {
     return followers.stream()
-        .filter(link -> link.isInSync() && shard.getTargetReplicas().contains(link.getNodeId()))
+        .filter(link -> link.isCaughtUp() && shard.getTargetReplicas().contains(link.getNodeId()))
         .count();
   }
 

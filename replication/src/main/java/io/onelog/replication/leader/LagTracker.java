@@ -4,7 +4,7 @@ import io.onelog.replication.context.ReplicationContext;
 import java.time.Duration;
 
 /**
- * Measures a follower's lag in time: the age of a marker on the leader's log end, which moves when
+ * Measures a replica's lag in time: the age of a marker on the leader's log end, which moves when
  * the follower reaches it. Under load a follower is never at the very end, but it keeps reaching
  * the marker.
  */

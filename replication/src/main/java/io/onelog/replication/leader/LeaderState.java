@@ -352,6 +352,11 @@ public final class LeaderState {
     return inSyncSet.isMember(link) && inSyncSet.countInSyncFollowers() == 0;
   }
 
+  /** Returns whether {@code link} is in the ISR of a moving shard whose leader's disk is full. */
+  boolean isRequiredForMove(FollowerLink link) {
+    return inSyncSet.isMember(link) && inSyncSet.getShard().move() != null && !hasDiskSpace();
+  }
+
   void onDeferredFlushDue() {
     deferredFlushRequested = false;
     flushStateMachine();

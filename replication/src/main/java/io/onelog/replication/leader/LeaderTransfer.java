@@ -13,14 +13,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Ends a leadership on purpose. A <em>handover</em> pauses writes until the successor holds the
  * whole log, and then asks for an election that the successor wins. A <em>resignation</em> asks for
- * one without a successor, because this leader cannot commit and another could. Both are ordinary
- * elections, so the leader may safely resume writes if the controller does not answer.
+ * one without a successor, because this leader cannot commit or read and another could. Both are
+ * ordinary elections, so the leader may safely resume writes if the controller does not answer.
  */
 final class LeaderTransfer {
   private final ReplicationContext context;
   private final ShardLog log;
   private final List<FollowerLink> links;
   private final InSyncSet inSyncSet;
+
+  /** The lag of the local disk behind what the followers have committed without it. */
+  private final LagTracker diskLagTracker;
+
   private @Nullable FollowerLink successor;
   private boolean handoverSubmitted;
   private long handoverChangedAtNanos;
@@ -34,6 +38,7 @@ final class LeaderTransfer {
     this.log = log;
     this.links = links;
     this.inSyncSet = inSyncSet;
+    this.diskLagTracker = new LagTracker(context);
     this.handoverChangedAtNanos = context.getTickNanos();
     this.healthyAtNanos = context.getTickNanos();
   }
@@ -81,6 +86,7 @@ final class LeaderTransfer {
         beginHandover(link, delay);
       }
     }
+    diskLagTracker.recordProgress(log.getDurableIndex(), log.getCommitIndex());
     if (!isIsolated() && !isDiskBlocked(hasDiskSpace)) {
       healthyAtNanos = context.getTickNanos();
     } else if (context.isResponseOverdue(healthyAtNanos) && canElectAnother()) {
@@ -93,6 +99,7 @@ final class LeaderTransfer {
 
   private void beginHandover(FollowerLink candidate, Duration requiredTracking) {
     if (successor == null
+        && (candidate.hasDiskSpace() || inSyncSet.isLeaderReplaced())
         && candidate.hasTrackedFor(requiredTracking)
         && context.getMetadata().isAlive(candidate.getNodeId())
         && context.getMetadataClient().isControllerReachable()) {
@@ -117,7 +124,9 @@ final class LeaderTransfer {
         log.getDurableIndex() == observedDurableIndex
             && observedDurableIndex < observedLastIndex
             && log.getCommitIndex() < observedLastIndex;
-    return (isStalled || !hasDiskSpace)
+    boolean isReadStalled =
+        context.getStore().hasReadOlderThan(context.getTimeouts().transferTimeout());
+    return (isStalled || diskLagTracker.isLagging() || isReadStalled || !hasDiskSpace)
         && links.stream()
                 .filter(link -> link.isInSync() && link.getDurableIndex() >= log.getDurableIndex())
                 .count()

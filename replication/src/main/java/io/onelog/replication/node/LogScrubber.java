@@ -18,9 +18,9 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * Reads every replica's committed entries in the background, so that damage is repaired while the
- * peers' copies are intact. The store verifies the checksums. A node's loops take turns, so that it
- * starts at most one read per tick.
+ * Reads every replica's snapshot and committed entries in the background, so that damage is
+ * repaired while the peers' copies are intact. The store verifies the checksums. A node's loops
+ * take turns, so that it starts at most one read per tick.
  */
 final class LogScrubber {
   /** A shard, and its commit index when the pass began. */
@@ -33,6 +33,12 @@ final class LogScrubber {
   private final int loopIndex;
   private long tickCount;
   private boolean hasStarted;
+
+  /**
+   * The first pass omits the snapshots, which the replicas have just read to restore their state.
+   */
+  private boolean hasCompletedPass;
+
   private long nextIndex;
   private long nextReadNanos;
   private boolean isBusy;
@@ -66,6 +72,7 @@ final class LogScrubber {
     if (context.getSharedState().getScrubPasses().completePass(loopIndex)) {
       context.countEvent(ReplicationEvent.SCRUB_PASSES);
     }
+    hasCompletedPass = true;
     delayNextRead(config.passDelay());
   }
 
@@ -86,7 +93,12 @@ final class LogScrubber {
       return false;
     }
     ReplicaLog log = replica.getLog();
+    boolean isFirstRead = nextIndex == 0;
     nextIndex = Math.max(nextIndex, log.getStoredLog().getFirstIndex());
+    if (isFirstRead && hasCompletedPass && log.getStoredLog().getSnapshotIndex() > 0) {
+      verifySnapshot(log);
+      return true;
+    }
     if (nextIndex > Math.min(target.lastIndex(), log.getCommitIndex())) {
       return false;
     }
@@ -95,6 +107,20 @@ final class LogScrubber {
         .readByIndex(
             nextIndex, config.readBytes(), IoClass.HISTORICAL, new ScrubRead(log.getRepairer()));
     return true;
+  }
+
+  /** Replaces an unreadable snapshot with one of the state in memory. */
+  private void verifySnapshot(ReplicaLog log) {
+    isBusy = true;
+    log.getStoredLog()
+        .readSnapshot(
+            snapshot -> {
+              isBusy = false;
+              if (snapshot == null) {
+                context.countEvent(ReplicationEvent.SCRUB_DAMAGED_READS);
+                log.getSnapshotWriter().requestSnapshot();
+              }
+            });
   }
 
   private void delayNextRead(Duration delay) {

@@ -95,6 +95,7 @@ final class BulkWriter {
     }
     int truncationCount = log.getDurability().getTruncationCount();
     SegmentFile file = log.getSegments().layOutBulk(contents.entries, continuesLog);
+    file.setUnverifiedRepair(!continuesLog);
     files.retain(file);
     queue.add(
         new Write(

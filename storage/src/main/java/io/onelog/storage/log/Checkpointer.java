@@ -23,7 +23,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Frees the write-ahead log. A checkpoint captures the state at a frame boundary, writes the
  * entries before it to their segments, and replaces the manifest. The logs keep changing meanwhile.
- * A step that finds the disk full is repeated until it succeeds.
+ * A step that finds the disk full is repeated until it succeeds. The entries never take the space
+ * of the {@link ReserveFile}.
  *
  * <p>Any thread may start a checkpoint, which fixes the boundary. Each loop captures its own logs,
  * when it is asked or before it applies its first record after the boundary. The main loop does the
@@ -155,6 +156,7 @@ final class Checkpointer {
     private final ArrayDeque<OwnedRun> unwrittenRuns = new ArrayDeque<>();
     private final int runCount;
     private final long initialWithheldBytes = withheldBytes;
+    private long unwrittenBytes;
     private int writtenRunCount;
     private int busyWorkerCount;
 
@@ -167,6 +169,7 @@ final class Checkpointer {
       manifest =
           new Manifest(cursor, walBytes, parts.stream().anyMatch(CheckpointPart::damaged), images);
       runCount = unwrittenRuns.size();
+      unwrittenBytes = unwrittenRuns.stream().mapToLong(owned -> owned.run.length()).sum();
     }
 
     void start() {
@@ -194,17 +197,43 @@ final class Checkpointer {
     }
 
     private void writeBatch(WriterThread worker, List<OwnedRun> batch) {
+      long requiredBytes = unwrittenBytes;
       loop.submit(
           worker.executor(),
-          () -> writeRuns(worker, batch),
+          () -> {
+            disk.getReserveFile().checkSpaceFor(requiredBytes);
+            return writeRuns(worker, batch);
+          },
           byteCount -> {
             writtenBytes.increment((double) byteCount);
-            batch.forEach(Checkpointer::releaseFile);
-            writtenRunCount += batch.size();
-            withheldBytes = initialWithheldBytes * (runCount - writtenRunCount) / runCount;
+            batch.forEach(this::completeRun);
             writeNextBatch(worker);
           },
-          disk.handleWriteFailure(() -> retryWhenSpaceReturns(() -> writeBatch(worker, batch))));
+          disk.handleWriteFailure(() -> retryWhenSpaceReturns(() -> retryBatch(worker, batch))));
+    }
+
+    /**
+     * Skips the runs of segments whose deletion has become durable. Their files may hold the space
+     * that this checkpoint waits for.
+     */
+    private void retryBatch(WriterThread worker, List<OwnedRun> batch) {
+      unwrittenRuns.addAll(batch);
+      for (int count = unwrittenRuns.size(); count > 0; count--) {
+        OwnedRun owned = unwrittenRuns.removeFirst();
+        if (owned.run.file().hasOtherReferences()) {
+          unwrittenRuns.addLast(owned);
+        } else {
+          completeRun(owned);
+        }
+      }
+      writeNextBatch(worker);
+    }
+
+    private void completeRun(OwnedRun owned) {
+      releaseFile(owned);
+      unwrittenBytes -= owned.run.length();
+      writtenRunCount++;
+      withheldBytes = initialWithheldBytes * (runCount - writtenRunCount) / runCount;
     }
 
     private void writeManifest(WriterThread worker) {

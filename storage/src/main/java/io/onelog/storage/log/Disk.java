@@ -35,6 +35,7 @@ final class Disk {
   private final StorageConfig config;
   private final IoExecutor maintenanceExecutor;
   private final ReserveFile reserveFile;
+  private final ReadMonitor readMonitor = new ReadMonitor(this::fail);
   private final Counter fullCounter;
   private final List<Consumer<IOException>> failureHandlers = new CopyOnWriteArrayList<>();
   private final AtomicBoolean inService = new AtomicBoolean(true);
@@ -64,6 +65,14 @@ final class Disk {
 
   FileSystem getFileSystem() {
     return fileSystem;
+  }
+
+  ReadMonitor getReadMonitor() {
+    return readMonitor;
+  }
+
+  ReserveFile getReserveFile() {
+    return reserveFile;
   }
 
   boolean isInService() {

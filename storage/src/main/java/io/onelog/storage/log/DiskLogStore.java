@@ -12,6 +12,7 @@ import io.onelog.storage.log.LogChange.CreateLog;
 import io.onelog.storage.log.LogChange.DeleteLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -96,6 +97,13 @@ final class DiskLogStore implements LogStore {
   @Override
   public WriteCapacity getWriteCapacity() {
     return store.getWriteCapacity();
+  }
+
+  @Override
+  public boolean hasReadOlderThan(Duration duration) {
+    StoreLoop loop = journal.getLoop();
+    return loop.getDisk().getReadMonitor().getOldestStartNanos()
+        < loop.getEventLoop().getMonotonicNanos() - duration.toNanos();
   }
 
   @Override

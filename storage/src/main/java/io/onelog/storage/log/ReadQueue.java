@@ -2,6 +2,7 @@ package io.onelog.storage.log;
 
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
+import io.onelog.core.disk.IoExecutor;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.log.ReadPlanner.CopyCached;
@@ -14,7 +15,9 @@ import io.onelog.storage.segment.Segment;
 import io.onelog.storage.segment.SegmentFile;
 import io.onelog.storage.segment.SegmentFiles;
 import io.onelog.storage.segment.SegmentReader;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +32,7 @@ final class ReadQueue {
   private final SegmentFiles files;
   private final ReadPlanner planner;
   private final ReaderPool pool;
+  private final ReadMonitor monitor;
   private final int indexIntervalBytes;
   private final Counter damagedReads;
   private long lastDamagedFileId;
@@ -36,6 +40,7 @@ final class ReadQueue {
   ReadQueue(Environment environment, Journal journal, StorageConfig config, ReaderPool pool) {
     this.pool = pool;
     loop = journal.getLoop();
+    monitor = loop.getDisk().getReadMonitor();
     files = journal.getState().getFiles();
     planner = new ReadPlanner(journal.getCache());
     indexIntervalBytes = config.indexIntervalBytes();
@@ -82,8 +87,8 @@ final class ReadQueue {
     SegmentFile file = segment.getFile();
     long lastEvictedIndex = file.getLastEvictedIndex();
     int revision = request.getLog().getRevision();
-    loop.submit(
-        reader.executor(),
+    submitRead(
+        reader,
         () -> reader.segments().loadIndex(file.getPath(), file.getIndexPath(), indexIntervalBytes),
         index -> {
           // The request goes on at once, before another one can unload its index.
@@ -122,8 +127,8 @@ final class ReadQueue {
             loop.schedule(pause, nextStep);
           }
         };
-    loop.submit(
-        reader.executor(),
+    submitRead(
+        reader,
         () ->
             reader
                 .segments()
@@ -136,10 +141,36 @@ final class ReadQueue {
                     plan.spans().getFirstIndex(0), plan.spans().getLastIndex(), cause.toString())));
   }
 
+  private <T> void submitRead(
+      Reader reader,
+      IoExecutor.Task<T> read,
+      Consumer<T> onSuccess,
+      Consumer<IOException> onFailure) {
+    long startNanos = loop.getEventLoop().getMonotonicNanos();
+    monitor.beginRead(startNanos);
+    // The read ends on the I/O thread, so that a busy loop does not count as a stalled disk.
+    Executor callbackExecutor =
+        callback -> {
+          monitor.endRead(startNanos);
+          loop.execute(callback);
+        };
+    reader.executor().submit(read, callbackExecutor, onSuccess, onFailure);
+  }
+
+  private void verifyRepair(SegmentFile file, boolean isIntact) {
+    if (file.isUnverifiedRepair()) {
+      file.setUnverifiedRepair(false);
+      monitor.recordRepairRead(file.getPath(), isIntact);
+    }
+  }
+
   /** Returns false if the search must go on. */
   private boolean deliverResult(ReadRequest request, ReadSpans plan, SegmentReader.Result result) {
     switch (result) {
-      case SegmentReader.Found found -> request.getCallback().onEntries(found.entries());
+      case SegmentReader.Found found -> {
+        verifyRepair(plan.segment().getFile(), true);
+        request.getCallback().onEntries(found.entries());
+      }
       case SegmentReader.NoMatch(long lastIndex) -> request.markSearched(lastIndex);
       case SegmentReader.Damaged(long first, long last, String reason) ->
           reportDamage(
@@ -159,6 +190,7 @@ final class ReadQueue {
       LOG.warn(
           "Entries {}-{} in {} are damaged: {}", firstIndex, lastIndex, file.getPath(), reason);
     }
+    verifyRepair(file, false);
     request.getCallback().onDamaged(firstIndex, lastIndex);
   }
 }

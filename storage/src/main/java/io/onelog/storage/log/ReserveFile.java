@@ -3,6 +3,7 @@ package io.onelog.storage.log;
 import io.onelog.core.disk.DiskFile;
 import io.onelog.core.disk.DiskFullException;
 import io.onelog.core.disk.FileSystem;
+import io.onelog.storage.segment.DataPaths;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,18 @@ final class ReserveFile {
     this.fileSystem = fileSystem;
     this.minFreeBytes = minFreeBytes;
     this.sizeBytes = Math.min(MAX_SIZE_BYTES, minFreeBytes / SIZE_DIVISOR);
+  }
+
+  /**
+   * Fails unless writing {@code byteCount} bytes leaves the reserve, released or not. It blocks.
+   */
+  void checkSpaceFor(long byteCount) throws IOException {
+    // In this order, a concurrent release cannot make the reserve count as free space.
+    long freeBytes = fileSystem.getFreeBytes();
+    long releasedBytes = fileSystem.exists(PATH) ? 0 : sizeBytes;
+    if (freeBytes - releasedBytes < byteCount) {
+      throw new DiskFullException(DataPaths.SHARDS);
+    }
   }
 
   /** Deletes or creates the file as {@code freeBytes} requires. It blocks. */

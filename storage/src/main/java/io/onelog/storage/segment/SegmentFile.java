@@ -9,6 +9,7 @@ import io.onelog.storage.ShardLog;
 import io.onelog.storage.wal.TailCache;
 import io.onelog.storage.wal.WalBuffer;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,8 @@ public final class SegmentFile {
   private @Nullable SpanIndex liveIndex;
   private @Nullable SpanIndex loadedIndex;
   private long lastEvictedIndex;
-  private int referenceCount;
+  private final AtomicInteger referenceCount = new AtomicInteger();
+  private boolean isUnverifiedRepair;
   private long runStart;
   private int runEntryCount;
   private int pendingBulkRunCount;
@@ -109,6 +111,20 @@ public final class SegmentFile {
   public long findCachedIndex(long offset, TailCache cache) {
     long entryIndex = cachedEntries.findIndex(offset);
     return isCached(entryIndex, cache) ? entryIndex : ShardLog.NO_INDEX;
+  }
+
+  /** Returns whether a repair has written the file, and no read of it has ended since. */
+  public boolean isUnverifiedRepair() {
+    return isUnverifiedRepair;
+  }
+
+  public void setUnverifiedRepair(boolean isUnverified) {
+    isUnverifiedRepair = isUnverified;
+  }
+
+  /** Returns whether the caller's reference is not the only one. Any thread may call it. */
+  public boolean hasOtherReferences() {
+    return referenceCount.get() > 1;
   }
 
   /** Makes the file refuse further entries. */
@@ -191,8 +207,7 @@ public final class SegmentFile {
   }
 
   int addReferences(int count) {
-    referenceCount += count;
-    return referenceCount;
+    return referenceCount.addAndGet(count);
   }
 
   private SegmentRun takeRun(int chunkCount, IntFunction<ByteBuffer> chunks, int blockSize) {

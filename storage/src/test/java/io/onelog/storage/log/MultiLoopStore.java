@@ -8,6 +8,7 @@ import io.onelog.storage.WriteCapacity;
 import io.onelog.testkit.SimulatedLoop;
 import io.onelog.testkit.SimulatedProcess;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -67,6 +68,11 @@ record MultiLoopStore(List<LogStore> views) implements LogStore {
   @Override
   public WriteCapacity getWriteCapacity() {
     return views.getFirst().getWriteCapacity();
+  }
+
+  @Override
+  public boolean hasReadOlderThan(Duration duration) {
+    return views.getFirst().hasReadOlderThan(duration);
   }
 
   @Override

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.onelog.core.ShardId;
+import io.onelog.storage.IoClass;
 import io.onelog.storage.LogStore;
+import io.onelog.storage.ShardLog;
 import io.onelog.storage.StorageConfig;
+import io.onelog.storage.TestCallbacks;
 import io.onelog.storage.TestEntry;
 import io.onelog.storage.segment.DataPaths;
+import java.nio.ByteBuffer;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +76,25 @@ class UnreadableFileTest {
     fixture.getDisk().failReads((_, _) -> false);
 
     assertStoreIsIntact();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldFailOnlyIfRepairedEntriesStayUnreadable(boolean isRepairUnreadable) {
+    ShardLog log = fixture.start(CONFIG).openLog(new ShardId(1, 0));
+    ByteBuffer copy = TestEntry.encodeAll(List.of(new TestEntry(1, 1, 0, 1, 0, 10)));
+
+    for (int round = 0; round < 40 && fixture.getFailures().isEmpty(); round++) {
+      // A bad sector in every second repair is no failure of the disk.
+      boolean isUnreadable = isRepairUnreadable || round % 2 == 0;
+      fixture.getDisk().failReads((path, _) -> isUnreadable && path.endsWith(".segment"));
+      log.repair(copy, TestCallbacks.adaptWrite(_ -> {}));
+      fixture.runUntilIdle();
+      log.readByIndex(1, 1, IoClass.REDELIVERY, TestCallbacks.adaptRead(_ -> {}));
+      fixture.runUntilIdle();
+    }
+
+    assertThat(fixture.getFailures()).hasSize(isRepairUnreadable ? 1 : 0);
   }
 
   private void assertStoreIsIntact() {

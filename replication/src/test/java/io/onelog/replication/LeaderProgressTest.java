@@ -1,0 +1,75 @@
+package io.onelog.replication;
+
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A shard leader that sends heartbeats, but whose disk or links have failed. */
+class LeaderProgressTest {
+  private static final int COLD_BATCH_COUNT = 300;
+  private static final Duration STALL_DURATION = Duration.ofHours(1);
+
+  private final TestCluster cluster = new TestCluster(Options.DEFAULT.withSeparateController());
+  private final Replica leader = cluster.waitForWritableLeader();
+  private final int leaderId = cluster.getLeaderId();
+  private final List<Integer> followerIds = cluster.getFollowerIds();
+
+  @Test
+  void shouldResignWhenFollowersCommitWithoutStalledDisk() {
+    cluster.writeBatches(COLD_BATCH_COUNT);
+    setDiskLatency(leaderId, STALL_DURATION);
+
+    cluster.writeBatches(1);
+    cluster.runFor(Duration.ofSeconds(6));
+
+    assertFollowerServesColdRecords();
+  }
+
+  @Test
+  void shouldResignWhenReadOfIdleShardStalls() {
+    cluster.writeBatches(COLD_BATCH_COUNT);
+    cluster.runFor(Duration.ofSeconds(1));
+    setDiskLatency(leaderId, STALL_DURATION);
+
+    leader.findOffsetByTimestamp(0, _ -> {});
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertFollowerServesColdRecords();
+  }
+
+  @Test
+  void shouldKeepLeadingWhenEveryDiskIsSlow() {
+    cluster.getShard().replicas().forEach(id -> setDiskLatency(id, Duration.ofMillis(400)));
+    setDiskLatency(leaderId, Duration.ofMillis(1200));
+
+    cluster.writeBatches(30);
+
+    assertThat(cluster.getEventCount(leaderId, ReplicationEvent.RESIGNATIONS)).isZero();
+  }
+
+  @Test
+  void shouldMoveLeadershipToNodeThatEveryGatewayReaches() {
+    cluster.partitionNode(leaderId, List.of(followerIds.getFirst()));
+    cluster.writeBatches(1);
+    cluster.runFor(Duration.ofSeconds(30));
+
+    expectFailure(
+        "cut-link-stalls-gateway",
+        () -> assertThat(cluster.getLeaderId()).isEqualTo(followerIds.getLast()));
+  }
+
+  private void setDiskLatency(int nodeId, Duration latency) {
+    cluster.getHost(nodeId).getDisk().setLatency(latency, latency);
+  }
+
+  private void assertFollowerServesColdRecords() {
+    assertThat(cluster.getLeaderId()).isIn(followerIds);
+    assertThat(cluster.readCommittedValues(cluster.waitForWritableLeader()))
+        .hasSizeGreaterThanOrEqualTo(10 * COLD_BATCH_COUNT);
+  }
+}

@@ -1,0 +1,57 @@
+package io.onelog.replication;
+
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Damage that no client reads is found before another copy is lost. */
+class ScrubTest {
+  private final TestCluster cluster = new TestCluster(Options.DEFAULT.withSeparateController());
+
+  @Test
+  void shouldReplaceDamagedSnapshotsBeforeRestartNeedsThem() {
+    cluster.writeBatches(100);
+    cluster.waitForWritableLeader().advanceLogStart(900, _ -> {});
+    cluster.runFor(Duration.ofSeconds(15));
+    List<Integer> nodeIds = cluster.getShard().replicas();
+    nodeIds.forEach(nodeId -> cluster.damageFiles(nodeId, ".snapshot", Integer.MAX_VALUE));
+
+    cluster.runFor(ReplicationConfig.DEFAULT.scrub().passDelay());
+    nodeIds.forEach(cluster::crashNode);
+    nodeIds.forEach(cluster.getCluster()::startNode);
+
+    assertThat(cluster.waitForWritableLeader().getEndOffset()).isEqualTo(1000);
+    cluster.verifyConvergence();
+  }
+
+  /** Each run is shorter than a pass, and together they are several times as long. */
+  @Test
+  void shouldResumePassAfterRestart() {
+    cluster.writeBatches(1500);
+    int nodeId = cluster.getFollowerIds().getFirst();
+    List<String> paths = cluster.listFiles(nodeId, ".segment");
+    cluster.getHost(nodeId).getDisk().flipBit(paths.get(paths.size() * 3 / 4), 0);
+    Duration runDuration =
+        ReplicationConfig.DEFAULT.timeouts().tickInterval().multipliedBy(paths.size() / 2);
+
+    long scrubbedBytes = 0;
+    boolean isFound = false;
+    for (int run = 0; run < 20; run++) {
+      cluster.crashNode(nodeId);
+      cluster.getCluster().startNode(nodeId);
+      cluster.runFor(runDuration);
+      scrubbedBytes += cluster.getEventCount(nodeId, ReplicationEvent.SCRUB_BYTES);
+      isFound |= cluster.getEventCount(nodeId, ReplicationEvent.SCRUB_DAMAGED_READS) > 0;
+    }
+
+    assertThat(scrubbedBytes)
+        .isGreaterThan(cluster.getNode(nodeId).store().openLog(TestCluster.SHARD).getSizeBytes());
+    boolean isDamageFound = isFound;
+    expectFailure("scrub-restarts-from-beginning", () -> assertThat(isDamageFound).isTrue());
+  }
+}
