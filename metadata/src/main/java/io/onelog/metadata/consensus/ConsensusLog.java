@@ -86,6 +86,9 @@ public interface ConsensusLog {
    */
   boolean ensureVoter(int nodeId, long voterId);
 
+  /** On the leader, asks the voter of {@code nodeId} to take over. A failure is silent. */
+  void transferLeadership(int nodeId);
+
   /**
    * On the leader, takes the vote from {@code nodeId}, or transfers the leadership if that is the
    * leader's own node. Does nothing if that is done or under way.

@@ -45,6 +45,7 @@ public final class Controller implements ConsensusLog.Listener {
   private final ConsensusLog log;
   private final ControllerStateMachine stateMachine = new ControllerStateMachine();
   private final FailureDetector detector;
+  private final ConnectivityMonitor connectivityMonitor;
   private final Counter foreignHeartbeats;
   private final Counter termsLed;
   private final Counter replacedVoters;
@@ -72,6 +73,7 @@ public final class Controller implements ConsensusLog.Listener {
     this.identityManager = identityManager;
     this.log = log;
     this.detector = new FailureDetector(environment.loop(), config);
+    this.connectivityMonitor = new ConnectivityMonitor(messenger, stateMachine, detector, log);
     this.foreignHeartbeats = environment.metrics().counter("onelog.metadata.heartbeats.foreign");
     this.termsLed = environment.metrics().counter("onelog.metadata.controller.terms");
     this.replacedVoters = environment.metrics().counter("onelog.metadata.voter.replacements");
@@ -108,6 +110,10 @@ public final class Controller implements ConsensusLog.Listener {
             }
           }
         });
+    connectivityMonitor.registerHandlers();
+    environment
+        .loop()
+        .schedulePeriodic(config.retryInterval(), () -> connectivityMonitor.onTick(isLeader()));
 
     openLog(identity);
   }

@@ -1,10 +1,15 @@
 package io.onelog.metadata.ratis;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.metadata.ratis.RpcChannel.Method;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -24,12 +29,24 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
 
 /** One Ratis server's outgoing RPCs. It sends nothing until the server's storage is verified. */
 final class MessengerRpc implements RaftServerRpc {
+  private static final int MAX_TRANSFER_MULTIPLIER = 32;
+
   private final RpcChannel channel;
   private final VoterStorage storage;
   private final CommittedEntryGuard guard;
+  private final VoteHandler voteHandler = new VoteHandler();
+
+  /**
+   * By follower: the timeout multiplier of requests that carry entries or a snapshot chunk. It
+   * doubles with each timeout, so that a transfer succeeds on a slow link or disk.
+   */
+  private final Map<RaftPeerId, Integer> transferMultipliers = new ConcurrentHashMap<>();
+
+  private volatile @Nullable ElectionBackoff electionBackoff;
   private volatile boolean isEnabled;
   private volatile BooleanSupplier isSuspended = () -> false;
   private volatile CompletableFuture<?> pendingWrite = new CompletableFuture<>();
@@ -50,7 +67,10 @@ final class MessengerRpc implements RaftServerRpc {
     byte[] body = request.body();
     MessageLite reply =
         switch (request.method()) {
-          case REQUEST_VOTE -> server.requestVote(RequestVoteRequestProto.parseFrom(body));
+          case REQUEST_VOTE -> {
+            RequestVoteRequestProto vote = RequestVoteRequestProto.parseFrom(body);
+            yield voteHandler.handleRequest(getDivision(server, vote.getServerRequest()), vote);
+          }
           case APPEND_ENTRIES -> appendEntries(server, AppendEntriesRequestProto.parseFrom(body));
           case INSTALL_SNAPSHOT ->
               installSnapshot(server, InstallSnapshotRequestProto.parseFrom(body));
@@ -64,8 +84,14 @@ final class MessengerRpc implements RaftServerRpc {
     return reply.toByteArray();
   }
 
-  void enable() {
+  void enable(ElectionBackoff backoff) {
+    electionBackoff = backoff;
     isEnabled = true;
+  }
+
+  /** Requires {@link #enable}. */
+  int getElectionMultiplier() {
+    return requireNonNull(electionBackoff).getMultiplier();
   }
 
   /** Fails every outgoing request while {@code condition} holds. */
@@ -75,6 +101,9 @@ final class MessengerRpc implements RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    requireEnabled();
+    requireNonNull(electionBackoff).updateFirstElectionTimeouts();
+    voteHandler.recordCandidacy(request);
     return RequestVoteReplyProto.parseFrom(
         call(request.getServerRequest(), Method.REQUEST_VOTE, request));
   }
@@ -200,7 +229,31 @@ final class MessengerRpc implements RaftServerRpc {
     }
     storage.syncLog();
     RaftPeerId target = RaftPeerId.valueOf(header.getReplyId());
-    return channel.call(
-        PeerIds.getNodeId(target), target.toString(), method, request.toByteArray());
+    boolean hasEntries =
+        request instanceof AppendEntriesRequestProto append && append.getEntriesCount() > 0;
+    boolean isTransfer = hasEntries || method == Method.INSTALL_SNAPSHOT;
+    int multiplier =
+        Math.max(
+            getElectionMultiplier(), isTransfer ? transferMultipliers.getOrDefault(target, 1) : 1);
+    long startNanos = System.nanoTime();
+    try {
+      byte[] reply =
+          channel.call(
+              PeerIds.getNodeId(target),
+              target.toString(),
+              method,
+              request.toByteArray(),
+              multiplier);
+      // A fast chunk does not reset the multiplier, because a timeout restarts the whole snapshot.
+      if (hasEntries && System.nanoTime() - startNanos < channel.getTimeout().toNanos()) {
+        transferMultipliers.remove(target);
+      }
+      return reply;
+    } catch (IOException failure) {
+      if (isTransfer && failure.getCause() instanceof TimeoutException) {
+        transferMultipliers.put(target, Math.min(2 * multiplier, MAX_TRANSFER_MULTIPLIER));
+      }
+      throw failure;
+    }
   }
 }

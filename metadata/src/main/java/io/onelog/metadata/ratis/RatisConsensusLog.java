@@ -138,6 +138,13 @@ public final class RatisConsensusLog implements ConsensusLog {
   }
 
   @Override
+  public void transferLeadership(int nodeId) {
+    submitRequest(
+        running -> running.transferLeadership(running.getPeerId(nodeId), config.requestTimeout()),
+        _ -> {});
+  }
+
+  @Override
   public boolean ensureNonVoter(int nodeId) {
     RatisVoter current = voter;
     if (current != null

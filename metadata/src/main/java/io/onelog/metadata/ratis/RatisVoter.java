@@ -99,7 +99,7 @@ final class RatisVoter {
       RatisVoter voter = new RatisVoter(server, server.getDivision(groupId), rpc);
       voter.verifyLog(expectation.flushIndex());
       storage.syncParents();
-      rpc.enable();
+      rpc.enable(ElectionBackoff.installInto(voter.division));
       return voter;
     } catch (IOException | RuntimeException failure) {
       server.close();
@@ -115,6 +115,14 @@ final class RatisVoter {
     return division.getRaftConf().getCurrentPeers();
   }
 
+  RaftPeerId getPeerId(int nodeId) throws IOException {
+    return getPeers().stream()
+        .map(RaftPeer::getId)
+        .filter(peerId -> PeerIds.getNodeId(peerId) == nodeId)
+        .findFirst()
+        .orElseThrow(() -> new IOException("nodeId=" + nodeId + " has no voter"));
+  }
+
   /** Returns whether {@code nodeId} has a voter, in either half of a joint configuration. */
   boolean hasVoterOn(int nodeId) {
     RaftConfiguration configuration = division.getRaftConf();
@@ -123,7 +131,10 @@ final class RatisVoter {
         .anyMatch(peer -> PeerIds.getNodeId(peer.getId()) == nodeId);
   }
 
-  /** Returns whether a majority, this leader included, has answered within {@code timeout}. */
+  /**
+   * Returns whether a majority, this leader included, has answered within {@code timeout}, after
+   * backoff.
+   */
   boolean hasResponsiveMajority(Duration timeout) {
     List<ByteString> peerIds =
         getPeers().stream().map(peer -> peer.getId().toByteString()).toList();
@@ -132,7 +143,8 @@ final class RatisVoter {
             .filter(
                 follower ->
                     peerIds.contains(follower.getId().getId())
-                        && follower.getLastRpcElapsedTimeMs() < timeout.toMillis())
+                        && follower.getLastRpcElapsedTimeMs()
+                            < timeout.toMillis() * rpc.getElectionMultiplier())
             .count();
     return followerCount + 1 > peerIds.size() / 2;
   }
@@ -161,6 +173,10 @@ final class RatisVoter {
 
   /** Returns the end of the log, which may lie in the snapshot. */
   TermIndex readLastEntry() {
+    return readLastEntry(division);
+  }
+
+  static TermIndex readLastEntry(RaftServer.Division division) {
     TermIndex last = division.getRaftLog().getLastEntryTermIndex();
     SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
     if (last != null) {

@@ -71,21 +71,30 @@ final class RpcChannel implements PeerListener {
     this.nextCallId = new AtomicLong(loop.getRandom().nextLong());
   }
 
+  Duration getTimeout() {
+    return timeout;
+  }
+
   void start() {
     messenger.register(Request.class, this::onRequest);
     messenger.register(Response.class, this::onResponse);
     messenger.addListener(this);
   }
 
-  /** Sends a request and blocks until its response. Must not run on the main loop. */
-  byte[] call(int nodeId, String targetPeerId, Method method, byte[] body) throws IOException {
+  /**
+   * Sends a request and blocks until its response, for at most {@code timeoutMultiplier} timeouts.
+   * Must not run on the main loop.
+   */
+  byte[] call(int nodeId, String targetPeerId, Method method, byte[] body, int timeoutMultiplier)
+      throws IOException {
     long callId = nextCallId.incrementAndGet();
     Call call = new Call(Endpoint.ofNode(nodeId), new CompletableFuture<>());
     calls.put(callId, call);
     try {
       loop.execute(
           () -> messenger.send(call.target(), new Request(callId, targetPeerId, method, body)));
-      return Futures.awaitResult(call.reply(), timeout, method + " to " + targetPeerId);
+      return Futures.awaitResult(
+          call.reply(), timeout.multipliedBy(timeoutMultiplier), method + " to " + targetPeerId);
     } finally {
       calls.remove(callId);
     }

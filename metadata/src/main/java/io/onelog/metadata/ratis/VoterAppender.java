@@ -29,11 +29,14 @@ import org.jspecify.annotations.Nullable;
  *   <li>It throws if the follower needs the first entry that is left after a purge, because the
  *       term of the entry before it is gone. This class sends the snapshot.
  *   <li>It takes the log end in a heartbeat's reply as matched, although a deposed leader's log may
- *       end in entries of its own. Here only acknowledged entries are matched.
+ *       end in entries of its own. Here only acknowledged or committed entries are matched.
  *   <li>It is not restarted after an exception.
  * </ul>
  */
 final class VoterAppender extends LogAppenderBase {
+  /** Heartbeats and commit rounds wait behind a request. One entry may exceed this limit. */
+  private static final int MAX_REQUEST_BYTES = 256 << 10;
+
   VoterAppender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
     super(server, leader, follower);
   }
@@ -99,10 +102,12 @@ final class VoterAppender extends LogAppenderBase {
   }
 
   private void sendEntries() throws IOException {
-    AppendEntriesRequestProto request = newAppendEntriesRequest(CallId.getAndIncrement(), false);
-    if (request == null) {
+    AppendEntriesRequestProto fullRequest =
+        newAppendEntriesRequest(CallId.getAndIncrement(), false);
+    if (fullRequest == null) {
       return;
     }
+    AppendEntriesRequestProto request = limitRequestSize(fullRequest);
     FollowerInfo follower = getFollower();
     int entryCount = request.getEntriesCount();
     long firstIndex =
@@ -120,6 +125,11 @@ final class VoterAppender extends LogAppenderBase {
           follower.updateMatchIndex(firstIndex + entryCount - 1);
           follower.increaseNextIndex(firstIndex + entryCount);
           getLeaderState().onFollowerSuccessAppendEntries(follower);
+        } else if (request.hasPreviousLog()
+            && follower.updateMatchIndex(
+                Math.min(request.getPreviousLog().getIndex(), reply.getFollowerCommit()))) {
+          // The reply to an append was lost. A follower commits only what it has flushed.
+          getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
       }
       case INCONSISTENCY ->
@@ -128,6 +138,20 @@ final class VoterAppender extends LogAppenderBase {
       default -> throw new IOException("unexpected result=" + reply.getResult());
     }
     getLeaderState().onAppendEntriesReply(this, reply);
+  }
+
+  private static AppendEntriesRequestProto limitRequestSize(AppendEntriesRequestProto request) {
+    long sizeBytes = 0;
+    for (int index = 0; index < request.getEntriesCount(); index++) {
+      sizeBytes += request.getEntries(index).getSerializedSize();
+      if (index > 0 && sizeBytes > MAX_REQUEST_BYTES) {
+        return request.toBuilder()
+            .clearEntries()
+            .addAllEntries(request.getEntriesList().subList(0, index))
+            .build();
+      }
+    }
+    return request;
   }
 
   private void sendSnapshot(SnapshotInfo snapshot) throws IOException {

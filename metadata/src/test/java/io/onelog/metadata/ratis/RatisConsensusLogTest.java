@@ -4,73 +4,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.onelog.core.HostPort;
 import io.onelog.metadata.consensus.ConsensusLog;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jdk.jfr.consumer.RecordingStream;
 import org.apache.ratis.util.FileUtils;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs three real Ratis voters, with threads, sockets and files. */
-class RatisConsensusLogTest {
-  private static final Map<Integer, Long> FOUNDERS = Map.of(0, 10L, 1, 11L, 2, 12L);
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+class RatisConsensusLogTest extends VoterGroupTestBase {
   private static final int MAX_SEGMENT_ENTRIES = 40;
-
-  private final List<HostPort> addresses = new ArrayList<>();
-  private final Map<Integer, TestVoter> voters = new TreeMap<>();
-  private final List<String> expectedEntries = new ArrayList<>();
-  private Path directory;
-
-  @BeforeEach
-  void startVoters(@TempDir Path temporaryDirectory) throws IOException {
-    directory = temporaryDirectory;
-    while (addresses.size() < FOUNDERS.size()) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        HostPort address =
-            new HostPort(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
-        if (!addresses.contains(address)) {
-          addresses.add(address);
-        }
-      }
-    }
-    FOUNDERS.forEach((nodeId, voterId) -> startVoter(nodeId, voterId, 0));
-  }
-
-  /** Stops the voters concurrently, because Ratis takes up to a second to close. */
-  @AfterEach
-  void stopVoters() {
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      voters.values().forEach(voter -> executor.execute(voter::stop));
-    }
-    assertThat(voters.values()).allMatch(voter -> voter.failures.isEmpty());
-    voters.clear();
-  }
 
   @Test
   void shouldKeepEntriesAcrossFailoverAndRestartOfAllVoters() throws IOException {
@@ -496,56 +451,6 @@ class RatisConsensusLogTest {
         .toList();
   }
 
-  private TestVoter startVoter(int nodeId, long voterId, long minimumIndex) {
-    TestVoter voter =
-        new TestVoter(
-            nodeId,
-            addresses,
-            directory.resolve(Integer.toString(nodeId)),
-            new ConsensusLog.Membership(7, voterId, FOUNDERS, minimumIndex));
-    voters.put(nodeId, voter);
-    return voter;
-  }
-
-  private TestVoter stopVoter(int nodeId) {
-    TestVoter voter = requireNonNull(voters.remove(nodeId));
-    voter.stop();
-    assertThat(voter.failures).isEmpty();
-    return voter;
-  }
-
-  private int waitForLeader() {
-    List<Integer> leaderIds = new ArrayList<>();
-    waitUntil(
-        () -> {
-          voters.keySet().stream()
-              .filter(nodeId -> requireNonNull(voters.get(nodeId)).isLeader)
-              .forEach(leaderIds::add);
-          return !leaderIds.isEmpty();
-        });
-    return leaderIds.getFirst();
-  }
-
-  private void commitEntries(int count) {
-    for (int index = 0; index < count; index++) {
-      String entry = "entry-" + expectedEntries.size();
-      expectedEntries.add(entry);
-      waitUntil(
-          () -> {
-            TestVoter leader = requireNonNull(voters.get(waitForLeader()));
-            leader.append(entry);
-            return tryWaitUntil(() -> leader.state.entries().contains(entry), RETRY_INTERVAL);
-          });
-    }
-  }
-
-  private void waitForConvergence() {
-    waitUntil(
-        () ->
-            voters.values().stream()
-                .allMatch(voter -> voter.state.entries().equals(expectedEntries)));
-  }
-
   private List<Path> listFiles(int nodeId, String namePrefix) throws IOException {
     try (Stream<Path> paths = Files.walk(directory.resolve(Integer.toString(nodeId)))) {
       return paths
@@ -555,20 +460,5 @@ class RatisConsensusLogTest {
                       && !path.toString().endsWith(".md5"))
           .toList();
     }
-  }
-
-  static void waitUntil(BooleanSupplier condition) {
-    assertThat(tryWaitUntil(condition, TIMEOUT)).as("condition within %s", TIMEOUT).isTrue();
-  }
-
-  private static boolean tryWaitUntil(BooleanSupplier condition, Duration timeout) {
-    long startNanos = System.nanoTime();
-    while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - startNanos > timeout.toNanos()) {
-        return false;
-      }
-      LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
-    }
-    return true;
   }
 }

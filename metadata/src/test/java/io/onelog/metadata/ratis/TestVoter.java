@@ -19,10 +19,15 @@ import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -51,6 +56,11 @@ final class TestVoter implements ConsensusLog.Listener {
   volatile boolean isDelayingAdmissions;
   final List<Runnable> delayedAdmissions = new CopyOnWriteArrayList<>();
 
+  /** For how long a request occupies the link to a node id. */
+  volatile BiFunction<Integer, RpcChannel.Request, Duration> transmissionTime =
+      (_, _) -> Duration.ZERO;
+
+  private final Map<Endpoint, Queue<RpcChannel.Request>> linkQueues = new HashMap<>();
   private final LoopGroup group;
   private final NativeEventLoop loop;
   private final ConsensusLog log;
@@ -117,10 +127,32 @@ final class TestVoter implements ConsensusLog.Listener {
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {Messenger.class},
-            (_, method, arguments) ->
-                isMuted && method.getName().equals("send")
-                    ? null
-                    : method.invoke(messenger, arguments));
+            (_, method, arguments) -> {
+              boolean isSend = method.getName().equals("send");
+              if (isSend && !isMuted && arguments[1] instanceof RpcChannel.Request request) {
+                Endpoint target = (Endpoint) arguments[0];
+                Queue<RpcChannel.Request> queue =
+                    linkQueues.computeIfAbsent(target, _ -> new ArrayDeque<>());
+                queue.add(request);
+                if (queue.size() == 1) {
+                  transmitRequests(messenger, target, queue);
+                }
+                return null;
+              }
+              return isSend && isMuted ? null : method.invoke(messenger, arguments);
+            });
+  }
+
+  private void transmitRequests(
+      Messenger messenger, Endpoint target, Queue<RpcChannel.Request> queue) {
+    loop.schedule(
+        transmissionTime.apply(target.nodeId(), queue.element()),
+        () -> {
+          messenger.send(target, queue.remove());
+          if (!queue.isEmpty()) {
+            transmitRequests(messenger, target, queue);
+          }
+        });
   }
 
   private EventLoop wrapLoop() {
@@ -166,8 +198,8 @@ final class TestVoter implements ConsensusLog.Listener {
         });
   }
 
-  void ensureVoter(int nodeId, long newVoterId) {
-    loop.execute(() -> log.ensureVoter(nodeId, newVoterId));
+  boolean ensureVoter(int nodeId, long newVoterId) {
+    return loop.call(() -> log.ensureVoter(nodeId, newVoterId));
   }
 
   boolean ensureNonVoter(int nodeId) {

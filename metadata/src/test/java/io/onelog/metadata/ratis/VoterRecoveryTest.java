@@ -50,7 +50,7 @@ class VoterRecoveryTest {
     Files.createSymbolicLink(segment, Files.createDirectory(directory.resolve("empty")));
 
     voter = startVoter(voter.state.index());
-    RatisConsensusLogTest.waitUntil(() -> voter.isDamaged);
+    VoterGroupTestBase.waitUntil(() -> voter.isDamaged);
 
     assertThat(segment).isSymbolicLink();
     assertThat(voter.logFailure).contains(segment.toString());

@@ -1,6 +1,7 @@
 package io.onelog.metadata.testing;
 
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.consensus.ConsensusLog;
 import io.onelog.transport.Messenger;
 import java.util.ArrayList;
@@ -29,6 +30,9 @@ public final class SimulatedConsensus {
 
     /** The entries that the current leader has appended and not committed. */
     final List<byte[]> uncommitted = new ArrayList<>();
+
+    /** The node to which the leader is transferring its leadership. */
+    int successorId = ShardInfo.NO_NODE;
 
     long term;
     int snapshotIndex;

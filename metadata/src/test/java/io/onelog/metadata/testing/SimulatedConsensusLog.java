@@ -87,6 +87,13 @@ final class SimulatedConsensusLog implements ConsensusLog, PeerListener {
   }
 
   @Override
+  public void transferLeadership(int nodeId) {
+    if (voter != null && voter.leadingTerm == voter.group.term) {
+      voter.group.successorId = nodeId;
+    }
+  }
+
+  @Override
   public boolean ensureNonVoter(int nodeId) {
     runIfOpen(open -> open.requestedVoters.put(nodeId, NO_VOTER));
     return voter != null && !voter.group.voters.containsKey(nodeId);
@@ -178,7 +185,7 @@ final class SimulatedConsensusLog implements ConsensusLog, PeerListener {
       }
       if (leadingTerm != 0 && poll != null) {
         sendPoll(poll);
-      } else if (leadingTerm != 0 || isLeaderOverdue()) {
+      } else if (leadingTerm != 0 || isLeaderOverdue() || group.successorId == nodeId) {
         startPoll();
       }
     }
@@ -202,7 +209,7 @@ final class SimulatedConsensusLog implements ConsensusLog, PeerListener {
         commitIndex = group.committed.size();
         replay.runSteps();
       }
-      if (!received.isCandidate() || isLeaderOverdue()) {
+      if (!received.isCandidate() || isLeaderOverdue() || group.successorId == sender.nodeId()) {
         messenger.send(sender, new Support(received.round(), membership.voterId()));
       }
     }
@@ -245,6 +252,7 @@ final class SimulatedConsensusLog implements ConsensusLog, PeerListener {
     private void becomeLeader() {
       group.commitEntries(loop.getRandom().nextInt(group.uncommitted.size() + 1));
       group.uncommitted.clear();
+      group.successorId = ShardInfo.NO_NODE;
       leadingTerm = ++group.term;
       leaderId = nodeId;
       requestedVoters.clear();

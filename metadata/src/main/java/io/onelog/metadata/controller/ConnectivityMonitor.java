@@ -1,0 +1,117 @@
+package io.onelog.metadata.controller;
+
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.consensus.ConsensusLog;
+import io.onelog.metadata.protocol.ContactQuery;
+import io.onelog.metadata.state.ControllerStateMachine;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the controller's leadership to a voter that receives heartbeats from more nodes. Each
+ * transfer raises that number, so a lasting partition causes a bounded number of transfers.
+ */
+final class ConnectivityMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectivityMonitor.class);
+
+  /** The consecutive reports in which a voter must be better connected than the leader. */
+  private static final int REQUIRED_REPORT_COUNT = 4;
+
+  private final Messenger messenger;
+  private final ControllerStateMachine stateMachine;
+  private final FailureDetector detector;
+  private final ConsensusLog log;
+  private final int localNodeId;
+
+  /** By voter: the consecutive such reports up to the previous query, and up to the last one. */
+  private Map<Integer, Integer> previousReportCounts = Map.of();
+
+  private Map<Integer, Integer> reportCounts = new HashMap<>();
+
+  ConnectivityMonitor(
+      Messenger messenger,
+      ControllerStateMachine stateMachine,
+      FailureDetector detector,
+      ConsensusLog log) {
+    this.messenger = messenger;
+    this.stateMachine = stateMachine;
+    this.detector = detector;
+    this.log = log;
+    this.localNodeId = messenger.getLocalEndpoint().nodeId();
+  }
+
+  void registerHandlers() {
+    messenger.register(
+        ContactQuery.class,
+        (sender, _) -> messenger.send(sender, new ContactQuery.Report(listResponsiveNodeIds())));
+    messenger.register(ContactQuery.Report.class, this::onReport);
+  }
+
+  /** On the leader, queries the other voters while a registered node is silent. */
+  void onTick(boolean isLeader) {
+    previousReportCounts = reportCounts;
+    reportCounts = new HashMap<>();
+    if (isLeader && streamNodes().anyMatch(node -> !detector.isResponsive(node.id()))) {
+      stateMachine.getVoters().getNodeIds().stream()
+          .filter(nodeId -> nodeId != localNodeId && detector.isResponsive(nodeId))
+          .forEach(nodeId -> messenger.send(Endpoint.ofNode(nodeId), new ContactQuery()));
+    }
+  }
+
+  private void onReport(Endpoint sender, ContactQuery.Report report) {
+    if (!isBetterConnected(report.nodeIds())) {
+      return;
+    }
+    int reportCount = previousReportCounts.getOrDefault(sender.nodeId(), 0) + 1;
+    if (reportCount < REQUIRED_REPORT_COUNT) {
+      reportCounts.put(sender.nodeId(), reportCount);
+      return;
+    }
+    LOG.warn(
+        "Transferring the controller's leadership to nodeId={}, which reaches nodes {}; this node reaches {}",
+        sender.nodeId(),
+        report.nodeIds(),
+        listResponsiveNodeIds());
+    log.transferLeadership(sender.nodeId());
+  }
+
+  /**
+   * If this node also serves clients or shards, a node that cannot reach it is of less use alive
+   * than dead, because its clients would stall. So it takes two storage nodes, which shards need.
+   */
+  private boolean isBetterConnected(List<Integer> reportedIds) {
+    List<Integer> ownIds = listResponsiveNodeIds();
+    boolean hasDataRole =
+        streamNodes()
+            .anyMatch(
+                node ->
+                    node.id() == localNodeId
+                        && (node.hasRole(NodeRole.STORAGE) || node.hasRole(NodeRole.GATEWAY)));
+    long storageGain = countStorageNodes(reportedIds) - countStorageNodes(ownIds);
+    if (hasDataRole) {
+      return storageGain > 1;
+    }
+    return storageGain > 0 || (storageGain == 0 && reportedIds.size() > ownIds.size());
+  }
+
+  private long countStorageNodes(List<Integer> nodeIds) {
+    return streamNodes()
+        .filter(node -> node.hasRole(NodeRole.STORAGE) && nodeIds.contains(node.id()))
+        .count();
+  }
+
+  private List<Integer> listResponsiveNodeIds() {
+    return streamNodes().map(NodeInfo::id).filter(detector::isResponsive).toList();
+  }
+
+  private Stream<NodeInfo> streamNodes() {
+    return stateMachine.getMetadata().getNodes().stream();
+  }
+}

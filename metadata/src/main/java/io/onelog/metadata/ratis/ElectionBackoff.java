@@ -1,0 +1,94 @@
+package io.onelog.metadata.ratis;
+
+import java.lang.reflect.Field;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.TimeDuration;
+
+/**
+ * A voter's election timeouts, which double with each further term that commits nothing. A vote
+ * takes three syncs, so no election on slow disks would end within a fixed timeout. Thread-safe.
+ */
+final class ElectionBackoff implements DivisionProperties {
+  /** One split vote does not raise the timeouts. */
+  private static final int TERMS_WITHOUT_BACKOFF = 2;
+
+  private static final int MAX_EXPONENT = 4;
+
+  private final RaftServer.Division division;
+  private final DivisionProperties configured;
+  private final long initialTerm;
+
+  /**
+   * The multiplier of a thread's last minimum. Ratis reads the minimum and then the maximum, and
+   * its election thread dies if a commit in between makes the maximum the smaller one.
+   */
+  @SuppressWarnings("ThreadLocalUsage") // The threads end with the server.
+  private final ThreadLocal<Integer> minimumMultiplier = ThreadLocal.withInitial(() -> 1);
+
+  private ElectionBackoff(RaftServer.Division division) {
+    this.division = division;
+    this.configured = division.properties();
+    this.initialTerm = division.getInfo().getCurrentTerm();
+  }
+
+  /** Replaces the timeouts of {@code division}, for which Ratis 3.2.2 has no method. */
+  static ElectionBackoff installInto(RaftServer.Division division) {
+    ElectionBackoff backoff = new ElectionBackoff(division);
+    try {
+      Field field = division.getClass().getDeclaredField("divisionProperties");
+      field.setAccessible(true);
+      field.set(division, backoff);
+    } catch (ReflectiveOperationException failure) {
+      throw new LinkageError("cannot set divisionProperties of " + division.getClass(), failure);
+    }
+    return backoff;
+  }
+
+  /** Returns the factor by which the configured timeouts are multiplied. */
+  int getMultiplier() {
+    TermIndex applied = division.getStateMachine().getLastAppliedTermIndex();
+    long progressTerm = Math.max(initialTerm, applied == null ? 0 : applied.getTerm());
+    long exponent = division.getInfo().getCurrentTerm() - progressTerm - TERMS_WITHOUT_BACKOFF;
+    return 1 << Math.clamp(exponent, 0, MAX_EXPONENT);
+  }
+
+  /**
+   * A candidate that has followed nobody since its start reads its timeouts from the properties.
+   */
+  synchronized void updateFirstElectionTimeouts() {
+    if (getMultiplier() > 1) {
+      RaftProperties properties = division.getRaftServer().getProperties();
+      TimeDuration minimum = minRpcTimeout();
+      RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, maxRpcTimeout());
+      RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, minimum);
+    }
+  }
+
+  @Override
+  public TimeDuration minRpcTimeout() {
+    int multiplier = getMultiplier();
+    minimumMultiplier.set(multiplier);
+    return configured.minRpcTimeout().multiply(multiplier);
+  }
+
+  @Override
+  public TimeDuration maxRpcTimeout() {
+    int multiplier = Math.max(getMultiplier(), minimumMultiplier.get());
+    minimumMultiplier.remove();
+    return configured.maxRpcTimeout().multiply(multiplier);
+  }
+
+  @Override
+  public TimeDuration rpcSleepTime() {
+    return configured.rpcSleepTime();
+  }
+
+  @Override
+  public TimeDuration rpcSlownessTimeout() {
+    return configured.rpcSlownessTimeout();
+  }
+}

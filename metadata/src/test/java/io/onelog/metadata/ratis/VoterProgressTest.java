@@ -1,0 +1,114 @@
+package io.onelog.metadata.ratis;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A running majority makes progress although requests and responses are late. */
+class VoterProgressTest extends VoterGroupTestBase {
+  private static final int LINK_BYTES_PER_MILLISECOND = 600;
+
+  @Test
+  void shouldAdmitVoterWhoseResponseToLastAppendWasLate() {
+    commitEntries(1);
+    int nodeId = (waitForLeader() + 1) % 3;
+    long previousId = stopVoter(nodeId).voterId;
+    TestVoter replacement = startVoter(nodeId, 22, 0);
+    waitUntil(() -> replacement.isOpen);
+    AtomicBoolean isFirstAppend = new AtomicBoolean(true);
+    for (TestVoter voter : voters.values()) {
+      voter.transmissionTime =
+          (_, request) ->
+              new String(request.body(), StandardCharsets.UTF_8).contains("entry-0")
+                      && isFirstAppend.getAndSet(false)
+                  ? Duration.ofMillis(1300)
+                  : Duration.ZERO;
+    }
+
+    waitUntil(
+        () -> {
+          voters.values().forEach(voter -> voter.ensureVoter(nodeId, 22));
+          return !Files.exists(
+              directory.resolve(nodeId + "/voter-" + Long.toHexString(previousId)));
+        });
+  }
+
+  /** The longer backlog needs a snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12})
+  void shouldCatchUpOverSlowLink(int smallEntryCount) {
+    int nodeId = (waitForLeader() + 1) % 3;
+    long voterId = stopVoter(nodeId).voterId;
+    for (int index = 0; index < 10; index++) {
+      commitEntry(index + "x".repeat(100_000));
+    }
+    commitEntries(smallEntryCount);
+    for (TestVoter voter : voters.values()) {
+      voter.transmissionTime =
+          (targetId, request) ->
+              Duration.ofMillis(
+                  targetId == nodeId ? request.body().length / LINK_BYTES_PER_MILLISECOND : 0);
+    }
+
+    startVoter(nodeId, voterId, 0);
+    waitForConvergence();
+    commitEntries(1);
+
+    waitForConvergence();
+  }
+
+  @Test
+  void shouldElectLeaderWhenVotesTakeLongerThanElectionTimeout() {
+    commitEntries(1);
+    waitForConvergence();
+    for (TestVoter voter : voters.values()) {
+      voter.transmissionTime =
+          (_, request) -> Duration.ofMillis(isBindingVoteRequest(request) ? 500 : 0);
+    }
+
+    stopVoter(waitForLeader());
+
+    commitEntries(1);
+  }
+
+  @Test
+  void shouldVoteForVoterThatWasAddedDuringOwnDowntime() {
+    commitEntries(1);
+    waitForConvergence();
+    stopVoter(2);
+    startVoter(3, 13, 0);
+    waitUntil(() -> getLeader().ensureVoter(3, 13));
+    waitUntil(() -> getLeader().ensureNonVoter(0));
+    stopVoter(0);
+    commitEntries(1);
+    stopVoter(1);
+
+    startVoter(2, 12, 0);
+
+    commitEntries(1);
+    waitForConvergence();
+  }
+
+  private TestVoter getLeader() {
+    return requireNonNull(voters.get(waitForLeader()));
+  }
+
+  /** A pre-vote needs no sync. */
+  private static boolean isBindingVoteRequest(RpcChannel.Request request) {
+    try {
+      return request.method() == RpcChannel.Method.REQUEST_VOTE
+          && !RequestVoteRequestProto.parseFrom(request.body()).getPreVote();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}
