@@ -1,4 +1,5 @@
 package io.onelog.session;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 
 import static io.onelog.session.testing.SessionCluster.COMMANDS;
 import static io.onelog.session.testing.SessionCluster.createMessage;
@@ -86,6 +87,24 @@ class RoutingByKeyTest {
     cluster.runForSeconds(10);
     assertThat(floodSubscriber.payloads)
         .isEqualTo(floodFilter.equals(FLOOD_TOPIC) ? flood : List.of("other"));
+  }
+
+  @Test
+  void shouldNotQueueACommandBehindAFloodOnDistinctTopics() {
+    SessionCluster cluster = new SessionCluster();
+    Device charger = new Device(cluster, "charger").connect(0).subscribe("devices/charger/commands", 1);
+    new Device(cluster, "flood").connect(0).subscribe(FLOOD_TOPIC + "/other", 1).disconnect();
+
+    IntStream.range(0, 5 * FLOOD_BATCH_SIZE)
+        .mapToObj(index -> createMessage(FLOOD_TOPIC + "/" + index, 1, "m"))
+        .gather(Gatherers.windowFixed(FLOOD_BATCH_SIZE))
+        .forEach(batch -> cluster.produce(SOURCE, batch));
+    cluster.produce(SOURCE, List.of(createMessage("devices/charger/commands", 1, "stop")));
+    cluster.runUntil(() -> !charger.payloads.isEmpty());
+
+    expectFailure(
+        "producer-outruns-routing",
+        () -> assertThat(cluster.getMessageCount(SourceMessage.class)).isLessThan(FLOOD_BATCH_SIZE));
   }
 
   @Test

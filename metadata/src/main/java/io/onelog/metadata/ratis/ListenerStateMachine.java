@@ -1,4 +1,8 @@
 package io.onelog.metadata.ratis;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.io.MD5Hash;
 
 import static java.util.Objects.requireNonNull;
 
@@ -37,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * snapshots. It runs on Ratis's threads.
  */
 final class ListenerStateMachine extends BaseStateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ListenerStateMachine.class);
   private static final Duration CAPTURE_TIMEOUT = Duration.ofSeconds(5);
 
   private static final int MAX_QUEUED_BYTES = 256 << 10;
@@ -49,6 +54,10 @@ final class ListenerStateMachine extends BaseStateMachine {
   private final VoterStorage voterStorage;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final AtomicLong queuedBytes = new AtomicLong();
+
+  /** Keeps the applied index equal to that of the last entry in the queue of {@link #executor}. */
+  private final Object applyLock = new Object();
+
   private volatile long configurationTerm;
   private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
 
@@ -122,20 +131,36 @@ final class ListenerStateMachine extends BaseStateMachine {
     }
     LogEntryProto entry = transaction.getLogEntry();
     byte[] data = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    synchronized (applyLock) {
     executor.execute(() -> listener.onCommitted(entry.getIndex(), data));
-    limitQueuedBytes(data.length);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    }
+    limitQueuedBytes(data.length);
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
-  /**
-   * Ratis applies nothing meanwhile, so the capture follows exactly the entries up to the index.
-   */
+  /** Takes a new snapshot if the file of the latest one is unreadable or damaged. Blocks. */
+  synchronized void replaceDamagedSnapshot() throws IOException {
+    FileInfo file = requireNonNull(latestSnapshot).getFile();
+    try {
+      MD5Hash digest = MD5FileUtil.computeMd5ForFile(file.getPath().toFile());
+      if (!digest.equals(file.getFileDigest())) {
+        throw new IOException("expected digest=" + file.getFileDigest() + ", got " + digest);
+      }
+    } catch (IOException failure) {
+      LOGGER.warn("Replacing the damaged snapshot {}: {}", file.getPath(), failure.toString());
+      takeSnapshot();
+    }
+  }
+
   @Override
-  public long takeSnapshot() throws IOException {
-    TermIndex applied = getLastAppliedTermIndex();
+  public synchronized long takeSnapshot() throws IOException {
+    TermIndex applied;
     CompletableFuture<Supplier<byte[]>> capture = new CompletableFuture<>();
-    executor.execute(() -> capture.complete(listener.captureSnapshot()));
+    synchronized (applyLock) {
+      applied = getLastAppliedTermIndex();
+      executor.execute(() -> capture.complete(listener.captureSnapshot()));
+    }
     byte[] snapshot = Futures.awaitResult(capture, CAPTURE_TIMEOUT, "capturing the state").get();
 
     Path path = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
@@ -143,9 +168,9 @@ final class ListenerStateMachine extends BaseStateMachine {
     Files.write(temporaryPath, ChecksumFrame.wrap(snapshot).array());
     VoterDirectories.syncPath(temporaryPath);
     Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-    MD5FileUtil.computeAndSaveMd5ForFile(path.toFile());
+    MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(path.toFile());
     VoterDirectories.syncPath(requireNonNull(path.getParent()));
-    latestSnapshot = storage.loadLatestSnapshot();
+    latestSnapshot = new SingleFileSnapshotInfo(new FileInfo(path, digest), applied);
     return applied.getIndex();
   }
 

@@ -170,6 +170,7 @@ final class MessengerRpc implements RaftServerRpc {
   private InstallSnapshotReplyProto installSnapshot(
       RaftServer server, InstallSnapshotRequestProto request) throws IOException {
     if (request.getSnapshotChunk().getRequestIndex() == 0) {
+      storage.deleteIncompleteTransfers();
       truncateConflictingEntries(server, request);
     }
     return server.installSnapshot(request);

@@ -155,9 +155,27 @@ final class VoterAppender extends LogAppenderBase {
   }
 
   private void sendSnapshot(SnapshotInfo snapshot) throws IOException {
+    boolean mayBeDamaged = true;
+    try {
+      for (InstallSnapshotRequestProto chunk :
+          newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+        // Damage fails a local read, or the last chunk, at which the follower compares the digest.
+        mayBeDamaged = chunk.getSnapshotChunk().getDone();
+        sendChunk(chunk);
+        mayBeDamaged = true;
+      }
+    } catch (IOException | RuntimeException failure) {
+      if (mayBeDamaged && isRunning()) {
+        ((ListenerStateMachine) getServer().getStateMachine()).replaceDamagedSnapshot();
+      }
+      throw failure;
+    }
+    getFollower().setSnapshotIndex(snapshot.getIndex());
+    getFollower().setAttemptedToInstallSnapshot();
+  }
+
+  private void sendChunk(InstallSnapshotRequestProto chunk) throws IOException {
     FollowerInfo follower = getFollower();
-    for (InstallSnapshotRequestProto chunk :
-        newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
       follower.updateLastRpcSendTime(false);
       InstallSnapshotReplyProto reply = getServerRpc().installSnapshot(chunk);
       follower.updateLastRpcResponseTime();
@@ -167,8 +185,5 @@ final class VoterAppender extends LogAppenderBase {
       if (!reply.getServerReply().getSuccess()) {
         throw new IOException("the follower refused a snapshot with result=" + reply.getResult());
       }
-    }
-    follower.setSnapshotIndex(snapshot.getIndex());
-    follower.setAttemptedToInstallSnapshot();
   }
 }

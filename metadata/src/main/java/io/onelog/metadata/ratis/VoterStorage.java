@@ -73,6 +73,11 @@ final class VoterStorage {
     logSyncer.syncChanges();
   }
 
+  /** Ratis keeps the files of every snapshot transfer that has failed or was interrupted. */
+  void deleteIncompleteTransfers() throws IOException {
+    FileUtils.deleteFully(groupDirectory.resolve("tmp"));
+  }
+
   /** Ratis installs a received snapshot by renaming its directory, and syncs none of it. */
   void syncSnapshots() throws IOException {
     VoterDirectories.syncTree(groupDirectory.resolve("sm"));

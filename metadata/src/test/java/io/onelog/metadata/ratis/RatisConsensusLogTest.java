@@ -451,14 +451,4 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
         .toList();
   }
 
-  private List<Path> listFiles(int nodeId, String namePrefix) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory.resolve(Integer.toString(nodeId)))) {
-      return paths
-          .filter(
-              path ->
-                  path.getFileName().toString().startsWith(namePrefix)
-                      && !path.toString().endsWith(".md5"))
-          .toList();
-    }
-  }
 }

@@ -1,4 +1,6 @@
 package io.onelog.metadata.ratis;
+import java.util.stream.Stream;
+import java.nio.file.Files;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -110,6 +112,17 @@ abstract class VoterGroupTestBase {
         () ->
             voters.values().stream()
                 .allMatch(voter -> voter.state.entries().equals(expectedEntries)));
+  }
+
+  List<Path> listFiles(int nodeId, String namePrefix) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory.resolve(Integer.toString(nodeId)))) {
+      return paths
+          .filter(
+              path ->
+                  path.getFileName().toString().startsWith(namePrefix)
+                      && !path.toString().endsWith(".md5"))
+          .toList();
+    }
   }
 
   static void waitUntil(BooleanSupplier condition) {

@@ -1,4 +1,6 @@
 package io.onelog.metadata.ratis;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Path;
 
 import static java.util.Objects.requireNonNull;
 
@@ -96,6 +98,29 @@ class VoterProgressTest extends VoterGroupTestBase {
 
     commitEntries(1);
     waitForConvergence();
+  }
+
+  @Test
+  void shouldReplaceDamagedSnapshotThatFollowerNeeds() throws IOException {
+    int nodeId = (waitForLeader() + 1) % 3;
+    long voterId = stopVoter(nodeId).voterId;
+    for (int index = 0; index < 25; index++) {
+      commitEntry(index + "x".repeat(500));
+    }
+    waitForConvergence();
+    for (int runningId : voters.keySet()) {
+      Path snapshot = listFiles(runningId, "snapshot.").getFirst();
+      byte[] contents = Files.readAllBytes(snapshot);
+      contents[20] ^= 1;
+      Files.write(snapshot, contents);
+    }
+
+    TestVoter returned = startVoter(nodeId, voterId, 0);
+
+    waitForConvergence();
+    stopVoter(nodeId);
+    assertThat(returned.hasLoadedSnapshot).isTrue();
+    assertThat(listFiles(nodeId, "snapshot-")).as("failed transfers").isEmpty();
   }
 
   private TestVoter getLeader() {

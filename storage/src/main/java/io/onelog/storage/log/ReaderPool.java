@@ -23,6 +23,12 @@ final class ReaderPool {
   /** One reader's buffer is being filled while a loop consumes the other's. */
   private static final int READER_COUNT = 2;
 
+  /**
+   * The least rate of historical reads, as a multiple of the live writes. After a failover a node
+   * leads half of what it writes, and five groups may read that from disk.
+   */
+  static final int HISTORICAL_FLOOR_FACTOR = 3;
+
   record Reader(IoExecutor executor, SegmentReader segments) {}
 
   private record Waiter(Executor loop, Consumer<Reader> callback) {}
@@ -40,13 +46,11 @@ final class ReaderPool {
       StorageConfig config,
       IoClass ioClass) {
     this.latency = latency;
-    // After a failover a node leads half of what it writes, and five groups may read that from
-    // disk.
     pacer =
         switch (ioClass) {
           case REDELIVERY -> null;
           case CATCH_UP -> latency.createPacer(1);
-          case HISTORICAL -> latency.createPacer(3);
+          case HISTORICAL -> latency.createPacer(HISTORICAL_FLOOR_FACTOR);
         };
     String name = ioClass.name().toLowerCase(Locale.ROOT);
     for (int i = 0; i < READER_COUNT; i++) {

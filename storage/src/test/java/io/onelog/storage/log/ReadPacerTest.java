@@ -1,4 +1,5 @@
 package io.onelog.storage.log;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.data.Percentage.withPercentage;
@@ -24,6 +25,20 @@ class ReadPacerTest {
     readForWindows(20, 0, 0.1);
 
     assertThat(readForWindows(40, 50e6, 3)).isCloseTo(100e6, withPercentage(5));
+  }
+
+  /** Each group reads half of the node's writes, and gets an equal share beside one scan. */
+  @Test
+  void shouldLetEightLaggingGroupsCatchUpWhileCommitsAreSlow() {
+    int groupCount = 8;
+    double liveBytesPerSecond = 30e6;
+    ReadPacer historical = new ReadPacer(ReaderPool.HISTORICAL_FLOOR_FACTOR);
+
+    historical.adjustRate(1, (long) liveBytesPerSecond, 3);
+
+    expectFailure(
+        "lagging-groups-share-scan-limit",
+        () -> assertThat(historical.getBytesPerSecond() / (groupCount + 1)).isGreaterThan(liveBytesPerSecond / 2));
   }
 
   @Test
