@@ -1,8 +1,8 @@
 package io.onelog.session;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 
 import static io.onelog.session.testing.SessionCluster.COMMANDS;
 import static io.onelog.session.testing.SessionCluster.createMessage;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -92,7 +92,8 @@ class RoutingByKeyTest {
   @Test
   void shouldNotQueueACommandBehindAFloodOnDistinctTopics() {
     SessionCluster cluster = new SessionCluster();
-    Device charger = new Device(cluster, "charger").connect(0).subscribe("devices/charger/commands", 1);
+    Device charger =
+        new Device(cluster, "charger").connect(0).subscribe("devices/charger/commands", 1);
     new Device(cluster, "flood").connect(0).subscribe(FLOOD_TOPIC + "/other", 1).disconnect();
 
     IntStream.range(0, 5 * FLOOD_BATCH_SIZE)
@@ -104,7 +105,8 @@ class RoutingByKeyTest {
 
     expectFailure(
         "producer-outruns-routing",
-        () -> assertThat(cluster.getMessageCount(SourceMessage.class)).isLessThan(FLOOD_BATCH_SIZE));
+        () ->
+            assertThat(cluster.getMessageCount(SourceMessage.class)).isLessThan(FLOOD_BATCH_SIZE));
   }
 
   @Test

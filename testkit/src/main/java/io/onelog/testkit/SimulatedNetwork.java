@@ -25,6 +25,7 @@ public final class SimulatedNetwork {
   private long minDelayNanos = Duration.ofNanos(50_000).toNanos();
   private long maxDelayNanos = Duration.ofNanos(300_000).toNanos();
   private int windowBytes = 256 << 10;
+  private boolean isRefusingBlockedConnections;
 
   SimulatedNetwork(Simulator simulator) {
     this.simulator = simulator;
@@ -60,6 +61,15 @@ public final class SimulatedNetwork {
         blockLink(second, first);
       }
     }
+  }
+
+  /** Makes a connection attempt over a blocked link fail with a refusal, instead of a timeout. */
+  public void refuseBlockedConnections() {
+    isRefusingBlockedConnections = true;
+  }
+
+  boolean isRefusingBlockedConnections() {
+    return isRefusingBlockedConnections;
   }
 
   /** Unblocks every link. */

@@ -75,11 +75,13 @@ final class SimulatedSockets implements Network {
     List<SimulatedListener> bound = network.getListeners(address);
     Collections.rotate(bound, 1);
     SimulatedListener listener = bound.isEmpty() ? null : bound.getFirst();
-    if (!network.isReachable(host, address.host()) || !network.isReachable(address.host(), host)) {
+    boolean isBlocked =
+        !network.isReachable(host, address.host()) || !network.isReachable(address.host(), host);
+    if (isBlocked && !network.isRefusingBlockedConnections()) {
       loop.deliverEvent(
           CONNECT_TIMEOUT,
           () -> onFailure.accept(new IOException("timed out connecting to " + address)));
-    } else if (listener == null) {
+    } else if (isBlocked || listener == null) {
       loop.deliverEvent(
           () -> onFailure.accept(new ConnectException("connection refused by " + address)));
     } else {

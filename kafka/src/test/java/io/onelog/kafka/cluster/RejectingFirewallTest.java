@@ -25,10 +25,13 @@ class RejectingFirewallTest {
     appendValues(cluster.connectToLeader(0), "a", "b");
     cluster.runFor(Duration.ofSeconds(1));
     ShardInfo shard = cluster.getShard(0);
-    List<Integer> majorityIds = shard.replicas().stream().filter(id -> id != shard.leaderId()).toList();
+    List<Integer> majorityIds =
+        shard.replicas().stream().filter(id -> id != shard.leaderId()).toList();
     SimulatedNetwork network = cluster.getSimulator().getNetwork();
     network.refuseBlockedConnections();
-    network.partition(List.of(getHostName(shard.leaderId())), majorityIds.stream().map(this::getHostName).toList());
+    network.partition(
+        List.of(getHostName(shard.leaderId())),
+        majorityIds.stream().map(this::getHostName).toList());
     cluster.runFor(Duration.ofSeconds(10));
     WireClient consumer = cluster.connect(shard.leaderId());
 
@@ -41,5 +44,9 @@ class RejectingFirewallTest {
     expectFailure(
         "rejecting-firewall-prevents-redirect",
         () -> assertThat(reportedLeaderIds).containsAnyElementsOf(majorityIds));
+  }
+
+  private String getHostName(int nodeId) {
+    return cluster.getProcess(nodeId).getHost().getName();
   }
 }

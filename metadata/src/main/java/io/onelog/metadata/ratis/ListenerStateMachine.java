@@ -1,8 +1,4 @@
 package io.onelog.metadata.ratis;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.apache.ratis.server.storage.FileInfo;
-import org.apache.ratis.io.MD5Hash;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,12 +16,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
@@ -35,6 +33,8 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Forwards what Ratis applies to a listener on the main loop, in order, and stores the listener's
@@ -132,8 +132,8 @@ final class ListenerStateMachine extends BaseStateMachine {
     LogEntryProto entry = transaction.getLogEntry();
     byte[] data = entry.getStateMachineLogEntry().getLogData().toByteArray();
     synchronized (applyLock) {
-    executor.execute(() -> listener.onCommitted(entry.getIndex(), data));
-    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+      executor.execute(() -> listener.onCommitted(entry.getIndex(), data));
+      updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     }
     limitQueuedBytes(data.length);
     return CompletableFuture.completedFuture(Message.EMPTY);

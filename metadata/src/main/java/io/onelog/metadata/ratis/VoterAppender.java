@@ -176,14 +176,14 @@ final class VoterAppender extends LogAppenderBase {
 
   private void sendChunk(InstallSnapshotRequestProto chunk) throws IOException {
     FollowerInfo follower = getFollower();
-      follower.updateLastRpcSendTime(false);
-      InstallSnapshotReplyProto reply = getServerRpc().installSnapshot(chunk);
-      follower.updateLastRpcResponseTime();
-      if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
-        onFollowerTerm(reply.getTerm());
-      }
-      if (!reply.getServerReply().getSuccess()) {
-        throw new IOException("the follower refused a snapshot with result=" + reply.getResult());
-      }
+    follower.updateLastRpcSendTime(false);
+    InstallSnapshotReplyProto reply = getServerRpc().installSnapshot(chunk);
+    follower.updateLastRpcResponseTime();
+    if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
+      onFollowerTerm(reply.getTerm());
+    }
+    if (!reply.getServerReply().getSuccess()) {
+      throw new IOException("the follower refused a snapshot with result=" + reply.getResult());
+    }
   }
 }

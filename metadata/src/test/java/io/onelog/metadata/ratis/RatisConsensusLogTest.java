@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import jdk.jfr.consumer.RecordingStream;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -450,5 +449,4 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
         .mapToObj(offset -> segment.resolveSibling("log_inprogress_" + (appliedIndex + offset)))
         .toList();
   }
-
 }

@@ -1,6 +1,6 @@
 package io.onelog.storage.log;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.data.Percentage.withPercentage;
 
@@ -38,7 +38,9 @@ class ReadPacerTest {
 
     expectFailure(
         "lagging-groups-share-scan-limit",
-        () -> assertThat(historical.getBytesPerSecond() / (groupCount + 1)).isGreaterThan(liveBytesPerSecond / 2));
+        () ->
+            assertThat(historical.getBytesPerSecond() / (groupCount + 1))
+                .isGreaterThan(liveBytesPerSecond / 2));
   }
 
   @Test
