@@ -56,8 +56,8 @@ public final class LogReader {
   private final CoalescingTimer frameTimer;
   private final Counter reads;
   private final Counter retries;
-  private final ReadQueue waiting = new ReadQueue();
-  private final ReadQueue waitingScans = new ReadQueue();
+  private final LogReadQueue waiting = new LogReadQueue();
+  private final LogReadQueue waitingScans = new LogReadQueue();
   private final List<ReadTask> failed = new ArrayList<>();
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final ReadCache cache;
@@ -65,7 +65,7 @@ public final class LogReader {
   private final SupersededMessageFilter supersededFilter;
 
   /** The reads that have met a large message. One of them at a time continues. */
-  private final ReadQueue waitingLarge = new ReadQueue();
+  private final LogReadQueue waitingLarge = new LogReadQueue();
 
   private final BudgetedJob sendJob;
   private final LargeReadPermit largeReadPermit;
@@ -171,7 +171,7 @@ public final class LogReader {
     }
   }
 
-  private ReadQueue getQueue(ReadTask task) {
+  private LogReadQueue getQueue(ReadTask task) {
     if (task.isLarge()) {
       return waitingLarge;
     }
@@ -179,7 +179,7 @@ public final class LogReader {
   }
 
   /** Scans and other reads alternate. No scan reads while the pages of others await processing. */
-  private ReadQueue selectNextQueue() {
+  private LogReadQueue selectNextQueue() {
     if (permitState == PermitState.GRANTED) {
       return waitingLarge;
     }
@@ -202,7 +202,7 @@ public final class LogReader {
             sendTimer.request();
           });
     }
-    ReadQueue queue = selectNextQueue();
+    LogReadQueue queue = selectNextQueue();
     if (queue.isEmpty() || attempts.size() >= maxReadsInFlight) {
       return false;
     }

@@ -17,7 +17,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  * Reads in order of request. The oldest read of payloads is merged with those that wait for the
  * records just after its own, so that sessions that resume together share disk reads.
  */
-final class ReadQueue {
+final class LogReadQueue {
 
   private static final int MAX_MERGE_DISTANCE = 4096;
   private static final int MAX_MERGED_OFFSET_COUNT = 512;
