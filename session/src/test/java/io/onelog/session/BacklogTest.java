@@ -100,6 +100,24 @@ class BacklogTest {
   }
 
   @Test
+  void shouldNotDeliverExpiredCachedMessagesOfDeletedStream() {
+    cluster.setMessageExpiry(READINGS, 5);
+    device.receiveMaximum = 1;
+    device.acknowledging = false;
+    device.connect(0);
+    List<String> payloads = produce(TOPIC, "m", 10);
+    cluster.runForSeconds(12);
+
+    cluster.deleteStream(READINGS);
+    cluster.runForSeconds(2);
+    device.acknowledging = true;
+    device.handle.acknowledge(device.deliveries.getFirst().packetId());
+    cluster.runForSeconds(2);
+
+    assertThat(device.payloads).containsExactly(payloads.getFirst());
+  }
+
+  @Test
   void shouldKeepRetentionBehindInboxAndBacklog() {
     produce(TOPIC, "read", 3);
     device.disconnect();

@@ -120,6 +120,10 @@ public final class LogReader {
     return supersededFilter;
   }
 
+  public boolean isSourceDeleted(ShardId source) {
+    return metadataView.getMetadata().isStreamDeleted(source.streamId());
+  }
+
   /** Returns {@code message} with the expiry that applies to it now. */
   public SourceMessage resolveExpiry(ShardId source, SourceMessage message) {
     return message.withDefaultExpiry(metadataView.getMetadata().getStream(source.streamId()));

@@ -258,6 +258,10 @@ public final class Dispatcher {
       payloads.readPayloads(attachment, entry.source());
       return false;
     }
+    // A cached message outlives its stream, whose default expiry is then unknown.
+    if (context.logReader().isSourceDeleted(entry.source())) {
+      return dropEntry(attachment, sequence, context.metrics().deletedMessages);
+    }
     int sizeBytes = MessageSizes.estimateBytes(message.message());
     if (!context.deliveryWindow().checkOrAwaitRoom(attachment, sizeBytes, this::dispatchInbox)) {
       cache.offerMessage(attachment, sequence, message);
