@@ -144,6 +144,18 @@ class RetainedQuotaTest {
   }
 
   @Test
+  void shouldAcceptDuplicateThatNoLongerFitsTheQuota() {
+    cluster.openSession(SESSION_ID, 1, 1);
+    publish("a", PAYLOAD_BYTES, 1);
+    publish("a", 0, NO_PACKET_ID);
+    publish("b", PAYLOAD_BYTES, NO_PACKET_ID);
+    publish("c", PAYLOAD_BYTES, NO_PACKET_ID);
+
+    assertThat(publish("a", PAYLOAD_BYTES, 1)).isEqualTo(COMMITTED);
+    assertThat(cluster.readValues()).hasSize(4);
+  }
+
+  @Test
   void shouldReuseSpaceOfExpiredMessages() {
     properties = MessageProperties.NONE.withExpirySeconds(5);
     publish("a", PAYLOAD_BYTES + 200, NO_PACKET_ID);
