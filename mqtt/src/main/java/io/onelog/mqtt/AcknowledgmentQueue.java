@@ -29,9 +29,14 @@ final class AcknowledgmentQueue {
   private long[] entries = NO_ENTRIES;
   private int headToken;
   private int size;
+  private int pubAckCount;
 
   int getSize() {
     return size;
+  }
+
+  int getPubAckCount() {
+    return pubAckCount;
   }
 
   /** Returns the token that the next {@link #add} assigns. */
@@ -41,6 +46,7 @@ final class AcknowledgmentQueue {
 
   /** Adds an acknowledgment that is ready after {@code commitCount} calls of {@link #complete}. */
   void add(PacketType type, int packetId, ReasonCode reason, int commitCount) {
+    pubAckCount += type == PacketType.PUBACK ? 1 : 0;
     if (size > entries.length) {
       growRing();
     }
@@ -103,6 +109,7 @@ final class AcknowledgmentQueue {
   }
 
   void removeHead() {
+    pubAckCount -= getHeadType() == PacketType.PUBACK ? 1 : 0;
     headToken++;
     if (--size > 0) {
       head = entries[toIndex(headToken)];

@@ -81,15 +81,16 @@ final class InboundPublisher implements PublishListener {
   /** The writes without an outcome, other than QoS 0 publishes. */
   private int pendingWriteCount;
 
-  private int pendingPubAckCount;
+  /** Some pending write may have been routed without knowledge of the streams from this id on. */
+  private int firstUnknownStreamId;
 
   /** The QoS of the first publish that needs an acknowledgment, or 0 before it. */
   private byte firstQos;
 
   private boolean isWaitingForPredecessors;
   private boolean isWaitingForShard;
+  private boolean isWaitingForWrites;
   private boolean hasLostSession;
-
   private boolean isWaitingForWindow;
 
   /** Set once the connection starts no further exchange. */
@@ -118,6 +119,7 @@ final class InboundPublisher implements PublishListener {
     this.usedShards = info.usedShards().toArray(NO_SHARDS);
     Arrays.sort(usedShards);
     this.shardsAwaitingResends = usedShards;
+    this.firstUnknownStreamId = context.publishClient.getNextStreamId();
     this.lastPublishNanos = context.loop.getCycleNanos();
   }
 
@@ -197,14 +199,31 @@ final class InboundPublisher implements PublishListener {
     if (qos == 2 && isDurable && !isShardUsed(shard)) {
       return trySkipOrUseShard(shard, publication);
     }
-    if (!context.capacityWaiters.checkOrAwaitCapacity(shard, packetBytes, connection)) {
+    if (!checkOrAwaitStaleWrites(shard)
+        || !context.capacityWaiters.checkOrAwaitCapacity(shard, packetBytes, connection)) {
       return false;
     }
-    if (qos == 2 && isDurable && needsProbe(shard, publication)) {
+    if (qos == 2 && needsProbe(shard, publication)) {
       return tryAppendResent(shard, publication, packetId);
     }
     append(shard, publication, packetId);
     return true;
+  }
+
+  /** A publish to a new stream must not overtake one that the catch-all stream then refuses. */
+  private boolean checkOrAwaitStaleWrites(ShardId shard) {
+    if (pendingWriteCount + pendingQos0Count == 0) {
+      firstUnknownStreamId = context.publishClient.getNextStreamId();
+    }
+    isWaitingForWrites = shard.streamId() >= firstUnknownStreamId;
+    return !isWaitingForWrites;
+  }
+
+  private void resumeAfterLastWrite() {
+    if (isWaitingForWrites && pendingWriteCount + pendingQos0Count == 0) {
+      isWaitingForWrites = false;
+      context.loop.execute(connection::resume);
+    }
   }
 
   private boolean awaitMetadata() {
@@ -234,9 +253,10 @@ final class InboundPublisher implements PublishListener {
   }
 
   private boolean needsProbe(ShardId shard, Publication publication) {
-    return publication.isResent()
-        || resendProbe != null
-        || ResendProbe.hasCandidate(context, shard, shardsAwaitingResends);
+    return isDurable
+        && (publication.isResent()
+            || resendProbe != null
+            || ResendProbe.hasCandidate(context, shard, shardsAwaitingResends));
   }
 
   private boolean tryAppendResent(ShardId shard, Publication publication, int packetId) {
@@ -321,6 +341,7 @@ final class InboundPublisher implements PublishListener {
   @Override
   public void onComplete(int token, PublishOutcome outcome) {
     pendingWriteCount--;
+    resumeAfterLastWrite();
     closeIfFenced(outcome);
     if (connection.isClosed()) {
       return;
@@ -376,7 +397,7 @@ final class InboundPublisher implements PublishListener {
       firstQos = (byte) qos;
     }
     int unfinishedCount =
-        pendingPubAckCount + (heldPacketIds == null ? 0 : heldPacketIds.getSize());
+        acknowledgments.getPubAckCount() + (heldPacketIds == null ? 0 : heldPacketIds.getSize());
     int receiveMaximum = context.config.client().receiveMaximum();
     if (unfinishedCount >= receiveMaximum + (firstQos == 1 ? 1 : 0) && isVersion5()) {
       throw new ProtocolViolationException(
@@ -449,27 +470,13 @@ final class InboundPublisher implements PublishListener {
 
   /** Returns the listener of a QoS 1 or 2 publish; this object unless it is large or sampled. */
   private PublishListener createListener() {
-    PublishListener listener =
-        context.metrics.acknowledgmentLatency.selectEvent() ? createSamplingListener() : this;
+    PublishListener listener = SamplingListener.wrapIfSampled(context, window, this);
     return window == null ? listener : window.wrapListener(listener);
-  }
-
-  private PublishListener createSamplingListener() {
-    long startNanos = context.loop.getMonotonicNanos();
-    boolean isOrdinary = window == null || window.isOrdinary();
-    return (token, outcome) -> {
-      long nowNanos = context.loop.getMonotonicNanos();
-      context.metrics.acknowledgmentLatency.recordLatency(
-          nowNanos - startNanos, TimeUnit.NANOSECONDS);
-      if (isOrdinary) {
-        context.congestion.recordLatency(nowNanos, nowNanos - startNanos);
-      }
-      onComplete(token, outcome);
-    };
   }
 
   private void completeQos0Publish(PublishOutcome outcome) {
     pendingQos0Count--;
+    resumeAfterLastWrite();
     if (outcome == PublishOutcome.COMMITTED) {
       return;
     }
@@ -558,9 +565,6 @@ final class InboundPublisher implements PublishListener {
     if (acknowledgments.getSize() == 0) {
       waitStartNanos = context.loop.getCycleNanos();
     }
-    if (type == PacketType.PUBACK) {
-      pendingPubAckCount++;
-    }
     acknowledgments.add(type, packetId, reason, commitCount);
     if (commitCount == 0) {
       sendReadyAcknowledgments();
@@ -571,9 +575,7 @@ final class InboundPublisher implements PublishListener {
     int sizeBefore = acknowledgments.getSize();
     while (acknowledgments.isHeadReady()) {
       PacketType type = acknowledgments.getHeadType();
-      if (type == PacketType.PUBACK) {
-        pendingPubAckCount--;
-      } else if (type == PacketType.PUBREC
+      if (type == PacketType.PUBREC
           && acknowledgments.getHeadReason() != SUCCESS
           && heldPacketIds != null) {
         // A negative PUBREC ends the exchange without PUBREL.

@@ -38,6 +38,10 @@ final class FakePublishClient implements PublishClient {
   final Set<ShardId> fullShards = new HashSet<>();
   int sharedCapacityBytes = Integer.MAX_VALUE;
   boolean hasStreams = true;
+
+  /** The newest stream, which has every topic. */
+  int streamId = 1;
+
   Runnable onNextPublish = () -> {};
   int maxPayloadBytes = Integer.MAX_VALUE;
   final List<Runnable> capacityCallbacks = new ArrayList<>();
@@ -72,7 +76,9 @@ final class FakePublishClient implements PublishClient {
 
   @Override
   public @Nullable ShardId resolve(Publication publication) {
-    return hasStreams ? getShard(publication.getTopic().toString()) : null;
+    return hasStreams
+        ? new ShardId(streamId, getShard(publication.getTopic().toString()).index())
+        : null;
   }
 
   @Override
@@ -132,6 +138,11 @@ final class FakePublishClient implements PublishClient {
   @Override
   public boolean mayShareTopic(ShardId shard, ShardId otherShard) {
     return olderShards.contains(otherShard);
+  }
+
+  @Override
+  public int getNextStreamId() {
+    return streamId + 1;
   }
 
   @Override

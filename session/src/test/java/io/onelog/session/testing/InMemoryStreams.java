@@ -205,6 +205,11 @@ public final class InMemoryStreams {
       }
 
       @Override
+      public int getNextStreamId() {
+        throw new UnsupportedOperationException("only a gateway calls getNextStreamId");
+      }
+
+      @Override
       public boolean mayShareTopic(ShardId shard, ShardId otherShard) {
         return false;
       }

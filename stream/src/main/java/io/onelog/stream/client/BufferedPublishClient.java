@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class BufferedPublishClient implements PublishClient {
   private final EventLoop loop;
   private final int maxRecordBytes;
+  private final MetadataView view;
   private final TopicResolver resolver;
   private final Writer writer;
   private final RecordEncoder encoder = new RecordEncoder();
@@ -35,6 +36,7 @@ final class BufferedPublishClient implements PublishClient {
     this.delays = delays;
     this.loop = environment.loop();
     this.maxRecordBytes = config.maxRecordBytes();
+    this.view = view;
     this.resolver = new TopicResolver(view);
     this.writer = writer;
     oversizedRecords = environment.metrics().counter("onelog.stream.client.refused.too.large");
@@ -133,6 +135,11 @@ final class BufferedPublishClient implements PublishClient {
   @Override
   public boolean mayShareTopic(ShardId shard, ShardId otherShard) {
     return resolver.mayShareTopic(shard.streamId(), otherShard.streamId());
+  }
+
+  @Override
+  public int getNextStreamId() {
+    return view.getMetadata().getNextStreamId();
   }
 
   @Override

@@ -93,6 +93,9 @@ public interface PublishClient {
    */
   boolean mayShareTopic(ShardId shard, ShardId otherShard);
 
+  /** Returns the lowest stream id that is newer than the metadata of {@link #resolve}. */
+  int getNextStreamId();
+
   /**
    * Asks whether {@code publication} is a resend of the message that holds {@code packetId} in
    * {@code shard}, and fences older connections there. With {@link #NO_PACKET_ID}, it asks whether
