@@ -9,6 +9,9 @@ it handled after the takeover, and the leader ignored one that arrived after it.
 **Fix.** The will already waits for the old connection's drain. The gateway now reports a normal DISCONNECT before it ends the drain, and
 the leader then clears the due will.
 
+The tester's script then showed no will, but only 360 of 400 CONNECTs were accepted, because the client outpaced its drains. Such a
+client now waits for its CONNACK instead (`shouldDelayConnackInsteadOfRefusingReconnectsThatOutpaceDrains`).
+
 **Test.** `WillTest.shouldApplyDisconnectThatIsHandledAfterTakeover` and `shouldDiscardWillIfConnectOvertakesEndOfConnection`.
 
 **Cost and limits.** The will is still published if the drain ends first: the old gateway is silent for 0.3 s, or the leader changes.

@@ -1,6 +1,7 @@
 package io.onelog.mqtt;
 
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -148,6 +149,20 @@ class ConnectionEndTest {
     assertThat(client.takeEvents())
         .containsExactly(isPaused ? "CONNACK 0x88" : "CONNACK 0x89", "closed");
     assertThat(fixture.getSession().calls).containsExactly("disconnect will=false expiry=-1");
+  }
+
+  @Test
+  void shouldStoreQos0PublishOnceSubscribeThatTakeoverInterruptsHasTakenEffect() {
+    TestClient client = fixture.connectDurably(MQTT_5);
+    sendSubscribe(client);
+    client.publish("a", 0, 0);
+
+    reportTakeover();
+    fixture.getSession().completeRequest();
+
+    expectFailure(
+        "takeover-drops-qos0-behind-session-call",
+        () -> assertThat(fixture.publisher.getTopics()).containsExactly("a"));
   }
 
   private void reportTakeover() {

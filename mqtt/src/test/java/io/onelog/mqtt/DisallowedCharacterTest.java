@@ -1,6 +1,7 @@
 package io.onelog.mqtt;
 
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
@@ -142,6 +143,16 @@ class DisallowedCharacterTest {
     }
 
     assertThat(keptFlags).containsExactly(true, true, expectedKept);
+  }
+
+  @Test
+  void shouldDistinguishControlCharacterFromItsLiteralEscape() {
+    String escapedTopic = deliverText("\n").topicName();
+    String literalTopic = deliverText("%0A").topicName();
+
+    expectFailure(
+        "control-character-escape-ambiguous",
+        () -> assertThat(escapedTopic).isNotEqualTo(literalTopic));
   }
 
   private MqttPublishVariableHeader deliverText(String text) {

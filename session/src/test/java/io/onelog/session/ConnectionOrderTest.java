@@ -1,6 +1,7 @@
 package io.onelog.session;
 
 import static io.onelog.session.testing.SessionCluster.createMessage;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.session.testing.Device;
@@ -168,6 +169,19 @@ class ConnectionOrderTest {
 
     assertThat(first.handle.getOwnershipEpoch()).isEqualTo(first.session.connectionEpoch());
     assertThat(second.handle.getOwnershipEpoch()).isEqualTo(second.session.connectionEpoch());
+  }
+
+  @Test
+  void shouldHoldSuccessorUntilStalledGatewayHasStoredItsPublishes() {
+    connectWithPendingPublishes();
+    cluster.getGateway(0).getProcess().pause();
+
+    second.connect(1);
+    cluster.runForSeconds(1);
+
+    expectFailure(
+        "stalled-gateway-reconnect-drops-qos0",
+        () -> assertThat(second.handle.arePublishesHeld()).isTrue());
   }
 
   private void connectWithPendingPublishes() {

@@ -1,5 +1,6 @@
 package io.onelog.session;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.loop.Cancellable;
@@ -171,6 +172,28 @@ class OverlappingConnectsTest {
 
     assertThat(acceptedIndexes).containsExactly(1);
     assertThat(owner.closeReason).isEqualTo(CloseReason.TAKEN_OVER);
+  }
+
+  @Test
+  void shouldServeClosedClientThatNewerConnectHasOvertaken() {
+    startConnect(1, ClientState.CLOSED);
+    runForMillis(500);
+
+    startConnect(0, ClientState.CLOSED, Duration.ofSeconds(1), Duration.ZERO);
+    runForMillis(100);
+
+    expectFailure("overlapping-connect-drops-qos0", () -> assertThat(acceptedIndexes).hasSize(2));
+  }
+
+  @Test
+  void shouldNotAcceptOlderConnectAfterNewerOne() {
+    startConnect(1, ClientState.CLOSED);
+    runForMillis(100);
+
+    startConnect(0, ClientState.CLOSED, Duration.ofMillis(200), Duration.ZERO);
+    runForMillis(100);
+
+    expectFailure("overlapping-connects-swap-order", () -> assertThat(acceptedIndexes).endsWith(0));
   }
 
   private void pauseGatewayOfQueuedConnect() {

@@ -1,6 +1,7 @@
 package io.onelog.session;
 
 import static io.onelog.session.testing.SessionCluster.createMessage;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.capacity.HeapShare;
@@ -335,5 +336,65 @@ class WillTest {
     int offlineSeconds = 10 - queueSeconds;
     assertThat(wills).hasSize(offlineSeconds > 3 ? 1 : 0);
     assertThat(device.session.sessionPresent()).isEqualTo(offlineSeconds < expirySeconds);
+  }
+
+  @Test
+  void shouldDiscardWillIfStalledGatewayHoldsDisconnect() {
+    connectWithWill(0);
+    device.handle.disconnect(false, SessionHandle.KEEP_EXPIRY);
+    cluster.getGateway(0).getProcess().pause();
+    new Device(cluster, "d1").connect(1);
+    cluster.runForSeconds(1);
+
+    cluster.getGateway(0).getProcess().resume();
+    cluster.settle();
+
+    expectFailure("stalled-gateway-will-after-disconnect", () -> assertThat(wills).isEmpty());
+  }
+
+  @Test
+  void shouldDelayConnackInsteadOfRefusingReconnectsThatOutpaceDrains() {
+    for (int count = 0; count < 40; count++) {
+      Device connection = new Device(cluster, "d1");
+      connection.will = new Will(createMessage("status/d1", 1, "offline"), 0);
+      connection.hasPendingPublishes = true;
+
+      assertThat(connection.connect(count % 2).closeReason).isNull();
+    }
+  }
+
+  @Test
+  void shouldWithholdOwnWillFromNoLocalSubscription() {
+    Device watcher = new Device(cluster, "watcher").connect(1);
+    Subscription noLocal = new Subscription("status/+", 1, true, false, 0, 0);
+    watcher.subscribe(noLocal);
+    connectWithWill(0);
+    device.subscribe(noLocal);
+    device.dropConnection();
+    cluster.settle();
+
+    device.connect(0);
+    cluster.settle();
+
+    assertThat(watcher.payloads).containsExactly("offline");
+    assertThat(device.payloads).isEmpty();
+  }
+
+  @Test
+  void shouldWithholdOwnWillThatIsBeingStoredAtFirstNoLocalSubscription() {
+    new Device(cluster, "d1").connect(0).subscribe("status/+", 1).disconnect();
+    cluster.getStreams().setWillsBlocked(true);
+    connectWithWill(0);
+    device.dropConnection();
+    cluster.settle();
+    device.connect(0);
+    cluster.getStreams().setWillsBlocked(false);
+    cluster.runUntil(() -> !cluster.getStreams().getOpenSessions().isEmpty());
+
+    device.subscribe(new Subscription("status/+", 1, true, false, 0, 0));
+    assertThat(wills).isEmpty();
+    cluster.settle();
+
+    expectFailure("no-local-misses-message-in-flight", () -> assertThat(device.payloads).isEmpty());
   }
 }

@@ -4,6 +4,7 @@ import static io.onelog.stream.StreamCluster.FIRST_GATEWAY;
 import static io.onelog.stream.client.PublishClient.NO_PACKET_ID;
 import static io.onelog.stream.client.PublishOutcome.COMMITTED;
 import static io.onelog.stream.client.PublishOutcome.RETAINED_QUOTA_EXCEEDED;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -188,6 +189,21 @@ class RetainedQuotaTest {
     assertThat(produce("c", "d", "c")).isEqualTo(ProduceError.NONE);
     assertThat(cluster.readValues()).hasSize(3);
     assertThat(getRetainedCount()).isEqualTo(2);
+  }
+
+  @Test
+  void shouldLeaveRetainedMessageOnTopicOfWillAboveTheQuota() {
+    assertThat(publish("a", 1, NO_PACKET_ID)).isEqualTo(COMMITTED);
+    PublishClient willClient =
+        cluster.getService(cluster.waitForLeader()).createFenceClient(0, 1).getPublishClient();
+
+    PublishOutcome outcome =
+        cluster.waitForResult(
+            done -> submit(willClient, "a", 8 * PAYLOAD_BYTES, NO_PACKET_ID, done));
+
+    assertThat(outcome).isEqualTo(COMMITTED);
+    expectFailure(
+        "will-above-quota-removes-retained", () -> assertThat(getRetainedCount()).isOne());
   }
 
   private PublishClient getGateway() {

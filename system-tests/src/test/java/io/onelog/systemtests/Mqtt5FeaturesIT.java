@@ -135,6 +135,18 @@ class Mqtt5FeaturesIT {
     assertThat(takeDelivery().getPayloadAsBytes()).asString(UTF_8).isEqualTo("new");
   }
 
+  @Test
+  void shouldWithholdOwnRetainedMessageFromLaterNoLocalSubscription() throws Exception {
+    subscriber.connect();
+    subscriber.publish(createPublish("notice", "own").extend().retain(true).build());
+    subscriber.subscribeWith().topicFilter("notice").noLocal(true).send();
+
+    publisher.connect();
+    publisher.publish(createPublish("notice", "other"));
+
+    assertThat(takeDelivery().getPayloadAsBytes()).asString(UTF_8).isEqualTo("other");
+  }
+
   /** The client has no id, so the server assigns one. */
   private Mqtt5BlockingClient createClient(int nodeId) {
     HostPort address = CLUSTER.getNode(nodeId).getMqttAddress();

@@ -6,6 +6,8 @@ import io.onelog.replication.Replica;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.server.retained.RetainedMessage;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.retained.RetainedTable;
@@ -58,7 +60,10 @@ final class RetainedReader {
           budget.chargeMessage(retained.message());
           messages.add(
               new SourceMessage(
-                  retained.offset(), retained.timestampMs(), retained.message(), true));
+                  retained.offset(),
+                  retained.timestampMs(),
+                  markPublisher(table, retained.message()),
+                  true));
           return !budget.isSpent() && messages.size() < selection.maxMessages();
         };
     int shardIndex = replica.getShardId().index();
@@ -90,5 +95,13 @@ final class RetainedReader {
       }
     }
     return new MessagePage(shardIndex, selection.fromOffset(), nextOffset, messages);
+  }
+
+  /** A retained message outlasts its session, and may precede the no-local subscription. */
+  private static MqttMessage markPublisher(RetainedTable table, MqttMessage message) {
+    long clientKey = table.getClientKey(message.topic());
+    return clientKey == Publication.NO_CLIENT
+        ? message
+        : message.withProperties(message.properties().withPublisherId(clientKey));
   }
 }

@@ -1,6 +1,8 @@
 package io.onelog.session.server.state;
 
 import io.onelog.session.Subscription;
+import io.onelog.session.protocol.ClientKeys;
+import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +31,7 @@ public record PublishOptions(int qos, boolean retain, long publisherId) {
     List<Integer> identifiers = new ArrayList<>(0);
     for (ActiveSubscription match : matches) {
       Subscription options = optionsLookup.apply(match);
-      if (options.noLocal() && publisherId == match.getSession().getSessionId()) {
+      if (options.noLocal() && isPublishedBy(match.getSession())) {
         continue;
       }
       deliveryQos = Math.max(deliveryQos, Math.min(options.qos(), qos));
@@ -42,5 +44,15 @@ public record PublishOptions(int qos, boolean retain, long publisherId) {
     return deliveryQos < 0
         ? null
         : new DeliveryOptions(deliveryQos, keepsRetain, List.copyOf(identifiers));
+  }
+
+  /**
+   * A message from a retained table names its publisher by client key, and any other by session.
+   */
+  private boolean isPublishedBy(Session session) {
+    return publisherId == session.getSessionId()
+        || (retain
+            && publisherId != MessageProperties.NO_PUBLISHER
+            && publisherId == ClientKeys.computeClientKey(session.getClientId()));
   }
 }

@@ -223,7 +223,7 @@ public final class RetainedTable {
   }
 
   /** Returns the publisher of the committed message of {@code topic}, if it is known. */
-  long getClientKey(String topic) {
+  public long getClientKey(String topic) {
     Stored stored = messagesByTopic.get(topic);
     return stored == null ? Publication.NO_CLIENT : clientKeysByOffset.get(stored.offset());
   }

@@ -4,6 +4,7 @@ import static io.onelog.stream.server.shard.ClientFences.Verdict.ACCEPT;
 import static io.onelog.stream.server.shard.ClientFences.Verdict.ACCEPT_AND_RAISE_FENCE;
 import static io.onelog.stream.server.shard.ClientFences.Verdict.OWNERSHIP_EXPIRED;
 import static io.onelog.stream.server.shard.ClientFences.Verdict.SUPERSEDED;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.codec.WireReader;
@@ -157,5 +158,30 @@ class ConnectionOrderGuardTest {
       assertThat(fences.checkPublish(2, oldEpoch, oldEpoch)).isEqualTo(OWNERSHIP_EXPIRED);
       assertThat(fences.checkPublish(3, oldEpoch, oldEpoch)).isEqualTo(SUPERSEDED);
     }
+  }
+
+  @Test
+  void shouldLeaveNoHoleOnceFenceOfRefusedConnectionIsCollected() {
+    admitPublish(7, 5, 5);
+    advanceSeconds(120);
+    assertThat(admitPublish(8, 1, 4)).isEqualTo(OWNERSHIP_EXPIRED);
+    advanceSeconds(120);
+
+    Verdict verdict = admitPublish(8, 1, 5);
+
+    expectFailure(
+        "refused-publish-leaves-hole", () -> assertThat(verdict).isEqualTo(OWNERSHIP_EXPIRED));
+  }
+
+  @Test
+  void shouldNotFenceOtherClientIdWithSameHash() {
+    admitPublish(7, 5, 5);
+    sessionShardIndex = 4;
+    admitPublish(8, 1, 1);
+
+    Verdict verdict = admitPublish(7, 2, 2);
+
+    expectFailure(
+        "client-fence-keys-collide", () -> assertThat(verdict).isEqualTo(ACCEPT_AND_RAISE_FENCE));
   }
 }

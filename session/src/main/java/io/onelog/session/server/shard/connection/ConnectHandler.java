@@ -285,7 +285,7 @@ public final class ConnectHandler {
 
   /**
    * CONNACK waits for due wills, unless they wait for another gateway or exceed {@link
-   * #WILL_TIMEOUT}. Then only publishes wait.
+   * #WILL_TIMEOUT}. Then only publishes wait, up to {@link #MAX_TASKS_AT_CONNACK}.
    */
   private void answerConnect(Attachment attachment) {
     Session session = attachment.session;
@@ -297,7 +297,9 @@ public final class ConnectHandler {
             session.getConnectionEpoch(),
             session.getExpirySeconds(),
             session.getOpenShards());
-    if (drains.hasDrain(clientId)) {
+    boolean outpacesWills =
+        session.getWill() != null && tasks.getTaskCount(clientId) > MAX_TASKS_AT_CONNACK;
+    if (drains.hasDrain(clientId) && !outpacesWills) {
       sendConnectedAfterCommit(attachment, info, true);
       resumeAfterPredecessors(attachment);
     } else if (tasks.getTaskCount(clientId) == 0) {

@@ -181,6 +181,11 @@ public final class WillPublisher {
         openedShards.add(shard);
         fences.openSession(shard, willId, epoch, this::publishWill);
       } else {
+        Session session = state.findSession(will.clientId());
+        if (session != null && session.hasNoLocalSubscription()) {
+          publication.setProperties(
+              publication.getProperties().withPublisherId(session.getSessionId()));
+        }
         publication.setSender(ClientKeys.computeClientKey(will.clientId()), endEpoch);
         PublishListener listener =
             (_, outcome) -> handleOutcome(outcome == PublishOutcome.COMMITTED);
