@@ -206,9 +206,13 @@ final class ConsumerGroup implements CoordinatedGroup {
     if (member == null) {
       return Errors.UNKNOWN_MEMBER_ID;
     }
-    return member.epoch == body.generationIdOrMemberEpoch()
-        ? Errors.NONE
-        : Errors.STALE_MEMBER_EPOCH;
+    if (member.epoch != body.generationIdOrMemberEpoch()) {
+      return Errors.STALE_MEMBER_EPOCH;
+    }
+    if (!ownsDeletedStream(member)) {
+      member.positions.recordCommit(body);
+    }
+    return Errors.NONE;
   }
 
   @Override
@@ -222,6 +226,7 @@ final class ConsumerGroup implements CoordinatedGroup {
     return member != null
         && (member.assigned.contains(shardId)
             || member.revoking.contains(shardId)
+            || member.positions.isTrusted(shardId.streamId(), hasEpochOfStream)
             || (hasEpochOfStream && !ownsDeletedStream(member)));
   }
 
@@ -230,10 +235,14 @@ final class ConsumerGroup implements CoordinatedGroup {
         .anyMatch(shard -> client.getMetadata().getStream(shard.streamId()) == null);
   }
 
-  /** Assignments have topic ids, so the deletion itself revokes the member's partitions. */
+  /**
+   * Assignments have topic ids, so the deletion itself revokes the member's partitions. It gives
+   * them up in its next poll, which a retriable error would delay. The Java client reports this
+   * error as a failed commit, and remains a member.
+   */
   @Override
   public Errors refuseStalePosition() {
-    return Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    return Errors.UNKNOWN_MEMBER_ID;
   }
 
   @Override

@@ -52,6 +52,9 @@ final class ConsumerMember {
   /** The responses to this member that wait for a save. */
   int pendingResponseCount;
 
+  /** It trusts no stream id, because the assignment has topic ids. It is not saved. */
+  final MemberPositions positions = new MemberPositions(0);
+
   /** False while the member may have missed {@link #assigned}. It is not saved. */
   boolean isAssignmentSent;
 

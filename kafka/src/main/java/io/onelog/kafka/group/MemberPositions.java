@@ -6,7 +6,7 @@ import java.util.List;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 
 /**
- * Tracks whether a classic member, which knows topics only by name, may have a position in a
+ * Tracks whether a member, which stores its positions by topic name, may have a position in a
  * deleted topic whose name is in use again.
  */
 final class MemberPositions {

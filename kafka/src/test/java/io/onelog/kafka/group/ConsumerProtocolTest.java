@@ -76,13 +76,23 @@ class ConsumerProtocolTest {
     }
 
     Errors commitOffset(int epoch) {
+      return commitOffset(epoch, -1);
+    }
+
+    Errors commitWithLeaderEpoch() {
+      return commitOffset(
+          request.memberEpoch(), cluster.getStream().shards().getFirst().leaderEpoch());
+    }
+
+    Errors commitOffset(int epoch, int leaderEpoch) {
       var topic =
           new OffsetCommitRequestData.OffsetCommitRequestTopic()
               .setName(KafkaCluster.TOPIC)
               .setPartitions(
                   List.of(
                       new OffsetCommitRequestData.OffsetCommitRequestPartition()
-                          .setCommittedOffset(42)));
+                          .setCommittedOffset(42)
+                          .setCommittedLeaderEpoch(leaderEpoch)));
       OffsetCommitResponseData response =
           callCoordinator(
               new OffsetCommitRequestData()
@@ -262,13 +272,33 @@ class ConsumerProtocolTest {
     Requests.appendValues(
         cluster.connectToLeader(0), Collections.nCopies(100, "new").toArray(String[]::new));
 
-    assertThat(first.commitOffset(first.request.memberEpoch()))
-        .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    // A retriable error would keep the member in commitSync, where it gives up no partition.
+    assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
 
     first.partitions = List.of();
     first.sendHeartbeat();
     first.sendHeartbeat();
     assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, NONE, 42", "false, UNKNOWN_MEMBER_ID, 0"})
+  void shouldAcceptEpochOfRecreatedTopicOnlyAfterCommitWithLeaderEpoch(
+      boolean hadLeaderEpoch, Errors expectedError, long expectedOffset) {
+    first.sendHeartbeat();
+    assertThat(
+            hadLeaderEpoch
+                ? first.commitWithLeaderEpoch()
+                : first.commitOffset(first.request.memberEpoch()))
+        .isEqualTo(Errors.NONE);
+    recreateTopic(() -> {});
+    Requests.appendValues(
+        cluster.connectToLeader(0), Collections.nCopies(100, "new").toArray(String[]::new));
+
+    assertThat(List.of(first.commitWithLeaderEpoch(), first.commitWithLeaderEpoch()))
+        .containsOnly(expectedError);
+    assertThat(new GroupClient(cluster, null).fetchOffset(0).committedOffset())
+        .isEqualTo(expectedOffset);
   }
 
   @Test
