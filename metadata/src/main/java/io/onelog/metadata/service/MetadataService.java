@@ -144,6 +144,11 @@ public final class MetadataService {
     return controller != null && controller.isLeader();
   }
 
+  /** Returns the index of the last entry that this node's voter has applied, or 0 without one. */
+  public long getVoterVersion() {
+    return controller == null ? 0 : controller.getAppliedVersion();
+  }
+
   /** Returns whether this node has a voter that is behind the controller's leader. */
   public boolean isVoterLagging() {
     return lagMonitor != null && isVoter() && lagMonitor.isLagging();

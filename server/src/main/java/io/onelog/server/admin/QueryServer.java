@@ -156,6 +156,7 @@ public final class QueryServer {
         new QueryResult.NodeReport(
             metadata.getClient().isControllerReachable(),
             metadata.isVoterLagging(),
+            metadata.getVoterVersion(),
             metadata.getClient().getDiskStatus(),
             clock.getReport(),
             replicas,

@@ -69,7 +69,8 @@ final class MembershipRoutes {
       throw new ApiException(
           ApiException.Code.NOT_FOUND, "node " + nodeId + " is not part of the cluster");
     }
-    List<String> reasons = fetchConditions().findStopBlockers(nodeId);
+    List<String> reasons =
+        NodeConditions.awaitVoters(context, ClusterQueries.REPORT_TIMEOUT).findStopBlockers(nodeId);
     return new MembershipStatus.StopVerdict(reasons.isEmpty(), reasons);
   }
 

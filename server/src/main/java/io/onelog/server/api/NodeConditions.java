@@ -13,10 +13,38 @@ import java.util.Map;
 /**
  * What the live voters and storage nodes say of themselves. Their heartbeats continue although a
  * voter or a disk has stopped working, so the metadata alone does not show that.
+ *
+ * @param minVoterVersion a voter that has not applied this entry counts as lagging
  */
 record NodeConditions(
-    ClusterMetadata metadata, List<Integer> nodeIds, Map<Integer, NodeReport> reports) {
+    ClusterMetadata metadata,
+    List<Integer> nodeIds,
+    Map<Integer, NodeReport> reports,
+    long minVoterVersion) {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** Waits until every voter has applied what this node has received, or {@code timeout} ends. */
+  static NodeConditions awaitVoters(ApiContext context, Duration timeout) {
+    long version =
+        context
+            .mainLoop()
+            .runTask(context.node().getMetadataService().getClient()::getReceivedVersion);
+    long startNanos = System.nanoTime();
+    NodeConditions conditions = fetchConditions(context, timeout, version);
+    while (!conditions.listImpairedNodes().isEmpty()
+        && System.nanoTime() - startNanos < timeout.toNanos()) {
+      ClusterQueries.waitFor(POLL_INTERVAL);
+      conditions = fetchConditions(context, timeout, version);
+    }
+    return conditions;
+  }
+
   static NodeConditions fetchConditions(ApiContext context, Duration timeout) {
+    return fetchConditions(context, timeout, 0);
+  }
+
+  private static NodeConditions fetchConditions(
+      ApiContext context, Duration timeout, long minVoterVersion) {
     ClusterMetadata metadata = context.mainLoop().getMetadata();
     List<Integer> nodeIds =
         metadata.getNodes().stream()
@@ -27,7 +55,8 @@ record NodeConditions(
                         || metadata.getMembership().voters().contains(node.id()))
             .map(NodeInfo::id)
             .toList();
-    return new NodeConditions(metadata, nodeIds, context.queries().fetchReports(nodeIds, timeout));
+    return new NodeConditions(
+        metadata, nodeIds, context.queries().fetchReports(nodeIds, timeout), minVoterVersion);
   }
 
   /** Returns the reasons not to stop {@code nodeId} now; none if it may stop. */
@@ -63,7 +92,10 @@ record NodeConditions(
 
   private boolean canVote(int nodeId) {
     NodeReport report = reports.get(nodeId);
-    return report != null && !report.isVoterLagging();
+    return report != null
+        && !report.isVoterLagging()
+        && (report.voterVersion() >= minVoterVersion
+            || !metadata.getMembership().voters().contains(nodeId));
   }
 
   private boolean isDiskFull(int nodeId) {

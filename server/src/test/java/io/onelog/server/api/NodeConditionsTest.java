@@ -1,0 +1,39 @@
+package io.onelog.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.HostPort;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.VoterSet;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import io.onelog.server.admin.QueryResult.NodeReport;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class NodeConditionsTest {
+  private static final long BARRIER_VERSION = 10;
+
+  @Test
+  void shouldNotCountVoterThatHasNotAppliedTheBarrier() {
+    HostPort address = new HostPort("localhost", 7070);
+    VoterSet voters = VoterSet.createConfigured(Map.of(0, address, 1, address, 2, address));
+    ClusterMetadata metadata =
+        new ClusterMetadataBuilder()
+            .addNodes(3)
+            .updateMembership(membership -> membership.withVoters(voters))
+            .build();
+    NodeReport current = NodeReports.createReport(BARRIER_VERSION, List.of(), 0);
+    NodeReport stalled = NodeReports.createReport(BARRIER_VERSION - 1, List.of(), 0);
+
+    NodeConditions conditions =
+        new NodeConditions(
+            metadata,
+            List.of(0, 1, 2),
+            Map.of(0, current, 1, current, 2, stalled),
+            BARRIER_VERSION);
+
+    assertThat(conditions.findStopBlockers(0)).contains("node 2 has a voter that lags");
+    assertThat(conditions.findStopBlockers(2)).isEmpty();
+  }
+}

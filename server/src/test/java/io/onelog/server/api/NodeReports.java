@@ -1,0 +1,49 @@
+package io.onelog.server.api;
+
+import io.onelog.core.codec.RecordCodec;
+import io.onelog.metadata.DiskStatus;
+import io.onelog.metadata.clock.ClockReport;
+import io.onelog.replication.RetentionHold;
+import io.onelog.server.admin.LoadSample;
+import io.onelog.server.admin.QueryResult;
+import io.onelog.server.admin.RetentionReport;
+import java.util.List;
+
+/** Creates the reports of nodes that reach the controller. */
+final class NodeReports {
+  private static final long MIN_FREE_BYTES = 500;
+
+  private NodeReports() {}
+
+  static QueryResult.NodeReport createReport(
+      long voterVersion, List<RetentionHold> holds, long writableBytes) {
+    LoadSample load =
+        new LoadSample(
+            "",
+            0,
+            0,
+            0,
+            MIN_FREE_BYTES + writableBytes,
+            false,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of());
+    return new QueryResult.NodeReport(
+        true,
+        false,
+        voterVersion,
+        DiskStatus.EMPTY,
+        RecordCodec.of(ClockReport.class).decode(new byte[64]),
+        List.of(),
+        new RetentionReport(holds, List.of(), List.of(), List.of(), 1, MIN_FREE_BYTES),
+        load);
+  }
+}
