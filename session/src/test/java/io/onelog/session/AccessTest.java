@@ -60,6 +60,7 @@ class AccessTest {
     cluster.changeAccess(new AccessChange.RemoveRules(COMMAND_RULES));
     cluster.publish(COMMAND_TOPIC, 1, "denied");
     cluster.settle();
+    assertThat(device.payloads).as("deliveries without a read rule").isEmpty();
     cluster.changeAccess(new AccessChange.AddRules(COMMAND_RULES));
     cluster.publish(COMMAND_TOPIC, 1, "allowed");
     cluster.settle();

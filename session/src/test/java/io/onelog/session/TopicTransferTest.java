@@ -10,6 +10,7 @@ import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.KeyEncoding;
 import io.onelog.stream.mapping.Partitioner;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,35 @@ class TopicTransferTest {
     cluster.runForSeconds(5);
 
     assertThat(listValues(device)).startsWith(0).endsWith(299).isSorted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldDeliverInheritedRetainedMessagesThatAreReplacedDuringScan(boolean isInherited) {
+    List<String> topics = IntStream.range(0, 50).mapToObj("sites/s%d/limit"::formatted).toList();
+    topics.forEach(topic -> cluster.publishRetained(topic, 1, "old"));
+    if (isInherited) {
+      cluster.createStream(4, "sites", "sites/{key}/#");
+    }
+    Device device = new Device(cluster, "d1");
+    device.acknowledging = false;
+    device.connect(0).subscribe("sites/#", 1);
+
+    topics.forEach(topic -> cluster.publishRetained(topic, 1, "new"));
+    device.disconnect();
+    device.payloads.clear();
+    device.acknowledging = true;
+    device.connect(0);
+    cluster.runForSeconds(10);
+
+    assertThat(Collections.frequency(device.payloads, "new")).isEqualTo(topics.size());
+    int oldCount = Collections.frequency(device.payloads, "old");
+    if (isInherited) {
+      expectFailure(
+          "inherited-retained-replaced", () -> assertThat(oldCount).isEqualTo(topics.size()));
+    } else {
+      assertThat(oldCount).isEqualTo(topics.size());
+    }
   }
 
   private void publishAcrossCreation(int earlierCount) {

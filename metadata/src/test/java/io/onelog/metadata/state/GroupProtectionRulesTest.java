@@ -195,25 +195,36 @@ class GroupProtectionRulesTest extends StateMachineTestBase {
 
   @Test
   void shouldEstablishGroupsOfFormatVersion3Snapshots() {
+    @SuppressWarnings("ArrayRecordComponent") // It is only encoded.
+    record Version3Member(
+        String memberId,
+        @Nullable String instanceId,
+        String clientId,
+        String clientHost,
+        int sessionTimeoutMs,
+        int rebalanceTimeoutMs,
+        byte[] subscription,
+        byte[] assignment) {}
     record Version3Membership(
         int generation,
         String protocolType,
         @Nullable String protocolName,
         @Nullable String leaderMemberId,
-        List<GroupMember> members) {}
+        List<Version3Member> members) {}
     record Version3Group(
         String groupId,
         long version,
         Version3Membership membership,
         Map<ShardId, CommittedOffset> offsets,
         long lastActiveMs) {}
+    var member = new Version3Member("m", null, "client", "host", 1, 1, new byte[0], new byte[0]);
     byte[] bytes =
         new VersionedCodec<>(Version3Group.class, 3)
             .encode(
                 new Version3Group(
                     GROUP_ID,
                     1,
-                    new Version3Membership(1, "consumer", null, null, List.of()),
+                    new Version3Membership(1, "consumer", "range", "m", List.of(member)),
                     Map.of(),
                     5));
 

@@ -12,8 +12,9 @@ import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Clients of {@link KafkaLibrariesIT} keep running while their topic is deleted and created again.
@@ -21,17 +22,18 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class TopicRecreationIT {
   @RegisterExtension static final LocalCluster CLUSTER = new LocalCluster(0);
 
-  private static final String TOPIC = "recreated";
   private static final int LINE_COUNT = 30;
 
   private int nextLineNumber;
 
-  @Test
-  void shouldDeliverEveryRecordOfNewTopic() throws Exception {
-    String arguments = CLUSTER.getBootstrapServers() + " " + TOPIC;
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldDeliverEveryRecordOfNewTopic(boolean awaitsCommit) throws Exception {
+    String topic = "recreated-" + awaitsCommit;
+    String arguments = CLUSTER.getBootstrapServers() + " " + topic;
     String java = Programs.formatJava(JavaClient.class.getName());
     try (Admin admin = new KafkaClients(CLUSTER).createAdmin()) {
-      List<NewTopic> topics = List.of(new NewTopic(TOPIC, 3, (short) 3));
+      List<NewTopic> topics = List.of(new NewTopic(topic, 3, (short) 3));
       admin.createTopics(topics).all().get();
       // This raises the leader epoch of one partition above that of a topic without a predecessor.
       CLUSTER.getNode(0).kill();
@@ -44,10 +46,12 @@ class TopicRecreationIT {
         List<Program> producers = List.of(javaProducer, librdkafkaProducer);
         transferLines(producers, consumer);
         // Until a commit shows leader epochs, the coordinator restarts the member at offset 0.
-        await()
-            .atMost(LocalCluster.TIMEOUT)
-            .until(() -> sumCommittedOffsets(admin) == nextLineNumber);
-        admin.deleteTopics(List.of(TOPIC)).all().get();
+        if (awaitsCommit) {
+          await()
+              .atMost(LocalCluster.TIMEOUT)
+              .until(() -> sumCommittedOffsets(admin, topic) == nextLineNumber);
+        }
+        admin.deleteTopics(List.of(topic)).all().get();
         admin.createTopics(topics).all().get();
         transferLines(producers, consumer);
 
@@ -55,14 +59,16 @@ class TopicRecreationIT {
           producer.closeInput();
           producer.awaitOutput();
         }
-        assertThat(consumer.readOutput()).doesNotHaveDuplicates();
+        if (awaitsCommit) {
+          assertThat(consumer.readOutput()).doesNotHaveDuplicates();
+        }
       }
     }
   }
 
-  private static long sumCommittedOffsets(Admin admin) throws Exception {
+  private static long sumCommittedOffsets(Admin admin, String groupId) throws Exception {
     return admin
-        .listConsumerGroupOffsets(TOPIC)
+        .listConsumerGroupOffsets(groupId)
         .partitionsToOffsetAndMetadata()
         .get()
         .values()
