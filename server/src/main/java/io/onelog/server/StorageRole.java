@@ -22,6 +22,7 @@ import io.onelog.storage.log.WalMark;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.NetworkMessenger;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -34,6 +35,12 @@ import java.util.stream.Stream;
  * The log store, the shard loops and the Kafka front end of one node. Confined to the main loop.
  */
 final class StorageRole {
+  /**
+   * A handover makes Kafka clients request metadata. If KafkaJS loses a connection during that
+   * request, it can assign one broker's id to another.
+   */
+  private static final Duration KAFKA_CLOSE_DELAY = Duration.ofSeconds(1);
+
   private final EventLoop mainLoop;
   private final List<ShardLoop> shardLoops = new ArrayList<>();
   private final List<EventLoop> kafkaLoops = new ArrayList<>();
@@ -170,15 +177,23 @@ final class StorageRole {
         lists -> callback.accept(lists.stream().flatMap(List::stream).collect(Collectors.toSet())));
   }
 
+  /** Hands over again after the delay, in which a leadership may have returned. */
   void drain(Runnable onDone) {
+    Runnable closeKafka =
+        () -> {
+          kafka.close();
+          onDone.run();
+        };
+    handOverLeaderships(
+        () -> mainLoop.schedule(KAFKA_CLOSE_DELAY, () -> handOverLeaderships(closeKafka)));
+  }
+
+  private void handOverLeaderships(Runnable onDone) {
     LoopCalls.awaitAll(
         mainLoop,
         shardLoops,
         ShardLoop::getLoop,
         (shards, onHandedOver) -> shards.replication().handOverLeaderships(onHandedOver),
-        () -> {
-          kafka.close();
-          onDone.run();
-        });
+        onDone);
   }
 }
