@@ -4,10 +4,13 @@ import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.ShardId;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.stream.server.retained.RetainedTable;
+import io.onelog.stream.server.retained.Tombstones;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +76,36 @@ class RetainedTest {
     assertThat(subscribe(Subscription.of("alarms/0", 1))).containsExactly("old0");
     assertThat(subscribe(Subscription.of("alarms/1", 1))).containsExactly("new0");
     assertThat(subscribe(Subscription.of("alarms/2", 1))).isEmpty();
+  }
+
+  @Test
+  void shouldNotDeliverDeletedMessageWhoseTombstoneIsCollectedDuringScan() {
+    List<String> topics = IntStream.range(0, 40).mapToObj(index -> "alarms/" + index).toList();
+    topics.forEach(topic -> cluster.publishRetained(topic, 1, "deleted"));
+    cluster.createStream(4, "alarms", "alarms/{key}");
+    topics.forEach(topic -> cluster.publishRetained(topic, 1, ""));
+    cluster.runForSeconds(2);
+    int probedNodeId =
+        (cluster.getSessionShard("d1").getLeaderId() + 1) % SessionCluster.STORAGE_NODE_COUNT;
+    cluster.getNodeProcess(probedNodeId).pause();
+    assertThat(subscribe(Subscription.of("alarms/#", 1))).isEmpty();
+
+    int catchAllId = cluster.getMetadata().getStreamByName("mqtt").id();
+    for (int index = 0; index < SessionCluster.SHARD_COUNT; index++) {
+      cluster
+          .getShard(new ShardId(catchAllId, index))
+          .applyRetainedChange(new RetainedTable.Supersession(0, Long.MAX_VALUE, topics));
+      cluster
+          .getShard(new ShardId(4, index))
+          .applyRetainedChange(
+              new RetainedTable.TombstoneCollection(
+                  0, Long.MAX_VALUE, Tombstones.hashTopics(topics), new long[0]));
+    }
+    cluster.getNodeProcess(probedNodeId).resume();
+    cluster.runForSeconds(5);
+
+    expectFailure(
+        "deleted-retained-message-reaches-scan", () -> assertThat(device.payloads).isEmpty());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.onelog.kafka.group;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.GroupClient;
@@ -102,6 +103,21 @@ class OffsetRewindTest {
     cluster.runFor(FAILOVER_TIME);
 
     assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(100);
+  }
+
+  @Test
+  void shouldDiscardOutsideCommitWhoseCloseIsDelayed() {
+    WireClient abandoned = cluster.connect(coordinatorId);
+    commitEachPartition(abandoned, 10);
+    commitEachPartition(client.getConnection(), 100);
+
+    abandoned.send(client.createCommit(20), 8);
+    cluster.runFor(Duration.ofSeconds(1));
+    abandoned.close();
+    cluster.runFor(FAILOVER_TIME);
+
+    long offset = client.fetchOffset(0).committedOffset();
+    expectFailure("late-outside-commit-lowers-offset", () -> assertThat(offset).isEqualTo(100));
   }
 
   @Test

@@ -8,6 +8,7 @@ import static io.onelog.kafka.testing.Requests.createFetch;
 import static io.onelog.kafka.testing.Requests.fetch;
 import static io.onelog.kafka.testing.Requests.getValues;
 import static io.onelog.kafka.testing.Requests.listOffset;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +18,7 @@ import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.WireClient;
 import io.onelog.replication.Replica;
 import java.time.Duration;
+import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,26 @@ class RewindDuringDeletionTest {
 
     assertThat(listOffset(reader, EARLIEST).offset()).isZero();
     assertThat(getValues(fetch(reader, 0))).containsExactly("a", "b");
+  }
+
+  @Test
+  void shouldNotServeRecordsThatTheMajorityHasDeleted() {
+    int followerId = cluster.getShard(0).replicas().getLast();
+    List<String> otherHosts =
+        cluster.getNodes().getMetadataCluster().getRunningNodes().stream()
+            .filter(node -> node.id() != followerId)
+            .map(node -> node.process().getHost().getName())
+            .toList();
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .partition(List.of(cluster.getProcess(followerId).getHost().getName()), otherHosts);
+    cluster.runFor(Duration.ofSeconds(40));
+    assertThat(listOffset(reader, EARLIEST).offset()).isEqualTo(2);
+
+    List<String> values = getValues(fetch(cluster.connect(followerId), 0));
+
+    expectFailure("isolated-node-serves-deleted-records", () -> assertThat(values).isEmpty());
   }
 
   private void rewindBeforeDeletionIsCommitted() {

@@ -5,6 +5,8 @@ import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
+import io.onelog.stream.server.retained.RetainedSource;
+import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.testkit.Simulator;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -50,6 +52,13 @@ public final class InMemoryShard {
 
   public ShardStateMachine getLeaderStateMachine() {
     return replicas.get(leaderId).getStateMachine();
+  }
+
+  /** Applies {@code change} to the retained messages of every replica. */
+  public void applyRetainedChange(RetainedTable.Change change) {
+    for (InMemoryReplica replica : replicas.values()) {
+      ((RetainedSource) replica.getStateMachine()).getRetainedTable().addChange(change);
+    }
   }
 
   public int getEntryCount() {
