@@ -30,8 +30,12 @@ public record GroupInfo(
 
   /** Returns a group that has never been saved and has no offsets. */
   public static GroupInfo createEmpty(String groupId) {
-    return new GroupInfo(
-        groupId, 0, GroupMembership.EMPTY, Map.of(), 0, GroupProtection.createProvisional(0));
+    return createWithMembership(groupId, GroupMembership.EMPTY);
+  }
+
+  /** Returns a group of version 0 without offsets. */
+  public static GroupInfo createWithMembership(String groupId, GroupMembership membership) {
+    return new GroupInfo(groupId, 0, membership, Map.of(), 0, GroupProtection.createProvisional(0));
   }
 
   public OffsetTable getOffsetTable() {

@@ -23,6 +23,15 @@ public interface MetadataClient extends MetadataView {
   /** Returns the committed consumer groups. Always empty on a node without the storage role. */
   GroupDirectory getGroups();
 
+  /**
+   * Returns the last known members of {@code groupId}. Until this boot has registered, the main
+   * loop's client returns those that the previous boot saved.
+   */
+  default GroupMembership getLastMembership(String groupId) {
+    GroupInfo group = getGroups().getGroup(groupId);
+    return group == null ? GroupMembership.EMPTY : group.membership();
+  }
+
   /** Calls {@code listener} after each change of {@link #getGroups()}. */
   void addGroupListener(Consumer<GroupDirectory> listener);
 

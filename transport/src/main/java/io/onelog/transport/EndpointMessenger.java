@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +48,7 @@ abstract sealed class EndpointMessenger implements Messenger
   private final Int2ObjectHashMap<Registration<?>> registrations = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<FrameQueue> localQueues = new Int2ObjectHashMap<>();
   private final Long2ObjectHashMap<Endpoint> knownPeers = new Long2ObjectHashMap<>();
+  private final IntHashSet connectedNodeIds = new IntHashSet();
   private final List<PeerListener> listeners = new ArrayList<>();
   private final LoopCounter localFrames;
   private final LoopCounter remoteFrames;
@@ -182,11 +184,21 @@ abstract sealed class EndpointMessenger implements Messenger
 
   /** Tells the listeners. A loss is also reported for each known endpoint of {@code nodeId}. */
   void handleLinkEvent(int nodeId, LinkEvent event) {
+    if (event == LinkEvent.CONNECTED) {
+      connectedNodeIds.add(nodeId);
+    } else if (event == LinkEvent.DISCONNECTED) {
+      connectedNodeIds.remove(nodeId);
+    }
     NavigableSet<Endpoint> peers = new TreeSet<>(List.of(Endpoint.ofNode(nodeId)));
     if (event.isLoss()) {
       knownPeers.values().stream().filter(peer -> peer.nodeId() == nodeId).forEach(peers::add);
     }
     peers.forEach(peer -> notifyListeners(peer, event));
+  }
+
+  @Override
+  public final boolean isConnected(int nodeId) {
+    return connectedNodeIds.contains(nodeId);
   }
 
   /** Returns the nodes of the endpoints that this one has sent to or received from. */

@@ -79,6 +79,12 @@ public interface Messenger {
    */
   void probeNode(int nodeId, HostPort defaultAddress);
 
+  /**
+   * Returns whether the last event of the link to {@code nodeId} was {@link
+   * PeerListener#onConnected}.
+   */
+  boolean isConnected(int nodeId);
+
   /** Returns whether {@code peer} is not connected, and refused the last attempt to connect. */
   boolean isRefusingConnections(Endpoint peer);
 

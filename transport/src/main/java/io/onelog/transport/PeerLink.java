@@ -77,9 +77,6 @@ final class PeerLink {
     }
     connection.writeFrames(pendingFrames.getView());
     pendingFrames = new WireWriter();
-    if (lane == Lane.LIVE) {
-      messenger.publishLinkEvent(this, LinkEvent.CONNECTED);
-    }
   }
 
   /**
@@ -100,6 +97,10 @@ final class PeerLink {
       removeConnection(previous, true);
     }
     offerConnection(connection);
+    // The TCP handshake alone proves nothing: the kernel of a paused process completes it too.
+    if (lane == Lane.LIVE) {
+      messenger.publishLinkEvent(this, LinkEvent.CONNECTED);
+    }
   }
 
   boolean isReceivingOn(PeerConnection connection) {

@@ -8,7 +8,7 @@ package io.onelog.transport;
  * that this endpoint has ever sent to or received from.
  */
 public interface PeerListener {
-  /** A connection on {@link Lane#LIVE} is open. */
+  /** A connection on {@link Lane#LIVE} is open, and the process of {@code peer} has sent on it. */
   default void onConnected(Endpoint peer) {}
 
   /** Messages to or from {@code peer} on {@link Lane#LIVE} may have been lost. */

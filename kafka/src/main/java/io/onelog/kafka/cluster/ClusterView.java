@@ -107,6 +107,10 @@ public final class ClusterView extends TopicDirectory {
     return messenger.isRefusingConnections(Endpoint.ofNode(nodeId));
   }
 
+  boolean isConnected(int nodeId) {
+    return messenger.isConnected(nodeId);
+  }
+
   /**
    * Returns whether the controller has been unreachable for the isolation timeout. This node cannot
    * tell whether it is the last survivor or is cut off from a majority that carries on.

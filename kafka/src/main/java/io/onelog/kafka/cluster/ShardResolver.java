@@ -96,6 +96,19 @@ public final class ShardResolver {
     if (replica != null && isFallbackLeader(shard, replica)) {
       return cluster.getNodeId();
     }
+    if (cluster.isIsolated()
+        && shard.leaderId() != cluster.getNodeId()
+        && !cluster.isConnected(shard.leaderId())) {
+      // A connected ISR member is isolated too, and so is a fallback leader.
+      for (int memberId : cluster.getMetadata().listLiveInSyncReplicas(shard)) {
+        if (cluster.isConnected(memberId)) {
+          return memberId;
+        }
+      }
+      if (shard.hasLeader() && cluster.isStopped(shard.leaderId())) {
+        return ShardInfo.NO_NODE;
+      }
+    }
     if (replica != null && isLeaderInDoubt(replica)) {
       return ShardInfo.NO_NODE;
     }

@@ -198,6 +198,7 @@ final class ClassicGroup implements CoordinatedGroup {
       return error;
     }
     Member member = requireNonNull(members.findMember(body.memberId()));
+    member.confirmId();
     Remedy remedy = member.isAwaitingJoin() ? Remedy.NONE : findRemedy(member);
     if (remedy != Remedy.NONE && state == STABLE) {
       rebalance();
@@ -359,6 +360,7 @@ final class ClassicGroup implements CoordinatedGroup {
     protocolType = attempt.body().protocolType();
     Member member = attempt.createMember(memberId);
     member.awaitJoin(attempt.callback());
+    members.getMembers().forEach(other -> other.limitSessionIfSameClient(member));
     members.addMember(member);
     rebalance();
   }
@@ -529,6 +531,7 @@ final class ClassicGroup implements CoordinatedGroup {
 
   private void sendGeneration(Member member, JoinGroupResponseData response) {
     member.renewSession(getNowNanos(), 1);
+    member.confirmId();
     member.completeJoin(response);
   }
 

@@ -119,7 +119,7 @@ final class ConsumerGroupHandler {
         && !TopicSubscription.isValidRegex(body.subscribedTopicRegex())) {
       return Errors.INVALID_REGULAR_EXPRESSION;
     }
-    Errors error = coordinator.checkReadable(body.groupId());
+    Errors error = coordinator.checkHeartbeat(body.groupId(), heartbeat.memberId());
     return error == Errors.NONE && !coordinator.hasCapacityFor(body.groupId())
         ? Errors.GROUP_MAX_SIZE_REACHED
         : error;

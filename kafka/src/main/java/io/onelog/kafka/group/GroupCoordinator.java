@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import org.agrona.collections.Hashing;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ public final class GroupCoordinator {
   private final StreamAccess access;
   private final Map<String, CoordinatedGroup> groupsById = new LinkedHashMap<>();
   private final Map<String, Redirect> redirectsByGroupId = new HashMap<>();
+  private final DeferredRedirects deferredRedirects = new DeferredRedirects();
 
   private List<Broker> candidates = List.of();
   private boolean isolated;
@@ -154,6 +156,28 @@ public final class GroupCoordinator {
     return isCoordinator(groupId) ? Errors.NONE : Errors.NOT_COORDINATOR;
   }
 
+  /** Checks that this node may answer a heartbeat, which an unregistered boot may do too. */
+  Errors checkHeartbeat(String groupId, String memberId) {
+    if (isolated && deferredRedirects.pollRedirect(groupId, memberId)) {
+      return Errors.COORDINATOR_NOT_AVAILABLE;
+    }
+    return isolated ? Errors.NONE : checkReadable(groupId);
+  }
+
+  /**
+   * Like {@link #checkWritable}, but keeps a member on an isolated node. See {@link
+   * DeferredRedirects}.
+   */
+  Errors checkCommit(OffsetCommitRequestData body) {
+    if (isolated
+        && body.generationIdOrMemberEpoch() >= 0
+        && loadGroup(body.groupId()).checkCommit(body) == Errors.NONE) {
+      deferredRedirects.requestRedirect(body.groupId(), body.memberId());
+      return Errors.COORDINATOR_LOAD_IN_PROGRESS;
+    }
+    return checkWritable(body.groupId());
+  }
+
   /** Checks that this node may change the group. */
   Errors checkWritable(String groupId) {
     if (isolated) {
@@ -234,7 +258,9 @@ public final class GroupCoordinator {
 
   private GroupInfo getSavedGroup(String groupId) {
     GroupInfo saved = cluster.getClient().getGroups().getGroup(groupId);
-    return saved == null ? GroupInfo.createEmpty(groupId) : saved;
+    return saved == null
+        ? GroupInfo.createWithMembership(groupId, cluster.getClient().getLastMembership(groupId))
+        : saved;
   }
 
   /** Returns the group, or null if it does not exist. This node must be its coordinator. */
@@ -267,6 +293,7 @@ public final class GroupCoordinator {
     if (isolated != wasIsolated || !candidates.equals(previous)) {
 
       redirectsByGroupId.clear();
+      deferredRedirects.clear();
       unloadGroups((groupId, _) -> isolated != wasIsolated || !isCoordinator(groupId));
     }
   }

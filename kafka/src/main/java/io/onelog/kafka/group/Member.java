@@ -47,6 +47,10 @@ final class Member {
   private byte[] assignment = NO_BYTES;
   private MemberPositions positions = new MemberPositions(0);
   private long sessionDeadlineNanos;
+
+  /** One session timeout after a takeover, until the member sends a heartbeat or joins. */
+  private long takeoverDeadlineNanos = Long.MAX_VALUE;
+
   private @Nullable Consumer<JoinGroupResponseData> pendingJoin;
   private @Nullable Consumer<SyncGroupResponseData> pendingSync;
 
@@ -163,7 +167,23 @@ final class Member {
 
   /** Keeps the session for {@code timeoutCount} session timeouts from {@code nowNanos}. */
   void renewSession(long nowNanos, int timeoutCount) {
-    sessionDeadlineNanos = nowNanos + timeoutCount * Duration.ofMillis(sessionTimeoutMs).toNanos();
+    long timeoutNanos = Duration.ofMillis(sessionTimeoutMs).toNanos();
+    sessionDeadlineNanos = nowNanos + timeoutCount * timeoutNanos;
+    if (timeoutCount > 1) {
+      takeoverDeadlineNanos = nowNanos + timeoutNanos;
+    }
+  }
+
+  /** Records that the client still uses this id. A commit may be a retry under an abandoned id. */
+  void confirmId() {
+    takeoverDeadlineNanos = Long.MAX_VALUE;
+  }
+
+  /** Limits an unconfirmed id to one timeout if {@code joiner} may be the same client. */
+  void limitSessionIfSameClient(Member joiner) {
+    if (clientId.equals(joiner.clientId) && clientHost.equals(joiner.clientHost)) {
+      sessionDeadlineNanos = Math.min(sessionDeadlineNanos, takeoverDeadlineNanos);
+    }
   }
 
   /** A member that waits for a response cannot send heartbeats, so its session does not expire. */

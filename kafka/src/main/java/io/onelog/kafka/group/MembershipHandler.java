@@ -142,7 +142,7 @@ final class MembershipHandler {
   }
 
   private void handleHeartbeat(KafkaRequest request, HeartbeatRequestData body) {
-    Errors error = coordinator.checkReadable(body.groupId());
+    Errors error = coordinator.checkHeartbeat(body.groupId(), body.memberId());
     if (error == Errors.NONE) {
       error =
           coordinator.maskUnprovenError(
@@ -153,6 +153,8 @@ final class MembershipHandler {
     if (error == Errors.REBALANCE_IN_PROGRESS && coordinator.isIsolated()) {
       // No rebalance can complete here, so the member goes on reading its saved assignment.
       error = Errors.NONE;
+    } else if (error == Errors.COORDINATOR_NOT_AVAILABLE) {
+      coordinator.recordRefusal(body.groupId());
     }
     request.respond(new HeartbeatResponseData().setErrorCode(errors.recordError(error)));
   }

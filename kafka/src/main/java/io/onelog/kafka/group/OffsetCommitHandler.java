@@ -138,7 +138,7 @@ final class OffsetCommitHandler {
       OffsetCommitRequestData body,
       StalePositionCheck positions,
       Consumer<Errors> callback) {
-    Errors error = coordinator.checkWritable(body.groupId());
+    Errors error = coordinator.checkCommit(body);
     if (error == Errors.NONE) {
       error =
           coordinator.maskUnprovenError(coordinator.loadGroup(body.groupId()).checkCommit(body));
@@ -163,14 +163,15 @@ final class OffsetCommitHandler {
                 handleSupersededCommit(request, body, result.message());
               } else if (result.isOk() && cluster.containsDeletedShard(offsets.keySet())) {
                 // Those offsets are not stored. The client's retry resolves the topic names again.
-                callback.accept(selectRetriableError(body.groupId()));
+                callback.accept(selectRetriableError(body));
               } else {
-                callback.accept(toError(result, body.groupId(), group));
+                callback.accept(toError(result, body, group));
               }
             });
   }
 
-  private Errors toError(CommandResult result, String groupId, CoordinatedGroup group) {
+  private Errors toError(
+      CommandResult result, OffsetCommitRequestData body, CoordinatedGroup group) {
     return switch (result.status()) {
       case OK -> Errors.NONE;
       // The epoch of a consumer group may rise without affecting the member, which should retry.
@@ -180,17 +181,17 @@ final class OffsetCommitHandler {
               : Errors.COORDINATOR_LOAD_IN_PROGRESS;
       case INVALID_NAME -> Errors.INVALID_GROUP_ID;
       case LIMIT_EXCEEDED -> Errors.INVALID_COMMIT_OFFSET_SIZE;
-      default -> selectRetriableError(groupId);
+      default -> selectRetriableError(body);
     };
   }
 
   /**
-   * Makes the client retry on the same connection while this node coordinates {@code groupId}. The
-   * other errors start a FindCoordinator, which may go to an unresponsive node and suspend the
-   * member's heartbeats for longer than its session timeout.
+   * Makes the client retry on the same connection while this node coordinates the group. The other
+   * errors start a FindCoordinator, which may go to an unresponsive node and suspend the member's
+   * heartbeats for longer than its session timeout.
    */
-  private Errors selectRetriableError(String groupId) {
-    Errors error = coordinator.checkWritable(groupId);
+  private Errors selectRetriableError(OffsetCommitRequestData body) {
+    Errors error = coordinator.checkCommit(body);
     return error == Errors.NONE ? Errors.COORDINATOR_LOAD_IN_PROGRESS : error;
   }
 }

@@ -86,8 +86,9 @@ class ReadsAfterRestartTest {
     assertError(
         produce(survivor, 0, createBatch("refused")).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
     assertError(member.fetchOffset(0).errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
-    assertThat(member.commitOffset(2)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
-    assertThat(member.heartbeat()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    assertThat(member.heartbeat()).isEqualTo(Errors.NONE);
+    assertThat(member.commitOffset(2)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertError(member.join().errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
     ListGroupsResponseData groups = survivor.call(new ListGroupsRequestData(), 4);
     assertError(groups.errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
   }

@@ -19,6 +19,7 @@ import static io.onelog.kafka.testing.Requests.getQuery;
 import static io.onelog.kafka.testing.Requests.getValues;
 import static io.onelog.kafka.testing.Requests.listOffset;
 import static io.onelog.kafka.testing.Requests.produce;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.GroupClient;
@@ -165,7 +166,7 @@ class ReadsWithoutQuorumTest {
     assertThat(member.heartbeatFor(GroupClient.SESSION_TIMEOUT.multipliedBy(3)))
         .isEqualTo(Errors.NONE);
     assertError(member.fetchOffset(0).errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
-    assertThat(member.commitOffset(2)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    assertThat(member.commitOffset(2)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertError(member.join().errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
     member.setGeneration(member.getGeneration() + 1);
     assertThat(member.heartbeat()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
@@ -272,6 +273,22 @@ class ReadsWithoutQuorumTest {
   }
 
   @Test
+  void shouldReportNoStaleEndDuringSequentialRead() {
+    WireClient isolated = cluster.connectToLeader(0);
+    FetchRequestData request = createFetch(0, 100);
+    request.setTopics(
+        List.of(
+            request.topics().getFirst(), createFetchOfOtherTopic(isolated).topics().getFirst()));
+    assertThat(fetch(isolated, request).highWatermark()).isZero();
+    commitWithoutLeader(0, () -> fetch(isolated, request));
+
+    long highWatermark = fetch(isolated, request).highWatermark();
+
+    expectFailure(
+        "cut-off-leader-reports-stale-end", () -> assertThat(highWatermark).isEqualTo(-1));
+  }
+
+  @Test
   void shouldNotReconfirmIdlePartitionDuringSequentialRead() {
     WireClient client = cluster.connectToLeader(0);
     FetchRequestData request = createFetch(0, 100);
@@ -303,7 +320,13 @@ class ReadsWithoutQuorumTest {
 
     for (Runnable request :
         List.<Runnable>of(
-            member::join, () -> member.commitOffset(2), () -> member.fetchOffset(0))) {
+            member::join,
+            () -> {
+              member.commitOffset(2);
+              member.heartbeat();
+            },
+            () -> new GroupClient(cluster, null, cluster.connect(survivorId)).commitOffset(2),
+            () -> member.fetchOffset(0))) {
       request.run();
 
       int otherId = GroupClient.findCoordinator(cluster, survivorId);
@@ -367,10 +390,15 @@ class ReadsWithoutQuorumTest {
   }
 
   private void commitWithoutLeader(int partition) {
+    commitWithoutLeader(partition, () -> {});
+  }
+
+  private void commitWithoutLeader(int partition, Runnable beforeAttempt) {
     List<Integer> majorityIds = isolateLeader(cluster.getShard(partition));
     for (int attempt = 0; ; attempt++) {
       assertThat(attempt).isLessThan(500);
       cluster.runFor(Duration.ofMillis(20));
+      beforeAttempt.run();
       WireClient producer = cluster.connect(majorityIds.get(attempt % majorityIds.size()));
       if (produce(producer, partition, createBatch("new")).errorCode() == Errors.NONE.code()) {
         break;

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -37,6 +38,7 @@ class ConsumerProtocolTest {
   private static final int REBALANCE_TIMEOUT_MS = 10_000;
 
   private final KafkaCluster cluster = new KafkaCluster();
+  private final Uuid topicId = ClusterView.getTopicId(cluster.getStream());
   private final Client first = new Client("first", null);
   private final Client second = new Client("second", null);
   private int coordinatorId = GroupClient.findCoordinator(cluster, 0);
@@ -60,7 +62,7 @@ class ConsumerProtocolTest {
       request.setTopicPartitions(
           List.of(
               new ConsumerGroupHeartbeatRequestData.TopicPartitions()
-                  .setTopicId(ClusterView.getTopicId(cluster.getStream()))
+                  .setTopicId(topicId)
                   .setPartitions(partitions)));
       ConsumerGroupHeartbeatResponseData response = callCoordinator(request, 1);
       if (response.errorCode() == 0) {
@@ -197,10 +199,16 @@ class ConsumerProtocolTest {
     assertThat(second.sendHeartbeat()).isEqualTo(Errors.GROUP_ID_NOT_FOUND);
   }
 
-  @Test
-  void shouldConfirmMembershipWithoutQuorum() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldConfirmMembershipWithoutQuorum(boolean restartsSurvivor) {
     first.sendHeartbeat();
     cluster.crashAllExcept(coordinatorId);
+    if (restartsSurvivor) {
+      cluster.crashNode(coordinatorId);
+      cluster.restartNode(coordinatorId);
+      cluster.runFor(Duration.ofSeconds(5));
+    }
 
     assertThat(first.sendHeartbeat()).isEqualTo(Errors.NONE);
     assertThat(second.sendHeartbeat()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);

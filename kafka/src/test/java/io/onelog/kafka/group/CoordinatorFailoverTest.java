@@ -165,6 +165,23 @@ class CoordinatorFailoverTest {
   }
 
   @Test
+  void shouldAwaitFormerIdOfRejoiningClientForOneSessionTimeout() {
+    replaceCoordinator(second);
+    assertThat(second.heartbeatFor(SESSION_TIMEOUT)).isEqualTo(Errors.NONE);
+    // librdkafka first retries the commits that it queued under the former id.
+    first.connectVia(otherId);
+    assertThat(first.commitOffset(43)).isEqualTo(Errors.NONE);
+    GroupClient rejoined = new GroupClient(cluster, null, cluster.connect(otherId));
+    rejoined.connectVia(otherId);
+
+    rejoined.startJoin();
+    var join = second.getConnection().send(second.createJoin(), 9);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(join.isDone()).isTrue();
+  }
+
+  @Test
   void shouldRecoverFromFailoverDuringRebalance() {
     first.startJoin();
     second.join();

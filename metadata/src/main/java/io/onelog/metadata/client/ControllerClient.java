@@ -12,6 +12,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.GroupDirectory;
+import io.onelog.metadata.GroupMembership;
 import io.onelog.metadata.LogEnd;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataConfig;
@@ -38,6 +39,7 @@ import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,7 @@ public final class ControllerClient implements MetadataClient {
   private ClusterMetadata received = ClusterMetadata.EMPTY;
 
   private GroupDirectory groups = GroupDirectory.EMPTY;
+  private Map<String, GroupMembership> savedMemberships = Map.of();
   private @Nullable UpdateAssembler assembler;
   private long clusterId;
   private long version;
@@ -187,6 +190,18 @@ public final class ControllerClient implements MetadataClient {
   @Override
   public GroupDirectory getGroups() {
     return isRegistered() ? groups : GroupDirectory.EMPTY;
+  }
+
+  @Override
+  public GroupMembership getLastMembership(String groupId) {
+    return isRegistered()
+        ? MetadataClient.super.getLastMembership(groupId)
+        : savedMemberships.getOrDefault(groupId, GroupMembership.EMPTY);
+  }
+
+  /** Sets the memberships, by group id, that the previous boot saved. */
+  public void setSavedMemberships(Map<String, GroupMembership> memberships) {
+    savedMemberships = memberships;
   }
 
   @Override

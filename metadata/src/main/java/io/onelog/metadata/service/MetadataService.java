@@ -97,6 +97,10 @@ public final class MetadataService {
     if (controller != null) {
       environment.loop().schedulePeriodic(config.heartbeatInterval(), this::retireVoterIfRemoved);
     }
+    if (savedImage != null) {
+      new SavedMemberships(environment.loop(), config, client, requireNonNull(fileSystem))
+          .start(savedImage.getView());
+    }
   }
 
   /** Returns the client. It may be used before {@link #start}. */
