@@ -1,14 +1,18 @@
 package io.onelog.server.api;
 
+import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.clock.ClockState;
 import io.onelog.server.admin.QueryResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +69,7 @@ public record Health(
     for (Problem finding : retention.listFindings()) {
       (finding.severity() == Status.HEALTHY ? warnings : problems).add(finding);
     }
+    checkVoterRacks(snapshot.getMetadata(), warnings);
     problems.sort(Comparator.comparing(Problem::severity).reversed());
     return new Health(
         problems.isEmpty() ? Status.HEALTHY : problems.getFirst().severity(),
@@ -137,6 +142,30 @@ public record Health(
           "nodes_without_controller",
           "cannot reach the controller",
           selectReports(snapshot, report -> !report.isControllerReachable()));
+    }
+  }
+
+  /** Finds each rack without which the voters have no majority, unless it is the only rack. */
+  private static void checkVoterRacks(ClusterMetadata metadata, List<Problem> warnings) {
+    Map<String, Set<Integer>> nodeIdsByRack = new TreeMap<>();
+    metadata
+        .getNodes()
+        .forEach(
+            node ->
+                nodeIdsByRack
+                    .computeIfAbsent(node.descriptor().rack(), _ -> new HashSet<>())
+                    .add(node.id()));
+    nodeIdsByRack.remove("");
+    if (nodeIdsByRack.size() > 1) {
+      nodeIdsByRack
+          .values()
+          .removeIf(ids -> metadata.getMembership().voters().isQuorum(id -> !ids.contains(id)));
+      addProblem(
+          warnings,
+          Status.HEALTHY,
+          "voters_share_rack",
+          "the controller would lose its majority with rack",
+          List.copyOf(nodeIdsByRack.keySet()));
     }
   }
 

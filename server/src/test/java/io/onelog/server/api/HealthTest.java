@@ -1,0 +1,43 @@
+package io.onelog.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.HostPort;
+import io.onelog.metadata.DiskStatus;
+import io.onelog.metadata.NodeDescriptor;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.VoterSet;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HealthTest {
+  @ParameterizedTest
+  @CsvSource({"a, a, b, true", "a, b, c, false", "a, a, a, false", "'', '', '', false"})
+  void shouldNameRackThatHoldsMajorityOfVoters(
+      String rack0, String rack1, String rack2, boolean expected) {
+    HostPort address = new HostPort("host", 1);
+    VoterSet voters = VoterSet.createConfigured(Map.of(0, address, 1, address, 2, address));
+    var builder = new ClusterMetadataBuilder();
+    List<String> racks = List.of(rack0, rack1, rack2);
+    for (int id = 0; id < racks.size(); id++) {
+      var node =
+          new NodeDescriptor(
+              id, List.of(NodeRole.CONTROLLER), racks.get(id), address, null, null, null);
+      builder.putNode(new NodeInfo(node, 1, true));
+    }
+    builder.updateMembership(membership -> membership.withVoters(voters));
+
+    Health health =
+        Health.evaluateSnapshot(
+            new ClusterSnapshot(0, true, DiskStatus.EMPTY, builder.build(), Map.of()));
+
+    assertThat(
+            health.warnings().stream()
+                .anyMatch(warning -> warning.code().equals("voters_share_rack")))
+        .isEqualTo(expected);
+  }
+}
