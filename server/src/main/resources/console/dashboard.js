@@ -26,7 +26,10 @@ export function renderDashboard(overview) {
   const { health, nodes } = overview;
   const rates = computeRates(previousOverview ?? overview, overview);
   previousOverview = overview;
-  const sumGauges = (/** @type {GaugeName} */ name) => nodes.reduce((sum, node) => sum + (node.load?.[name] ?? 0), 0);
+  const sumGauges = (/** @type {GaugeName} */ name) =>
+    nodes.some((node) => node.state === "unreachable")
+      ? null
+      : nodes.reduce((sum, node) => sum + (node.load?.[name] ?? 0), 0);
   const lags = overview.groups?.groups.map((group) => group.lag) ?? [null];
   const greatestLag = lags.reduce((max, lag) => (max === null || lag === null ? null : Math.max(max, lag)), 0);
 

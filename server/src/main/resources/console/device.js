@@ -1,7 +1,7 @@
 // The lookup of one device's session.
 
 import { fetchSession } from "./api.js";
-import { createCode, createElement, createPill, createTable, getElement, getInput } from "./dom.js";
+import { createCode, createElement, createPill, createTable, getInput, updateElement } from "./dom.js";
 import { UNKNOWN, formatCount, formatDuration, formatTime } from "./format.js";
 
 const MAX_PAYLOAD_CHARACTERS = 200;
@@ -9,13 +9,34 @@ const MAX_PAYLOAD_CHARACTERS = 200;
 /** Numbers the lookups, so that a slow answer does not replace a later one. */
 let lookupCount = 0;
 
-export async function lookUpDevice() {
+/** @type {string | null} The client id to refresh; null while a lookup runs. */
+let shownClientId = null;
+
+export function lookUpDevice() {
+  return showDevice(getInput("client-id").value);
+}
+
+export function refreshDevice() {
+  if (shownClientId !== null) {
+    void showDevice(shownClientId);
+  }
+}
+
+export function forgetDevice() {
+  shownClientId = null;
+  lookupCount++;
+}
+
+/** @param {string} clientId */
+async function showDevice(clientId) {
+  shownClientId = null;
   const lookupNumber = ++lookupCount;
-  const content = await fetchSession(getInput("client-id").value).then(describeSession, (error) => [
+  const content = await fetchSession(clientId).then(describeSession, (error) => [
     createElement("p", "error", error.message),
   ]);
   if (lookupNumber === lookupCount) {
-    getElement("device").replaceChildren(...content);
+    shownClientId = clientId;
+    updateElement("device", ...content);
   }
 }
 

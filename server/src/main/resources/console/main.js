@@ -2,10 +2,13 @@
 
 import { ApiError, fetchOverview, forgetLogin, hasLogin, logIn, logOut } from "./api.js";
 import { renderDashboard } from "./dashboard.js";
-import { lookUpDevice } from "./device.js";
+import { forgetDevice, lookUpDevice, refreshDevice } from "./device.js";
 import { createPill, getElement, getInput } from "./dom.js";
 
 const POLL_INTERVAL_MS = 2000;
+
+/** Longer than a node waits for the reports of the others. */
+const STALE_AFTER_MS = 4000;
 
 /** @param {unknown} error */
 function getMessage(error) {
@@ -31,6 +34,7 @@ function showConnectionError(message) {
 /** @param {string} message */
 function showLogin(message) {
   forgetLogin();
+  forgetDevice();
   showView("login");
   showConnectionError(null);
   ["health", "cluster-name", "device"].forEach((id) => getElement(id).replaceChildren());
@@ -38,23 +42,32 @@ function showLogin(message) {
   getInput("user-name").focus();
 }
 
+/** @param {string} reason */
+function showStale(reason) {
+  getElement("health").replaceChildren(createPill("unknown"));
+  document.title = "Onelog";
+  showConnectionError(`${reason}. The figures are out of date; retrying.`);
+}
+
 /** Repeats until a login is needed. A hidden tab sends nothing. */
 async function pollOverview() {
+  const staleTimer = setTimeout(() => showStale("the node is slow to answer"), STALE_AFTER_MS);
   try {
     if (!document.hidden) {
       const overview = await fetchOverview();
       showView("dashboard");
       showConnectionError(null);
       renderDashboard(overview);
+      refreshDevice();
     }
   } catch (error) {
     if (error instanceof ApiError && (error.status === 401 || (error.status === 403 && hasLogin()))) {
       showLogin(hasLogin() ? error.message : "");
       return;
     }
-    getElement("health").replaceChildren(createPill("unknown"));
-    document.title = "Onelog";
-    showConnectionError(`${getMessage(error)}. The figures are out of date; retrying.`);
+    showStale(getMessage(error));
+  } finally {
+    clearTimeout(staleTimer);
   }
   setTimeout(pollOverview, POLL_INTERVAL_MS);
 }

@@ -63,6 +63,25 @@ async function checkMarkupStaysText(page) {
 }
 
 /** @param {Page} page */
+async function checkStaleFigures(page) {
+  await page.waitForRequest((request) => request.url().includes("/v1/sessions/"));
+
+  await page.route("**/v1/overview", async (route) => {
+    const overview = await (await route.fetch()).json();
+    Object.assign(overview.nodes[1], { state: "unreachable", load: null });
+    await route.fulfill({ json: overview });
+  });
+  await page.locator(".tile", { hasText: "Connected devices" }).locator("strong", { hasNotText: /[0-9]/ }).waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+
+  // The request gets no response, as from a node that hangs.
+  await page.route("**/v1/overview", () => {}, { times: 1 });
+  await page.getByText("is slow to answer").waitFor();
+  await page.locator("#health .unknown").waitFor();
+  await page.locator("#health .healthy").waitFor();
+}
+
+/** @param {Page} page */
 async function browseConsole(page) {
   /** @type {string[]} */
   const problems = [];
@@ -74,6 +93,7 @@ async function browseConsole(page) {
   await checkLogin(page);
   await checkFigures(page);
   await checkMarkupStaysText(page);
+  await checkStaleFigures(page);
   await page.evaluate("scrollTo(0, 0)");
   await page.screenshot({ path: `${outputDirectory}/healthy.png`, fullPage: true });
 
