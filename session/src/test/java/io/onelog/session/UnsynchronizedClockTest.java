@@ -1,6 +1,7 @@
 package io.onelog.session;
 
 import static io.onelog.session.testing.SessionCluster.createMessage;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.time.Calibration;
@@ -8,6 +9,7 @@ import io.onelog.core.time.ClusterClock;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,6 +68,20 @@ class UnsynchronizedClockTest {
     cluster.runForSeconds(20);
     assertThat(cluster.getStreams().getPublishedWills()).hasSize(1);
     assertThat(device.connect(0).session.sessionPresent()).isTrue();
+  }
+
+  @Test
+  void shouldNotExpireSessionWhenAgreedTimeStepsForward() {
+    device.expirySeconds = 60;
+    device.connect(0).disconnect();
+    long stepMillis = Duration.ofDays(1).toMillis();
+
+    clock.setCalibration(
+        new Calibration(trueOffsetMillis + stepMillis, 0, 0, 0, Long.MAX_VALUE, 0, true, false));
+    cluster.runForSeconds(10);
+
+    long expiredCount = cluster.getCount("onelog.session.expired");
+    expectFailure("forward-clock-step-expires-early", () -> assertThat(expiredCount).isZero());
   }
 
   private void chooseWrongClock(long errorMillis) {

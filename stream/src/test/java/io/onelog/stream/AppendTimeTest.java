@@ -1,5 +1,6 @@
 package io.onelog.stream;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -66,20 +67,35 @@ class AppendTimeTest {
     }
   }
 
+  @Test
+  void shouldNotAcknowledgeCommandThatHasExpiredOnArrival() {
+    Header[] headers = {new RecordHeader("mqtt.message-expiry", "900".getBytes(UTF_8))};
+    SimpleRecord command =
+        new SimpleRecord(clock.getTimeMillis() - HOUR_MILLIS, new byte[1], new byte[1], headers);
+
+    ProduceError error = produceRecords(command);
+
+    expectFailure(
+        "slow-producer-clock-expires-commands",
+        () -> assertThat(error).isNotEqualTo(ProduceError.NONE));
+  }
+
   private static SimpleRecord createRecord(String key, long timestamp) {
     Header[] headers = {new RecordHeader("mqtt.retain", "1".getBytes(UTF_8))};
     return new SimpleRecord(timestamp, key.getBytes(UTF_8), new byte[1], headers);
   }
 
   private void produceRetained(SimpleRecord... records) {
+    assertThat(produceRecords(records)).isEqualTo(ProduceError.NONE);
+  }
+
+  private ProduceError produceRecords(SimpleRecord... records) {
     ByteBuffer batch = KafkaBatches.createBatch(Compression.NONE, records);
-    ProduceError error =
-        cluster.waitForResult(
-            done ->
-                cluster
-                    .getService(leaderId)
-                    .produce(cluster.shard, batch, result -> done.accept(result.error())));
-    assertThat(error).isEqualTo(ProduceError.NONE);
+    return cluster.waitForResult(
+        done ->
+            cluster
+                .getService(leaderId)
+                .produce(cluster.shard, batch, result -> done.accept(result.error())));
   }
 
   private long getPublishTime(long offset) {

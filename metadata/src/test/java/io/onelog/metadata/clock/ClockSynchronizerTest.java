@@ -1,5 +1,6 @@
 package io.onelog.metadata.clock;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -210,6 +211,52 @@ class ClockSynchronizerTest {
     simulator.runFor(Duration.ofSeconds(10));
 
     assertStates(ClockState.UNSYNCHRONIZED);
+  }
+
+  @Test
+  void shouldNotPreferRebootedClockThatIsBehindByItsPreviousUptime() {
+    simulator.runFor(Duration.ofMinutes(10));
+    Duration uptime = Duration.ofNanos(simulator.getNowNanos());
+
+    long errorMillis = restartTwoSourcesAfterPowerLoss(uptime.negated());
+
+    expectFailure(
+        "rebooted-slow-clock-trusted",
+        () -> assertThat(errorMillis).isGreaterThan(-MAX_ERROR_MILLIS));
+  }
+
+  @Test
+  void shouldNotStampByOneClockThatIsAheadAfterPowerLoss() {
+    long errorMillis = restartTwoSourcesAfterPowerLoss(Duration.ofDays(40));
+
+    expectFailure(
+        "fast-clock-stamps-after-restart",
+        () -> assertThat(errorMillis).isLessThan(MAX_ERROR_MILLIS));
+  }
+
+  @Test
+  void shouldNotStampEarlyAfterSuspensionOfHost() {
+    nodes[GATEWAY_ID].process().pause();
+    getHost(GATEWAY_ID).setClockRate(0);
+    simulator.runFor(Duration.ofMinutes(10));
+    getHost(GATEWAY_ID).setClockRate(1);
+    nodes[GATEWAY_ID].process().resume();
+
+    long errorMillis = getClock(GATEWAY_ID).getTimeMillis() - getHost(0).getTrueTimeMillis();
+
+    expectFailure(
+        "resumed-host-stamps-early",
+        () -> assertThat(errorMillis).isGreaterThan(-MAX_ERROR_MILLIS));
+  }
+
+  /** Returns the error of cluster time once node 0's clock has moved by {@code step}. */
+  private long restartTwoSourcesAfterPowerLoss(Duration step) {
+    NODE_IDS.forEach(id -> getHost(id).losePower());
+    simulator.runFor(Duration.ofDays(1));
+    getHost(0).adjustClock(step);
+    List.of(0, 1).forEach(this::startNode);
+    simulator.runFor(Duration.ofSeconds(2));
+    return getClock(1).getTimeMillis() - getHost(1).getTrueTimeMillis();
   }
 
   private void startNode(int nodeId) {

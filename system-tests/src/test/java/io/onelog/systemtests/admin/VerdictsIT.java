@@ -1,6 +1,8 @@
 package io.onelog.systemtests.admin;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.onelog.systemtests.client.KafkaClients;
@@ -116,6 +118,27 @@ class VerdictsIT {
 
     assertThat(cli.runCommand(1, "server", "--config", file.toString()).errors())
         .contains("cannot resolve host");
+  }
+
+  @Test
+  void shouldLetOnlyOnePodPassPreStopHook() throws Exception {
+    await().atMost(LocalCluster.TIMEOUT).until(() -> runPreStopHook(0) == 0);
+
+    int exitCode = runPreStopHook(1);
+
+    expectFailure("two-pods-pass-pre-stop", () -> assertThat(exitCode).isNotZero());
+  }
+
+  private static int runPreStopHook(int nodeId) throws Exception {
+    Path hook =
+        Path.of(System.getProperty("basedir"))
+            .resolveSibling("deploy/helm/onelog/files/wait-until-stoppable.sh");
+    try (Program program =
+        new Program(
+            "timeout 40 bash %s http://%s localhost"
+                .formatted(hook, CLUSTER.getNode(nodeId).getHttpAddress()))) {
+      return program.awaitExit().exitCode();
+    }
   }
 
   private Program.Result publishBytes(String variables, String key, String printfFormat)
