@@ -130,13 +130,13 @@ class AccessAdministrationIT {
     node.kill();
     node.restart();
     awaitStatus(lostLogin, 200);
-    assertThat(fetchStatus(access.getAdminLogin(), "GET", "/v1/users")).isEqualTo(401);
+    assertThat(fetchFinalStatus(access.getAdminLogin())).isEqualTo(401);
 
     node.kill();
     node.setCommandPrefix(List.of("env", "ONELOG_SECURITY_RESET_ADMIN_PASSWORD=true"));
     node.restart();
     awaitStatus(access.getAdminLogin(), 200);
-    assertThat(fetchStatus(lostLogin, "GET", "/v1/users")).isEqualTo(401);
+    assertThat(fetchFinalStatus(lostLogin)).isEqualTo(401);
     assertThat(fetchStatus(formatLogin("operator"), "GET", "/v1/cluster")).isEqualTo(200);
     access.awaitPropagation();
   }
@@ -253,6 +253,13 @@ class AccessAdministrationIT {
   private static int fetchStatus(String login, String method, String path)
       throws IOException, InterruptedException {
     return access.sendRequest(CLUSTER.getNode(1), login, method, path, null).statusCode();
+  }
+
+  /** Until a restarted node reaches the controller, it refuses a login with the retriable 503. */
+  private static int fetchFinalStatus(String login) {
+    return await()
+        .atMost(LocalCluster.TIMEOUT)
+        .until(() -> fetchStatus(login, "GET", "/v1/users"), status -> status != 503);
   }
 
   private static void awaitStatus(String login, int expected) {
