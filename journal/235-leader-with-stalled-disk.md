@@ -9,4 +9,5 @@ records.
 the disk with its peers', so a cluster whose disks are all slow keeps its leaders. We did not use the 1 s of a blocked commit, because
 writes continue meanwhile and a busy disk would often exceed it.
 
-**Test.** `LeaderProgressTest`. The tester's script now reads every record 18 s into the stall; it writes only every 15 s.
+**Test.** `LeaderProgressTest`, also for a disk that is only slow.
+The tester's script now reads every record 18 s into the stall; it writes only every 15 s.

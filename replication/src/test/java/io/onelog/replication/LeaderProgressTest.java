@@ -42,6 +42,16 @@ class LeaderProgressTest {
     assertFollowerServesColdRecords();
   }
 
+  /** The disk completes every operation, but its checkpoints limit the rate of writes. */
+  @Test
+  void shouldMoveLeadershipOffDiskThatThrottlesWrites() {
+    setDiskLatency(leaderId, Duration.ofMillis(300));
+
+    cluster.writeBatches(5000);
+
+    assertThat(cluster.getLeaderId()).isIn(followerIds);
+  }
+
   @Test
   void shouldKeepLeadingWhenEveryDiskIsSlow() {
     cluster.getShard().replicas().forEach(id -> setDiskLatency(id, Duration.ofMillis(400)));

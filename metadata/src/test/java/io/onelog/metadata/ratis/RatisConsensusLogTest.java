@@ -12,7 +12,9 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -58,13 +60,23 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
     commitEntries(1);
     waitForConvergence();
     stopVoter(2);
-    Path segment = listFiles(1, "log_inprogress_").getFirst();
-    byte[] olderSegment = Files.readAllBytes(segment);
+    stopVoter(1);
+    Map<Path, byte[]> olderSegments = new TreeMap<>();
+    for (Path segment : listFiles(1, "log_")) {
+      olderSegments.put(segment, Files.readAllBytes(segment));
+    }
+    startVoter(1, 11, 0);
     commitEntries(2);
     waitForConvergence();
     TestVoter.State heldState = stopVoter(0).state;
     stopVoter(1);
-    Files.write(segment, olderSegment);
+    // Each election in between has started another segment.
+    for (Path segment : listFiles(1, "log_")) {
+      Files.delete(segment);
+    }
+    for (Map.Entry<Path, byte[]> segment : olderSegments.entrySet()) {
+      Files.write(segment.getKey(), segment.getValue());
+    }
     startVoter(1, 11, 0);
     startVoter(2, 12, 0);
     commitEntries(1);
