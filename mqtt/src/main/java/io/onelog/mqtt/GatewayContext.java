@@ -25,6 +25,7 @@ final class GatewayContext {
   final ControlDecoder controlDecoder;
   final PacketEncoder encoder = new PacketEncoder();
   final ConnectionTable connections = new ConnectionTable();
+  final ClosedPublishers closedPublishers = new ClosedPublishers();
   final CongestionMonitor congestion = new CongestionMonitor();
   final BufferBudget bufferBudget;
   final ConnectSequencer sequencer;

@@ -150,6 +150,10 @@ final class InboundPublisher implements PublishListener {
             && context.loop.getMonotonicNanos() - waitStartNanos < RESENDABLE_WRITE_WAIT_NANOS);
   }
 
+  boolean hasWritesInFlight() {
+    return pendingQos0Count + pendingWriteCount > 0;
+  }
+
   void resumePublishes() {
     if (isWaitingForPredecessors) {
       isWaitingForPredecessors = false;

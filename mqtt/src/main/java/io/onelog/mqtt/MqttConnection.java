@@ -541,6 +541,7 @@ final class MqttConnection implements ConnectionHandler {
     }
     if (previousState == State.ESTABLISHED) {
       saveRateUsage();
+      context.closedPublishers.addPublisher(requireNonNull(clientId), requireNonNull(publisher));
     }
     if (deferred != null) {
       context.capacityWaiters.cancel(this);

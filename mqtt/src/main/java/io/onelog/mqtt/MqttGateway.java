@@ -87,9 +87,13 @@ public final class MqttGateway {
     listeners.add(network.listen(address, socketLayer, acceptor));
   }
 
-  /** Closes every connection of {@code clientId}, whose device has been revoked or deleted. */
-  public void revokeConnections(String clientId) {
+  /**
+   * Closes every connection of {@code clientId}, whose device has been revoked or deleted. Returns
+   * false while a write of one of its connections may still be committed.
+   */
+  public boolean revokeConnections(String clientId) {
     context.connections.getConnections().forEach(connection -> connection.revokeLogin(clientId));
+    return !context.closedPublishers.hasWritesInFlight(clientId);
   }
 
   public int getConnectionCount() {
@@ -122,6 +126,7 @@ public final class MqttGateway {
 
   private void sweep() {
     context.metrics.reportPublishes();
+    context.closedPublishers.removeFinishedPublishers();
     context.pauseDetector.check();
     context.connections.sweep(context.loop.getMonotonicNanos());
     context.bufferBudget.enforceLimit();

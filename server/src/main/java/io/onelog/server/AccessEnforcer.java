@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,7 @@ public final class AccessEnforcer {
   public record Confirmation(long requestId) implements Message {}
 
   /** A loop that applies users and rules. */
-  private record Enforcer(EventLoop loop, Consumer<String> connectionCloser) {}
+  private record Enforcer(EventLoop loop, Predicate<String> connectionCloser) {}
 
   private record Call(
       Request request,
@@ -67,13 +68,14 @@ public final class AccessEnforcer {
         Confirmation.class, (peer, confirmation) -> confirmNode(confirmation.requestId(), peer));
   }
 
-  void addGateway(EventLoop gatewayLoop, Consumer<String> connectionCloser) {
+  /** {@code connectionCloser} returns whether all writes of the client id have an outcome. */
+  void addGateway(EventLoop gatewayLoop, Predicate<String> connectionCloser) {
     enforcers.add(new Enforcer(gatewayLoop, connectionCloser));
   }
 
   /** Adds a loop that applies users and rules, and has no MQTT connections. */
   void addLoop(EventLoop otherLoop) {
-    enforcers.add(new Enforcer(otherLoop, _ -> {}));
+    enforcers.add(new Enforcer(otherLoop, _ -> true));
   }
 
   /**
@@ -125,17 +127,19 @@ public final class AccessEnforcer {
   /** Each loop runs its task after every metadata image that was forwarded before it. */
   private void handleRequest(Endpoint peer, Request request) {
     if (service.getEnforcedAccessVersion() >= request.accessVersion()) {
-      LoopCalls.awaitAll(
+      LoopCalls.<Enforcer, Boolean>collectResults(
           loop,
           enforcers,
           Enforcer::loop,
-          (enforcer, onDone) -> {
-            if (request.clientId() != null) {
-              enforcer.connectionCloser().accept(request.clientId());
+          (enforcer, callback) ->
+              callback.accept(
+                  request.clientId() == null
+                      || enforcer.connectionCloser().test(request.clientId())),
+          results -> {
+            if (!results.contains(false)) {
+              messenger.send(peer, new Confirmation(request.requestId()));
             }
-            onDone.run();
-          },
-          () -> messenger.send(peer, new Confirmation(request.requestId())));
+          });
     }
   }
 }

@@ -66,8 +66,8 @@ public final class GatewayRole implements DeviceRelease.Gateway {
     node.addGateway(environment.loop(), this);
   }
 
-  void revokeConnections(String clientId) {
-    gateway.revokeConnections(clientId);
+  boolean revokeConnections(String clientId) {
+    return gateway.revokeConnections(clientId);
   }
 
   public int getConnectionCount() {

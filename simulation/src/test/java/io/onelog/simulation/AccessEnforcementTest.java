@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.HostPort;
+import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
@@ -31,6 +32,7 @@ class AccessEnforcementTest {
 
   private final FixedScenario scenario = new FixedScenario();
   private boolean isClosed;
+  private @Nullable Connection deviceSocket;
 
   @BeforeEach
   void connectDevice() {
@@ -54,6 +56,7 @@ class AccessEnforcementTest {
         .connect(
             new HostPort("node3", ClusterShape.MQTT_PORT),
             socket -> {
+              deviceSocket = socket;
               socket.write(ByteBuffer.wrap(HexFormat.of().parseHex(CONNECT_HEX)));
               return handler;
             },
@@ -82,6 +85,25 @@ class AccessEnforcementTest {
 
     assertThat(enforceRevocation()).isEmpty();
     assertThat(isClosed).isTrue();
+  }
+
+  @Test
+  void shouldReportGatewayPendingWhileClosedConnectionHasUnfinishedWrite() {
+    scenario.simulator.getNetwork().partition(GATEWAY_HOSTS, List.of("node1", "node2"));
+    for (char topic = 'a'; topic <= 'p'; topic++) {
+      // A retained QoS 1 PUBLISH whose topic and packet id are one character.
+      String packetHex = "33060001%02x00%02x31".formatted((int) topic, (int) topic);
+      requireNonNull(deviceSocket).write(ByteBuffer.wrap(HexFormat.of().parseHex(packetHex)));
+    }
+    scenario.simulator.runFor(TIMEOUT);
+    assertThat(isClosed).isFalse();
+
+    assertThat(enforceRevocation()).containsExactly(3);
+    assertThat(isClosed).isTrue();
+
+    scenario.simulation.recover();
+    scenario.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(enforceRevocation()).isEmpty();
   }
 
   /** A firewall in front of a running gateway refuses connections as an ended process does. */
