@@ -1,5 +1,7 @@
 package io.onelog.transport.netty;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -10,11 +12,16 @@ import io.onelog.transport.TokenBucket;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 
 /** Enforces the {@link AcceptLimits} of one listener on one loop, with one timer in all. */
 final class AcceptLimiter {
+  /** An address with at most this part of the slots is never evicted. */
+  private static final double MAX_PROTECTED_SHARE = 1.0 / 16;
+
   private record Admission(long deadlineNanos, String host) {}
 
   private final EventLoop loop;
@@ -24,11 +31,15 @@ final class AcceptLimiter {
   private final Counter addressCounter;
   private final Counter timeoutCounter;
   private final Counter descriptorCounter;
+  private final Counter evictionCounter;
 
   /** The unauthenticated connections in the order of their deadlines. */
   private final SequencedMap<Connection, Admission> admissions = new LinkedHashMap<>();
 
-  private final Map<String, Integer> countsByHost = new HashMap<>();
+  private final Map<String, SequencedSet<Connection>> connectionsByHost = new HashMap<>();
+
+  /** The host with the most connections, as of each host's latest attempt. */
+  private String largestHost = "";
 
   private final TokenBucket rateBucket;
   private boolean isTimerScheduled;
@@ -46,6 +57,7 @@ final class AcceptLimiter {
     unauthenticatedCounter = createCounter(metrics, listenerName, "unauthenticated");
     addressCounter = createCounter(metrics, listenerName, "unauthenticated_per_address");
     descriptorCounter = createCounter(metrics, listenerName, "descriptors");
+    evictionCounter = createCounter(metrics, listenerName, "evicted");
     timeoutCounter = createCounter(metrics, listenerName, "authentication_timeout");
     Gauge.builder("onelog.listener.unauthenticated", admissions::size)
         .tags("listener", listenerName, "loop", loopName)
@@ -68,30 +80,62 @@ final class AcceptLimiter {
   /** Returns whether {@code connection} may proceed. It then counts until it is released. */
   boolean admitConnection(Connection connection) {
     int hostLimit = limits.maxUnauthenticatedPerAddress();
-    String host = hostLimit == 0 ? "" : connection.getRemoteAddress().host();
+    String host = connection.getRemoteAddress().host();
+    if (countConnections(host) >= countConnections(largestHost)) {
+      largestHost = host;
+    }
+    boolean isFull = admissions.size() >= limits.maxUnauthenticated();
     long nowNanos = loop.getMonotonicNanos();
     // The limit per address comes first, so that a host at its limit takes no tokens from others.
-    if (hostLimit > 0 && countsByHost.getOrDefault(host, 0) >= hostLimit) {
+    if (hostLimit > 0 && countConnections(host) >= hostLimit) {
       addressCounter.increment();
-    } else if (admissions.size() >= limits.maxUnauthenticated()) {
+    } else if (isFull && !canEvictFor(host)) {
       unauthenticatedCounter.increment();
     } else if (!rateBucket.tryAcquire(nowNanos)) {
       rateCounter.increment();
     } else {
+      if (isFull) {
+        evictConnection();
+      }
       long deadlineNanos = nowNanos + limits.authenticationTimeout().toNanos();
       admissions.put(connection, new Admission(deadlineNanos, host));
-      countsByHost.merge(host, 1, Integer::sum);
+      connectionsByHost.computeIfAbsent(host, _ -> new LinkedHashSet<>()).add(connection);
       scheduleTimer();
       return true;
     }
     return false;
   }
 
+  private int countConnections(String host) {
+    SequencedSet<Connection> connections = connectionsByHost.get(host);
+    return connections == null ? 0 : connections.size();
+  }
+
+  /** The factor keeps load balancers with similar shares from evicting each other's connections. */
+  private boolean canEvictFor(String host) {
+    int largestCount = countConnections(largestHost);
+    return largestCount > MAX_PROTECTED_SHARE * limits.maxUnauthenticated()
+        && largestCount > 2 * countConnections(host) + 1;
+  }
+
+  /** Evicts the newest connection of the largest host, which has cost the least work. */
+  private void evictConnection() {
+    Connection newest = requireNonNull(connectionsByHost.get(largestHost)).getLast();
+    releaseConnection(newest);
+    evictionCounter.increment();
+    newest.abort();
+  }
+
   /** Called when {@code connection} has authenticated or closed. */
   void releaseConnection(Connection connection) {
     Admission admission = admissions.remove(connection);
     if (admission != null) {
-      countsByHost.computeIfPresent(admission.host(), (_, count) -> count == 1 ? null : count - 1);
+      SequencedSet<Connection> connections =
+          requireNonNull(connectionsByHost.get(admission.host()));
+      connections.remove(connection);
+      if (connections.isEmpty()) {
+        connectionsByHost.remove(admission.host());
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.onelog.transport.netty;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.Environment;
@@ -106,5 +107,32 @@ class AcceptLimiterTest {
     assertThat(silent.isAborted).isTrue();
     assertThat(authenticated.isAborted).isFalse();
     assertThat(getRefusalCount("authentication_timeout")).isEqualTo(1);
+  }
+
+  @Test
+  void shouldEvictNewestConnectionOfAddressThatHoldsAllSlots() {
+    AcceptLimiter limiter = createLimiter(1000, 30, 0);
+    FakeConnection oldest = new FakeConnection("a");
+    FakeConnection newest = new FakeConnection("a");
+    limiter.admitConnection(oldest);
+    assertThat(countAdmitted(limiter, "a", 28)).isEqualTo(28);
+    limiter.admitConnection(newest);
+
+    assertThat(countAdmitted(limiter, "b", 30)).isEqualTo(10);
+    assertThat(countAdmitted(limiter, "a", 30)).isZero();
+    assertThat(newest.isAborted).isTrue();
+    assertThat(oldest.isAborted).isFalse();
+    assertThat(getRefusalCount("evicted")).isEqualTo(10);
+  }
+
+  @Test
+  void shouldAdmitClientWhileSilentConnectionsOfItsLoadBalancerHoldAllSlots() {
+    AcceptLimiter limiter = createLimiter(1000, 30, 0);
+    assertThat(countAdmitted(limiter, "balancer", 30)).isEqualTo(30);
+    simulator.runFor(TIMEOUT.dividedBy(2));
+
+    expectFailure(
+        "slots-exhausted-behind-balancer",
+        () -> assertThat(countAdmitted(limiter, "balancer", 1)).isOne());
   }
 }
