@@ -1,5 +1,6 @@
 package io.onelog.security;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -94,6 +95,20 @@ class UserAuthenticatorTest {
         .containsExactly(
             Refused.UNAVAILABLE,
             new Accepted(new Principal.AuthenticatedUser(fixture.getUser("u"))));
+  }
+
+  @Test
+  void shouldAcceptFirstLoginDuringWrongPasswordsForOtherNames() {
+    for (int index = 0; index < UserAuthenticator.MAX_PENDING_HASHES; index++) {
+      authenticator.authenticatePassword("other" + index, "wrong", _ -> {});
+    }
+    authenticator.authenticatePassword("u", PASSWORD, results::add);
+    finishHashes();
+
+    assertThat(results).hasSize(1);
+    expectFailure(
+        "wrong-passwords-block-logins",
+        () -> assertThat(results.getFirst()).isInstanceOf(Accepted.class));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.onelog.server.http;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -67,6 +68,17 @@ class ConnectionAdmissionTest {
 
     nowNanos += Duration.ofSeconds(1).toNanos();
     assertThat(openConnections(admission, CLIENT, 100)).hasSize(20);
+  }
+
+  @Test
+  void shouldAdmitProbeWhileSeveralAddressesExceedRate() {
+    ConnectionAdmission admission = createAdmission(40);
+    for (int index = 10; index < 20; index++) {
+      openConnections(admission, "127.0.0." + index, 40);
+    }
+
+    expectFailure(
+        "health-probes-blocked", () -> assertThat(openConnections(admission, PROBE, 1)).hasSize(1));
   }
 
   private ConnectionAdmission createAdmission(int connectionsPerSecond) {

@@ -154,7 +154,7 @@ public final class TlsEndpoint {
     }
   }
 
-  private synchronized void replaceContext(NativeContext replacement) {
+  synchronized void replaceContext(NativeContext replacement) {
     if (context != null) {
       context.release();
     }

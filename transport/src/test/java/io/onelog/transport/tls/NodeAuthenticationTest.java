@@ -1,5 +1,6 @@
 package io.onelog.transport.tls;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static io.onelog.transport.tls.TlsFixture.CA;
 import static io.onelog.transport.tls.TlsFixture.OTHER_CA;
 import static io.onelog.transport.tls.TlsFixture.createClient;
@@ -17,6 +18,7 @@ import io.onelog.transport.Message;
 import io.onelog.transport.NetworkMessenger;
 import io.onelog.transport.PeerListener;
 import io.onelog.transport.TransportConfig;
+import io.onelog.transport.tls.CertificateAuthority.Validity;
 import io.onelog.transport.tls.TlsSettings.ClientCertificates;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -24,6 +26,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.SSLContext;
@@ -197,5 +200,17 @@ class NodeAuthenticationTest {
     assertThat(fixture.metrics.get("onelog.tls.files.invalid").gauge().value()).isEqualTo(1);
     sendNote(startNode(1, endpoint), 2, startNode(2, 2).address(), "note");
     waitUntil(() -> received.size() == 1);
+  }
+
+  @Test
+  void shouldRefuseLongExpiredNodeBeforeClusterTimeIsKnown() throws Exception {
+    fixture.setClusterTime(Duration.ZERO, false);
+    Validity past = new Validity(Instant.EPOCH, Instant.EPOCH.plusSeconds(1));
+    TlsEndpoint expired = openEndpoint(1, CA.issueCertificate(Kind.NODE, "1", List.of(), past));
+
+    sendNote(startNode(1, expired), 2, startNode(2, 2).address(), "note");
+    waitUntil(() -> !received.isEmpty() || fixture.getCount("onelog.tls.refusals") > 0);
+
+    expectFailure("expired-node-accepted-at-start", () -> assertThat(received).isEmpty());
   }
 }

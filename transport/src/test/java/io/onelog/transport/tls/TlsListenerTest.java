@@ -18,6 +18,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.onelog.core.HostPort;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.PeerIdentity.Kind;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.transport.tls.CertificateAuthority.Validity;
 import io.onelog.transport.tls.TlsSettings.ClientCertificates;
 import java.io.FilterOutputStream;
@@ -29,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -474,5 +476,41 @@ class TlsListenerTest {
           "browser-websocket-refused",
           () -> assertThat(socket.getSession().getLocalCertificates()).isNull());
     }
+  }
+
+  @Test
+  void shouldRefuseTicketWhoseCertificateNoTrustedAuthorityIssued() throws Exception {
+    TlsSettings settings = writeSettings(ClientCertificates.REQUIRED);
+    ClusterClock clock = fixture.loop.getClock();
+    CertifiedKey node = issueCertificate(CA, Kind.NODE, "1");
+    TlsMaterial material =
+        TlsMaterial.parse(node, TlsMaterial.Contents.read(settings), new ArrayList<>());
+    PeerVerifier verifier =
+        new PeerVerifier(
+            new TlsMaterial(node, OTHER_CA.signer().chain(), null), Kind.DEVICE, false, clock);
+    TlsEndpoint ticketIssuer = openEndpoint(settings);
+    ticketIssuer.replaceContext(
+        new NativeContext(
+            material,
+            ClientCertificates.REQUIRED,
+            verifier,
+            new TicketKeys("mqtt", settings, material),
+            clock));
+    SSLContext client = createClient(issueCertificate(OTHER_CA, Kind.USER, "admin"));
+    assertThat(fetchReply(client, fixture.listenWithIdentityReply(ticketIssuer), TLS_1_3))
+        .isEqualTo("USER admin");
+
+    try (SSLSocket socket =
+        openSocket(client, fixture.listenWithIdentityReply(openEndpoint(settings)), TLS_1_3)) {
+      socket.startHandshake();
+      waitUntil(
+          () ->
+              fixture.getCount("onelog.tls.handshakes") + fixture.getCount("onelog.tls.refusals")
+                  == 2);
+    }
+
+    expectFailure(
+        "ticket-secret-impersonates",
+        () -> assertThat(fixture.getCount("onelog.tls.refusals")).isOne());
   }
 }
