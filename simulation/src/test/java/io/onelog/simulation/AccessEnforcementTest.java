@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Nodes 3 and 4 are the gateways, and node 0 takes the operator's request. */
+/** Nodes 3 and 4 are the gateways, and by default node 0 takes the operator's request. */
 class AccessEnforcementTest {
   private static final Duration TIMEOUT = Duration.ofMillis(300);
   private static final List<String> GATEWAY_HOSTS = List.of("node3", "node4");
@@ -32,6 +32,7 @@ class AccessEnforcementTest {
 
   private final FixedScenario scenario = new FixedScenario();
   private boolean isClosed;
+  private int requestNodeId;
   private @Nullable Connection deviceSocket;
 
   @BeforeEach
@@ -89,7 +90,8 @@ class AccessEnforcementTest {
 
   @Test
   void shouldReportGatewayPendingWhileClosedConnectionHasUnfinishedWrite() {
-    scenario.simulator.getNetwork().partition(GATEWAY_HOSTS, List.of("node1", "node2"));
+    requestNodeId = 4;
+    scenario.simulator.getNetwork().partition(List.of("node3"), List.of("node0", "node1", "node2"));
     for (char topic = 'a'; topic <= 'p'; topic++) {
       // A retained QoS 1 PUBLISH whose topic and packet id are one character.
       String packetHex = "33060001%02x00%02x31".formatted((int) topic, (int) topic);
@@ -162,7 +164,7 @@ class AccessEnforcementTest {
 
   private List<Integer> enforceAccess(@Nullable String clientId) {
     List<List<Integer>> results = new ArrayList<>();
-    requireNonNull(getNode(0).getNode())
+    requireNonNull(getNode(requestNodeId).getNode())
         .getAccessEnforcer()
         .enforceAccess(clientId, TIMEOUT, results::add);
     scenario.simulator.runFor(TIMEOUT.multipliedBy(2));
