@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
 import io.onelog.mqtt.codec.PacketType;
-import io.onelog.mqtt.codec.ProtocolVersion;
 import io.onelog.mqtt.codec.ProtocolViolationException;
 import io.onelog.mqtt.codec.PublishDecoder;
 import io.onelog.mqtt.codec.ReasonCode;
@@ -357,7 +356,7 @@ final class InboundPublisher implements PublishListener {
     if (outcome == PublishOutcome.STREAM_DELETED && !isRelease) {
       // The client resends after it has reconnected, to whichever stream covers the topic then.
       connection.close(CloseCause.STREAM_DELETED);
-    } else if (outcome == PublishOutcome.RETAINED_QUOTA_EXCEEDED && !isVersion5()) {
+    } else if (outcome == PublishOutcome.RETAINED_QUOTA_EXCEEDED && !output.isVersion5()) {
       connection.close(CloseCause.RETAINED_QUOTA_EXCEEDED);
     } else {
       if (outcome == PublishOutcome.RETAINED_QUOTA_EXCEEDED) {
@@ -386,7 +385,7 @@ final class InboundPublisher implements PublishListener {
       }
       topicAliases.apply(decoder.getTopicAlias(), publication);
     }
-    if (isVersion5() && session.hasNoLocalSubscription()) {
+    if (output.isVersion5() && session.hasNoLocalSubscription()) {
       publication.setProperties(publication.getProperties().withPublisherId(sessionId));
     }
     return publication.setSender(clientKey, session.getOwnershipEpoch());
@@ -403,7 +402,7 @@ final class InboundPublisher implements PublishListener {
     int unfinishedCount =
         acknowledgments.getPubAckCount() + (heldPacketIds == null ? 0 : heldPacketIds.getSize());
     int receiveMaximum = context.config.client().receiveMaximum();
-    if (unfinishedCount >= receiveMaximum + (firstQos == 1 ? 1 : 0) && isVersion5()) {
+    if (unfinishedCount >= receiveMaximum + (firstQos == 1 ? 1 : 0) && output.isVersion5()) {
       throw new ProtocolViolationException(
           ReasonCode.RECEIVE_MAXIMUM_EXCEEDED,
           "unfinished publishes exceed receiveMaximum=" + receiveMaximum);
@@ -504,7 +503,7 @@ final class InboundPublisher implements PublishListener {
   private void refuseOversizedRecord(int qos, int packetId) {
     context.metrics.refusedPublishes.increment();
     connection.countRefusedPublish(window == null ? 0 : window.getCurrentSizeKib());
-    if (qos == 0 || !isVersion5()) {
+    if (qos == 0 || !output.isVersion5()) {
       throw new ProtocolViolationException(
           ReasonCode.PACKET_TOO_LARGE,
           "message exceeds the maximum record size or user property count");
@@ -521,7 +520,7 @@ final class InboundPublisher implements PublishListener {
     resendProbe = null;
     // A user whose password has just changed must resend the message, not drop it.
     connection.checkAccess();
-    if (qos == 0 || !isVersion5() || connection.isClosed()) {
+    if (qos == 0 || !output.isVersion5() || connection.isClosed()) {
       connection.close(CloseCause.PUBLISH_NOT_AUTHORIZED);
     } else if (qos == 2 && isDurable) {
       // The first attempt may have been allowed. Its packet id, which the client will use again
@@ -594,9 +593,5 @@ final class InboundPublisher implements PublishListener {
     if (acknowledgments.getSize() > 0 && acknowledgments.getSize() < sizeBefore) {
       waitStartNanos = context.loop.getCycleNanos();
     }
-  }
-
-  private boolean isVersion5() {
-    return output.getVersion() == ProtocolVersion.MQTT_5;
   }
 }

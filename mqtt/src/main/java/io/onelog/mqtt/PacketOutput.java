@@ -187,4 +187,8 @@ final class PacketOutput implements Prefetchable {
       congestion.lastReadNanos = context.loop.getMonotonicNanos();
     }
   }
+
+  boolean isVersion5() {
+    return getVersion() == ProtocolVersion.MQTT_5;
+  }
 }
