@@ -71,6 +71,9 @@ final class TlsSession {
   private final long bio;
   private @Nullable VerifiedPeer peer;
 
+  /** The most plaintext per record that the peer accepts, or 0 before the first handshake step. */
+  private int maxRecordBytes;
+
   /** Takes over one reference to {@code context}. */
   TlsSession(NativeContext context, boolean isServer) throws IOException {
     this.context = context;
@@ -86,6 +89,9 @@ final class TlsSession {
 
   /** Processes {@code records} as far as the handshake goes. This does the public-key work. */
   Step advanceHandshake(byte[] records) {
+    if (maxRecordBytes == 0) {
+      maxRecordBytes = isServer ? RecordSizeLimit.parseClientHello(records) : MAX_PLAINTEXT_BYTES;
+    }
     StepContext current = STEP_CONTEXT.get();
     Step step = new Step();
     current.session = this;
@@ -226,12 +232,14 @@ final class TlsSession {
    */
   boolean encryptRecords(ByteBuffer plaintext, ByteBuffer output) {
     attachBuffer(output, true);
-    int length = SSL.writeToSSL(ssl, getAddress(plaintext), plaintext.remaining());
-    updatePosition(output);
-    if (length != plaintext.remaining()) {
-      SSL.clearError();
-      return false;
+    for (int offset = 0; offset < plaintext.remaining(); offset += maxRecordBytes) {
+      int length = Math.min(maxRecordBytes, plaintext.remaining() - offset);
+      if (SSL.writeToSSL(ssl, getAddress(plaintext) + offset, length) != length) {
+        SSL.clearError();
+        return false;
+      }
     }
+    updatePosition(output);
     return true;
   }
 
