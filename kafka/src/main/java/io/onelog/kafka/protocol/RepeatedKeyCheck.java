@@ -1,7 +1,10 @@
 package io.onelog.kafka.protocol;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Set;
 import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.IntArrayList;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -14,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a request in which an array repeats a name or partition very often, before the codec sees
- * it. The codec's hash tables take seconds for a few thousand elements with equal hash codes.
+ * it. The codec's hash tables take seconds for a few thousand elements with equal hash codes, and
+ * as long for distinct ones that fall into the same slots.
  */
 final class RepeatedKeyCheck {
   private static final int MAX_EQUAL_KEYS = 256;
@@ -23,11 +27,29 @@ final class RepeatedKeyCheck {
 
   private static final int MIN_CHECKED_ARRAY_LENGTH = 64;
 
+  /** About that of 740 equal keys. */
+  private static final long MAX_REHASH_COST = 200_000_000;
+
+  /** The requests of which the codec decodes an array into a hash table. */
+  private static final Set<ApiKeys> HASHED_APIS =
+      Set.of(
+          ApiKeys.PRODUCE,
+          ApiKeys.CREATE_TOPICS,
+          ApiKeys.CREATE_PARTITIONS,
+          ApiKeys.ALTER_CONFIGS,
+          ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+          ApiKeys.DESCRIBE_LOG_DIRS,
+          ApiKeys.ELECT_LEADERS,
+          ApiKeys.OFFSET_DELETE,
+          ApiKeys.ADD_PARTITIONS_TO_TXN,
+          ApiKeys.ALTER_REPLICA_LOG_DIRS);
+
   private final ApiKeys api;
   private final ByteBuffer body;
   private final ByteBufferAccessor varints;
   private int remainingElementCount;
   private int equalPairCount;
+  private long rehashCost;
 
   private RepeatedKeyCheck(ApiKeys api, ByteBuffer body, int maxElementCount) {
     this.api = api;
@@ -50,15 +72,25 @@ final class RepeatedKeyCheck {
     }
   }
 
-  /** Reads one value, and returns its first key outside nested arrays. */
+  /**
+   * Reads one value, and returns its key, or for a structure the hash code that the codec gives it.
+   */
   private @Nullable Object readKey(Type type) {
     if (type instanceof Schema schema) {
       Object firstKey = null;
+      int hash = 0;
       for (BoundField field : schema.fields()) {
         Object key = readKey(field.def.type);
-        firstKey = firstKey == null ? key : firstKey;
+        if (key instanceof Byte) {
+          hash = 31 * hash + key.hashCode();
+        } else if (key != null && firstKey == null) {
+          firstKey = key;
+          hash = 31 * hash + key.hashCode();
+        }
       }
-      return firstKey;
+      // The key of a produced topic ends with its id, which is zero beside a name.
+      int factor = api == ApiKeys.PRODUCE && firstKey instanceof String ? 31 : 1;
+      return firstKey == null ? null : factor * hash;
     } else if (type.isArray()) {
       int length =
           type instanceof CompactArrayOf ? varints.readUnsignedVarint() - 1 : body.getInt();
@@ -81,6 +113,8 @@ final class RepeatedKeyCheck {
    */
   private boolean isKey(@Nullable Object value) {
     return value instanceof Integer
+        || (value instanceof Byte
+            && (api == ApiKeys.ALTER_CONFIGS || api == ApiKeys.INCREMENTAL_ALTER_CONFIGS))
         || (value instanceof String && api != ApiKeys.FETCH)
         || (value instanceof Uuid && api == ApiKeys.METADATA && !value.equals(Uuid.ZERO_UUID));
   }
@@ -96,15 +130,52 @@ final class RepeatedKeyCheck {
   private void readElements(Type elementType, int length) {
     Int2IntCounterMap countsByHash =
         length < MIN_CHECKED_ARRAY_LENGTH ? null : new Int2IntCounterMap(0);
+    IntArrayList hashes = new IntArrayList();
     for (int index = 0; index < length; index++) {
       Object key = readKey(elementType);
       if (countsByHash != null && key != null) {
+        hashes.addInt(key.hashCode());
         equalPairCount += countsByHash.getAndIncrement(key.hashCode());
         if (equalPairCount > MAX_EQUAL_PAIRS) {
           throw new IllegalArgumentException(
               "repeated names or partitions exceed maxEqualPairs=" + MAX_EQUAL_PAIRS);
         }
       }
+    }
+    if (!hashes.isEmpty() && HASHED_APIS.contains(api)) {
+      chargeRehashCost(hashes.toIntArray());
+    }
+  }
+
+  /**
+   * The codec probes linearly in 2n + 1 slots, and resizes at the last element. Each removal in
+   * that resize inserts the rest of its cluster again, so a cluster costs its length times its
+   * probes.
+   */
+  private void chargeRehashCost(int[] hashes) {
+    int slotCount = 2 * hashes.length + 1;
+    int[] slots =
+        Arrays.stream(hashes)
+            .map(hash -> (hash & Integer.MAX_VALUE) % slotCount)
+            .sorted()
+            .toArray();
+    int nextFreeSlot = 0;
+    long clusterLength = 0;
+    long probeCount = 0;
+    for (int slot : slots) {
+      if (slot > nextFreeSlot) {
+        rehashCost += clusterLength * probeCount;
+        clusterLength = 0;
+        probeCount = 0;
+        nextFreeSlot = slot;
+      }
+      clusterLength++;
+      probeCount += nextFreeSlot++ - slot;
+    }
+    rehashCost += clusterLength * probeCount;
+    if (rehashCost > MAX_REHASH_COST) {
+      throw new IllegalArgumentException(
+          "colliding names or partitions exceed maxRehashCost=" + MAX_REHASH_COST);
     }
   }
 }
