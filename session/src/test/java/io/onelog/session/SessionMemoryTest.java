@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.capacity.HeapShare;
+import io.onelog.security.Principal;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.testkit.ExpectedFailure;
@@ -404,5 +405,19 @@ class SessionMemoryTest {
 
     assertThat(outcome.refusedCount()).isOne();
     assertThat(device.closeReason).isEqualTo(CloseReason.REVOKED);
+  }
+
+  @Test
+  void shouldAdmitNewDeviceAfterAnotherPrincipalHasFilledTheBudget() {
+    cluster.setShareBytes(HeapShare.SESSIONS, SHARE_BYTES);
+    fillBudget();
+    Device device = new Device(cluster, "meter-1000");
+    device.login = new Login(new Principal.Device("meter-1000"), null);
+
+    device.connect(0);
+
+    assertThat(device.closeReason).isIn(null, CloseReason.MEMORY_LIMIT);
+    ExpectedFailure.expectFailure(
+        "one-client-fills-share", () -> assertThat(device.closeReason).isNull());
   }
 }

@@ -19,6 +19,7 @@ import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.server.StreamService;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.shard.ProduceResult;
+import io.onelog.testkit.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -185,6 +186,22 @@ class StreamMemoryTest {
         .isEqualTo(PublishOutcome.COMMITTED);
     assertThat(connections.get(1800).publish("late", PublishClient.NO_PACKET_ID))
         .isEqualTo(PublishOutcome.OWNERSHIP_EXPIRED);
+  }
+
+  @Test
+  void shouldKeepHealthyConnectionDuringFloodOfClientIds() {
+    shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(1000 * 32L));
+    List<StreamCluster.Connection> connections = createConnections(3900);
+    for (StreamCluster.Connection connection : connections) {
+      connection.submitPublish("first", PublishClient.NO_PACKET_ID, _ -> {});
+      cluster.simulator.runFor(Duration.ofMillis(1));
+    }
+
+    PublishOutcome outcome = connections.getFirst().publish("next", PublishClient.NO_PACKET_ID);
+
+    ExpectedFailure.expectFailure(
+        "client-id-flood-disconnects-devices",
+        () -> assertThat(outcome).isEqualTo(PublishOutcome.COMMITTED));
   }
 
   /** Returns connections of distinct client ids, whose ownership epochs never advance. */
