@@ -1,9 +1,12 @@
 package io.onelog.systemtests.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.onelog.systemtests.cluster.LocalCluster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,18 @@ class ResizeIT {
       }
       cluster.startNode(3);
       cluster.startNode(4);
+      for (int nodeId : List.of(3, 4)) {
+        await()
+            .atMost(LocalCluster.TIMEOUT)
+            .ignoreExceptionsInstanceOf(IOException.class)
+            .until(
+                () ->
+                    cluster
+                        .fetchPath(nodeId, "/v1/health")
+                        .body()
+                        .contains("waits for nodes [" + keptId + "]"));
+      }
+      cluster.runSuccessfully("node accept-loss %d --yes".formatted(keptId));
       cluster.waitForProbe(3, "writable");
       cluster.startNode(keptId);
       cluster.runSuccessfully("node wait " + keptId);
