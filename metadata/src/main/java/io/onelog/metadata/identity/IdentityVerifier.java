@@ -58,6 +58,9 @@ final class IdentityVerifier {
   /** The last time at which no majority of the voters was vouched for. */
   private long lastMinorityNanos;
 
+  /** Until then, a witness that was unverified during this boot does not count as a survivor. */
+  private long survivorDelayEndNanos = Long.MIN_VALUE;
+
   IdentityVerifier(
       EventLoop loop,
       MetadataConfig config,
@@ -250,9 +253,13 @@ final class IdentityVerifier {
         !rule.mayHaveRunUnobserved()
             && loop.getMonotonicNanos() - lastMinorityNanos
                 > COLD_START_TIMEOUT_COUNT * timeoutNanos;
+    // A witness may be verified by a returning holder whose answer has yet to arrive here.
+    if (!isMajorityWithSelf(rule::isVerified)) {
+      survivorDelayEndNanos = loop.getMonotonicNanos() + timeoutNanos;
+    }
+    boolean hasSurvivor = loop.getMonotonicNanos() > survivorDelayEndNanos;
     // A run that starts without a quorum would branch the history, and gain no availability.
-    boolean mayRunWithoutHolders =
-        hasVouchedMajority && (isMajorityWithSelf(rule::isVerified) || mayStartWithoutSurvivor);
+    boolean mayRunWithoutHolders = hasVouchedMajority && (hasSurvivor || mayStartWithoutSurvivor);
     boolean hasNoHolder = rule.findPossibleHolders().isEmpty();
     boolean isConfirmed = hasNoHolder && acceptedLossNodeIds.isEmpty();
     return mayRunWithoutHolders || hasNoHolder

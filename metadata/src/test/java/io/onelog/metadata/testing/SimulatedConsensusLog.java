@@ -203,7 +203,10 @@ final class SimulatedConsensusLog implements ConsensusLog, PeerListener {
         return;
       }
       if (!received.isCandidate() && sender.nodeId() != nodeId) {
-        stepDown();
+        // In Raft the successor has raised its term, so the old leader cannot end its candidacy.
+        if (leadingTerm != 0 || group.successorId != nodeId) {
+          stepDown();
+        }
         leaderId = sender.nodeId();
         renewLeaderDeadline();
         commitIndex = group.committed.size();
