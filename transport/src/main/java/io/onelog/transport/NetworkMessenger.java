@@ -147,6 +147,12 @@ public final class NetworkMessenger extends EndpointMessenger {
     return tracked;
   }
 
+  boolean isConnectedToOtherProcess(int nodeId, long peerBootId) {
+    return connections.stream()
+        .anyMatch(
+            connection -> connection.isLinkedTo(nodeId) && connection.hasOtherBootId(peerBootId));
+  }
+
   void removeConnection(PeerConnection connection) {
     connections.remove(connection);
   }

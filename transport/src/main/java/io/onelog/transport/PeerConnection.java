@@ -1,5 +1,6 @@
 package io.onelog.transport;
 
+import io.onelog.core.HostPort;
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.net.Connection;
@@ -22,6 +23,8 @@ final class PeerConnection implements ConnectionHandler {
   private final NetworkMessenger messenger;
   private final Connection connection;
   private @Nullable PeerLink link;
+  private @Nullable HostPort advertisedAddress;
+  private @Nullable Long peerBootId;
   private int silentIntervalCount;
   private boolean wroteInInterval;
   private boolean aborted;
@@ -67,6 +70,10 @@ final class PeerConnection implements ConnectionHandler {
     return link != null && link.getNodeId() == nodeId;
   }
 
+  boolean hasOtherBootId(long bootId) {
+    return peerBootId != null && peerBootId != bootId;
+  }
+
   void setReadEnabled(boolean enabled) {
     readEnabled = enabled;
     connection.setReadEnabled(enabled);
@@ -104,7 +111,7 @@ final class PeerConnection implements ConnectionHandler {
     if (link == null && typeId == HELLO_TYPE) {
       acceptHello(HELLO_CODEC.read(Frames.openBody(frame)));
     } else if (link != null && typeId == SELECT_TYPE) {
-      link.selectConnection(this, SELECT_CODEC.read(Frames.openBody(frame)));
+      acceptSelection(link, SELECT_CODEC.read(Frames.openBody(frame)));
     } else if (typeId != PING_TYPE) {
       if (link == null || !link.isReceivingOn(this)) {
         throw new DecodeException("typeId=" + typeId + " arrived before the handshake");
@@ -137,7 +144,29 @@ final class PeerConnection implements ConnectionHandler {
     if (hello.sourceAddress() != null && messenger.getAddress(nodeId) == null) {
       messenger.setAddress(nodeId, hello.sourceAddress());
     }
+    advertisedAddress = hello.sourceAddress();
     link = messenger.getLink(nodeId, hello.lane());
+  }
+
+  /**
+   * A new process at the known address is a restart. One at another address may run on a copy of
+   * the node's directory, so it must not displace a process that is still connected.
+   */
+  private void acceptSelection(PeerLink peerLink, Frames.Select selection) {
+    int nodeId = peerLink.getNodeId();
+    if (advertisedAddress != null
+        && !advertisedAddress.equals(messenger.getAddress(nodeId))
+        && messenger.isConnectedToOtherProcess(nodeId, selection.bootId())) {
+      messenger.logRefusal(
+          connection,
+          nodeId,
+          "it advertises %s, and another process with that node id is connected at %s"
+              .formatted(advertisedAddress, messenger.getAddress(nodeId)));
+      abort();
+      return;
+    }
+    peerBootId = selection.bootId();
+    peerLink.selectConnection(this, selection);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.core.HostPort;
 import io.onelog.core.codec.TypeId;
 import io.onelog.core.net.ConnectionHandler;
+import io.onelog.testkit.ExpectedFailure;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
 import java.nio.ByteBuffer;
@@ -33,7 +34,11 @@ class NetworkMessengerTest {
     int nextSequence;
 
     Peer(Simulator simulator, int nodeId, int instance) {
-      process = simulator.getHost("host" + nodeId).startProcess();
+      this(simulator, nodeId, instance, "host" + nodeId);
+    }
+
+    Peer(Simulator simulator, int nodeId, int instance, String hostName) {
+      process = simulator.getHost(hostName).startProcess();
       messenger =
           new NetworkMessenger(
               process.getEnvironment(),
@@ -79,6 +84,38 @@ class NetworkMessengerTest {
     assertThat(second.received).containsExactly(0, 1);
     assertThat(first.received).containsExactly(0);
     assertThat(first.disconnectCount + second.disconnectCount).isZero();
+  }
+
+  @Test
+  void shouldRefuseSecondProcessAtAnotherAddressWhileNodeIsConnected() {
+    first.sendTo(second);
+    simulator.runFor(TIMEOUT);
+    Peer copy = new Peer(simulator, 0, 0, "copy");
+    copy.messenger.setAddress(0, new HostPort("copy", PORT));
+
+    copy.sendTo(second);
+    copy.messenger.send(Endpoint.ofNode(1), Lane.BULK, new Numbered(7, ByteBuffer.allocate(1)));
+    simulator.runFor(TIMEOUT);
+    assertThat(second.received).containsExactly(0);
+    assertThat(first.disconnectCount).isZero();
+
+    first.process.crash();
+    simulator.runFor(TIMEOUT);
+    copy.sendTo(second);
+    simulator.runFor(TIMEOUT);
+    assertThat(second.received).containsExactly(0, 1);
+  }
+
+  @Test
+  void shouldRefuseCopyThatConnectsBeforeRunningOriginal() {
+    Peer copy = new Peer(simulator, 0, 0, "copy");
+    copy.messenger.setAddress(0, new HostPort("copy", PORT));
+
+    copy.sendTo(second);
+    simulator.runFor(TIMEOUT);
+
+    ExpectedFailure.expectFailure(
+        "test-restore-replaces-unconnected-node", () -> assertThat(second.received).isEmpty());
   }
 
   @Test
