@@ -14,6 +14,18 @@ tests:
           - exp_labels: {job: onelog, severity: critical}
             exp_annotations: {summary: 64 shards have no leader}
 
+  - name: A diverged node that cannot be scraped is reported through the other nodes
+    interval: 1m
+    input_series:
+      - {series: 'onelog_metadata_peers_diverged{job="onelog",instance="a"}', values: 1x2}
+      - {series: 'onelog_metadata_disk_diverged{job="onelog",instance="a"}', values: 0x2}
+    alert_rule_test:
+      - alertname: OnelogNodeDiverged
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: onelog, severity: critical, source: peer}
+            exp_annotations: {summary: "1 nodes may hold commits that the cluster has lost; `onelog health` names them"}
+
   - name: A clock that stays behind is reported
     interval: 1m
     input_series:

@@ -88,6 +88,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} may hold commits that the cluster has lost"
+      # A node without users cannot authenticate a scrape, so the other nodes report it too.
+      - alert: OnelogNodeUnverified
+        expr: max by (job) (onelog_metadata_peers_unverified) > 0 unless on (job) onelog_metadata_disk_unverified > 0
+        for: 2m
+        labels: {severity: critical, source: peer}
+        annotations:
+          summary: "{{ $value }} nodes wait to verify their data directories; `onelog health` names them"
+      - alert: OnelogNodeDiverged
+        expr: max by (job) (onelog_metadata_peers_diverged) > 0 unless on (job) onelog_metadata_disk_diverged > 0
+        labels: {severity: critical, source: peer}
+        annotations:
+          summary: "{{ $value }} nodes may hold commits that the cluster has lost; `onelog health` names them"
       - alert: OnelogDiskDamage
         expr: >-
           increase(onelog_storage_read_damaged_total[1h]) > 0

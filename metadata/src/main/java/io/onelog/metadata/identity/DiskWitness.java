@@ -10,7 +10,6 @@ import io.onelog.metadata.protocol.DiskState;
 import io.onelog.metadata.protocol.DiskVersion;
 import io.onelog.metadata.protocol.IdentityRequest;
 import io.onelog.metadata.protocol.VoterStatus;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +20,9 @@ import java.util.function.Supplier;
 
 /** What this node has heard of the other nodes' data directories, directly or through others. */
 final class DiskWitness {
+  static final Set<DiskState> UNVERIFIED_STATES =
+      Set.of(DiskState.UNVERIFIED, DiskState.REFUTED, DiskState.VOUCHED);
+
   private record Contact(
       DiskState state, VoterStatus voter, List<Integer> awaitedNodeIds, long receivedNanos) {}
 
@@ -169,6 +171,14 @@ final class DiskWitness {
     return collectContacts(Contact::voter);
   }
 
+  /** Returns the state of each responsive node, including the excluded ones. */
+  List<DiskState> listAnnouncedStates() {
+    return contacts.entrySet().stream()
+        .filter(entry -> isResponsive(entry.getKey()))
+        .map(entry -> entry.getValue().state())
+        .toList();
+  }
+
   private <T> Map<Integer, T> collectContacts(Function<Contact, T> getValue) {
     Map<Integer, T> values = new TreeMap<>();
     listResponsiveNodeIds()
@@ -186,10 +196,7 @@ final class DiskWitness {
 
   private List<Integer> getAwaitedNodeIds(int nodeId) {
     Contact contact = contacts.get(nodeId);
-    return contact != null
-            && isResponsive(nodeId)
-            && EnumSet.of(DiskState.UNVERIFIED, DiskState.REFUTED, DiskState.VOUCHED)
-                .contains(contact.state())
+    return contact != null && isResponsive(nodeId) && UNVERIFIED_STATES.contains(contact.state())
         ? contact.awaitedNodeIds()
         : List.of();
   }

@@ -114,6 +114,7 @@ public final class IdentityManager {
         .register(environment.metrics());
     Gauge.builder("onelog.metadata.disk.diverged", () -> isDiverged() ? 1 : 0)
         .register(environment.metrics());
+    new PeerStateGauges(environment).startSampling(witness);
   }
 
   /** Sets the source of the node's metadata. It must be called before {@link #start}. */

@@ -59,6 +59,10 @@ abstract class ClusterTestBase {
     return getShards().stream().allMatch(shard -> shard.hasLeader() && shard.leaderId() != nodeId);
   }
 
+  double readGauge(int nodeId, String name) {
+    return cluster.getNode(nodeId).getEnvironment().metrics().get(name).gauge().value();
+  }
+
   double sumCounter(String name) {
     return cluster.getRunningNodes().stream()
         .mapToDouble(node -> node.getEnvironment().metrics().counter(name).count())

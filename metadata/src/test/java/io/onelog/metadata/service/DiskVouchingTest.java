@@ -479,6 +479,7 @@ class DiskVouchingTest extends ClusterTestBase {
 
     assertThat(ALL_NODE_IDS).allMatch(id -> getStatus(id).divergedNodeIds().equals(List.of(0)));
     assertThat(cluster.getNode(0).getClient().isControllerReachable()).isFalse();
+    assertThat(readGauge(2, "onelog.metadata.peers.diverged")).isOne();
     crashInOrder(0, 1, 2);
     startAndRun(0);
     assertThat(getStatus(0).divergedNodeIds()).containsExactly(0);

@@ -62,6 +62,18 @@ class LostMajorityTest extends ClusterTestBase {
   }
 
   @Test
+  void shouldCountUnverifiedPeersWhileTheyWait() {
+    List.of(0, 1).forEach(nodeId -> getDisk(nodeId).erase());
+    List.of(0, 1).forEach(cluster::startNode);
+    simulator.runFor(TIMEOUT);
+    assertThat(readGauge(2, "onelog.metadata.peers.unverified")).isEqualTo(2);
+
+    acceptLoss(List.of(0, 1));
+
+    assertThat(readGauge(2, "onelog.metadata.peers.unverified")).isZero();
+  }
+
+  @Test
   void shouldNotContinueOnMinorityOfNodes() {
     acceptLoss(List.of(0, 1));
 
