@@ -5,12 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import io.onelog.metadata.testing.SimulatedMetadataCluster;
 import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
 import io.onelog.testkit.ExpectedFailure;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Elections in which a follower has lost commits that only the previous leader still holds. */
 class LostCommitTest {
@@ -30,7 +37,7 @@ class LostCommitTest {
 
   @Test
   void shouldElectLongestRemainingLogAndKeepEntriesOfReturningHolder() {
-    continueWithoutHolder();
+    continueWithoutHolder(cluster::crashNode);
 
     for (int bootCount = 0; bootCount < 2; bootCount++) {
       cluster.getCluster().startNode(holderId);
@@ -116,9 +123,19 @@ class LostCommitTest {
         "lost-last-sync-keeps-vote", () -> assertThat(cluster.getShard().hasLeader()).isFalse());
   }
 
-  @Test
-  void shouldKeepEntriesOfHolderWhoseReplicaHasMovedAway() {
-    continueWithoutHolder();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldKeepEntriesOfHolderWhoseReplicaHasMovedAway(boolean isHolderRunning) {
+    continueWithoutHolder(
+        isHolderRunning
+            ? nodeId ->
+                cluster.partitionNode(
+                    nodeId,
+                    IntStream.rangeClosed(0, SPARE_NODE_ID)
+                        .filter(id -> id != nodeId)
+                        .boxed()
+                        .toList())
+            : cluster::crashNode);
     cluster.getCluster().startNode(SPARE_NODE_ID);
     cluster.runFor(SETTLE_DURATION);
     cluster
@@ -127,19 +144,60 @@ class LostCommitTest {
         .executeCommand(laggingId, new Command.SetDraining(holderId, true));
     cluster.runUntil(() -> !cluster.getShard().replicas().contains(holderId));
 
-    cluster.getCluster().startNode(holderId);
-    cluster.runFor(SETTLE_DURATION);
+    if (isHolderRunning) {
+      cluster.getSimulator().getNetwork().heal();
+    } else {
+      cluster.getCluster().startNode(holderId);
+    }
+    cluster.runFor(SETTLE_DURATION.multipliedBy(3));
 
     assertThat(cluster.getNode(holderId).store().openLog(SHARD).getCommitOffset()).isEqualTo(30);
   }
 
-  private void continueWithoutHolder() {
+  @Test
+  void shouldNotElectEmptyReplicaAfterControllerHasLostMove() {
+    SimulatedMetadataCluster metadata = cluster.getCluster().getMetadataCluster();
+    List<Integer> voterIds = metadata.getLatestMetadata().getMembership().voters().voterIds();
+    List<Integer> sourceIds = cluster.getShard().replicas();
+    List<Integer> targetIds = List.of(6, 7, 8);
+    metadata.executeCommand(holderId, new Command.SetBalancing(false));
+    targetIds.forEach(cluster.getCluster()::startNode);
+    cluster.writeBatches(1);
+    cluster.runFor(SETTLE_DURATION);
+    List<SimulatedDisk.Image> copies =
+        voterIds.stream().map(id -> cluster.getHost(id).getDisk().copyImage()).toList();
+    int entryCount = metadata.getConsensus().getEntryCount();
+    metadata.executeCommand(holderId, new Command.MoveShard(SHARD, targetIds));
+    cluster.runUntil(() -> cluster.getShard().replicas().equals(targetIds));
+    cluster.runFor(SETTLE_DURATION);
+    List.of(voterIds, sourceIds, targetIds).forEach(ids -> ids.forEach(cluster::crashNode));
+    metadata.getConsensus().rollBackLogs(entryCount);
+    cluster.getHistory(SHARD).acceptLoss();
+    for (int nodeId : voterIds) {
+      cluster.getHost(nodeId).getDisk().restoreImage(copies.get(voterIds.indexOf(nodeId)));
+      metadata.startNode(ClusterMetadataBuilder.createDescriptor(nodeId, NodeRole.CONTROLLER));
+    }
+    List.of(sourceIds, targetIds).forEach(ids -> ids.forEach(cluster.getCluster()::startNode));
+    cluster.runFor(SETTLE_DURATION);
+
+    metadata.getNode(voterIds.getFirst()).getClient().stopWaitingFor(voterIds);
+    cluster.runUntil(() -> metadata.getNode(holderId).getClient().isControllerReachable());
+    cluster.runFor(SETTLE_DURATION.multipliedBy(3));
+
+    Replica leader = cluster.getCluster().findLeader(SHARD);
+    ExpectedFailure.expectFailure(
+        "lost-move-elects-empty-replica",
+        () -> assertThat(leader == null || leader.getEndOffset() == 10).isTrue());
+  }
+
+  private void continueWithoutHolder(IntConsumer holderFault) {
     cluster.writeBatches(1);
     cluster.runFor(SETTLE_DURATION);
     cluster.crashNode(laggingId);
     cluster.writeBatches(2);
     cluster.runFor(SETTLE_DURATION);
-    List.of(holderId, damagedId).forEach(cluster::crashNode);
+    holderFault.accept(holderId);
+    cluster.crashNode(damagedId);
     damagedDisk.erase();
     List.of(damagedId, laggingId).forEach(cluster.getCluster()::startNode);
     cluster.runFor(SETTLE_DURATION);

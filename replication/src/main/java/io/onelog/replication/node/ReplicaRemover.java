@@ -23,7 +23,7 @@ final class ReplicaRemover {
   private final ReplicationContext context;
   private final ReplicaTable replicas;
 
-  /** The value is null for a log that this boot has not opened. */
+  /** The value is null for a log that has not been opened since this boot or an accepted loss. */
   private final SortedMap<ShardId, @Nullable ShardReplica> suspended = new TreeMap<>();
 
   private boolean isBarrierPending;
@@ -37,12 +37,20 @@ final class ReplicaRemover {
     return suspended.containsKey(shardId);
   }
 
-  /** Takes the replica out of service, since {@code shard} no longer names this node. */
-  void suspendReplica(ShardId shardId, ShardInfo shard) {
+  /**
+   * Takes the replica out of service, since {@code shard} no longer names this node.
+   *
+   * @param previous the shard in the last image that this node applied
+   */
+  void suspendReplica(ShardId shardId, ShardInfo shard, @Nullable ShardInfo previous) {
     ShardReplica replica = replicas.getReplica(shardId);
     if (replica != null) {
       replica.getRole().suspend(shard);
       replicas.removeReplica(shardId);
+      if (previous != null && isLossAcceptedSince(previous.leaderEpoch(), shard)) {
+        replica.close();
+        replica = null;
+      }
     }
     suspended.putIfAbsent(shardId, replica);
   }
@@ -108,7 +116,10 @@ final class ReplicaRemover {
       return false;
     }
     ShardLog log = context.getStore().openLog(shardId);
-    return log.getEndOffset() > 0
-        && shard.leaderEpoch() - log.getLastEpoch() >= ShardInfo.LOSS_EPOCH_STEP;
+    return log.getEndOffset() > 0 && isLossAcceptedSince(log.getLastEpoch(), shard);
+  }
+
+  private static boolean isLossAcceptedSince(int epoch, ShardInfo shard) {
+    return shard.leaderEpoch() - epoch >= ShardInfo.LOSS_EPOCH_STEP;
   }
 }

@@ -227,7 +227,7 @@ public final class ReplicationService implements ReadableReplicas {
       if (metadata.isStreamDeleted(shardId.streamId())) {
         remover.deleteReplica(shardId);
       } else if (shard != null && !shard.replicas().contains(context.getNodeId())) {
-        remover.suspendReplica(shardId, shard);
+        remover.suspendReplica(shardId, shard, appliedImage.getShard(shardId));
       }
     }
   }
