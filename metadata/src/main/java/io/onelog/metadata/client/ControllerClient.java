@@ -369,14 +369,13 @@ public final class ControllerClient implements MetadataClient {
     }
   }
 
-  /** Stops a node without a disk, whose restart then registers with the restored controller. */
+  /** Stops the node, whose restart then registers with the restored controller. */
   private void countOlderUpdate(MetadataUpdate update) {
     long ageNanos = loop.getMonotonicNanos() - update.heartbeatSentAtNanos();
-    if (identityManager == null
-        && ageNanos < config.failureTimeout().toNanos()
+    if (ageNanos < config.failureTimeout().toNanos()
         && ++olderUpdateCount > MAX_OLDER_UPDATE_COUNT) {
       throw new IllegalStateException(
-          "the controller was restored from a backup: it has term=%d and version=%d, after term=%d and version=%d; restart this gateway"
+          "the controller was restored from a backup: it has term=%d and version=%d, after term=%d and version=%d; restart this node"
               .formatted(update.term(), update.version(), controllerTerm, version));
     }
   }

@@ -69,8 +69,26 @@ class BackupRestoreTest extends ClusterTestBase {
 
   @Test
   void shouldStopGatewayWhoseImageIsNewerThanTheRestoredController() {
+    restoreVotersWhileNodeRuns(() -> cluster.startNode(3));
+
+    assertThatThrownBy(() -> simulator.runFor(Duration.ofMinutes(1)))
+        .hasStackTraceContaining("restored from a backup");
+  }
+
+  @Test
+  void shouldStopStorageNodeWhoseImageIsNewerThanTheRestoredController() {
+    restoreVotersWhileNodeRuns(() -> startNode(3));
+    simulator.runFor(GAP);
+
+    cluster.getNode(3).getClient().stopWaitingFor(VOTER_NODE_IDS);
+
+    assertThatThrownBy(() -> simulator.runFor(Duration.ofMinutes(1)))
+        .hasStackTraceContaining("restored from a backup");
+  }
+
+  private void restoreVotersWhileNodeRuns(Runnable nodeStarter) {
     VOTER_NODE_IDS.forEach(this::startNode);
-    cluster.startNode(3);
+    nodeStarter.run();
     cluster.waitUntilReady();
     VOTER_NODE_IDS.forEach(this::crashNode);
     List<SimulatedDisk.Image> copies =
@@ -85,9 +103,6 @@ class BackupRestoreTest extends ClusterTestBase {
     cluster.getConsensus().rollBackLogs(entryCount);
     VOTER_NODE_IDS.forEach(nodeId -> getDisk(nodeId).restoreImage(copies.get(nodeId)));
     VOTER_NODE_IDS.forEach(this::startNode);
-
-    assertThatThrownBy(() -> simulator.runFor(Duration.ofMinutes(1)))
-        .hasStackTraceContaining("restored from a backup");
   }
 
   @ParameterizedTest
