@@ -23,8 +23,14 @@ public interface ConsensusLog {
    * @param founders the voter ids, by node id, with which the cluster formed
    * @param minimumIndex an index that this voter has applied before; a stored log that ends earlier
    *     is damaged
+   * @param minimumTerm the least term in which a voter with a stored log resumes
    */
-  record Membership(long clusterId, long voterId, Map<Integer, Long> founders, long minimumIndex) {}
+  record Membership(
+      long clusterId,
+      long voterId,
+      Map<Integer, Long> founders,
+      long minimumIndex,
+      long minimumTerm) {}
 
   /** The replicated state machine. */
   interface Listener {

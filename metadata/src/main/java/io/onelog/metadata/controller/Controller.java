@@ -20,6 +20,7 @@ import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -271,8 +272,17 @@ public final class Controller implements ConsensusLog.Listener {
             identity.clusterId(),
             identity.voterId(),
             identity.founders(),
-            identity.consensusIndex()),
+            identity.consensusIndex(),
+            identity.evidence().isLossAccepted() ? computeTermAfterLoss() : 0),
         this);
+  }
+
+  /**
+   * Raft treats entries of equal term and index as identical, so a term of the lost entries must
+   * not recur. Those may follow another accepted loss, which no fixed step would exceed.
+   */
+  private long computeTermAfterLoss() {
+    return TimeUnit.MILLISECONDS.toMicros(environment.loop().getClock().getTimeMillis());
   }
 
   private void onHeartbeat(Endpoint sender, Heartbeat heartbeat) {

@@ -89,7 +89,7 @@ final class RatisVoter {
         RaftServer.newBuilder()
             .setServerId(self.getId())
             .setGroup(RaftGroup.valueOf(groupId, founders.contains(self) ? founders : List.of()))
-            .setOption(storage.prepareStart(!expectation.isFormatted()))
+            .setOption(storage.prepareStart(!expectation.isFormatted(), membership.minimumTerm()))
             .setProperties(config.toProperties(storage.getDirectory(), corruptionPolicy))
             .setParameters(MessengerRpcType.createParameters(rpc))
             .setStateMachine(stateMachine)

@@ -3,11 +3,15 @@ package io.onelog.metadata.ratis;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Properties;
 import java.util.UUID;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
@@ -20,6 +24,8 @@ import org.apache.ratis.util.FileUtils;
  * entry. All methods block.
  */
 final class VoterStorage {
+  private static final String TERM_KEY = "term";
+
   private final Path directory;
   private final RaftGroupId groupId;
   private final Path groupDirectory;
@@ -41,14 +47,16 @@ final class VoterStorage {
   }
 
   /**
-   * Makes formatted storage durable, and empties any other if {@code mayFormat}.
+   * Makes formatted storage durable with at least {@code minimumTerm}, and empties any other if
+   * {@code mayFormat}.
    *
    * @throws IOException if a file cannot be read or written, or required storage is missing
    */
-  StartupOption prepareStart(boolean mayFormat) throws IOException {
+  StartupOption prepareStart(boolean mayFormat, long minimumTerm) throws IOException {
     Path metaFile = groupDirectory.resolve("current/raft-meta");
     if (!Files.notExists(metaFile, LinkOption.NOFOLLOW_LINKS)) {
       VoterDirectories.checkAccess(directory);
+      raiseTerm(metaFile, minimumTerm);
       // Ratis treats what it recovers as durable, but after a crash it may be in the page cache.
       VoterDirectories.syncTree(directory);
       return StartupOption.RECOVER;
@@ -59,6 +67,21 @@ final class VoterStorage {
     FileUtils.deleteFully(directory);
     Files.createDirectories(directory);
     return StartupOption.FORMAT;
+  }
+
+  /** Ratis has no public class for {@code metaFile} that works without a running server. */
+  private static void raiseTerm(Path metaFile, long minimumTerm) throws IOException {
+    Properties properties = new Properties();
+    properties.load(new StringReader(Files.readString(metaFile)));
+    if (Long.parseLong(properties.getProperty(TERM_KEY)) < minimumTerm) {
+      properties.setProperty(TERM_KEY, Long.toString(minimumTerm));
+      Path temporaryFile = metaFile.resolveSibling("raft-meta.tmp");
+      try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+        properties.store(output, "");
+      }
+      VoterDirectories.syncPath(temporaryFile);
+      Files.move(temporaryFile, metaFile, StandardCopyOption.ATOMIC_MOVE);
+    }
   }
 
   /** Syncs the parents of the log's directory, up to the node's data directory. */

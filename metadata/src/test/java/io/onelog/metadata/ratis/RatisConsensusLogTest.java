@@ -309,7 +309,7 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
               && leaderId != removedId;
         });
 
-    removed.replaceVoter(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0));
+    removed.replaceVoter(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0, 0));
 
     waitUntil(() -> removed.isOpen);
   }
@@ -391,7 +391,7 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
     int nodeId = delayAdmissionOfFollower();
     TestVoter voter = requireNonNull(voters.get(nodeId));
 
-    voter.replaceVoter(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0));
+    voter.replaceVoter(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0, 0));
     waitUntil(() -> voter.isOpen);
     voter.deliverDelayedAdmissions();
     stopVoter(nodeId);
@@ -408,7 +408,7 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
     voter.deliverAdmissionsAfter(
         log -> {
           log.retireVoter();
-          log.open(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0), voter);
+          log.open(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0, 0), voter);
         });
     waitUntil(() -> voter.isOpen);
     stopVoter(nodeId);
@@ -431,7 +431,7 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
             log.retireVoter();
           }
           if (event.equals("restart")) {
-            log.open(new ConsensusLog.Membership(7, voter.voterId, FOUNDERS, 0), voter);
+            log.open(new ConsensusLog.Membership(7, voter.voterId, FOUNDERS, 0, 0), voter);
           }
         });
     waitUntil(() -> voter.isOpen || !event.equals("restart"));

@@ -49,6 +49,7 @@ final class TestVoter implements ConsensusLog.Listener {
   volatile Duration entryDuration = Duration.ZERO;
   volatile boolean isOpen;
   volatile boolean isLeader;
+  volatile long leaderTerm;
   volatile boolean isDamaged;
   volatile @Nullable String logFailure;
   volatile boolean isDiverged;
@@ -255,6 +256,7 @@ final class TestVoter implements ConsensusLog.Listener {
 
   @Override
   public void onLeadershipAcquired(long term) {
+    leaderTerm = term;
     isLeader = true;
   }
 

@@ -67,7 +67,7 @@ abstract class VoterGroupTestBase {
             nodeId,
             addresses,
             directory.resolve(Integer.toString(nodeId)),
-            new ConsensusLog.Membership(7, voterId, FOUNDERS, minimumIndex));
+            new ConsensusLog.Membership(7, voterId, FOUNDERS, minimumIndex, 0));
     voters.put(nodeId, voter);
     return voter;
   }

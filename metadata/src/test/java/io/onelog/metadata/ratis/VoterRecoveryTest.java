@@ -99,12 +99,28 @@ class VoterRecoveryTest {
     assertThat(voter.isOpen).isFalse();
   }
 
+  @Test
+  void shouldLeadAboveMinimumTermAndNeverLowerStoredTerm() {
+    for (long minimumTerm : List.of(1L << 50, 5L)) {
+      voter.stop();
+      voter = startVoter(voter.state.index(), minimumTerm);
+      commitEntry("after-" + minimumTerm);
+
+      assertThat(voter.leaderTerm).isGreaterThan(1L << 50);
+      assertThat(voter.state.entries()).startsWith("first");
+    }
+  }
+
   private TestVoter startVoter(long minimumIndex) {
+    return startVoter(minimumIndex, 0);
+  }
+
+  private TestVoter startVoter(long minimumIndex, long minimumTerm) {
     return new TestVoter(
         0,
         List.of(new HostPort(InetAddress.getLoopbackAddress().getHostAddress(), 0)),
         logDirectory,
-        new ConsensusLog.Membership(7, VOTER_ID, Map.of(0, VOTER_ID), minimumIndex));
+        new ConsensusLog.Membership(7, VOTER_ID, Map.of(0, VOTER_ID), minimumIndex, minimumTerm));
   }
 
   private void commitEntry(String entry) {
