@@ -8,6 +8,7 @@ import static io.onelog.mqtt.TestClient.createPublish;
 import static io.onelog.mqtt.codec.PacketType.PUBREL;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_3_1_1;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -289,5 +290,26 @@ class PublishTest {
     assertThat(version5.takeEvents()).containsExactly("PUBREC 1 0x97");
     assertThat(version3.takeEvents()).containsExactly("closed");
     assertThat(fixture.getCount("publishes.refused")).isEqualTo(2);
+  }
+
+  @Test
+  void shouldAcknowledgeAcceptedPublishesBeforeDisconnectForReceiveMaximum() {
+    TestClient client = fixture.connect(MQTT_5);
+    for (int packetId = 1; packetId <= RECEIVE_MAXIMUM + 2; packetId++) {
+      client.publish("a", 2, packetId);
+    }
+    int acceptedCount = writes.size();
+    assertThat(acceptedCount).isPositive();
+
+    fixture.publisher.commitAll();
+
+    var events = client.takeEvents();
+    assertThat(events).endsWith("DISCONNECT 0x93", "closed");
+    expectFailure(
+        "receive-maximum-drops-acknowledgments",
+        () ->
+            assertThat(events)
+                .filteredOn(event -> event.startsWith("PUBREC"))
+                .hasSize(acceptedCount));
   }
 }

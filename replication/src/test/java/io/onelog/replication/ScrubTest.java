@@ -15,11 +15,7 @@ class ScrubTest {
 
   @Test
   void shouldReplaceDamagedSnapshotsBeforeRestartNeedsThem() {
-    cluster.writeBatches(100);
-    cluster.waitForWritableLeader().advanceLogStart(900, _ -> {});
-    cluster.runFor(Duration.ofSeconds(15));
-    List<Integer> nodeIds = cluster.getShard().replicas();
-    nodeIds.forEach(nodeId -> cluster.damageFiles(nodeId, ".snapshot", Integer.MAX_VALUE));
+    List<Integer> nodeIds = damageAllSnapshots();
 
     cluster.runFor(ReplicationConfig.DEFAULT.scrub().passDelay());
     nodeIds.forEach(cluster::crashNode);
@@ -53,5 +49,27 @@ class ScrubTest {
         .isGreaterThan(cluster.getNode(nodeId).store().openLog(TestCluster.SHARD).getSizeBytes());
     boolean isDamageFound = isFound;
     expectFailure("scrub-restarts-from-beginning", () -> assertThat(isDamageFound).isTrue());
+  }
+
+  @Test
+  void shouldElectLeaderIfSnapshotsAreDamagedBetweenPasses() {
+    List<Integer> nodeIds = damageAllSnapshots();
+
+    nodeIds.forEach(cluster::crashNode);
+    nodeIds.forEach(cluster.getCluster()::startNode);
+    cluster.runFor(Duration.ofMinutes(1));
+
+    Replica leader = cluster.getCluster().findLeader(TestCluster.SHARD);
+    expectFailure("last-snapshot-damage-stops-shard", () -> assertThat(leader).isNotNull());
+  }
+
+  /** Returns the node ids of the replicas. */
+  private List<Integer> damageAllSnapshots() {
+    cluster.writeBatches(100);
+    cluster.waitForWritableLeader().advanceLogStart(900, _ -> {});
+    cluster.runFor(Duration.ofSeconds(15));
+    List<Integer> nodeIds = cluster.getShard().replicas();
+    nodeIds.forEach(nodeId -> cluster.damageFiles(nodeId, ".snapshot", Integer.MAX_VALUE));
+    return nodeIds;
   }
 }

@@ -3,6 +3,7 @@ package io.onelog.session;
 import static io.onelog.metadata.access.AccessOperation.READ;
 import static io.onelog.metadata.access.AccessOperation.WRITE;
 import static io.onelog.session.testing.SessionCluster.createMessage;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.access.AccessChange;
@@ -245,6 +246,26 @@ class AccessTest {
     cluster.settle();
 
     assertThat(cluster.getStreams().getPublishedWills()).hasSize(isDeleted ? 0 : 1);
+  }
+
+  @Test
+  void shouldPublishWillThatOnlyStaleMetadataDenies() {
+    List<AccessRule> rules =
+        List.of(new AccessRule(DEVICES, WRITE, Resource.STREAM, "readings", "{client_id}"));
+    device.will = new Will(createMessage("devices/d1/readings/status", 1, "offline"), 0);
+    device.connect(0);
+    cluster.changeAccess(new AccessChange.RemoveRules(rules));
+    cluster.setStaleNode(cluster.getSessionShard("d1").getLeaderId());
+    cluster.changeAccess(new AccessChange.AddRules(rules));
+
+    device.dropConnection();
+    cluster.settle();
+    cluster.setStaleNode(-1);
+    cluster.runForSeconds(5);
+
+    List<String> wills = cluster.getStreams().getPublishedWills();
+    expectFailure(
+        "stale-metadata-discards-will", () -> assertThat(wills).containsExactly("offline"));
   }
 
   private Device createDevice(String clientId) {

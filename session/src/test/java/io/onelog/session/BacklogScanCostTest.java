@@ -2,6 +2,7 @@ package io.onelog.session;
 
 import static io.onelog.session.testing.SessionCluster.COMMANDS;
 import static io.onelog.session.testing.SessionCluster.createMessage;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -57,6 +58,17 @@ class BacklogScanCostTest {
     cluster.runForSeconds(2);
   }
 
+  /** Returns the number of records scanned. */
+  private long resumeDevicesSequentially(List<Device> devices) {
+    long scannedCount = getScannedCount();
+    for (Device device : devices) {
+      device.connect(0);
+      cluster.runUntil(() -> device.payloads.size() == COMMAND_COUNT);
+      assertThat(device.payloads).isEqualTo(PAYLOADS);
+    }
+    return getScannedCount() - scannedCount;
+  }
+
   private long getScannedCount() {
     return cluster.getCount("onelog.session.records.scanned");
   }
@@ -87,15 +99,8 @@ class BacklogScanCostTest {
   void shouldReadOnlyOwnBatchesForSessionsThatResumeSequentially() {
     List<Device> devices = createOfflineDevices(COMMAND_TOPIC);
     produceCommands(COMMAND_SOURCE, COMMAND_TOPIC);
-    long scannedCount = getScannedCount();
 
-    for (Device device : devices.subList(0, 100)) {
-      device.connect(0);
-      cluster.runUntil(() -> device.payloads.size() == COMMAND_COUNT);
-      assertThat(device.payloads).isEqualTo(PAYLOADS);
-    }
-
-    assertThat(getScannedCount() - scannedCount).isLessThan(5L * LOG_LENGTH);
+    assertThat(resumeDevicesSequentially(devices.subList(0, 100))).isLessThan(5L * LOG_LENGTH);
   }
 
   @Test
@@ -114,5 +119,19 @@ class BacklogScanCostTest {
 
     assertThat(limits).endsWith((long) LOG_LENGTH);
     assertThat(getScannedCount() - scannedCount).isLessThan(100L * LOG_LENGTH);
+  }
+
+  @Test
+  void shouldNotScanWholeLogForEachWildcardSessionThatResumesAlone() {
+    List<Device> devices = createOfflineDevices("chargers/%d/#");
+    produceCommands(
+        cluster.getStreams().resolveShard(createMessage("chargers/0/set", 1, "")),
+        "chargers/%d/set");
+
+    long scannedCount = resumeDevicesSequentially(devices.subList(0, 10));
+
+    expectFailure(
+        "wildcard-resume-scans-whole-backlog",
+        () -> assertThat(scannedCount).isLessThan(5L * LOG_LENGTH));
   }
 }

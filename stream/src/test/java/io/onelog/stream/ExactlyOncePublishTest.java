@@ -5,6 +5,7 @@ import static io.onelog.stream.StreamCluster.SECOND_GATEWAY;
 import static io.onelog.stream.client.PublishClient.NO_PACKET_ID;
 import static io.onelog.stream.client.PublishOutcome.COMMITTED;
 import static io.onelog.stream.client.PublishOutcome.FENCED;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -277,6 +278,21 @@ class ExactlyOncePublishTest {
     assertThat(completions).isEmpty();
     assertThat(cluster.new Connection(FIRST_GATEWAY, SESSION_ID, 1).publish("a", 1))
         .isEqualTo(COMMITTED);
+  }
+
+  /** The device has restarted without its state, and its first reading equals its last one. */
+  @Test
+  void shouldAppendEqualFirstMessageWithoutDuplicateFlag() {
+    StreamCluster cluster = createCluster();
+    cluster.new Connection(FIRST_GATEWAY, SESSION_ID, 1).publish("pulse", 1);
+    Connection newer = cluster.new Connection(SECOND_GATEWAY, SESSION_ID, 2);
+
+    assertThat(newer.clearDuplicateFlag().publish("pulse", 1)).isEqualTo(COMMITTED);
+
+    var values = cluster.readValues();
+    expectFailure(
+        "equal-qos2-message-after-restart-dropped",
+        () -> assertThat(values).containsExactly("pulse", "pulse"));
   }
 
   private static StreamCluster createCluster() {

@@ -267,6 +267,50 @@ class IdempotentProduceTest {
     }
   }
 
+  @Test
+  void shouldReturnOriginalOffsetOfLateRetryIfProducerTableIsQuarterFull() {
+    cluster =
+        new StreamCluster(
+            1,
+            StreamCluster.PUBLISH_CONFIG,
+            new ShardConfig(
+                300,
+                1 << 20,
+                Duration.ofHours(1),
+                Duration.ofDays(1),
+                /* maxProducerCount= */ 4,
+                1000));
+    produce(createIdempotentBatch(PRODUCER_ID, 0, 0, "first"));
+    ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 1, "retried");
+    assertThat(produce(batch)).isEqualTo(Result.createSuccess(1));
+    cluster.restartAllAfterPowerLoss();
+    for (int sequence = 2; sequence < 7; sequence++) {
+      produce(createIdempotentBatch(PRODUCER_ID, 0, sequence, "later"));
+    }
+
+    Result result = produce(batch);
+
+    assertThat(cluster.readValues()).hasSize(7);
+    expectFailure(
+        "late-retry-gets-no-offset", () -> assertThat(result).isEqualTo(Result.createSuccess(1)));
+  }
+
+  /**
+   * Replays the requests of KafkaJS after a lost response: a concurrent send reuses the sequence,
+   * and the retry takes the next one.
+   */
+  @Test
+  void shouldNotAppendRetryWhoseSequenceWasReused() {
+    produce(createIdempotentBatch(PRODUCER_ID, 0, 0, "retried"));
+    produce(createIdempotentBatch(PRODUCER_ID, 0, 0, "concurrent"));
+
+    produce(createIdempotentBatch(PRODUCER_ID, 0, 1, "retried"));
+
+    var values = cluster.readValues();
+    assertThat(values).startsWith("retried", "concurrent");
+    expectFailure("kafkajs-idempotent-retry-duplicated", () -> assertThat(values).hasSize(2));
+  }
+
   /**
    * Produces {@code batch}, and after its producer's expiry time one batch of each newer producer.
    */

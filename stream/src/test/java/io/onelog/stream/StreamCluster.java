@@ -69,6 +69,7 @@ final class StreamCluster {
 
   private final PublishConfig gatewayConfig;
   private final ShardConfig shardConfig;
+  private final CompactionConfig compactionConfig;
   private final SimulatedReplicationCluster storage;
   private final Map<Integer, StreamService> services = new TreeMap<>();
   private final Map<Integer, PublishClient> clients = new TreeMap<>();
@@ -82,6 +83,15 @@ final class StreamCluster {
   }
 
   StreamCluster(long seed, PublishConfig gatewayConfig, ShardConfig shardConfig) {
+    this(seed, gatewayConfig, shardConfig, CompactionConfig.DEFAULT);
+  }
+
+  StreamCluster(
+      long seed,
+      PublishConfig gatewayConfig,
+      ShardConfig shardConfig,
+      CompactionConfig compactionConfig) {
+    this.compactionConfig = compactionConfig;
     this.gatewayConfig = gatewayConfig;
     this.shardConfig = shardConfig;
     simulator = new Simulator(seed);
@@ -99,7 +109,7 @@ final class StreamCluster {
         new StreamService(
             node.getEnvironment(),
             new StreamServiceConfig(
-                shardConfig.withEntryBytes(300), PUBLISH_CONFIG, CompactionConfig.DEFAULT),
+                shardConfig.withEntryBytes(300), PUBLISH_CONFIG, compactionConfig),
             wrapMessenger(node.messenger()),
             node.metadataClient(),
             node.replication(),

@@ -1,6 +1,7 @@
 package io.onelog.kafka.admin;
 
 import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.KafkaCluster;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,12 +21,7 @@ class AbandonedRequestTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void shouldDeleteTopicOnlyIfClientStillWaits(boolean isAbandoned) {
-    WireClient client = cluster.connect(0);
-    client.call(new ApiVersionsRequestData(), 0);
-    cluster.runFor(Duration.ofSeconds(5));
-
-    client.send(new ApiVersionsRequestData(), 0);
-    client.send(new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC)), 5);
+    WireClient client = sendDeletionAfterIdleTime();
     cluster.runFor(Duration.ofMillis(200));
     if (isAbandoned) {
       client.closeGracefully();
@@ -33,5 +30,27 @@ class AbandonedRequestTest {
 
     assertThat(cluster.getNodes().getMetadata().getStreamByName(TOPIC) != null)
         .isEqualTo(isAbandoned);
+  }
+
+  /** The client's FIN is lost once more than its request, so it arrives 600 ms later. */
+  @Test
+  void shouldNotDeleteTopicIfCloseIsDelayed() {
+    WireClient client = sendDeletionAfterIdleTime();
+    cluster.runFor(Duration.ofMillis(600));
+    client.closeGracefully();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    var stream = cluster.getNodes().getMetadata().getStreamByName(TOPIC);
+    expectFailure("late-close-executes-deletion", () -> assertThat(stream).isNotNull());
+  }
+
+  private WireClient sendDeletionAfterIdleTime() {
+    WireClient client = cluster.connect(0);
+    client.call(new ApiVersionsRequestData(), 0);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    client.send(new ApiVersionsRequestData(), 0);
+    client.send(new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC)), 5);
+    return client;
   }
 }

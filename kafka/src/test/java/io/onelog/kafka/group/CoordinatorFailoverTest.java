@@ -2,6 +2,7 @@ package io.onelog.kafka.group;
 
 import static io.onelog.kafka.testing.GroupClient.SESSION_TIMEOUT;
 import static io.onelog.kafka.testing.GroupClient.formGroup;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.Counter;
@@ -234,6 +235,20 @@ class CoordinatorFailoverTest {
     cluster.crashAllExcept(coordinatorId);
 
     assertThat(second.heartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  /** The second member stops sending heartbeats half a session timeout before the failover. */
+  @Test
+  void shouldExpireCrashedMemberWithinOneSessionTimeoutOfFailover() {
+    assertThat(first.heartbeatFor(SESSION_TIMEOUT.dividedBy(2))).isEqualTo(Errors.NONE);
+    replaceCoordinator(first);
+
+    Errors error = first.heartbeatFor(SESSION_TIMEOUT.plusSeconds(1));
+
+    assertThat(error).isIn(Errors.NONE, Errors.REBALANCE_IN_PROGRESS);
+    expectFailure(
+        "failover-extends-member-timeout",
+        () -> assertThat(error).isEqualTo(Errors.REBALANCE_IN_PROGRESS));
   }
 
   private void replaceCoordinator(GroupClient... members) {

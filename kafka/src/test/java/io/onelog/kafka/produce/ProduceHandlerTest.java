@@ -35,6 +35,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProduceHandlerTest {
   private final KafkaCluster cluster = new KafkaCluster();
@@ -255,6 +256,22 @@ class ProduceHandlerTest {
     assertThat(Errors.forCode(response.errorCode()).exception())
         .isNotInstanceOf(RetriableException.class);
     assertThat(response.errorMessage()).contains("does not support transactions");
+  }
+
+  /** Apache Kafka applies {@code timeout_ms} only with {@code acks=all}. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, -1})
+  void shouldAcknowledgeAcksOneWithNonPositiveTimeout(int timeoutMs) {
+    ProduceResponseData response =
+        leader.call(
+            createProduce(0, createBatch("a")).setAcks((short) 1).setTimeoutMs(timeoutMs),
+            PRODUCE_VERSION);
+    short errorCode =
+        response.responses().iterator().next().partitionResponses().getFirst().errorCode();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(getValues(fetch(leader, 0))).containsExactly("a");
+    expectFailure("zero-produce-timeout-always-expires", () -> assertError(errorCode, Errors.NONE));
   }
 
   private static long initProducer(WireClient client) {

@@ -1,5 +1,6 @@
 package io.onelog.metadata.service;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -121,6 +122,50 @@ class CommandSubmissionTest extends ClusterTestBase {
 
     assertThat(cluster.executeCommand(3, new Command.ProtectGroup("g")).status())
         .isEqualTo(Status.OK);
+  }
+
+  /**
+   * A link flaps: the queued command is sent just before its timeout, and waits in the socket
+   * buffer.
+   */
+  @Test
+  void shouldNotApplySentCommandAfterItsTimeout() {
+    cluster.startVoters();
+    startAndRegister(3);
+    List<Integer> deletingMarginsMs = new ArrayList<>();
+
+    for (int marginMs = 100; marginMs <= 1500; marginMs += 50) {
+      if (isGroupDeletedAfterTimeout(Duration.ofMillis(marginMs))) {
+        deletingMarginsMs.add(marginMs);
+      }
+    }
+
+    expectFailure(
+        "sent-command-applies-after-timeout", () -> assertThat(deletingMarginsMs).isEmpty());
+  }
+
+  /**
+   * Node 3's links return {@code margin} before the timeout, until an earlier command is answered.
+   */
+  private boolean isGroupDeletedAfterTimeout(Duration margin) {
+    Runnable partition =
+        () ->
+            simulator.getNetwork().partition(List.of("node3"), List.of("node0", "node1", "node2"));
+    partition.run();
+    cluster.getNode(3).getClient().submit(new Command.DeleteGroup("other"), _ -> partition.run());
+    simulator.runFor(Duration.ofMillis(50));
+    cluster
+        .getNode(0)
+        .process()
+        .schedule(
+            MetadataConfig.DEFAULT.commandTimeout().minus(margin), simulator.getNetwork()::heal);
+    Status status = cluster.executeCommand(3, new Command.DeleteGroup("g")).status();
+    assertThat(cluster.executeCommand(0, createCommit(1)).isOk()).isTrue();
+
+    simulator.getNetwork().heal();
+    simulator.runFor(TIMEOUT);
+    return status == Status.TIMEOUT
+        && cluster.getNode(0).getClient().getGroups().getGroup("g") == null;
   }
 
   private static Command.CommitOffsets createCommit(long offset) {

@@ -1,5 +1,6 @@
 package io.onelog.metadata.service;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -214,11 +215,7 @@ class DiskIdentityTest extends ClusterTestBase {
 
   @Test
   void shouldNotVouchForNodeThatRanOnWhileItsIdentityWriteBlocked() {
-    startAndRun();
-    getDisk(1).setLatency(Duration.ofMinutes(1), Duration.ofMinutes(1));
-    simulator.runFor(Duration.ofSeconds(2));
-    List.of(0, 1).forEach(this::crashNode);
-    getDisk(1).setLatency(Duration.ZERO, Duration.ofMillis(1));
+    crashTwoNodesWhileIdentityWriteBlocks(() -> {});
     cluster.startNode(1);
     simulator.runFor(TIMEOUT);
 
@@ -270,8 +267,44 @@ class DiskIdentityTest extends ClusterTestBase {
         .hasStackTraceContaining("belongs to nodeId=1, not nodeId=2");
   }
 
+  @Test
+  void shouldRememberBlockedIdentityWriteAfterWitnessRestart() {
+    crashTwoNodesWhileIdentityWriteBlocks(
+        () -> {
+          crashNode(2);
+          startAndRegister(2);
+        });
+    cluster.startNode(1);
+    simulator.runFor(TIMEOUT);
+
+    var awaitedNodeIds = cluster.getNode(1).getClient().getDiskStatus().awaitedNodeIds();
+    expectFailure(
+        "restarted-witness-vouches-for-stalled-disk",
+        () -> assertThat(awaitedNodeIds).containsEntry(1, List.of(0)));
+  }
+
+  @Test
+  void shouldRememberBlockedIdentityWriteWhileWitnessRuns() {
+    crashTwoNodesWhileIdentityWriteBlocks(() -> simulator.runFor(TIMEOUT));
+    cluster.startNode(1);
+    simulator.runFor(TIMEOUT);
+
+    assertThat(cluster.getNode(1).getClient().getDiskStatus().awaitedNodeIds())
+        .containsEntry(1, List.of(0));
+  }
+
   private long getVoterId(int nodeId) {
     return cluster.getNode(nodeId).service().getIdentityManager().getDurableIdentity().voterId();
+  }
+
+  private void crashTwoNodesWhileIdentityWriteBlocks(Runnable betweenCrashes) {
+    startAndRun();
+    getDisk(1).setLatency(Duration.ofMinutes(1), Duration.ofMinutes(1));
+    simulator.runFor(Duration.ofSeconds(2));
+    crashNode(1);
+    betweenCrashes.run();
+    crashNode(0);
+    getDisk(1).setLatency(Duration.ZERO, Duration.ofMillis(1));
   }
 
   private void startAndRun() {

@@ -1,5 +1,6 @@
 package io.onelog.server.api;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.HostPort;
@@ -11,6 +12,7 @@ import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,5 +41,21 @@ class HealthTest {
             health.warnings().stream()
                 .anyMatch(warning -> warning.code().equals("voters_share_rack")))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void shouldRecommendDrainOfDeadNode() {
+    var builder = new ClusterMetadataBuilder().addNodes(4).addInitialStreams(4);
+    builder.putNode(new NodeInfo(builder.build().getNode(3).descriptor(), 1, false));
+
+    Health health =
+        Health.evaluateSnapshot(
+            new ClusterSnapshot(0, true, DiskStatus.EMPTY, builder.build(), Map.of()));
+
+    assertThat(health.problems()).anyMatch(problem -> problem.code().equals("nodes_dead"));
+    expectFailure(
+        "health-omits-drain-of-dead-node",
+        () ->
+            assertThat(health.problems()).anyMatch(problem -> problem.message().contains("drain")));
   }
 }

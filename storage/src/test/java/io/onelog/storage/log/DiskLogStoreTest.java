@@ -2,6 +2,7 @@ package io.onelog.storage.log;
 
 import static io.onelog.storage.TestCallbacks.adaptRead;
 import static io.onelog.storage.TestCallbacks.adaptWrite;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.within;
@@ -372,6 +373,23 @@ class DiskLogStoreTest {
     fixture.getSimulator().runFor(Duration.ofMinutes(1));
 
     assertThat(fixture.getProcess().isAlive()).isTrue();
+  }
+
+  @Test
+  void shouldNotCountLargeEntriesThatWereTruncatedAfterRestart() {
+    TestEntry.createSequence(1, 1, 0, 200, 1).forEach(entry -> log.append(entry.encode()));
+    long expectedBytes = log.getSizeBytes();
+    appendDurably(MANY_ENTRIES);
+    restart();
+
+    log.truncateAfter(200, 200);
+
+    long sizeBytes = log.getSizeBytes();
+    expectFailure(
+        "truncation-inflates-retention-size",
+        () ->
+            assertThat(sizeBytes)
+                .isCloseTo(expectedBytes, within((long) StorageConfig.SMALL.indexIntervalBytes())));
   }
 
   private void appendEntries(int count) {
