@@ -259,8 +259,10 @@ class DiskVouchingTest extends ClusterTestBase {
     List.of(0, 1, 2, 3, 4).forEach(this::losePower);
     ALL_NODE_IDS.forEach(cluster::startNode);
     simulator.runFor(GAP);
-    cluster.getNode(2).process().pause();
-    resumeAfter(2, GAP);
+    // Any witness that was not paused would vouch for the others.
+    ALL_NODE_IDS.forEach(nodeId -> cluster.getNode(nodeId).process().pause());
+    simulator.runFor(GAP);
+    ALL_NODE_IDS.forEach(nodeId -> cluster.getNode(nodeId).process().resume());
     simulator.runFor(TIMEOUT);
 
     assertThat(getStatus(1).awaitedNodeIds()).isEmpty();
