@@ -1,6 +1,7 @@
 package io.onelog.mqtt;
 
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -108,6 +109,23 @@ class FloodPacingTest {
     assertThat(Duration.ofNanos(intervalNanos)).isLessThan(Duration.ofMillis(5));
   }
 
+  @Test
+  void shouldPaceLargePublishesOfManyConnectionsTogether() {
+    List<TestClient> clients =
+        IntStream.range(0, 16).mapToObj(index -> connectClient("flood-" + index)).toList();
+    startOrdinaryDevice();
+    commitEvery(Duration.ofMillis(100));
+    fixture.advanceSeconds(1);
+
+    clients.forEach(client -> sendPublishes(client, 1, 2, 1 << 20));
+    fixture.advanceSeconds(2);
+
+    // One connection gets at most 4 publishes in this time.
+    int publishCount = getFloodTopics().size();
+    expectFailure(
+        "flood-paced-per-connection", () -> assertThat(publishCount).isLessThan(clients.size()));
+  }
+
   private void sendConnectAfterFlood(Consumer<FakeSession> reply) {
     startOrdinaryDevice();
     commitEvery(Duration.ofMillis(100));
@@ -133,7 +151,15 @@ class FloodPacingTest {
   }
 
   private List<String> sendPublishes(int qos, int publishCount, int payloadBytes) {
-    TestClient client = fixture.connect(MQTT_5, NettyCodec.createConnect(MQTT_5, "flood").build());
+    return sendPublishes(connectClient("flood"), qos, publishCount, payloadBytes);
+  }
+
+  private TestClient connectClient(String clientId) {
+    return fixture.connect(MQTT_5, NettyCodec.createConnect(MQTT_5, clientId).build());
+  }
+
+  private static List<String> sendPublishes(
+      TestClient client, int qos, int publishCount, int payloadBytes) {
     List<String> topics =
         IntStream.range(0, publishCount).mapToObj(index -> "flood/" + index).toList();
     for (int index = 0; index < publishCount; index++) {

@@ -3,8 +3,11 @@ package io.onelog.mqtt;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_3_1_1;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
 import static io.onelog.stream.client.PublishOutcome.RETAINED_QUOTA_EXCEEDED;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RetainedRefusalTest {
@@ -44,6 +47,23 @@ class RetainedRefusalTest {
     fixture.publisher.writes.getLast().complete(RETAINED_QUOTA_EXCEEDED);
 
     assertThat(client.takeEvents()).containsExactly("DISCONNECT 0x97", "closed");
+  }
+
+  @Test
+  void shouldAcknowledgeReadingOfMqtt311DeviceThatResendsRetainedMessageAboveQuota() {
+    List<String> events = new ArrayList<>();
+    for (int attempt = 0; attempt < 5; attempt++) {
+      TestClient client = fixture.connect(MQTT_3_1_1);
+      publishRetained(client, 1, 1);
+      var retainedWrite = fixture.publisher.writes.getLast();
+      client.publish("reading", 1, 2);
+      fixture.publisher.writes.getLast().commit();
+      retainedWrite.complete(RETAINED_QUOTA_EXCEEDED);
+      events.addAll(client.takeEvents());
+    }
+
+    expectFailure(
+        "retained-quota-blocks-mqtt311-device", () -> assertThat(events).contains("PUBACK 2"));
   }
 
   private static void publishRetained(TestClient client, int qos, int packetId) {

@@ -1,5 +1,7 @@
 package io.onelog.replication;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.Command;
@@ -27,6 +29,28 @@ class ManyReplicasTest {
     cluster.crashNode(0);
     cluster.getCluster().startNode(0);
     verifyIncrementalOpening(expectedCount);
+  }
+
+  @Test
+  void shouldDeleteReplicasInSeveralTasks() {
+    int initialCount = getReplicaCount();
+    var metadata = cluster.getCluster().getMetadataCluster();
+    metadata.executeCommand(
+        0,
+        new Command.CreateStream("wide", SHARD_COUNT, StreamConfig.createDefault("wide"), false));
+    cluster.runUntil(() -> getReplicaCount() == initialCount + SHARD_COUNT);
+    cluster.getCluster().waitUntilHealthy();
+    int streamId = requireNonNull(metadata.getLatestMetadata().getStreamByName("wide")).id();
+
+    var node = metadata.getNode(0);
+    node.process()
+        .execute(() -> node.getClient().submit(new Command.DeleteStream(streamId), _ -> {}));
+    cluster.runUntil(() -> getReplicaCount() < initialCount + SHARD_COUNT);
+
+    int deletedCount = initialCount + SHARD_COUNT - getReplicaCount();
+    expectFailure(
+        "replica-deletion-undivided",
+        () -> assertThat(deletedCount).isLessThanOrEqualTo(MAX_REPLICAS_PER_TASK));
   }
 
   private void verifyIncrementalOpening(int expectedCount) {

@@ -1,6 +1,7 @@
 package io.onelog.replication;
 
 import static io.onelog.replication.TestCluster.SHARD;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -329,6 +330,32 @@ class RetentionTest {
           .endsWith(20L, 30L)
           .doesNotContain(10L);
     }
+  }
+
+  @Test
+  void shouldKeepOtherStreamsWritableWhileStoppedGroupHoldsOne() {
+    commitGroupOffset(0);
+    configureRetention(SHORT_RETENTION_MS, StreamConfig.UNLIMITED, false);
+    cluster.writeBatches(400);
+    List<Replica> otherLeaders =
+        cluster.getNode(leaderId).replication().getReplicas().stream()
+            .filter(
+                replica ->
+                    replica.getShardId().streamId() > SHARD.streamId() && replica.isWritable())
+            .map(Replica.class::cast)
+            .toList();
+    assertThat(otherLeaders).isNotEmpty();
+
+    for (int nodeId : nodeIds) {
+      SimulatedDisk disk = cluster.getHost(nodeId).getDisk();
+      disk.setCapacityBytes(disk.getUsedBytes() + 48 * 1024);
+    }
+    cluster.runFor(SEVERAL_CHECKS);
+    boolean isWritable = otherLeaders.stream().anyMatch(Replica::isWritable);
+
+    commitGroupOffset(4000);
+    cluster.runUntil(() -> otherLeaders.stream().anyMatch(Replica::isWritable));
+    expectFailure("stopped-reader-fills-disks", () -> assertThat(isWritable).isTrue());
   }
 
   private void configureRetention(long retentionMs, long retentionBytes, boolean deleteUnread) {

@@ -1,15 +1,23 @@
 package io.onelog.simulation;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.HostPort;
+import io.onelog.core.ShardId;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.access.AccessChange;
 import io.onelog.metadata.access.AccessControl;
+import io.onelog.metadata.access.AccessOperation;
+import io.onelog.metadata.access.AccessRule;
+import io.onelog.metadata.access.Resource;
+import io.onelog.metadata.access.Subject;
+import io.onelog.security.device.PasswordDigester;
+import io.onelog.session.CredentialChange;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedNode;
 import java.io.UncheckedIOException;
@@ -33,14 +41,21 @@ class AccessEnforcementTest {
   private final FixedScenario scenario = new FixedScenario();
   private boolean isClosed;
   private int requestNodeId;
+  private int receivedBytes;
   private @Nullable Connection deviceSocket;
 
   @BeforeEach
   void connectDevice() {
+    sendConnect(ClusterShape.MQTT_PORT, CONNECT_HEX);
+  }
+
+  private void sendConnect(int port, String connectHex) {
+    isClosed = false;
     ConnectionHandler handler =
         new ConnectionHandler() {
           @Override
           public void onData(ByteBuffer data) {
+            receivedBytes += data.remaining();
             data.position(data.limit());
           }
 
@@ -55,10 +70,10 @@ class AccessEnforcementTest {
         .startProcess()
         .getNetwork()
         .connect(
-            new HostPort("node3", ClusterShape.MQTT_PORT),
+            new HostPort("node3", port),
             socket -> {
               deviceSocket = socket;
-              socket.write(ByteBuffer.wrap(HexFormat.of().parseHex(CONNECT_HEX)));
+              socket.write(ByteBuffer.wrap(HexFormat.of().parseHex(connectHex)));
               return handler;
             },
             failure -> {
@@ -143,14 +158,56 @@ class AccessEnforcementTest {
     assertThat(enforceAccess(null)).isEmpty();
   }
 
+  @Test
+  void shouldReportRulesPendingWhileGatewayHasUnfinishedWrite() {
+    requestNodeId = 4;
+    scenario.cluster.enableAuthenticatingListeners();
+    getNode(3).getProcess().crash();
+    getNode(3).start();
+    scenario.simulation.recover();
+    List<AccessRule> rules =
+        List.of(
+            new AccessRule(
+                Subject.parse("role:device"), AccessOperation.WRITE, Resource.STREAM, "mqtt"));
+    changeAccess(new AccessChange.AddRules(rules));
+    CredentialChange change =
+        CredentialChange.ofPassword(
+            "p", PasswordDigester.WITHOUT_PEPPER.digestPassword("p", new byte[] {'p'}));
+    requireNonNull(getNode(0).getNode())
+        .getCredentialClient()
+        .applyChanges(List.of(change), TIMEOUT, _ -> {});
+    scenario.simulator.runFor(TIMEOUT);
+    // The client id, the user name and the password are "p".
+    sendConnect(
+        SimulatedNode.AUTHENTICATING_MQTT_PORT, "101300044d51545404c20000000170000170000170");
+    int streamId = requireNonNull(scenario.cluster.getMetadata().getStreamByName("mqtt")).id();
+    String leaderHost = scenario.getLeader(new ShardId(streamId, 0)).getHost().getName();
+    scenario.simulator.getNetwork().partition(List.of("node3"), List.of(leaderHost));
+    // A QoS 1 PUBLISH to "a".
+    requireNonNull(deviceSocket)
+        .write(ByteBuffer.wrap(HexFormat.of().parseHex("3206000161000131")));
+    scenario.simulator.runFor(TIMEOUT);
+
+    changeAccess(new AccessChange.RemoveRules(rules));
+    boolean isConfirmed = enforceAccess(null).isEmpty();
+    int earlierBytes = receivedBytes;
+    scenario.simulator.getNetwork().heal();
+    scenario.simulator.runFor(Duration.ofSeconds(5));
+
+    int latePubackBytes = isConfirmed ? receivedBytes - earlierBytes : 0;
+    expectFailure("write-commits-after-rule-removal", () -> assertThat(latePubackBytes).isZero());
+  }
+
   private SimulatedNode getNode(int nodeId) {
     return scenario.cluster.getNodes().get(nodeId);
   }
 
   private void removeRule() {
+    changeAccess(new AccessChange.RemoveRules(List.of(AccessControl.INITIAL.rules().getLast())));
+  }
+
+  private void changeAccess(AccessChange change) {
     List<CommandResult> results = new ArrayList<>();
-    AccessChange change =
-        new AccessChange.RemoveRules(List.of(AccessControl.INITIAL.rules().getLast()));
     requireNonNull(getNode(0).getNode())
         .getMetadataService()
         .getClient()

@@ -1,11 +1,16 @@
 package io.onelog.simulation;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.ShardId;
+import io.onelog.replication.Replica;
 import io.onelog.simulation.client.mqtt.ExpiryProbe;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +40,28 @@ class ClockStepTest {
     assertThat(scenario.getCount("time.deletions_checked")).isPositive();
     assertThat(scenario.getCount("time.undecidable")).isZero();
     scenario.finishExactlyOnce();
+  }
+
+  @Test
+  void shouldDeleteRecordsThatHaveExpiredByEveryClockWhileClocksDisagree() {
+    ClusterShape shape = ClusterShape.createFixedShape();
+    shape.tuning().put("metadata.cluster_settings.retention_ms", "15000");
+    FixedScenario scenario = new FixedScenario(shape, true);
+    scenario.runLoad(Duration.ofSeconds(1));
+    ShardId shardId = new ShardId(1, 0);
+    Replica replica = requireNonNull(scenario.getLeader(shardId).getReplica(shardId));
+
+    scenario
+        .cluster
+        .getNodes()
+        .forEach(node -> node.getHost().adjustClock(Duration.ofSeconds(10L * node.getId())));
+    scenario.simulator.runFor(Duration.ofMinutes(1));
+    long startOffset = replica.getLogStartOffset();
+
+    scenario.cluster.getNodes().forEach(node -> node.getHost().correctClock());
+    scenario.simulator.runUntil(() -> replica.getLogStartOffset() > 0, Duration.ofSeconds(20));
+    expectFailure(
+        "clock-disagreement-pauses-retention", () -> assertThat(startOffset).isPositive());
   }
 
   private static void runLoad(FixedScenario scenario, ExpiryProbe probe) {

@@ -1,6 +1,7 @@
 package io.onelog.stream;
 
 import static io.onelog.stream.client.PublishClient.NO_PACKET_ID;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -139,6 +140,29 @@ class RetainedTransferTest {
     assertThat(getRetainedTable("readings").listChanges()).hasSizeLessThan(1000);
   }
 
+  @Test
+  void shouldBoundTombstonesOfWillsUntilCatchAllStreamAnswers() {
+    executeCommand(
+        new Command.CreateStream("alarms", 1, StreamConfig.createDefault("alarms"), false));
+    cluster.droppedMessageType = InheritanceRequest.class;
+    int limitCount = 0;
+    while (tryPublishRetained(ALARMS + limitCount, new byte[0]) == PublishOutcome.COMMITTED) {
+      assertThat(++limitCount).isLessThan(2000);
+    }
+
+    PublishClient willClient = cluster.getService(0).createFenceClient(0, 1).getPublishClient();
+    for (int index = 0; index < 2 * limitCount; index++) {
+      assertThat(tryPublishRetained(willClient, ALARMS + "will" + index, new byte[0]))
+          .isEqualTo(PublishOutcome.COMMITTED);
+    }
+
+    int tombstoneCount = getRetainedTable("alarms").listChanges().size();
+    int maxCount = 2 * limitCount;
+    expectFailure(
+        "will-tombstones-unbounded",
+        () -> assertThat(tombstoneCount).isLessThanOrEqualTo(maxCount));
+  }
+
   private void executeCommand(Command command) {
     assertThat(cluster.metadata.executeCommand(0, command).isOk()).isTrue();
     cluster.simulator.runFor(Duration.ofMillis(200));
@@ -157,7 +181,10 @@ class RetainedTransferTest {
   }
 
   private PublishOutcome tryPublishRetained(String topic, byte[] payload) {
-    PublishClient client = cluster.getClient(StreamCluster.FIRST_GATEWAY);
+    return tryPublishRetained(cluster.getClient(StreamCluster.FIRST_GATEWAY), topic, payload);
+  }
+
+  private PublishOutcome tryPublishRetained(PublishClient client, String topic, byte[] payload) {
     Publication publication =
         new Publication()
             .setMessage(new MqttMessage(topic, 1, true, payload, MessageProperties.NONE));

@@ -1,6 +1,8 @@
 package io.onelog.systemtests;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.atIndex;
 
 import io.onelog.systemtests.client.Device;
@@ -10,8 +12,10 @@ import io.onelog.systemtests.client.RawClient;
 import io.onelog.systemtests.cluster.ClusterNode;
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.util.HexFormat;
+import org.eclipse.paho.client.mqttv3.internal.wire.MqttWireMessage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -94,5 +98,26 @@ class InvalidInputIT {
     }
     assertThat(node.fetchMetric("onelog_kafka_connections_closed_total"))
         .isEqualTo(countBefore + 1);
+  }
+
+  @Test
+  void shouldDeliverTopicWithEmojiInFormThatPahoDecodes() throws Exception {
+    try (RawClient client = new RawClient(node.getMqttAddress())) {
+      client.writeHex("10 0c 0004 4d515454 04 02 003c 0000");
+      assertThat(client.readShortPacket()).containsExactly(0x20, 2, 0, 0);
+      // Subscribes to "e/+", and then publishes to "e/" followed by U+1F600.
+      client.writeHex("82 08 0001 0003 652f2b 00");
+      assertThat(client.readShortPacket()).containsExactly(0x90, 3, 0, 1, 0);
+      client.writeHex("30 09 0006 652ff09f9880 31");
+
+      byte[] delivery = client.readShortPacket();
+
+      assertThat(delivery).startsWith(0x30).endsWith(0x31);
+      expectFailure(
+          "paho-stops-at-emoji",
+          () ->
+              assertThatCode(() -> MqttWireMessage.createWireMessage(delivery))
+                  .doesNotThrowAnyException());
+    }
   }
 }

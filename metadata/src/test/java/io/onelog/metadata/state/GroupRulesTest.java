@@ -1,8 +1,10 @@
 package io.onelog.metadata.state;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.loop.WorkBudget;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
@@ -12,6 +14,7 @@ import io.onelog.metadata.GroupMember;
 import io.onelog.metadata.GroupMembership;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,6 +79,21 @@ class GroupRulesTest extends StateMachineTestBase {
     assertThat(stateMachine.getGroups().getGroups())
         .extracting(GroupInfo::groupId)
         .containsExactly("recent", "stalled");
+  }
+
+  @Test
+  void shouldRewriteBoundedNumberOfGroupsPerEntryWhenTheirStreamIsDeleted() {
+    List<String> groupIds =
+        IntStream.range(0, 3 * WorkBudget.DEFAULT_LIMIT).mapToObj(index -> "g" + index).toList();
+    groupIds.forEach(groupId -> assertThat(commitOffset(groupId, -1, 1).isOk()).isTrue());
+
+    assertThat(executeCommand(0, new Command.DeleteStream(SHARD.streamId())).isOk()).isTrue();
+
+    long rewrittenCount =
+        groupIds.stream().filter(groupId -> getGroup(groupId).offsets().isEmpty()).count();
+    expectFailure(
+        "stream-deletion-rewrites-all-groups",
+        () -> assertThat(rewrittenCount).isLessThanOrEqualTo(WorkBudget.DEFAULT_LIMIT));
   }
 
   private CommandResult commitOffset(String groupId, int generation, long offset) {

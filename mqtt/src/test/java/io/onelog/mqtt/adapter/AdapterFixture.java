@@ -15,7 +15,7 @@ import java.util.HexFormat;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
-/** An adapter between a recording socket and a handler that records and consumes everything. */
+/** An adapter between a recording socket and a handler that records what it consumes. */
 final class AdapterFixture implements Connection, ConnectionHandler {
   static final HostPort PEER = new HostPort("balancer", 1);
 
@@ -25,6 +25,8 @@ final class AdapterFixture implements Connection, ConnectionHandler {
   final SimulatedProcess process = simulator.getHost("gateway").startProcess();
   Connection adapted;
   boolean isClosed;
+  int inputMemoryBytes;
+  boolean consumesInput = true;
 
   private final ReceiveBuffer receiveBuffer = new ReceiveBuffer();
   private final ConnectionHandler adapter;
@@ -85,8 +87,15 @@ final class AdapterFixture implements Connection, ConnectionHandler {
 
   @Override
   public void onData(ByteBuffer data) {
-    received.writeRaw(data);
-    data.position(data.limit());
+    if (consumesInput) {
+      received.writeRaw(data);
+      data.position(data.limit());
+    }
+  }
+
+  @Override
+  public void onInputMemoryChanged(int deltaBytes) {
+    inputMemoryBytes += deltaBytes;
   }
 
   @Override

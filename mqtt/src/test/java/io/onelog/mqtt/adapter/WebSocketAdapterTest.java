@@ -141,4 +141,21 @@ class WebSocketAdapterTest {
     fixture.simulator.runFor(Duration.ofSeconds(1));
     assertThat(fixture.received.toByteArray()).containsExactly(42);
   }
+
+  @Test
+  void shouldReportMemoryOfIncompleteHeaderAndOfUnconsumedPayload() {
+    openWebSocket();
+    fixture.consumesInput = false;
+
+    fixture.receive(AdapterFixture.parseHex("82 fe 2710"), 4);
+    assertThat(fixture.inputMemoryBytes).isPositive();
+
+    fixture.receive(new byte[4 + 10_000], 1000);
+    assertThat(fixture.inputMemoryBytes).isBetween(10_000, 30_000);
+
+    fixture.consumesInput = true;
+    fixture.receive(AdapterFixture.parseHex("82 81 00000000 00"), 7);
+    assertThat(fixture.received.getSize()).isEqualTo(10_001);
+    assertThat(fixture.inputMemoryBytes).isZero();
+  }
 }

@@ -24,7 +24,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -212,5 +214,49 @@ class NodeAuthenticationTest {
     waitUntil(() -> !received.isEmpty() || fixture.getCount("onelog.tls.refusals") > 0);
 
     expectFailure("expired-node-accepted-at-start", () -> assertThat(received).isEmpty());
+  }
+
+  @Test
+  void shouldDistrustConnectedNodeOnceItsCertificateHasExpired() throws Exception {
+    fixture.setClusterTime(Duration.ZERO, true);
+    PeerVerifier verifier = openEndpoint(2, issueCertificate(CA, Kind.NODE, "2")).getVerifier();
+    VerifiedPeer peer = verifyNode(verifier);
+    Duration age = Duration.ofDays(30);
+    VerifiedPeer agedPeer =
+        new VerifiedPeer(
+            peer.identity(),
+            peer.notAfterMillis(),
+            peer.verifiedAtMillis() - age.toMillis(),
+            peer.authorityKeys());
+
+    fixture.setClusterTime(age, true);
+
+    expectFailure(
+        "node-connection-outlives-certificate",
+        () -> assertThat(verifier.isStillTrusted(agedPeer)).isFalse());
+  }
+
+  @Test
+  void shouldDistrustRemovedAuthorityWhileOwnCertificateIsInvalid() throws Exception {
+    TlsSettings settings =
+        fixture.writeSettings(
+            "node-2", issueCertificate(CA, Kind.NODE, "2"), ClientCertificates.REQUIRED);
+    TlsEndpoint endpoint =
+        TlsEndpoint.openForCluster(2, settings, fixture.loop.getClock(), fixture.metrics);
+    VerifiedPeer peer = verifyNode(endpoint.getVerifier());
+
+    Files.writeString(settings.caFile(), Pem.formatCertificates(OTHER_CA.signer().chain()));
+    endpoint.checkFiles();
+    endpoint.checkFiles();
+
+    assertThat(fixture.metrics.get("onelog.tls.files.invalid").gauge().value()).isEqualTo(1);
+    expectFailure(
+        "invalid-tls-files-keep-old-trust",
+        () -> assertThat(endpoint.getVerifier().isStillTrusted(peer)).isFalse());
+  }
+
+  private static VerifiedPeer verifyNode(PeerVerifier verifier) throws Exception {
+    return verifier.verifyChain(
+        issueCertificate(CA, Kind.NODE, "1").chain().toArray(X509Certificate[]::new), false);
   }
 }

@@ -1,5 +1,6 @@
 package io.onelog.stream.server.retained;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +9,7 @@ import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.core.loop.WorkBudget;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.TopicTemplate;
@@ -199,5 +201,24 @@ class RetainedTableTest {
     table.commitChanges(endOffset);
 
     assertThat(listPayloads(table, "#")).containsExactly("current", "later");
+  }
+
+  @Test
+  void shouldRemoveBoundedNumberOfMessagesPerCommitWhenTheirStreamIsDeleted() {
+    int messageCount = 30 * WorkBudget.DEFAULT_LIMIT;
+    for (int index = 0; index < messageCount; index++) {
+      append("alarms/" + index, "value");
+    }
+    table.addChange(new RetainedTable.Transfer(endOffset, 4, TopicTemplate.parse("alarms/{key}")));
+    table.commitChanges(endOffset);
+    assertThat(table.getCount()).isEqualTo(messageCount);
+
+    table.addChange(new RetainedTable.TransferRemoval(endOffset, 4));
+    table.commitChanges(endOffset);
+
+    int removedCount = messageCount - table.getCount();
+    expectFailure(
+        "retained-removal-undivided",
+        () -> assertThat(removedCount).isLessThanOrEqualTo(WorkBudget.DEFAULT_LIMIT));
   }
 }
