@@ -8,13 +8,16 @@ import io.onelog.metadata.access.User;
 import io.onelog.security.Permissions;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds each user to its {@link User.Quota} on this node. Bytes are charged after the fact, and no
- * connection of the user starts a Produce or Fetch until that rate is within the quota. Nothing is
- * refused. The I/O loops share one tracker.
+ * connection of the user starts a Produce or Fetch until that rate is within the quota. Waiting
+ * requests start in their order of arrival, and none is refused. The I/O loops share one tracker.
  */
 public final class QuotaTracker implements RequestThrottle {
   private static final double NANOS_PER_SECOND = 1e9;
@@ -31,7 +34,46 @@ public final class QuotaTracker implements RequestThrottle {
     }
   }
 
+  private final class QueueEntry implements QueuedRequest {
+    private final Permissions permissions;
+    private final UsageKey key;
+    private final SequencedSet<QueueEntry> queue;
+    private final Runnable onFirstInQueue;
+
+    QueueEntry(Permissions permissions, UsageKey key, Runnable onFirstInQueue) {
+      this.permissions = permissions;
+      this.key = key;
+      this.queue = queues.computeIfAbsent(key, _ -> new LinkedHashSet<>());
+      this.onFirstInQueue = onFirstInQueue;
+    }
+
+    @Override
+    public long computeDelayNanos(long nowNanos) {
+      synchronized (QuotaTracker.this) {
+        return equals(queue.getFirst())
+            ? addUsage(permissions, key.apiId(), 0, nowNanos)
+            : Long.MAX_VALUE;
+      }
+    }
+
+    @Override
+    public void leaveQueue() {
+      synchronized (QuotaTracker.this) {
+        boolean wasFirst = equals(queue.getFirst());
+        queue.remove(this);
+        if (queue.isEmpty()) {
+          queues.remove(key);
+        } else if (wasFirst) {
+          queue.getFirst().onFirstInQueue.run();
+        }
+      }
+    }
+  }
+
   private final Map<UsageKey, Usage> usages = new HashMap<>();
+
+  /** Holds no empty queue. */
+  private final Map<UsageKey, SequencedSet<QueueEntry>> queues = new HashMap<>();
 
   public QuotaTracker(EventLoop mainLoop, MetadataView view) {
     view.addListener(_ -> removeIdleUsers(mainLoop.getMonotonicNanos()));
@@ -48,8 +90,20 @@ public final class QuotaTracker implements RequestThrottle {
   }
 
   @Override
-  public long computeDelayNanos(Permissions permissions, short apiId, long nowNanos) {
-    return addUsage(permissions, apiId, 0, nowNanos);
+  public @Nullable QueuedRequest enqueueRequest(
+      Permissions permissions, short apiId, long nowNanos, Runnable onFirstInQueue) {
+    if (getQuota(permissions, apiId) == 0) {
+      return null;
+    }
+    UsageKey key = new UsageKey(permissions.getPrincipal().name(), apiId);
+    synchronized (this) {
+      if (!queues.containsKey(key) && addUsage(permissions, apiId, 0, nowNanos) == 0) {
+        return null;
+      }
+      QueueEntry entry = new QueueEntry(permissions, key, onFirstInQueue);
+      entry.queue.add(entry);
+      return entry;
+    }
   }
 
   /** Returns the delay in milliseconds, for the response's {@code throttle_time_ms}. */

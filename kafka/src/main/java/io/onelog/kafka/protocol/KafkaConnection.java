@@ -78,7 +78,7 @@ final class KafkaConnection implements ConnectionHandler {
     this.remoteHost = socket.getRemoteAddress().host();
     this.limits = limits;
     this.scheduler = acceptor.getScheduler();
-    this.quotaWait = new QuotaWait(this, acceptor);
+    this.quotaWait = new QuotaWait(this, acceptor, limits.maxRequestFields());
     this.authentication = acceptor.createAuthentication(this, socket);
     this.lastActivityNanos = acceptor.getMonotonicNanos();
     this.clientState = acceptor.createClientState();
@@ -122,7 +122,7 @@ final class KafkaConnection implements ConnectionHandler {
         pauseReading();
         return;
       }
-      if (!quotaWait.admitRequest(data.getShort(frameStart))) {
+      if (!quotaWait.admitRequest(data.slice(frameStart, size))) {
         return;
       }
       if (scheduler.isPacingExpensiveWork() && !hasExpensiveTurn && mayBeExpensive(size)) {
@@ -130,6 +130,7 @@ final class KafkaConnection implements ConnectionHandler {
         return;
       }
       hasExpensiveTurn = false;
+      quotaWait.consumeAdmission();
       data.position(frameStart + size);
       if (authentication.expectsRawFrame()) {
         authentication.handleRawFrame(data.slice(frameStart, size));

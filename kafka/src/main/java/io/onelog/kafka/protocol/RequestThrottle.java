@@ -1,10 +1,25 @@
 package io.onelog.kafka.protocol;
 
 import io.onelog.security.Permissions;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when a user's next request may start. */
 @FunctionalInterface
 public interface RequestThrottle {
-  /** Returns how long a request of {@code apiId} must still wait, or 0. */
-  long computeDelayNanos(Permissions permissions, short apiId, long nowNanos);
+  /** A request in the queue of its user. */
+  interface QueuedRequest {
+    /** Returns the remaining wait, or {@link Long#MAX_VALUE} while an earlier request waits. */
+    long computeDelayNanos(long nowNanos);
+
+    /** Must be called once, when the request has started or has been discarded. */
+    void leaveQueue();
+  }
+
+  /**
+   * Queues a request of {@code apiId}, or returns null if it may start now.
+   *
+   * @param onFirstInQueue runs on any thread when the last of the earlier requests leaves the queue
+   */
+  @Nullable QueuedRequest enqueueRequest(
+      Permissions permissions, short apiId, long nowNanos, Runnable onFirstInQueue);
 }

@@ -30,6 +30,7 @@ import io.onelog.metadata.access.User;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -52,6 +53,8 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AuthorizationTest {
   private final SecuredCluster secured =
@@ -258,6 +261,38 @@ class AuthorizationTest {
     cluster.runFor(Duration.ofSeconds(125));
 
     assertThat(calls.stream().filter(WireClient.Call::isDone).count()).isBetween(12L, 14L);
+  }
+
+  @Test
+  void shouldStartRequestsAboveQuotaInOrderOfArrival() {
+    secured.addRules(STREAM, TOPIC, WRITE);
+    secured.updateUser(user -> user.withQuota(new User.Quota(1_000, 0)));
+    List<WireClient.Call<ProduceResponseData>> calls = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      calls.add(sendProduce(secured.logIn(USER), 3_000));
+    }
+
+    assertThat(calls)
+        .map(call -> Requests.getResult(call.awaitResponse()).baseOffset())
+        .isEqualTo(LongStream.range(0, calls.size()).boxed().toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, 1", "0, 2"})
+  void shouldSpendNoQuotaOnRequestThatHasTimedOut(short acks, long expectedOffset) {
+    secured.addRules(STREAM, TOPIC, WRITE);
+    secured.updateUser(user -> user.withQuota(new User.Quota(1_000, 0)));
+    sendProduce(client, 40_000).awaitResponse();
+    WireClient closed = secured.logIn(USER);
+    closed.send(
+        Requests.createProduce(0, createBatch("x")).setAcks(acks), Requests.PRODUCE_VERSION);
+    cluster.runFor(Duration.ofSeconds(30));
+
+    closed.closeGracefully();
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(Requests.getResult(sendProduce(client, 1).awaitResponse()).baseOffset())
+        .isEqualTo(expectedOffset);
   }
 
   private static WireClient.Call<ProduceResponseData> sendProduce(

@@ -1,0 +1,11 @@
+# A quota starved some connections of its user
+
+Found by a tester who reviewed the fixes to connections, access and TLS (a model). Twenty Java producers with default timeouts sent records of 100 kB under one quota of 100 kB/s.
+They stored 1 to 13 records each, and three sends failed after 120 s. With commit dc5d4cc, no send took over 20 s.
+
+**Cause.** Since [new connections wait for the quota](284-quota-skipped-by-new-connections.md), requests resumed in random order, and a new one
+could overtake them all. A request that its client had abandoned after 30 s could still run and use the quota.
+
+**Fix.** `QuotaTracker` keeps a queue for each user and API. A request whose client has closed is discarded within a second, unless it has `acks=0`.
+
+**Tests.** `AuthorizationTest.shouldStartRequestsAboveQuotaInOrderOfArrival` and `shouldSpendNoQuotaOnRequestThatHasTimedOut`.
