@@ -60,10 +60,7 @@ final class RetainedReader {
           budget.chargeMessage(retained.message());
           messages.add(
               new SourceMessage(
-                  retained.offset(),
-                  retained.timestampMs(),
-                  markPublisher(table, retained.message()),
-                  true));
+                  retained.offset(), retained.timestampMs(), markPublisher(table, retained), true));
           return !budget.isSpent() && messages.size() < selection.maxMessages();
         };
     int shardIndex = replica.getShardId().index();
@@ -98,8 +95,9 @@ final class RetainedReader {
   }
 
   /** A retained message outlasts its session, and may precede the no-local subscription. */
-  private static MqttMessage markPublisher(RetainedTable table, MqttMessage message) {
-    long clientKey = table.getClientKey(message.topic());
+  private static MqttMessage markPublisher(RetainedTable table, RetainedMessage retained) {
+    MqttMessage message = retained.message();
+    long clientKey = table.getClientKey(retained);
     return clientKey == Publication.NO_CLIENT
         ? message
         : message.withProperties(message.properties().withPublisherId(clientKey));

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -25,7 +26,8 @@ public final class ReplacedMessages {
   }
 
   /** {@code stored} was its topic's message until the record at {@code replacementOffset}. */
-  private record Version(ReplacedMessages owner, Stored stored, long replacementOffset) {}
+  private record Version(
+      ReplacedMessages owner, Stored stored, long clientKey, long replacementOffset) {}
 
   private final NavigableMap<String, Queue<Version>> versionsByTopic = new TreeMap<>();
 
@@ -42,11 +44,11 @@ public final class ReplacedMessages {
     capacity = sharedCapacity;
   }
 
-  void addVersion(@Nullable Stored stored, long replacementOffset) {
+  void addVersion(@Nullable Stored stored, long clientKey, RetainedTable.Change replacement) {
     if (capacity == null || stored == null) {
       return;
     }
-    Version added = new Version(this, stored, replacementOffset);
+    Version added = new Version(this, stored, clientKey, replacement.getOffset());
     versionsByTopic.computeIfAbsent(stored.topic(), _ -> new ArrayDeque<>(1)).add(added);
     capacity.versions.add(added);
     capacity.sizeBytes += stored.sizeBytes();
@@ -63,6 +65,17 @@ public final class ReplacedMessages {
                 return versions.isEmpty() ? null : versions;
               });
     }
+  }
+
+  /** Returns the publisher of {@code retained}, if that is one of the replaced messages. */
+  OptionalLong findClientKey(RetainedMessage retained) {
+    Queue<Version> versions = versionsByTopic.get(retained.message().topic());
+    return versions == null
+        ? OptionalLong.empty()
+        : versions.stream()
+            .filter(version -> version.stored().offset() == retained.offset())
+            .mapToLong(Version::clientKey)
+            .findFirst();
   }
 
   /** Keeps every scan from a version that a removal at {@code endOffset} may have covered. */

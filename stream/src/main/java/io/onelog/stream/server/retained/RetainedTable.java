@@ -223,9 +223,14 @@ public final class RetainedTable {
   }
 
   /** Returns the publisher of the committed message of {@code topic}, if it is known. */
-  public long getClientKey(String topic) {
+  long getClientKey(String topic) {
     Stored stored = messagesByTopic.get(topic);
     return stored == null ? Publication.NO_CLIENT : clientKeysByOffset.get(stored.offset());
+  }
+
+  /** Returns the publisher of a result of {@link #scanMessages} or {@link #findMessage}. */
+  public long getClientKey(RetainedMessage retained) {
+    return replaced.findClientKey(retained).orElse(getClientKey(retained.message().topic()));
   }
 
   /** Returns the size of the committed message of {@code topic}, or 0. */
@@ -535,7 +540,7 @@ public final class RetainedTable {
   /** A message that does not fit still removes its predecessor, which would otherwise be stale. */
   private boolean applyUpdate(Update change) {
     Stored stored = change.stored();
-    replaced.addVersion(messagesByTopic.get(stored.topic()), stored.offset());
+    replaced.addVersion(messagesByTopic.get(stored.topic()), getClientKey(stored.topic()), change);
     removeMessage(stored.topic());
     reclaimExpiredBytes(change);
     if (stored.encoded().length == 0) {

@@ -39,6 +39,7 @@ class RetainedTableTest {
   private final MutableMetadataView view = new MutableMetadataView();
   private RetainedTable table = new RetainedTable(TopicTemplate.CATCH_ALL);
   private long endOffset;
+  private long clientKey = Publication.NO_CLIENT;
 
   private void append(
       String topic, String payload, long expirySeconds, RetainedTable.Policy policy) {
@@ -59,7 +60,11 @@ class RetainedTableTest {
     batch.reset(endOffset++, 1);
     batch.appendRecord(0, new Slice().wrap(body.toByteArray()));
     table.addRecords(
-        new RecordReader((_, _) -> InputStream.nullInputStream()).wrap(batch.finish()), policy);
+        new RecordReader((_, _) -> InputStream.nullInputStream()).wrap(batch.finish()),
+        policy,
+        RecordReader::getTimestamp,
+        _ -> false,
+        _ -> clientKey);
   }
 
   private void append(String topic, String payload) {
@@ -90,6 +95,23 @@ class RetainedTableTest {
 
     assertThat(listPayloads(table, filter))
         .isEqualTo(topics.stream().filter(topic -> TopicFilter.matches(filter, topic)).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new", ""})
+  void shouldReportOwnPublisherOfMessageThatIsReplacedDuringScan(String replacement) {
+    table.getReplacedMessages().setCapacity(new ReplacedMessages.Capacity());
+    clientKey = 11;
+    append("a", "old");
+    append("b", "kept");
+    clientKey = 22;
+    append("a", replacement);
+    table.commitChanges(endOffset);
+    List<Long> clientKeys = new ArrayList<>();
+
+    table.scanMessages("#", "", 2, 10, retained -> clientKeys.add(table.getClientKey(retained)));
+
+    assertThat(clientKeys).containsExactly(11L, 11L);
   }
 
   @Test
