@@ -147,10 +147,7 @@ final class MqttConnection implements ConnectionHandler {
 
   /** Returns whether packets that have reached this host may still be handled. */
   boolean hasUnhandledInput() {
-    return !isClosed()
-        && (deferred != null
-            || unfinishedPauseCount > 0
-            || socket.pollInputState() != InputState.IDLE);
+    return !isClosed() && (deferred != null || unfinishedPauseCount > 0 || socket.hasUnreadInput());
   }
 
   boolean hasPacketsBeforeSession() {

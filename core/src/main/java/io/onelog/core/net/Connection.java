@@ -47,6 +47,11 @@ public interface Connection {
     return InputState.IDLE;
   }
 
+  /** Returns whether the handler may still get bytes that {@link #pollInputState} covers. */
+  default boolean hasUnreadInput() {
+    return pollInputState() != InputState.IDLE;
+  }
+
   /**
    * Returns an upper bound on the time since the peer's last bytes reached this host. It is {@link
    * Long#MAX_VALUE} if that is unknown, or if flow control may have delayed them. It may cost a

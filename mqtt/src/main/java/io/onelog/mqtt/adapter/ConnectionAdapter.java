@@ -81,6 +81,11 @@ abstract class ConnectionAdapter implements Connection, ConnectionHandler {
   }
 
   @Override
+  public boolean hasUnreadInput() {
+    return socket.hasUnreadInput();
+  }
+
+  @Override
   public boolean isEncrypted() {
     return socket.isEncrypted();
   }

@@ -9,6 +9,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
 import java.util.Set;
@@ -73,9 +74,18 @@ final class PeerVerifier {
     return identifyPeer(chain, chooseDate(chain));
   }
 
-  /** Returns the remaining validity of the certificate of {@code peer}. */
-  Duration computeRemainingValidity(VerifiedPeer peer) {
-    return Duration.ofMillis(Math.max(0, peer.notAfterMillis() - clock.getTimeMillis()));
+  /**
+   * Returns the time until a certificate of the verified {@code chain} of {@code peer} expires. An
+   * intermediate one that has already expired was not needed for the verification.
+   */
+  Duration computeRemainingValidity(VerifiedPeer peer, X509Certificate[] chain) {
+    long nowMillis = clock.getTimeMillis();
+    long expiryMillis =
+        Arrays.stream(chain)
+            .mapToLong(link -> link.getNotAfter().toInstant().toEpochMilli())
+            .filter(notAfterMillis -> notAfterMillis >= nowMillis)
+            .reduce(peer.notAfterMillis(), Math::min);
+    return Duration.ofMillis(Math.max(0, expiryMillis - nowMillis));
   }
 
   /**

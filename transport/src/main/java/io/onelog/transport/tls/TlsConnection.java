@@ -270,6 +270,12 @@ final class TlsConnection implements Connection, ConnectionHandler {
     return isInputEnded ? InputState.CLOSED : socket.pollInputState();
   }
 
+  /** After the closure alerts, the socket stays open until the peer's FIN or a timeout. */
+  @Override
+  public boolean hasUnreadInput() {
+    return !isClosing && Connection.super.hasUnreadInput();
+  }
+
   @Override
   public boolean isEncrypted() {
     return true;

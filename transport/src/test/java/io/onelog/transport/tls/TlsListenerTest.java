@@ -16,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.onelog.core.HostPort;
+import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.PeerIdentity.Kind;
 import io.onelog.core.time.ClusterClock;
@@ -135,6 +136,29 @@ class TlsListenerTest {
       socket.getOutputStream().write("abcdef".getBytes(UTF_8));
     }
     assertThat(closed.get(TlsFixture.TIMEOUT_SECONDS, TimeUnit.SECONDS)).isEqualTo("abcdef");
+  }
+
+  @Test
+  void shouldReportNoUnreadInputAfterClosureAlertWithoutFin() throws Exception {
+    CompletableFuture<Connection> accepted = new CompletableFuture<>();
+    HostPort address =
+        fixture.listen(
+            openEndpoint(writeSettings(ClientCertificates.NONE)),
+            connection -> {
+              accepted.complete(connection);
+              return TlsFixture.createHandler(data -> data.position(data.limit()));
+            });
+    try (Socket tcpSocket = new Socket(address.host(), address.port());
+        Socket socket =
+            createClient(null)
+                .getSocketFactory()
+                .createSocket(tcpSocket, address.host(), address.port(), false)) {
+      socket.getOutputStream().write(0);
+      socket.shutdownOutput();
+      assertThat(socket.getInputStream().read()).isNegative();
+
+      assertThat(fixture.loop.call(accepted.get()::hasUnreadInput)).isFalse();
+    }
   }
 
   @ParameterizedTest
@@ -257,6 +281,21 @@ class TlsListenerTest {
 
     // Only a full handshake ends with an alert, and it lets a client present a renewed certificate.
     expectRefusal(client, address, protocol, "expired");
+  }
+
+  @Test
+  void shouldNotResumeSessionWhoseIntermediateHasExpired() throws Exception {
+    HostPort address = listenWithIdentityReply(ClientCertificates.REQUIRED);
+    assertThat(fetchReply(createClient(issueCertificate(CA, Kind.USER, "u")), address, TLS_1_3))
+        .isEqualTo("USER u");
+    Instant expiry = Instant.now().plusSeconds(5);
+    CertificateAuthority intermediate =
+        ExternalPki.createIntermediate(new Validity(Instant.EPOCH, expiry));
+    SSLContext client = createClient(issueCertificate(intermediate, Kind.DEVICE, "d"));
+    assertThat(fetchReply(client, address, TLS_1_3)).isEqualTo("DEVICE d");
+    waitUntil(() -> Instant.now().isAfter(expiry.plusSeconds(1)));
+
+    expectRefusal(client, address, TLS_1_3, "expired");
   }
 
   @Test
