@@ -124,6 +124,30 @@ class ConnectionEndTest {
   }
 
   @Test
+  void shouldApplyUnreadDisconnectAtHoldTimeout() {
+    fixture.simulator.getNetwork().setWindowBytes(1 << 20);
+    TestClient client = fixture.connectDurably(MQTT_5);
+    sendSubscribe(client);
+    for (int count = 0; count < 100; count++) {
+      client.send(
+          TestClient.createPublish("a", 0, 0)
+              .payload(Unpooled.wrappedBuffer(new byte[1000]))
+              .build());
+    }
+    client.sendHex(DISCONNECT);
+    client.closeSocket();
+
+    fixture.advanceSeconds(35);
+
+    assertThat(fixture.getSession().calls).hasSize(1);
+    expectFailure(
+        "unread-disconnect-publishes-will",
+        () ->
+            assertThat(fixture.getSession().calls)
+                .containsExactly("disconnect will=false expiry=-1"));
+  }
+
+  @Test
   void shouldKeepWillIfInvalidPacketPrecedesDeferredDisconnect() {
     TestClient client = fixture.connectDurably(MQTT_5);
     sendSubscribe(client);

@@ -305,6 +305,23 @@ class WillTest {
   }
 
   @Test
+  void shouldEndSessionIfConnectOvertakesDisconnectWithExpiryOfZero() {
+    device.hasPendingPublishes = true;
+    connectWithWill(0);
+    Device successor = new Device(cluster, "d1");
+    successor.startConnect(1);
+    cluster.runUntil(() -> device.closeReason == CloseReason.TAKEN_OVER);
+
+    device.handle.disconnect(false, 0);
+    device.hasPendingPublishes = false;
+    cluster.settle();
+
+    boolean isSessionPresent = successor.session.sessionPresent();
+    expectFailure(
+        "takeover-ignores-disconnect-expiry", () -> assertThat(isSessionPresent).isFalse());
+  }
+
+  @Test
   void shouldDiscardWillOfConnectThatIsReleasedBeforeConnack() {
     InMemoryShard shard = cluster.getSessionShard("d1");
     shard.setCommitsHeld(true);
