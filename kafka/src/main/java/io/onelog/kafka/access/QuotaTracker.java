@@ -34,23 +34,30 @@ public final class QuotaTracker implements RequestThrottle {
     }
   }
 
+  private static final class RequestQueue {
+    final SequencedSet<QueueEntry> entries = new LinkedHashSet<>();
+    long frameBytes;
+  }
+
   private final class QueueEntry implements QueuedRequest {
     private final Permissions permissions;
     private final UsageKey key;
-    private final SequencedSet<QueueEntry> queue;
+    private final RequestQueue queue;
+    private final int frameBytes;
     private final Runnable onFirstInQueue;
 
-    QueueEntry(Permissions permissions, UsageKey key, Runnable onFirstInQueue) {
+    QueueEntry(Permissions permissions, UsageKey key, int frameBytes, Runnable onFirstInQueue) {
       this.permissions = permissions;
       this.key = key;
-      this.queue = queues.computeIfAbsent(key, _ -> new LinkedHashSet<>());
+      this.queue = queues.computeIfAbsent(key, _ -> new RequestQueue());
+      this.frameBytes = frameBytes;
       this.onFirstInQueue = onFirstInQueue;
     }
 
     @Override
     public long computeDelayNanos(long nowNanos) {
       synchronized (QuotaTracker.this) {
-        return equals(queue.getFirst())
+        return equals(queue.entries.getFirst())
             ? addUsage(permissions, key.apiId(), 0, nowNanos)
             : Long.MAX_VALUE;
       }
@@ -59,12 +66,13 @@ public final class QuotaTracker implements RequestThrottle {
     @Override
     public void leaveQueue() {
       synchronized (QuotaTracker.this) {
-        boolean wasFirst = equals(queue.getFirst());
-        queue.remove(this);
-        if (queue.isEmpty()) {
+        boolean wasFirst = equals(queue.entries.getFirst());
+        queue.entries.remove(this);
+        queue.frameBytes -= frameBytes;
+        if (queue.entries.isEmpty()) {
           queues.remove(key);
         } else if (wasFirst) {
-          queue.getFirst().onFirstInQueue.run();
+          queue.entries.getFirst().onFirstInQueue.run();
         }
       }
     }
@@ -73,7 +81,7 @@ public final class QuotaTracker implements RequestThrottle {
   private final Map<UsageKey, Usage> usages = new HashMap<>();
 
   /** Holds no empty queue. */
-  private final Map<UsageKey, SequencedSet<QueueEntry>> queues = new HashMap<>();
+  private final Map<UsageKey, RequestQueue> queues = new HashMap<>();
 
   public QuotaTracker(EventLoop mainLoop, MetadataView view) {
     view.addListener(_ -> removeIdleUsers(mainLoop.getMonotonicNanos()));
@@ -91,7 +99,11 @@ public final class QuotaTracker implements RequestThrottle {
 
   @Override
   public @Nullable QueuedRequest enqueueRequest(
-      Permissions permissions, short apiId, long nowNanos, Runnable onFirstInQueue) {
+      Permissions permissions,
+      short apiId,
+      int frameBytes,
+      long nowNanos,
+      Runnable onFirstInQueue) {
     if (getQuota(permissions, apiId) == 0) {
       return null;
     }
@@ -100,8 +112,9 @@ public final class QuotaTracker implements RequestThrottle {
       if (!queues.containsKey(key) && addUsage(permissions, apiId, 0, nowNanos) == 0) {
         return null;
       }
-      QueueEntry entry = new QueueEntry(permissions, key, onFirstInQueue);
-      entry.queue.add(entry);
+      QueueEntry entry = new QueueEntry(permissions, key, frameBytes, onFirstInQueue);
+      entry.queue.entries.add(entry);
+      entry.queue.frameBytes += frameBytes;
       return entry;
     }
   }
@@ -109,8 +122,26 @@ public final class QuotaTracker implements RequestThrottle {
   /** Returns the delay in milliseconds, for the response's {@code throttle_time_ms}. */
   int chargeBytes(KafkaRequest request, ApiKeys api, long bytes) {
     long delayNanos =
-        addUsage(request.getPermissions(), api.id, bytes, request.getLoop().getMonotonicNanos());
+        addUsage(request.getPermissions(), api.id, bytes, request.getLoop().getMonotonicNanos())
+            + computeQueueNanos(request.getPermissions(), api.id, bytes);
     return (int) Duration.ofNanos(Math.min(delayNanos, MAX_REPORTED_DELAY.toNanos())).toMillis();
+  }
+
+  /**
+   * Returns the time that the user's queued frames take, less {@code chargedBytes}, whose request
+   * may not have left the queue. A client that pauses for it spends less of its request timeout in
+   * the queue.
+   */
+  private long computeQueueNanos(Permissions permissions, short apiId, long chargedBytes) {
+    long bytesPerSecond = getQuota(permissions, apiId);
+    if (bytesPerSecond == 0) {
+      return 0;
+    }
+    synchronized (this) {
+      RequestQueue queue = queues.get(new UsageKey(permissions.getPrincipal().name(), apiId));
+      long queuedBytes = queue == null ? 0 : Math.max(0, queue.frameBytes - chargedBytes);
+      return (long) (queuedBytes * NANOS_PER_SECOND / bytesPerSecond);
+    }
   }
 
   /** Returns the nanoseconds until the user is within its quota. */

@@ -33,7 +33,7 @@ public final class ApiRegistry {
   private final Map<Class<?>, RequestGuard<ApiMessage>> guardsByBodyType = new HashMap<>();
 
   private final @Nullable MainLoopApis mainLoopApis;
-  private RequestThrottle throttle = (_, _, _, _) -> null;
+  private RequestThrottle throttle = (_, _, _, _, _) -> null;
 
   /** Creates the registry of the main loop. */
   public ApiRegistry() {

@@ -47,7 +47,8 @@ final class QuotaWait {
     long nowNanos = acceptor.getMonotonicNanos();
     RequestThrottle throttle = acceptor.getRegistry().getThrottle();
     RequestThrottle.QueuedRequest request =
-        throttle.enqueueRequest(permissions, frame.getShort(0), nowNanos, onFirstInQueue);
+        throttle.enqueueRequest(
+            permissions, frame.getShort(0), frame.limit(), nowNanos, onFirstInQueue);
     if (request == null) {
       return true;
     }

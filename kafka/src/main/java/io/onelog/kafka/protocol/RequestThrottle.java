@@ -21,5 +21,5 @@ public interface RequestThrottle {
    * @param onFirstInQueue runs on any thread when the last of the earlier requests leaves the queue
    */
   @Nullable QueuedRequest enqueueRequest(
-      Permissions permissions, short apiId, long nowNanos, Runnable onFirstInQueue);
+      Permissions permissions, short apiId, int frameBytes, long nowNanos, Runnable onFirstInQueue);
 }

@@ -277,6 +277,17 @@ class AuthorizationTest {
         .isEqualTo(LongStream.range(0, calls.size()).boxed().toList());
   }
 
+  @Test
+  void shouldIncludeQueuedRequestsInThrottleTime() {
+    secured.addRules(STREAM, TOPIC, WRITE);
+    secured.updateUser(user -> user.withQuota(new User.Quota(10_000, 0)));
+    sendProduce(client, 100_000).awaitResponse();
+    WireClient.Call<ProduceResponseData> call = sendProduce(client, 20_000);
+    sendProduce(secured.logIn(USER), 50_000);
+
+    assertThat(call.awaitResponse().throttleTimeMs()).isBetween(7_000, 7_100);
+  }
+
   @ParameterizedTest
   @CsvSource({"-1, 1", "0, 2"})
   void shouldSpendNoQuotaOnRequestThatHasTimedOut(short acks, long expectedOffset) {
