@@ -15,7 +15,8 @@ import java.util.function.ToLongFunction;
  * the buffers are measured, and the connections with the largest are closed until a quarter of the
  * limit is free. So measuring stays rare. The direction that holds more gives way, so that clients
  * that do not read cannot displace a publisher in the middle of a large packet. The output of
- * closed connections is dropped first, and the oldest packets that are still arriving go last.
+ * closed connections is dropped first, and the oldest packets that are still arriving go after the
+ * other large buffers.
  */
 final class BufferBudget {
   private final ConnectionTable connections;
@@ -54,17 +55,19 @@ final class BufferBudget {
     }
     Backlog output = new Backlog(MqttConnection::getUnsentOutputBytes);
     Backlog input = new Backlog(MqttConnection::getUnhandledInputBytes);
+    long targetBytes = maxBytes - maxBytes / 4;
+    long targetInputBytes = maxInputBytes - maxInputBytes / 4;
     IncompleteFrame.prioritizeOldest(
         input.buffers,
         buffer -> buffer.connection().getPacketGrowingSinceNanos(),
         Backlog.Buffer::sizeBytes,
-        Math.min(maxBytes, maxInputBytes) / 2);
-    long targetBytes = maxBytes - maxBytes / 4;
+        Math.min(maxBytes, maxInputBytes),
+        Math.min(targetBytes, targetInputBytes));
     long closingBytes = trimClosingSockets(targetBytes - output.totalBytes - input.totalBytes);
     while (output.totalBytes + input.totalBytes > targetBytes) {
       (output.totalBytes >= input.totalBytes ? output : input).closeLargest();
     }
-    while (input.totalBytes > maxInputBytes - maxInputBytes / 4) {
+    while (input.totalBytes > targetInputBytes) {
       input.closeLargest();
     }
     headroomBytes =

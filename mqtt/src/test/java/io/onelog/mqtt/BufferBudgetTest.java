@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BufferBudgetTest {
   private static final int MAX_BYTES = 200_000;
@@ -66,6 +68,25 @@ class BufferBudgetTest {
     }
 
     assertThat(fixture.publisher.writes).hasSize(CLIENT_COUNT);
+  }
+
+  /** The upload exceeds the limit alone, or together with the unsent output. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 80_000})
+  void shouldKeepSmallIncompletePacketWhenUploadExceedsLimit(int unsentBytes) {
+    fixture.connect(MQTT_3_1_1).socket.setReadEnabled(false);
+    fixture.getSession().deliver(1, 1, unsentBytes);
+    TestClient device = fixture.connect(MQTT_3_1_1);
+    device.send(createLargePublish().limit(10));
+    TestClient uploader = fixture.connect(MQTT_3_1_1);
+
+    uploader.send(ByteBuffer.wrap(HexFormat.of().parseHex("30808020000161")));
+    for (int sentBytes = 0; sentBytes < MAX_BYTES; sentBytes += 4000) {
+      uploader.send(ByteBuffer.allocate(4000));
+    }
+
+    assertThat(uploader.socket.pollInputState()).isEqualTo(InputState.CLOSED);
+    assertThat(device.socket.pollInputState()).isNotEqualTo(InputState.CLOSED);
   }
 
   @Test

@@ -36,16 +36,33 @@ public record IncompleteFrame(long startNanos, long lastGrowthNanos, int receive
   }
 
   /**
-   * Moves the owners of the oldest growing frames to the front of {@code candidates}, which the
-   * caller closes from the end. It moves those that fit into {@code maxBytes}, and at least one.
+   * Moves the owners of the oldest growing frames towards the front of {@code candidates}, which
+   * the caller closes from the end until {@code targetBytes} remain. It moves those that fit into
+   * half of {@code maxBytes}, and at least one, but none that would be closed even then. They stay
+   * behind the first candidates that fit into an eighth of {@code maxBytes}, because closing those
+   * frees little.
    */
   public static <T> void prioritizeOldest(
       List<T> candidates,
       ToLongFunction<T> getGrowingSinceNanos,
       ToLongFunction<T> getSizeBytes,
-      long maxBytes) {
+      long maxBytes,
+      long targetBytes) {
+    int headCount = 0;
+    long headBytes = 0;
+    for (T candidate : candidates) {
+      long sizeBytes = getSizeBytes.applyAsLong(candidate);
+      if (headBytes + sizeBytes > maxBytes / 8) {
+        break;
+      }
+      headBytes += sizeBytes;
+      headCount++;
+    }
+    List<T> tail = candidates.subList(headCount, candidates.size());
+    long maxFrameBytes = targetBytes - headBytes;
     List<T> growing =
-        candidates.stream()
+        tail.stream()
+            .filter(candidate -> getSizeBytes.applyAsLong(candidate) <= maxFrameBytes)
             .filter(candidate -> getGrowingSinceNanos.applyAsLong(candidate) != NOT_GROWING)
             .sorted(Comparator.comparingLong(getGrowingSinceNanos))
             .toList();
@@ -53,12 +70,12 @@ public record IncompleteFrame(long startNanos, long lastGrowthNanos, int receive
     long totalBytes = 0;
     for (T candidate : growing) {
       totalBytes += getSizeBytes.applyAsLong(candidate);
-      if (totalBytes <= maxBytes || prioritized.isEmpty()) {
+      if (totalBytes <= maxBytes / 2 || prioritized.isEmpty()) {
         prioritized.add(candidate);
       }
     }
-    candidates.removeAll(prioritized);
-    candidates.addAll(0, prioritized);
+    tail.removeAll(prioritized);
+    tail.addAll(0, prioritized);
   }
 
   /**

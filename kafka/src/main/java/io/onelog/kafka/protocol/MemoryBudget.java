@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>Nothing waits for memory, because a stalled client could then block the others. Fetch
  * responses shrink as the budget fills. Above the limit, the connections with the greatest product
  * of bytes and time without progress are closed. Unsent responses of closed connections go first,
- * and the oldest requests that are still arriving go last.
+ * and the oldest requests that are still arriving go after the other large buffers.
  */
 final class MemoryBudget {
   /** One response may take this fraction of the free memory. */
@@ -80,7 +80,8 @@ final class MemoryBudget {
     List<Usage> usages = new ArrayList<>();
     usagesByLoop.forEach(usages::addAll);
     usages.sort(Comparator.comparingDouble(Usage::stalledByteNanos));
-    IncompleteFrame.prioritizeOldest(usages, Usage::growingSinceNanos, Usage::bytes, maxBytes / 2);
+    IncompleteFrame.prioritizeOldest(
+        usages, Usage::growingSinceNanos, Usage::bytes, maxBytes, maxBytes);
     long excessBytes = usages.stream().mapToLong(Usage::bytes).sum() - maxBytes;
     List<KafkaConnection> selected = new ArrayList<>();
     while (excessBytes > 0) {
