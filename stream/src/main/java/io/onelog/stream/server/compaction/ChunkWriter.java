@@ -38,8 +38,12 @@ final class ChunkWriter {
 
   /** Copies the current record of {@code reader}, or returns false if no entry can hold it. */
   boolean tryAddRecord(RecordReader reader) {
-    // Such a record was written, in a compressed batch, before the stream became compacted.
-    boolean needsCompression = reader.getBody().getLength() > SparseBatchWriter.MAX_RECORD_BYTES;
+    Compression sent = reader.getBatch().getCompression();
+    // Such a record was written before the stream became compacted. An uncompressed one fitted an
+    // entry as it is.
+    boolean needsCompression =
+        sent != Compression.NONE
+            && reader.getBody().getLength() > SparseBatchWriter.MAX_RECORD_BYTES;
     if (needsCompression
         || writer.getSizeBytes() >= config.chunkBytes()
         || !writer.canAppend(reader)) {
@@ -51,9 +55,7 @@ final class ChunkWriter {
     }
 
     ByteBuffer batch = writer.finish();
-    Compression sent = reader.getBatch().getCompression();
-    CompressionType preferred =
-        sent == Compression.NONE ? CompressionType.GZIP : CompressionType.valueOf(sent.name());
+    CompressionType preferred = CompressionType.valueOf(sent.name());
     // The producer may have used a higher level of its codec.
     for (CompressionType codec : List.of(preferred, CompressionType.ZSTD)) {
       ByteBuffer compressed =

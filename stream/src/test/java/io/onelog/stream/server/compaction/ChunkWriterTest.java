@@ -1,0 +1,55 @@
+package io.onelog.stream.server.compaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.stream.KafkaBatches;
+import io.onelog.stream.record.BatchConverter;
+import io.onelog.stream.record.Compression;
+import io.onelog.stream.record.RecordReader;
+import io.onelog.testkit.Simulator;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+class ChunkWriterTest {
+  private final List<ByteBuffer> chunks = new ArrayList<>();
+  private final CompactionLog log =
+      (CompactionLog)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {CompactionLog.class},
+              (_, _, arguments) -> {
+                ByteBuffer chunk = ((ByteBuffer) arguments[0]).duplicate();
+                chunks.add(ByteBuffer.allocate(chunk.remaining()).put(chunk).flip());
+                return (long) chunks.size();
+              });
+
+  @Test
+  void shouldCopyIncompressibleRecordAboveTwoMebibytes() {
+    byte[] value = new byte[3 << 20];
+    new Random(1).nextBytes(value);
+    RecordReader reader = new RecordReader(KafkaBatches.DECOMPRESSOR);
+    reader.wrap(KafkaBatches.createBatch(Compression.NONE, new SimpleRecord(new byte[1], value)));
+    assertThat(reader.next()).isTrue();
+    ChunkWriter writer =
+        new ChunkWriter(
+            new Simulator(1).getHost("node").startProcess().getEnvironment(),
+            CompactionConfig.DEFAULT,
+            log,
+            new BatchConverter(
+                KafkaBatches.DECOMPRESSOR,
+                (compression, _) -> {
+                  throw new AssertionError("the record does not need compression=" + compression);
+                }));
+
+    assertThat(writer.tryAddRecord(reader)).isTrue();
+
+    assertThat(writer.finishChunks()).hasSize(1);
+    assertThat(KafkaBatches.readRecords(chunks.getFirst()).getFirst().value())
+        .isEqualTo(ByteBuffer.wrap(value));
+  }
+}
