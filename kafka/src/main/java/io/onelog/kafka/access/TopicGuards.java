@@ -28,12 +28,14 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -86,7 +88,14 @@ final class TopicGuards {
             response.setClusterAuthorizedOperations(
                 describeOperations(request, Resource.CLUSTER, ""));
           }
-          denied.forEach(topic -> response.topics().add(denyMetadata(request, topic)));
+          if (!denied.isEmpty()) {
+            // As in the handler, the table must not be resized.
+            var topics =
+                new MetadataResponseTopicCollection(response.topics().size() + denied.size() + 1);
+            response.topics().forEach(topic -> topics.add(topic.duplicate()));
+            denied.forEach(topic -> topics.add(denyMetadata(request, topic)));
+            response.setTopics(topics);
+          }
         });
   }
 
@@ -180,6 +189,11 @@ final class TopicGuards {
     request.editResponse(
         DeleteTopicsResponseData.class,
         response -> {
+          // As in the handler, the table must not be resized.
+          var results =
+              new DeletableTopicResultCollection(response.responses().size() + denied.size() + 1);
+          response.responses().forEach(result -> results.add(result.duplicate()));
+          response.setResponses(results);
           for (DeleteTopicState topic : denied) {
             response
                 .responses()

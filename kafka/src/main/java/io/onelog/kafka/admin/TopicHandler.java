@@ -28,6 +28,7 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -160,6 +161,8 @@ public final class TopicHandler {
     List<DeleteTopicState> topics = new ArrayList<>(body.topics());
     body.topicNames().forEach(name -> topics.add(new DeleteTopicState().setName(name)));
     DeleteTopicsResponseData response = new DeleteTopicsResponseData();
+    // Unknown ids have equal names, for which a resize takes cubic time.
+    response.setResponses(new DeletableTopicResultCollection(topics.size() + 1));
     CompletionCounter completion = new CompletionCounter(() -> request.respond(response));
     // The barrier makes a topic visible that was created through another node a moment ago.
     AdminCommands.submitCommand(

@@ -23,6 +23,7 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -128,6 +129,8 @@ public final class MetadataHandler {
           .filter(stream -> !stream.isInternal())
           .forEach(stream -> streamsById.put(stream.id(), stream));
     } else {
+      // Unknown ids have equal names, for which a resize takes cubic time.
+      response.setTopics(new MetadataResponseTopicCollection(body.topics().size() + 1));
       for (MetadataRequestTopic topic : body.topics()) {
         boolean isById = topic.name() == null || !topic.topicId().equals(Uuid.ZERO_UUID);
         StreamInfo stream =

@@ -27,11 +27,20 @@ final class RepeatedKeyCheck {
 
   private static final int MIN_CHECKED_ARRAY_LENGTH = 64;
 
-  /** About that of 740 equal keys. */
-  private static final long MAX_REHASH_COST = 200_000_000;
+  /** About that of 840 equal keys. */
+  private static final long MAX_REHASH_COST = 300_000_000;
+
+  /** The codec sizes a request's table for at most this many elements, and then grows it. */
+  private static final int MAX_PREALLOCATED_ELEMENT_COUNT = 1000;
+
+  /** The size with which the table of a response starts. */
+  private static final int DEFAULT_SLOT_COUNT = 5;
+
+  /** The results for unknown topic ids have equal keys, which takes quadratic time. */
+  private static final int MAX_TOPIC_COUNT = 10_000;
 
   /** The requests of which the codec decodes an array into a hash table. */
-  private static final Set<ApiKeys> HASHED_APIS =
+  private static final Set<ApiKeys> HASHED_REQUEST_APIS =
       Set.of(
           ApiKeys.PRODUCE,
           ApiKeys.CREATE_TOPICS,
@@ -42,7 +51,21 @@ final class RepeatedKeyCheck {
           ApiKeys.ELECT_LEADERS,
           ApiKeys.OFFSET_DELETE,
           ApiKeys.ADD_PARTITIONS_TO_TXN,
-          ApiKeys.ALTER_REPLICA_LOG_DIRS);
+          ApiKeys.ALTER_REPLICA_LOG_DIRS,
+          ApiKeys.JOIN_GROUP,
+          ApiKeys.OFFSET_FOR_LEADER_EPOCH);
+
+  /** The requests whose response has a hash table of the same keys. */
+  private static final Set<ApiKeys> HASHED_RESPONSE_APIS =
+      Set.of(
+          ApiKeys.PRODUCE,
+          ApiKeys.METADATA,
+          ApiKeys.CREATE_TOPICS,
+          ApiKeys.DELETE_TOPICS,
+          ApiKeys.DELETE_GROUPS,
+          ApiKeys.DELETE_RECORDS,
+          ApiKeys.OFFSET_DELETE,
+          ApiKeys.OFFSET_FOR_LEADER_EPOCH);
 
   private final ApiKeys api;
   private final ByteBuffer body;
@@ -58,7 +81,9 @@ final class RepeatedKeyCheck {
     this.remainingElementCount = maxElementCount;
   }
 
-  /** Returns the number of strings and 32-bit integers up to which a request needs no check. */
+  /**
+   * Returns the number of strings, UUIDs and 32-bit integers up to which a request needs no check.
+   */
   static int getMaxUncheckedKeyCount(ApiKeys api) {
     return api == ApiKeys.FETCH ? INTEGERS_PER_FETCH_PARTITION * MAX_EQUAL_KEYS : MAX_EQUAL_KEYS;
   }
@@ -128,6 +153,9 @@ final class RepeatedKeyCheck {
   }
 
   private void readElements(Type elementType, int length) {
+    if (length > MAX_TOPIC_COUNT && (api == ApiKeys.METADATA || api == ApiKeys.DELETE_TOPICS)) {
+      throw new IllegalArgumentException("the request exceeds maxTopicCount=" + MAX_TOPIC_COUNT);
+    }
     Int2IntCounterMap countsByHash =
         length < MIN_CHECKED_ARRAY_LENGTH ? null : new Int2IntCounterMap(0);
     IntArrayList hashes = new IntArrayList();
@@ -142,18 +170,28 @@ final class RepeatedKeyCheck {
         }
       }
     }
-    if (!hashes.isEmpty() && HASHED_APIS.contains(api)) {
-      chargeRehashCost(hashes.toIntArray());
+    if (!hashes.isEmpty() && HASHED_REQUEST_APIS.contains(api)) {
+      chargeResizes(hashes.toIntArray(), 2 * Math.min(length, MAX_PREALLOCATED_ELEMENT_COUNT) + 1);
+    }
+    if (!hashes.isEmpty() && HASHED_RESPONSE_APIS.contains(api)) {
+      chargeResizes(hashes.toIntArray(), DEFAULT_SLOT_COUNT);
+    }
+  }
+
+  /** The codec resizes a table of n slots to 2n + 1 when it is half full. */
+  private void chargeResizes(int[] hashes, int initialSlotCount) {
+    for (int slotCount = initialSlotCount;
+        slotCount / 2 <= hashes.length;
+        slotCount = 2 * slotCount + 1) {
+      chargeRehashCost(Arrays.copyOf(hashes, slotCount / 2), slotCount);
     }
   }
 
   /**
-   * The codec probes linearly in 2n + 1 slots, and resizes at the last element. Each removal in
-   * that resize inserts the rest of its cluster again, so a cluster costs its length times its
-   * probes.
+   * The codec probes linearly. Each removal in a resize inserts the rest of its cluster again, so a
+   * cluster costs its length times its probes.
    */
-  private void chargeRehashCost(int[] hashes) {
-    int slotCount = 2 * hashes.length + 1;
+  private void chargeRehashCost(int[] hashes, int slotCount) {
     int[] slots =
         Arrays.stream(hashes)
             .map(hash -> (hash & Integer.MAX_VALUE) % slotCount)

@@ -79,6 +79,7 @@ final class RequestReader extends ByteBufferAccessor {
   @Override
   public Uuid readUuid() {
     countFields(1);
+    countKey();
     return super.readUuid();
   }
 

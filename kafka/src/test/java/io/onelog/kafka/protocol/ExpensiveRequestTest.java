@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -70,6 +71,36 @@ class ExpensiveRequestTest {
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(call.isDone()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000, false", "10001, true"})
+  void shouldServeUnknownTopicIdsUpToLimit(int topicCount, boolean expectedClosed) {
+    MetadataRequestData metadata = new MetadataRequestData();
+    DeleteTopicsRequestData deletion = new DeleteTopicsRequestData().setTimeoutMs(5000);
+    for (int index = 0; index < topicCount; index++) {
+      Uuid id = new Uuid(1, index);
+      metadata
+          .topics()
+          .add(new MetadataRequestData.MetadataRequestTopic().setName(null).setTopicId(id));
+      deletion.topics().add(new DeleteTopicsRequestData.DeleteTopicState().setTopicId(id));
+    }
+    WireClient deleter = cluster.connectToLeader(0);
+
+    // The client's codec would take cubic time to decode the responses.
+    bystander.setReadEnabled(false);
+    deleter.setReadEnabled(false);
+    var _ = bystander.send(metadata, 12);
+    var _ = deleter.send(deletion, 6);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    int leaderId = cluster.getShard(0).leaderId();
+    assertThat(
+            cluster.getCount(
+                leaderId, "onelog.kafka.connections.closed", "reason", "malformed_request"))
+        .isEqualTo(expectedClosed ? 2 : 0);
+    assertThat(cluster.getCount(leaderId, "onelog.kafka.requests", "api", "DeleteTopics"))
+        .isEqualTo(expectedClosed ? 0 : 1);
   }
 
   @Test
