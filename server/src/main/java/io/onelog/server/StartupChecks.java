@@ -23,6 +23,12 @@ public final class StartupChecks {
   public static void checkHost(NodeConfig config) {
     config.budget().checkMinimums();
     config.modules().checkSizeLimits();
+    if (config.hasRole(NodeRole.GATEWAY)) {
+      config
+          .budget()
+          .checkRecordSize(
+              config.modules().publish().maxRecordBytes(), config.gatewayThreadCount());
+    }
     checkTemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")));
     if (config.hasRole(NodeRole.STORAGE)) {
       List.of(Compression.SNAPPY, Compression.ZSTD).forEach(StartupChecks::loadCodec);

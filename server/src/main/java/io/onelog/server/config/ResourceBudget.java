@@ -3,6 +3,8 @@ package io.onelog.server.config;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.session.SessionConfig;
+import io.onelog.stream.client.PublishConfig;
+import io.onelog.transport.Messenger;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -25,6 +27,12 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
 
   /** The largest stored record, and room for the messages around it. */
   private static final long MIN_PEER_QUEUE_BYTES = 20 * MIB;
+
+  /** A gateway thread holds a large record in several buffers, which double when they grow. */
+  private static final long THREAD_HEAP_BYTES_PER_RECORD_BYTE = 48;
+
+  /** A record shares a message between nodes with the smaller ones before it. */
+  private static final int MAX_RECORD_BYTES = Messenger.MAX_MESSAGE_BYTES / 4 * 3;
 
   private static final int MIN_DESCRIPTOR_COUNT = 2048;
 
@@ -76,6 +84,28 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
                   resources.directBytes() / MIB,
                   storedWalBytes / MIB,
                   Math.ceilDiv(storedWalBytes + MIN_SPARE_DIRECT_BYTES, MIB)));
+    }
+  }
+
+  /** Throws a {@link ConfigException} if a gateway cannot forward records of a raised size. */
+  public void checkRecordSize(int maxRecordBytes, int gatewayThreadCount) {
+    if (maxRecordBytes > MAX_RECORD_BYTES) {
+      throw new ConfigException(
+          "tuning.publish.max_record_bytes=%d must be at most %d"
+              .formatted(maxRecordBytes, MAX_RECORD_BYTES));
+    }
+    long minHeapBytes = THREAD_HEAP_BYTES_PER_RECORD_BYTE * maxRecordBytes * gatewayThreadCount;
+    if (maxRecordBytes > PublishConfig.DEFAULT.maxRecordBytes()
+        && resources.heapBytes() != NodeDescriptor.UNKNOWN_HEAP_BYTES
+        && resources.heapBytes() < minHeapBytes) {
+      throw new ConfigException(
+          ("tuning.publish.max_record_bytes=%d with mqtt.threads=%d needs a heap of %d MiB, got"
+                  + " %d MiB: raise -Xmx in JAVA_OPTS, or lower either setting")
+              .formatted(
+                  maxRecordBytes,
+                  gatewayThreadCount,
+                  Math.ceilDiv(minHeapBytes, MIB),
+                  resources.heapBytes() / MIB));
     }
   }
 

@@ -124,6 +124,25 @@ class ResourceBudgetTest {
         .hasMessageContaining(expectedText);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "384, 1, 12MiB, needs a heap of 576 MiB",
+    "4096, 8, 16MiB, needs a heap of 6144 MiB",
+    "4096, 1, 32MiB, must be at most 25165824"
+  })
+  void shouldRefuseRecordSizeThatGatewayCannotForward(
+      long heapMib, int threadCount, String recordSize, String expectedText) {
+    NodeConfig config =
+        parseConfig(
+            new NodeResources(heapMib * MIB, 1024 * MIB, 20_000),
+            "mqtt.threads = %d%ntuning.publish.max_record_bytes = '%s'"
+                .formatted(threadCount, recordSize));
+
+    assertThatThrownBy(() -> StartupChecks.checkHost(config))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(expectedText);
+  }
+
   @Test
   void shouldNameDirectMemoryThatStoredWalNeeds() {
     ResourceBudget budget =
