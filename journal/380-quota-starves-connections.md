@@ -8,4 +8,9 @@ could overtake them all. A request that its client had abandoned after 30 s coul
 
 **Fix.** `QuotaTracker` keeps a queue for each user and API. A request whose client has closed is discarded within a second, unless it has `acks=0`.
 
-**Tests.** `AuthorizationTest.shouldStartRequestsAboveQuotaInOrderOfArrival` and `shouldSpendNoQuotaOnRequestThatHasTimedOut`.
+With the queue alone, 16 sends of 50 producers still failed, because a request that times out returns to the end of the queue. So `throttle_time_ms`
+includes the queue's time. Including every queue raised the longest send of 20 producers from 20 to 38 s, so only one of 20 s or more counts.
+
+**Cost and limits.** With 50 producers no send fails, and the longest takes 99 s, against 50 s with commit dc5d4cc. A larger overload was not measured.
+
+**Tests.** `AuthorizationTest.shouldStartRequestsAboveQuotaInOrderOfArrival`, `shouldIncludeLongQueueInThrottleTime` and `shouldSpendNoQuotaOnRequestThatHasTimedOut`.

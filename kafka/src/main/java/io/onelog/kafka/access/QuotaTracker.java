@@ -25,6 +25,9 @@ public final class QuotaTracker implements RequestThrottle {
   /** Clients pause for the reported delay, which would otherwise outlast a raised quota. */
   private static final Duration MAX_REPORTED_DELAY = Duration.ofMinutes(1);
 
+  /** A shorter queue fits in the usual request timeout of 30 s, so a pause only adds latency. */
+  private static final Duration MIN_REPORTED_QUEUE_TIME = Duration.ofSeconds(20);
+
   private record UsageKey(String userName, short apiId) {}
 
   /** A leaky bucket. It may hold one second of the quota without a delay. */
@@ -128,9 +131,9 @@ public final class QuotaTracker implements RequestThrottle {
   }
 
   /**
-   * Returns the time that the user's queued frames take, less {@code chargedBytes}, whose request
-   * may not have left the queue. A client that pauses for it spends less of its request timeout in
-   * the queue.
+   * Returns the time that the user's queued frames take, or 0 below {@link
+   * #MIN_REPORTED_QUEUE_TIME}. It omits {@code chargedBytes}, whose request may not have left the
+   * queue. A client that pauses for it spends less of its request timeout in the queue.
    */
   private long computeQueueNanos(Permissions permissions, short apiId, long chargedBytes) {
     long bytesPerSecond = getQuota(permissions, apiId);
@@ -140,7 +143,8 @@ public final class QuotaTracker implements RequestThrottle {
     synchronized (this) {
       RequestQueue queue = queues.get(new UsageKey(permissions.getPrincipal().name(), apiId));
       long queuedBytes = queue == null ? 0 : Math.max(0, queue.frameBytes - chargedBytes);
-      return (long) (queuedBytes * NANOS_PER_SECOND / bytesPerSecond);
+      long queueNanos = (long) (queuedBytes * NANOS_PER_SECOND / bytesPerSecond);
+      return queueNanos < MIN_REPORTED_QUEUE_TIME.toNanos() ? 0 : queueNanos;
     }
   }
 

@@ -277,15 +277,16 @@ class AuthorizationTest {
         .isEqualTo(LongStream.range(0, calls.size()).boxed().toList());
   }
 
-  @Test
-  void shouldIncludeQueuedRequestsInThrottleTime() {
+  @ParameterizedTest
+  @CsvSource({"10000, 2000", "50000, 27000"})
+  void shouldIncludeLongQueueInThrottleTime(int queuedBytes, int expectedMs) {
     secured.addRules(STREAM, TOPIC, WRITE);
-    secured.updateUser(user -> user.withQuota(new User.Quota(10_000, 0)));
-    sendProduce(client, 100_000).awaitResponse();
-    WireClient.Call<ProduceResponseData> call = sendProduce(client, 20_000);
-    sendProduce(secured.logIn(USER), 50_000);
+    secured.updateUser(user -> user.withQuota(new User.Quota(2_000, 0)));
+    sendProduce(client, 20_000).awaitResponse();
+    WireClient.Call<ProduceResponseData> call = sendProduce(client, 4_000);
+    sendProduce(secured.logIn(USER), queuedBytes);
 
-    assertThat(call.awaitResponse().throttleTimeMs()).isBetween(7_000, 7_100);
+    assertThat(call.awaitResponse().throttleTimeMs()).isBetween(expectedMs, expectedMs + 200);
   }
 
   @ParameterizedTest
