@@ -24,6 +24,7 @@ import io.onelog.metadata.protocol.DiskVersion;
 import io.onelog.metadata.protocol.IdentityRequest;
 import io.onelog.metadata.protocol.IdentityResponse;
 import io.onelog.metadata.protocol.LossAcceptance;
+import io.onelog.metadata.protocol.RemovalNotice;
 import io.onelog.metadata.protocol.VoterStatus;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Message;
@@ -56,6 +57,7 @@ public final class IdentityManager {
       Set.of(
           RecordCodec.getTypeId(IdentityRequest.class),
           RecordCodec.getTypeId(IdentityResponse.class),
+          RecordCodec.getTypeId(RemovalNotice.class),
           RecordCodec.getTypeId(DiskAnnouncement.class));
 
   private final EventLoop loop;
@@ -272,6 +274,7 @@ public final class IdentityManager {
     messenger.register(IdentityRequest.class, this::onRequest);
     messenger.register(IdentityResponse.class, this::onResponse);
     messenger.register(DiskAnnouncement.class, this::onAnnouncement);
+    messenger.register(RemovalNotice.class, (_, notice) -> onRemoval(notice));
     messenger.register(LossAcceptance.class, (_, acceptance) -> acceptLoss(acceptance.nodeIds()));
     PeerEvents events = new PeerEvents();
     messenger.addListener(events);
@@ -354,6 +357,16 @@ public final class IdentityManager {
       if (verifier == null) {
         messenger.send(sender, createAnnouncement());
       }
+    } else if (requireNonNull(client).getMetadata().getMembership().isRemoved(sender.nodeId())) {
+      messenger.send(sender, new RemovalNotice(getClusterId()));
+    }
+  }
+
+  private void onRemoval(RemovalNotice notice) {
+    if (isDiverged() && notice.clusterId() == getClusterId()) {
+      throw new NodeRefusedException(
+          "node %d has been removed from the cluster; it had diverged, so run `onelog log export` before you erase its data directory"
+              .formatted(node.id()));
     }
   }
 

@@ -103,6 +103,24 @@ class VoterChangeTest extends ClusterTestBase {
         .hasMessageContaining("node 6 has been removed");
   }
 
+  @Test
+  void shouldStopDivergedNodeOnceItIsRemoved() {
+    cluster.startVoters();
+    int nodeId = NEW_VOTER_IDS.getFirst();
+    startStandby(nodeId);
+    simulator.runFor(Duration.ofSeconds(5));
+    cluster.getNode(nodeId).getClient().reportDivergence("its log differs");
+    simulator.runUntil(() -> !getMetadata().isAlive(nodeId), TIMEOUT);
+
+    assertThatThrownBy(
+            () -> {
+              cluster.executeCommand(0, new Command.RemoveNode(nodeId));
+              simulator.runFor(TIMEOUT);
+            })
+        .isInstanceOf(NodeRefusedException.class)
+        .hasMessageContaining("has been removed");
+  }
+
   private void replaceAllVoters() {
     NEW_VOTER_IDS.forEach(this::startStandby);
     simulator.runUntil(() -> NEW_VOTER_IDS.stream().allMatch(getMetadata()::isAlive), TIMEOUT);
