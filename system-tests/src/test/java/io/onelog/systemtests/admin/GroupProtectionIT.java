@@ -77,6 +77,11 @@ class GroupProtectionIT {
         .doesNotContain("console");
     assertThat(Program.run(kcat + " -C -e -t " + TOPIC)).containsExactlyInAnyOrder("a", "b", "c");
 
+    // A group that is released from its only stream would expire 10 s later, between two commands.
+    try (Admin admin = new KafkaClients(CLUSTER).createAdmin()) {
+      var offsets = Map.of(new TopicPartition("readings", 0), new OffsetAndMetadata(0));
+      admin.alterConsumerGroupOffsets("billing", offsets).all().get();
+    }
     cli.runCommand(5, "group", "release", "billing", "--stream=commands", "--yes");
     cli.readOutput("group", "release", "billing", "--stream=" + TOPIC, "--yes");
     awaitWarning("unread_deleted", "group billing in invoices (3 records)");
