@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.metadata.testing.SimulatedMetadataCluster;
 import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
@@ -136,13 +137,7 @@ class LostCommitTest {
                         .boxed()
                         .toList())
             : cluster::crashNode);
-    cluster.getCluster().startNode(SPARE_NODE_ID);
-    cluster.runFor(SETTLE_DURATION);
-    cluster
-        .getCluster()
-        .getMetadataCluster()
-        .executeCommand(laggingId, new Command.SetDraining(holderId, true));
-    cluster.runUntil(() -> !cluster.getShard().replicas().contains(holderId));
+    drainHolder();
 
     if (isHolderRunning) {
       cluster.getSimulator().getNetwork().heal();
@@ -152,6 +147,27 @@ class LostCommitTest {
     cluster.runFor(SETTLE_DURATION.multipliedBy(3));
 
     assertThat(cluster.getNode(holderId).store().openLog(SHARD).getCommitOffset()).isEqualTo(30);
+    assertThat(listDivergedNodeIds()).containsExactly(holderId);
+  }
+
+  @Test
+  void shouldDeleteMovedLogFromBeforeLossIfLeaderHasCommittedAllItsEntries() {
+    cluster.writeBatches(1);
+    cluster.runFor(SETTLE_DURATION);
+    List.of(holderId, damagedId).forEach(cluster::crashNode);
+    damagedDisk.erase();
+    cluster.getCluster().startNode(damagedId);
+    cluster.runFor(SETTLE_DURATION);
+    assertThat(acceptLossOfHolder()).isEqualTo(CommandResult.OK);
+    assertThat(cluster.waitForWritableLeader().getLeaderEpoch())
+        .isGreaterThan(ShardInfo.LOSS_EPOCH_STEP);
+    drainHolder();
+
+    cluster.getCluster().startNode(holderId);
+    cluster.runFor(SETTLE_DURATION.multipliedBy(3));
+
+    assertThat(cluster.getNode(holderId).store().getShardIds()).isEmpty();
+    assertThat(listDivergedNodeIds()).isEmpty();
   }
 
   @Test
@@ -188,6 +204,21 @@ class LostCommitTest {
     ExpectedFailure.expectFailure(
         "lost-move-elects-empty-replica",
         () -> assertThat(leader == null || leader.getEndOffset() == 10).isTrue());
+  }
+
+  private List<Integer> listDivergedNodeIds() {
+    SimulatedMetadataCluster metadata = cluster.getCluster().getMetadataCluster();
+    return metadata.getNode(holderId).getClient().getDiskStatus().divergedNodeIds();
+  }
+
+  private void drainHolder() {
+    cluster.getCluster().startNode(SPARE_NODE_ID);
+    cluster.runFor(SETTLE_DURATION);
+    cluster
+        .getCluster()
+        .getMetadataCluster()
+        .executeCommand(laggingId, new Command.SetDraining(holderId, true));
+    cluster.runUntil(() -> !cluster.getShard().replicas().contains(holderId));
   }
 
   private void continueWithoutHolder(IntConsumer holderFault) {

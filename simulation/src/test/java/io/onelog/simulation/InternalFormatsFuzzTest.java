@@ -20,6 +20,8 @@ import io.onelog.replication.log.ShardSnapshot;
 import io.onelog.replication.protocol.AckFrame;
 import io.onelog.replication.protocol.Append;
 import io.onelog.replication.protocol.AppendFrame;
+import io.onelog.replication.protocol.EntryCheckRequest;
+import io.onelog.replication.protocol.EntryCheckResponse;
 import io.onelog.replication.protocol.RepairRequest;
 import io.onelog.replication.protocol.RepairResponse;
 import io.onelog.replication.protocol.SnapshotChunk;
@@ -90,6 +92,8 @@ class InternalFormatsFuzzTest {
             ControllerEntry.class,
             AckFrame.class,
             AppendFrame.class,
+            EntryCheckRequest.class,
+            EntryCheckResponse.class,
             RepairRequest.class,
             RepairResponse.class,
             SnapshotChunk.class,

@@ -11,10 +11,13 @@ import io.onelog.replication.protocol.Ack;
 import io.onelog.replication.protocol.AckFrame;
 import io.onelog.replication.protocol.Append;
 import io.onelog.replication.protocol.AppendFrame;
+import io.onelog.replication.protocol.EntryCheckRequest;
+import io.onelog.replication.protocol.EntryCheckResponse;
 import io.onelog.replication.protocol.RepairRequest;
 import io.onelog.replication.protocol.RepairResponse;
 import io.onelog.replication.protocol.SnapshotChunk;
 import io.onelog.transport.Endpoint;
+import io.onelog.transport.Lane;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
 import java.nio.ByteBuffer;
@@ -47,6 +50,7 @@ final class MessageRouter implements PeerListener {
     messenger.addListener(this);
     messenger.register(AppendFrame.class, this::onAppendFrame);
     messenger.register(AckFrame.class, this::onAckFrame);
+    messenger.register(EntryCheckRequest.class, this::onEntryCheckRequest);
     messenger.register(
         SnapshotChunk.class,
         (sender, chunk) ->
@@ -126,6 +130,22 @@ final class MessageRouter implements PeerListener {
       if (replica != null) {
         replica.getRole().onAck(sender.nodeId(), frame.incarnation(), ack);
       }
+    }
+  }
+
+  private void onEntryCheckRequest(Endpoint sender, EntryCheckRequest request) {
+    ShardReplica replica = findReplica(request.shardId());
+    if (replica == null
+        || !replica.isLeader()
+        || replica.getLeaderEpoch() != request.leaderEpoch()) {
+      return;
+    }
+    boolean hasEntry = replica.getLog().hasEntry(request.index(), request.epoch());
+    if (!hasEntry || request.index() <= replica.getCommitIndex()) {
+      context.send(
+          sender.nodeId(),
+          Lane.LIVE,
+          new EntryCheckResponse(request.shardId(), request.index(), request.epoch(), hasEntry));
     }
   }
 

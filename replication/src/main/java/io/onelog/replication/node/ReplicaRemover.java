@@ -5,10 +5,15 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.protocol.EntryCheckRequest;
+import io.onelog.replication.protocol.EntryCheckResponse;
 import io.onelog.storage.ShardLog;
+import io.onelog.transport.Lane;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +30,9 @@ final class ReplicaRemover {
 
   /** The value is null for a log that has not been opened since this boot or an accepted loss. */
   private final SortedMap<ShardId, @Nullable ShardReplica> suspended = new TreeMap<>();
+
+  /** Suspended logs that have passed the barrier, but may hold commits that the shard has lost. */
+  private final SortedSet<ShardId> uncheckedShardIds = new TreeSet<>();
 
   private boolean isBarrierPending;
 
@@ -63,7 +71,45 @@ final class ReplicaRemover {
       replica.close();
       replicas.removeReplica(shardId);
     }
+    uncheckedShardIds.remove(shardId);
     context.getStore().deleteLog(shardId);
+  }
+
+  /** Asks the leaders for the last entry of each log that may hold lost commits. */
+  void sendEntryChecks() {
+    for (ShardId shardId : List.copyOf(uncheckedShardIds)) {
+      ShardInfo shard = context.getMetadata().getShard(shardId);
+      if (shard == null || shard.replicas().contains(context.getNodeId())) {
+        // The next barrier resolves the suspension.
+        uncheckedShardIds.remove(shardId);
+      } else if (shard.hasLeader()) {
+        ShardLog log = context.getStore().openLog(shardId);
+        context.send(
+            shard.leaderId(),
+            Lane.LIVE,
+            new EntryCheckRequest(
+                shardId, shard.leaderEpoch(), log.getLastIndex(), log.getLastEpoch()));
+      }
+    }
+  }
+
+  void onEntryChecked(EntryCheckResponse response) {
+    ShardId shardId = response.shardId();
+    if (!uncheckedShardIds.contains(shardId)) {
+      return;
+    }
+    ShardLog log = context.getStore().openLog(shardId);
+    if (response.index() != log.getLastIndex() || response.epoch() != log.getLastEpoch()) {
+      return;
+    }
+    if (response.isCommitted()) {
+      deleteMovedReplica(shardId);
+      context.getStore().sync();
+    } else {
+      context
+          .getMetadataClient()
+          .reportDivergence("shardId=" + shardId + " has moved away after an accepted loss");
+    }
   }
 
   /**
@@ -72,11 +118,12 @@ final class ReplicaRemover {
    * @param onResolved runs when those that have returned need the current image
    */
   void startBarrier(Runnable onResolved) {
-    if (isBarrierPending || suspended.isEmpty()) {
+    if (isBarrierPending || suspended.size() == uncheckedShardIds.size()) {
       return;
     }
     isBarrierPending = true;
-    List<ShardId> coveredShardIds = List.copyOf(suspended.keySet());
+    List<ShardId> coveredShardIds =
+        suspended.keySet().stream().filter(id -> !uncheckedShardIds.contains(id)).toList();
     context
         .getMetadataClient()
         .submit(
@@ -95,19 +142,21 @@ final class ReplicaRemover {
     ShardInfo shard = context.getMetadata().getShard(shardId);
     if (shard == null || !shard.replicas().contains(context.getNodeId())) {
       if (shard != null && mayHoldLostCommits(shardId, shard)) {
-        context
-            .getMetadataClient()
-            .reportDivergence("shardId=" + shardId + " has moved away after an accepted loss");
-        return;
+        uncheckedShardIds.add(shardId);
+      } else {
+        deleteMovedReplica(shardId);
       }
-      deleteReplica(shardId);
-      context.countEvent(ReplicationEvent.REPLICAS_DELETED);
       return;
     }
     ShardReplica replica = suspended.remove(shardId);
     if (replica != null) {
       replicas.addReplica(replica);
     }
+  }
+
+  private void deleteMovedReplica(ShardId shardId) {
+    deleteReplica(shardId);
+    context.countEvent(ReplicationEvent.REPLICAS_DELETED);
   }
 
   /** Returns whether no leader has compared the log since a loss was accepted in its shard. */

@@ -21,6 +21,7 @@ import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.follower.AckSender;
 import io.onelog.replication.leader.GroupCommit;
 import io.onelog.replication.leader.LeaderState;
+import io.onelog.replication.protocol.EntryCheckResponse;
 import io.onelog.storage.LogStore;
 import io.onelog.storage.ShardLog;
 import io.onelog.transport.Messenger;
@@ -77,6 +78,7 @@ public final class ReplicationService implements ReadableReplicas {
     remover = new ReplicaRemover(context, replicas);
     readOnlyReplicas = new ReadOnlyReplicas(context);
     router.registerWith(messenger);
+    messenger.register(EntryCheckResponse.class, (_, response) -> remover.onEntryChecked(response));
   }
 
   /** Starts to follow the metadata. It is called once, after the modules above have been built. */
@@ -247,6 +249,7 @@ public final class ReplicationService implements ReadableReplicas {
     }
     ackSender.sendFrames();
     scrubber.onTick();
+    remover.sendEntryChecks();
     remover.startBarrier(() -> applyMetadata(context.getMetadata(), ClusterMetadata.EMPTY));
     if (context.hasElapsed(retentionCheckedAtNanos, context.getTimeouts().retentionInterval())) {
       retentionCheckedAtNanos = context.getTickNanos();
