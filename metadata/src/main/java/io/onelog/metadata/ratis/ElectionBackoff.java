@@ -1,6 +1,8 @@
 package io.onelog.metadata.ratis;
 
 import java.lang.reflect.Field;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
@@ -10,7 +12,8 @@ import org.apache.ratis.util.TimeDuration;
 
 /**
  * A voter's election timeouts, which double with each further term that commits nothing. A vote
- * takes three syncs, so no election on slow disks would end within a fixed timeout. Thread-safe.
+ * takes three syncs, so no election on slow disks would end within a fixed timeout. Raised timeouts
+ * then follow the duration of writes, which delay heartbeats too. Thread-safe.
  */
 final class ElectionBackoff implements DivisionProperties {
   /** One split vote does not raise the timeouts. */
@@ -18,9 +21,14 @@ final class ElectionBackoff implements DivisionProperties {
 
   private static final int MAX_EXPONENT = 4;
 
+  private static final int WRITE_SAMPLE_COUNT = 8;
+
   private final RaftServer.Division division;
   private final DivisionProperties configured;
   private final long initialTerm;
+  private final long[] writeDurationsNanos = new long[WRITE_SAMPLE_COUNT];
+  private int nextSampleIndex;
+  private volatile int writeMultiplier = 1;
 
   /**
    * The multiplier of a thread's last minimum. Ratis reads the minimum and then the maximum, and
@@ -53,7 +61,20 @@ final class ElectionBackoff implements DivisionProperties {
     TermIndex applied = division.getStateMachine().getLastAppliedTermIndex();
     long progressTerm = Math.max(initialTerm, applied == null ? 0 : applied.getTerm());
     long exponent = division.getInfo().getCurrentTerm() - progressTerm - TERMS_WITHOUT_BACKOFF;
-    return 1 << Math.clamp(exponent, 0, MAX_EXPONENT);
+    return Math.max(writeMultiplier, 1 << Math.clamp(exponent, 0, MAX_EXPONENT));
+  }
+
+  /**
+   * Records the duration of a vote or an append, sent or served. Raised timeouts stay at twice the
+   * longest recent one. A slow write alone raises nothing, so that it delays no later failover.
+   */
+  synchronized void recordWriteDuration(long durationNanos) {
+    writeDurationsNanos[nextSampleIndex] = getMultiplier() > 1 ? durationNanos : 0;
+    nextSampleIndex = (nextSampleIndex + 1) % WRITE_SAMPLE_COUNT;
+    long requiredNanos = 2 * Arrays.stream(writeDurationsNanos).max().orElseThrow();
+    long configuredNanos = configured.minRpcTimeout().toLong(TimeUnit.NANOSECONDS);
+    writeMultiplier =
+        Math.clamp(Math.ceilDiv(requiredNanos, configuredNanos), 1, 1 << MAX_EXPONENT);
   }
 
   /**

@@ -65,13 +65,20 @@ final class MessengerRpc implements RaftServerRpc {
           "expected targetPeerId=" + server.getId() + ", got " + request.targetPeerId());
     }
     byte[] body = request.body();
+    long startNanos = System.nanoTime();
+    boolean isWrite = false;
     MessageLite reply =
         switch (request.method()) {
           case REQUEST_VOTE -> {
             RequestVoteRequestProto vote = RequestVoteRequestProto.parseFrom(body);
+            isWrite = !vote.getPreVote();
             yield voteHandler.handleRequest(getDivision(server, vote.getServerRequest()), vote);
           }
-          case APPEND_ENTRIES -> appendEntries(server, AppendEntriesRequestProto.parseFrom(body));
+          case APPEND_ENTRIES -> {
+            AppendEntriesRequestProto append = AppendEntriesRequestProto.parseFrom(body);
+            isWrite = append.getEntriesCount() > 0;
+            yield appendEntries(server, append);
+          }
           case INSTALL_SNAPSHOT ->
               installSnapshot(server, InstallSnapshotRequestProto.parseFrom(body));
           case START_LEADER_ELECTION ->
@@ -81,6 +88,10 @@ final class MessengerRpc implements RaftServerRpc {
       storage.syncSnapshots();
     }
     storage.syncLog();
+    ElectionBackoff backoff = electionBackoff;
+    if (isWrite && backoff != null) {
+      backoff.recordWriteDuration(System.nanoTime() - startNanos);
+    }
     return reply.toByteArray();
   }
 
@@ -245,8 +256,12 @@ final class MessengerRpc implements RaftServerRpc {
               method,
               request.toByteArray(),
               multiplier);
+      long durationNanos = System.nanoTime() - startNanos;
+      if (hasEntries || (request instanceof RequestVoteRequestProto vote && !vote.getPreVote())) {
+        requireNonNull(electionBackoff).recordWriteDuration(durationNanos);
+      }
       // A fast chunk does not reset the multiplier, because a timeout restarts the whole snapshot.
-      if (hasEntries && System.nanoTime() - startNanos < channel.getTimeout().toNanos()) {
+      if (hasEntries && durationNanos < channel.getTimeout().toNanos()) {
         transferMultipliers.remove(target);
       }
       return reply;

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +85,31 @@ class VoterProgressTest extends VoterGroupTestBase {
   }
 
   @Test
+  void shouldKeepLeaderWhenAppendsTakeLongerThanElectionTimeout() {
+    commitEntries(1);
+    waitForConvergence();
+    for (TestVoter voter : voters.values()) {
+      voter.transmissionTime =
+          (_, request) ->
+              Duration.ofMillis(isBindingVoteRequest(request) || hasEntries(request) ? 700 : 0);
+    }
+
+    stopVoter(waitForLeader());
+
+    AtomicInteger entryCount = new AtomicInteger();
+    waitUntil(
+        () -> {
+          TestVoter leader = getLeader();
+          for (int count = 0; count < 3 && leader.isLeader; count++) {
+            String entry = "slow-" + entryCount.incrementAndGet();
+            leader.append(entry);
+            waitUntil(() -> !leader.isLeader || leader.state.entries().contains(entry));
+          }
+          return leader.isLeader;
+        });
+  }
+
+  @Test
   void shouldVoteForVoterThatWasAddedDuringOwnDowntime() {
     commitEntries(1);
     waitForConvergence();
@@ -125,6 +152,15 @@ class VoterProgressTest extends VoterGroupTestBase {
 
   private TestVoter getLeader() {
     return requireNonNull(voters.get(waitForLeader()));
+  }
+
+  private static boolean hasEntries(RpcChannel.Request request) {
+    try {
+      return request.method() == RpcChannel.Method.APPEND_ENTRIES
+          && AppendEntriesRequestProto.parseFrom(request.body()).getEntriesCount() > 0;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** A pre-vote needs no sync. */
