@@ -42,6 +42,38 @@ class LeaderProgressTest {
     assertFollowerServesColdRecords();
   }
 
+  @Test
+  void shouldReturnLeadershipOnlyAfterStalledReadEnds() {
+    cluster.writeBatches(COLD_BATCH_COUNT);
+    cluster.runFor(Duration.ofSeconds(1));
+    int initialEpoch = cluster.getShard().leaderEpoch();
+    setDiskLatency(leaderId, Duration.ofMinutes(2));
+    leader.findOffsetByTimestamp(0, _ -> {});
+    cluster.runFor(Duration.ofMillis(1));
+    setDiskLatency(leaderId, Duration.ofMillis(1));
+
+    cluster.runFor(Duration.ofSeconds(110));
+
+    assertThat(cluster.getShard().leaderEpoch()).isEqualTo(initialEpoch + 1);
+    assertFollowerServesColdRecords();
+    cluster.runFor(Duration.ofMinutes(1));
+    assertThat(cluster.getLeaderId()).isEqualTo(leaderId);
+  }
+
+  @Test
+  void shouldResignWhenDiskStallsAndOneLiveFollowerIsUnreachable() {
+    cluster.partitionNode(leaderId, List.of(followerIds.getFirst()));
+    cluster.writeBatches(COLD_BATCH_COUNT);
+    cluster.runFor(Duration.ofSeconds(10));
+    setDiskLatency(leaderId, STALL_DURATION);
+
+    cluster.tryWrite(leader);
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertFollowerServesColdRecords();
+    cluster.writeBatches(1);
+  }
+
   /** The disk completes every operation, but its checkpoints limit the rate of writes. */
   @Test
   void shouldMoveLeadershipOffDiskThatThrottlesWrites() {

@@ -7,6 +7,7 @@ import io.onelog.kafka.cluster.Broker;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.fetch.PartitionRead.Status;
 import io.onelog.kafka.protocol.KafkaRequest;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -24,6 +26,7 @@ import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.NodeEndpoint;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,8 @@ final class FetchOperation {
   private static final int FIRST_VERSION_WITH_LEADER_HINT = 16;
 
   private static final Duration MIN_BYTES_POLL_INTERVAL = Duration.ofMillis(20);
+
+  private static final Duration LEADER_POLL_INTERVAL = Duration.ofSeconds(2);
 
   private static final int MIN_QUEUED_RESPONSE_BYTES = 64 << 10;
 
@@ -83,6 +88,7 @@ final class FetchOperation {
   private State state = State.SLEEPING;
   private Reconfirmation reconfirmation = Reconfirmation.NOT_STARTED;
   private @Nullable Cancellable timer;
+  private @Nullable Cancellable leaderPollTimer;
   private int partitionCount;
   private int pendingPartCount;
   private int copiedBytes;
@@ -233,6 +239,7 @@ final class FetchOperation {
       reserveCachedBytes();
       discardRecords();
       state = State.AWAITING_PERMIT;
+      scheduleLeaderPoll(listLeaderEpochs());
       context.coldFetches().addFetch(this);
     } else if (copiedBytes >= body.minBytes()
         || getNowNanos() >= deadlineNanos
@@ -252,6 +259,54 @@ final class FetchOperation {
       setTimer(deadlineNanos);
       watchShards();
     }
+  }
+
+  /** A stalled disk may never end a read, so the consumer is sent to the leader's successor. */
+  private void scheduleLeaderPoll(List<Integer> initialEpochs) {
+    Runnable poll =
+        () -> {
+          if (listLeaderEpochs().equals(initialEpochs)) {
+            scheduleLeaderPoll(initialEpochs);
+          } else {
+            respondWithError(Errors.NOT_LEADER_OR_FOLLOWER);
+          }
+        };
+    leaderPollTimer = context.loop().schedule(LEADER_POLL_INTERVAL, poll);
+  }
+
+  private List<Integer> listLeaderEpochs() {
+    return reads.stream()
+        .map(read -> context.directory().getMetadata().getShard(read.getShardId()))
+        .filter(Objects::nonNull)
+        .map(ShardInfo::leaderEpoch)
+        .toList();
+  }
+
+  /** Does not access {@link #reads}, which may belong to the shard loops. */
+  private void respondWithError(Errors error) {
+    end();
+    FetchResponseData response = new FetchResponseData();
+    for (FetchTopic topic : body.topics()) {
+      FetchableTopicResponse topicResult = addTopicResult(response, topic);
+      for (FetchPartition query : topic.partitions()) {
+        PartitionData result =
+            new PartitionData()
+                .setPartitionIndex(query.partition())
+                .setErrorCode(context.errors().recordError(error))
+                .setHighWatermark(-1)
+                .setRecords(MemoryRecords.EMPTY);
+        topicResult.partitions().add(result);
+      }
+    }
+    request.respond(response);
+  }
+
+  private static FetchableTopicResponse addTopicResult(
+      FetchResponseData response, FetchTopic topic) {
+    FetchableTopicResponse topicResult =
+        new FetchableTopicResponse().setTopic(topic.topic()).setTopicId(topic.topicId());
+    response.responses().add(topicResult);
+    return topicResult;
   }
 
   /** Records that are committed meanwhile are sent without waiting for the outcome. */
@@ -357,9 +412,7 @@ final class FetchOperation {
     FetchResponseData response = new FetchResponseData();
     Iterator<PartitionRead> remainingReads = reads.iterator();
     for (FetchTopic topic : body.topics()) {
-      FetchableTopicResponse topicResult =
-          new FetchableTopicResponse().setTopic(topic.topic()).setTopicId(topic.topicId());
-      response.responses().add(topicResult);
+      FetchableTopicResponse topicResult = addTopicResult(response, topic);
       for (int count = topic.partitions().size(); count > 0; count--) {
         PartitionRead read = remainingReads.next();
         PartitionData result = read.describeResult(context.errors(), recordCount == 0, nowNanos);
@@ -433,6 +486,9 @@ final class FetchOperation {
       context.coldFetches().removeFetch(this);
     }
     state = State.ENDED;
+    if (leaderPollTimer != null) {
+      leaderPollTimer.cancel();
+    }
     cancelTimer();
     stopWaitingParts();
   }

@@ -184,6 +184,27 @@ class FetchHandlerTest {
         .isPositive();
   }
 
+  @Test
+  void shouldFailFetchesThatWaitForStalledDiskOnceLeadershipMoves() {
+    IntStream.range(0, 300).forEach(_ -> appendValues(producer, "x".repeat(20_000)));
+    cluster.runFor(Duration.ofSeconds(1));
+    Duration latency = Duration.ofHours(1);
+    cluster.getProcess(leaderId).getHost().getDisk().setLatency(latency, latency);
+    List<WireClient.Call<FetchResponseData>> calls = new ArrayList<>();
+    while (calls.size() <= FetchConfig.DEFAULT.maxColdFetches()) {
+      calls.add(cluster.connect(leaderId).send(createFetch(0, 0), FETCH_VERSION));
+    }
+
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getShard(0).leaderId()).isNotEqualTo(leaderId);
+    assertThat(calls).allMatch(WireClient.Call::isDone);
+    calls.forEach(
+        call ->
+            assertError(
+                getResult(call.awaitResponse()).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void shouldShareResponseBetweenCachedRecordsAndReplayFromDisk(int cachedIndex) {

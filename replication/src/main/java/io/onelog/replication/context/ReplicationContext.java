@@ -170,6 +170,11 @@ public final class ReplicationContext {
     return hasElapsed(start, getTimeouts().responseTimeout());
   }
 
+  /** Returns whether a read of the local disk has run for longer than the transfer timeout. */
+  public boolean hasStalledRead() {
+    return getStore().hasReadOlderThan(getTimeouts().transferTimeout());
+  }
+
   public UnreadRecordTotals getUnreadDeletions() {
     return unreadDeletions;
   }

@@ -17,6 +17,7 @@ public final class AckSender {
     final int nodeId;
     final List<Ack> acks = new ArrayList<>();
     WriteCapacity reportedCapacity = WriteCapacity.NORMAL;
+    boolean hasReportedStalledRead;
 
     Outbox(int nodeId) {
       this.nodeId = nodeId;
@@ -37,14 +38,24 @@ public final class AckSender {
     scheduleFlush();
   }
 
-  /** Sends the queued answers now, and tells leaders if this disk has filled up or recovered. */
+  /**
+   * Sends the queued answers now, and tells leaders if this disk has filled up, stalled or
+   * recovered.
+   */
   public void sendFrames() {
     WriteCapacity capacity = context.getStore().getWriteCapacity();
+    boolean hasStalledRead = context.hasStalledRead();
     long incarnation = context.getMetadataClient().getIncarnation();
     for (Outbox outbox : outboxes) {
-      if (!outbox.acks.isEmpty() || outbox.reportedCapacity != capacity) {
+      if (!outbox.acks.isEmpty()
+          || outbox.reportedCapacity != capacity
+          || outbox.hasReportedStalledRead != hasStalledRead) {
+        outbox.hasReportedStalledRead = hasStalledRead;
         outbox.reportedCapacity = capacity;
-        context.send(outbox.nodeId, Lane.LIVE, new AckFrame(incarnation, capacity, outbox.acks));
+        context.send(
+            outbox.nodeId,
+            Lane.LIVE,
+            new AckFrame(incarnation, capacity, hasStalledRead, outbox.acks));
         outbox.acks.clear();
       }
     }

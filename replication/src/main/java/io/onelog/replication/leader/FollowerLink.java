@@ -133,6 +133,10 @@ final class FollowerLink {
     return channel.getTransferSlots().isInUse();
   }
 
+  boolean hasStalledRead() {
+    return channel.hasStalledRead();
+  }
+
   /** Forgets the progress and probes from the log's end at the next group commit. */
   void restartProbing() {
     beginProbing(log.getLastIndex());

@@ -99,7 +99,8 @@ final class LeaderTransfer {
 
   private void beginHandover(FollowerLink candidate, Duration requiredTracking) {
     if (successor == null
-        && (candidate.hasDiskSpace() || inSyncSet.isLeaderReplaced())
+        && ((candidate.hasDiskSpace() && !candidate.hasStalledRead())
+            || inSyncSet.isLeaderReplaced())
         && candidate.hasTrackedFor(requiredTracking)
         && context.getMetadata().isAlive(candidate.getNodeId())
         && context.getMetadataClient().isControllerReachable()) {
@@ -124,13 +125,22 @@ final class LeaderTransfer {
         log.getDurableIndex() == observedDurableIndex
             && observedDurableIndex < observedLastIndex
             && log.getCommitIndex() < observedLastIndex;
-    boolean isReadStalled =
-        context.getStore().hasReadOlderThan(context.getTimeouts().transferTimeout());
-    return (isStalled || diskLagTracker.isLagging() || isReadStalled || !hasDiskSpace)
+    if (isStalled
+        && inSyncSet.getShard().isr().size() == ShardInfo.MIN_ISR_SIZE
+        && isAnyFollowerAhead()) {
+      // Nothing commits. The other member may reach a live replica that this node cannot.
+      return true;
+    }
+    return (isStalled || diskLagTracker.isLagging() || context.hasStalledRead() || !hasDiskSpace)
         && links.stream()
                 .filter(link -> link.isInSync() && link.getDurableIndex() >= log.getDurableIndex())
                 .count()
             >= ShardInfo.MIN_ISR_SIZE;
+  }
+
+  private boolean isAnyFollowerAhead() {
+    return inSyncSet.getIntactMembers().stream()
+        .anyMatch(link -> link.isInSync() && link.getDurableIndex() > log.getDurableIndex());
   }
 
   private boolean canElectAnother() {

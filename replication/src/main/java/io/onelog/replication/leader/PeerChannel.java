@@ -27,6 +27,7 @@ public final class PeerChannel {
   private final int windowBytes;
   private long inFlightBytes;
   private WriteCapacity writeCapacity = WriteCapacity.NORMAL;
+  private boolean hasStalledRead;
   private boolean blockedByWindow;
 
   PeerChannel(ReplicationContext context, int nodeId, WireWriter frame, Runnable sendRequester) {
@@ -39,7 +40,8 @@ public final class PeerChannel {
   }
 
   /** Records what the node's latest acknowledgment frame said about its disk. */
-  public void setWriteCapacity(WriteCapacity writeCapacity) {
+  public void setDiskState(WriteCapacity writeCapacity, boolean hasStalledRead) {
+    this.hasStalledRead = hasStalledRead;
     if (writeCapacity != this.writeCapacity) {
       this.writeCapacity = writeCapacity;
       context.advanceLinkStateVersion();
@@ -48,6 +50,10 @@ public final class PeerChannel {
 
   WriteCapacity getWriteCapacity() {
     return writeCapacity;
+  }
+
+  boolean hasStalledRead() {
+    return hasStalledRead;
   }
 
   int getNodeId() {

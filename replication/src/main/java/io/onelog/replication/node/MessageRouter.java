@@ -124,7 +124,9 @@ final class MessageRouter implements PeerListener {
   }
 
   private void onAckFrame(Endpoint sender, AckFrame frame) {
-    groupCommit.getChannel(sender.nodeId()).setWriteCapacity(frame.writeCapacity());
+    groupCommit
+        .getChannel(sender.nodeId())
+        .setDiskState(frame.writeCapacity(), frame.hasStalledRead());
     for (Ack ack : frame.acks()) {
       ShardReplica replica = findReplica(ack.shardId());
       if (replica != null) {

@@ -10,7 +10,9 @@ import java.util.List;
  *
  * @param incarnation the sender's incarnation, which ISR proposals name
  * @param writeCapacity the room in the sender's store
+ * @param hasStalledRead whether a read of the sender's disk is overdue
  */
 @TypeId(201)
-public record AckFrame(long incarnation, WriteCapacity writeCapacity, List<Ack> acks)
+public record AckFrame(
+    long incarnation, WriteCapacity writeCapacity, boolean hasStalledRead, List<Ack> acks)
     implements Message {}
