@@ -1,0 +1,11 @@
+# What the fixes cost the main job
+
+`scripts/benchmark dense --ramp 10 --warmup 25 --duration 25` (100,000 readings/s) ran three times on each commit, alternately, on 32 vCPUs.
+Every audit was clean. Commit 08608218 has most of the fixes, but not those that testers' reviews led to afterwards.
+
+| Commit | us per reading | Acknowledgment p99, ms | Steal |
+|---|---|---|---|
+| dc5d4cc | 58.3, 64.1, 68.6 | 498, 36, 175 | 24%, 15%, 38% |
+| 08608218 | 66.6, 65.6, 54.2 | 8,913, 36, 26 | 43%, 17%, 0% |
+
+The medians differ by 2%, which is within the noise. The host was too busy to compare latencies, except in the second pair.
