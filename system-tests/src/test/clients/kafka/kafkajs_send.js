@@ -7,7 +7,8 @@ const [brokers, topic, retryCount] = process.argv.slice(2);
 
 async function sendLines() {
   const kafka = new Kafka({ brokers: brokers.split(","), logLevel: logLevel.NOTHING });
-  const producer = kafka.producer({ retry: { retries: Number(retryCount) } });
+  // The other partition's response must arrive before the retry, also on a busy machine.
+  const producer = kafka.producer({ retry: { retries: Number(retryCount), initialRetryTime: 15_000 } });
   await producer.connect();
   for await (const value of readline.createInterface({ input: process.stdin })) {
     const record = { topic, messages: [0, 1].map((partition) => ({ partition, key: "k", value })) };

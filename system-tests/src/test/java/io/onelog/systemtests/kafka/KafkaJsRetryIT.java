@@ -61,6 +61,8 @@ class KafkaJsRetryIT {
 
   private void moveShard(String topic, int index, String replicaIds) throws Exception {
     runCommand("node move %s %d --to %s --wait".formatted(topic, index, replicaIds));
+    // The first replica must lead before the next send.
+    runCommand("node wait");
   }
 
   private static void runCommand(String arguments) throws Exception {
