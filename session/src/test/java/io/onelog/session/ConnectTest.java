@@ -138,6 +138,21 @@ class ConnectTest {
   }
 
   @Test
+  void shouldDiscardWillOfConnectThatIsDisplacedBeforeItsConfirmation() {
+    device.will = new Will(SessionCluster.createMessage("status/d1", 1, "offline"), 0);
+    sessionShard.setCommitsHeld(true);
+    device.startConnect(0);
+    cluster.settle();
+    new Device(cluster, "d1").startConnect(1);
+    cluster.settle();
+
+    cluster.failOver(sessionShard, sessionShard.getUncommittedCount());
+    cluster.runForSeconds(2);
+
+    assertThat(cluster.getStreams().getPublishedWills()).isEmpty();
+  }
+
+  @Test
   void shouldTakeOverThroughGatewayThatHasNotHeardOfLatestConnect() {
     device.connect(0).disconnect();
     Device second = new Device(cluster, "d1").connect(1);

@@ -251,7 +251,9 @@ public final class ConnectHandler {
         long epoch = session.getConnectionEpoch();
         drains.startTakeoverDrain(previous, () -> lifecycle.getWills().discardDueWill(epoch));
       }
-      lifecycle.disconnectSession(session, previous != null, session.getExpirySeconds());
+      // After a failover, the gateway resends or refuses a CONNECT that was not confirmed.
+      boolean keepWill = previous != null && previous.established;
+      lifecycle.disconnectSession(session, keepWill, session.getExpirySeconds());
       if (previous != null) {
         context.metrics().takeovers.increment();
         sendClosed(previous.channel, previous.connectionId, CloseReason.TAKEN_OVER);
