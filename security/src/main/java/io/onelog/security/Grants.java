@@ -8,7 +8,6 @@ import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.NamePattern;
 import io.onelog.metadata.access.Resource;
 import io.onelog.stream.record.Slice;
-import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -95,11 +94,6 @@ final class Grants {
         }
       }
       return false;
-    }
-
-    /** Returns whether some rule covers keys of this stream. */
-    boolean hasRule(Bindings bindings) {
-      return Arrays.stream(rules).anyMatch(rule -> matchesStream(rule, bindings));
     }
 
     private boolean matchesStream(CompiledRule rule, Bindings bindings) {

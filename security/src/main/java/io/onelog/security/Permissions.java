@@ -9,7 +9,7 @@ import io.onelog.metadata.access.User;
 import io.onelog.stream.record.Slice;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,20 +139,20 @@ public final class Permissions {
         && canReceiveAll(filter.substring(groupEnd + 1));
   }
 
-  /** Returns false if no read rule names a stream that the unshared {@code filter} reaches. */
-  public boolean mayReceiveAny(String filter) {
-    return isUnrestricted() || !testStreams(filter, (stream, _) -> !stream.hasRule(bindings));
+  /**
+   * Returns whether the client may receive all that the unshared {@code filter} matches in one
+   * stream.
+   */
+  public boolean canReceiveAll(String filter, int streamId) {
+    return isUnrestricted() || coversFilter(filter, id -> id == streamId);
   }
 
   private boolean canReceiveAll(String filter) {
-    return testStreams(filter, (stream, keyLevels) -> stream.coversKeys(keyLevels, bindings));
+    return coversFilter(filter, _ -> true);
   }
 
-  /**
-   * Returns whether {@code test} accepts the read rules and key levels of each stream that {@code
-   * filter} reaches.
-   */
-  private boolean testStreams(String filter, BiPredicate<Grants.StreamGrants, List<String>> test) {
+  /** Returns whether read rules cover {@code filter} in each stream whose id {@code isIncluded}. */
+  private boolean coversFilter(String filter, IntPredicate isIncluded) {
     List<String> levels = List.of(filter.split("/", -1));
     StreamInfo catchAll = null;
     for (StreamInfo stream : getGrants().getIndex().getMetadata().getStreams()) {
@@ -160,7 +160,9 @@ public final class Permissions {
         catchAll = stream;
       } else if (!stream.isInternal()) {
         FilterScope scope = FilterScope.find(levels, stream.config().template());
-        if (scope != null && !test.test(getReadGrants(stream), List.of(scope.keyLevel()))) {
+        if (scope != null
+            && isIncluded.test(stream.id())
+            && !getReadGrants(stream).coversKeys(List.of(scope.keyLevel()), bindings)) {
           return false;
         }
         if (scope != null && scope.containsFilter()) {
@@ -169,7 +171,9 @@ public final class Permissions {
         }
       }
     }
-    return catchAll != null && test.test(getReadGrants(catchAll), levels);
+    return catchAll != null
+        && (!isIncluded.test(catchAll.id())
+            || getReadGrants(catchAll).coversKeys(levels, bindings));
   }
 
   private Grants.StreamGrants getReadGrants(StreamInfo stream) {

@@ -1,7 +1,6 @@
 package io.onelog.session;
 
 import static io.onelog.metadata.access.AccessOperation.READ;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.access.AccessChange;
@@ -11,11 +10,14 @@ import io.onelog.metadata.access.Subject;
 import io.onelog.security.Principal;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WithheldDeliveryTest {
@@ -82,8 +84,73 @@ class WithheldDeliveryTest {
 
     assertThat(device.payloads).isEqualTo(expected);
     restoreCommandRule();
-    expectFailure(
-        "withheld-messages-overflow", () -> assertThat(device.payloads).contains("withheld"));
+    assertThat(device.payloads).contains("withheld");
+  }
+
+  /** Two offline subscribers make the records go through the queues of the filters. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void shouldPauseOnlyTheDeniedFilterOfAStream(int qos, boolean isBroadcast) {
+    List<AccessRule> tariffRules = createRules("mqtt", "tariffs/#");
+    cluster.changeAccess(new AccessChange.AddRules(tariffRules));
+    device.subscribe("tariffs/#", qos).subscribe(CONFIG_TOPIC, qos);
+    IntStream.range(0, 100)
+        .mapToObj(index -> "offline" + index)
+        .filter(id -> cluster.getSessionShard(id).equals(cluster.getSessionShard("d1")))
+        .limit(isBroadcast ? 2 : 0)
+        .forEach(id -> new Device(cluster, id).connect(0).subscribe("tariffs/#", 1).disconnect());
+    cluster.changeAccess(new AccessChange.RemoveRules(tariffRules));
+
+    List<String> allowed = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      cluster.publish("tariffs/" + index % 10, qos, "tariff" + index % 10 + ":" + index / 10);
+      allowed.add("config" + index);
+      cluster.publish(CONFIG_TOPIC, qos, allowed.getLast());
+      cluster.getSimulator().runFor(Duration.ofMillis(20));
+      if (index % 50 == 49) {
+        cluster.failOver(cluster.getSessionShard("d1"), 0);
+      }
+    }
+    cluster.runForSeconds(40);
+    assertThat(device.payloads).isEqualTo(allowed);
+    device.disconnect();
+    device.connect(1);
+    cluster.changeAccess(new AccessChange.AddRules(tariffRules));
+    cluster.runForSeconds(20);
+
+    assertThat(device.payloads).hasSize(400);
+    for (int topicIndex = 0; topicIndex < 10; topicIndex++) {
+      String prefix = "tariff" + topicIndex + ":";
+      assertThat(device.payloads)
+          .filteredOn(payload -> payload.startsWith(prefix))
+          .isEqualTo(IntStream.range(0, 20).mapToObj(index -> prefix + index).toList());
+    }
+  }
+
+  @Test
+  void shouldNotReuseThePacketIdOfAWithheldExchange() {
+    restoreCommandRule();
+    device.subscribe(CONFIG_TOPIC, 2);
+    device.acknowledging = false;
+    cluster.publish(COMMAND_TOPIC, 2, "started");
+    cluster.settle();
+    device.disconnect();
+    cluster.changeAccess(new AccessChange.RemoveRules(COMMAND_RULES));
+    device.acknowledging = true;
+    device.connect(0);
+    cluster.publish(COMMAND_TOPIC, 2, "withheld");
+
+    List<String> expected = new ArrayList<>(List.of("started"));
+    while (expected.size() < 66_000) {
+      expected.addAll(publishMessages(CONFIG_TOPIC, 2, 100));
+      cluster.runUntil(() -> device.deliveries.size() == expected.size());
+    }
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    restoreCommandRule();
+
+    expected.add("withheld");
+    assertThat(device.payloads).isEqualTo(expected);
+    assertThat(device.releases).endsWith(1, 2);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.onelog.session.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.session.protocol.PacketIds;
 import java.util.Arrays;
 import java.util.NavigableSet;
@@ -18,10 +20,12 @@ final class InFlightDeliveries {
     PUBCOMP
   }
 
+  private record Exchange(long sequence, Step step) {}
+
   private long nextSequence;
 
   /** Null while no exchange is open, as on most connections. */
-  private @Nullable Int2ObjectHashMap<Step> stepsByPacketId;
+  private @Nullable Int2ObjectHashMap<Exchange> exchangesByPacketId;
 
   /** Null until an entry is withheld. */
   private @Nullable NavigableSet<Long> withheldSequences;
@@ -32,7 +36,7 @@ final class InFlightDeliveries {
   }
 
   boolean hasOpenExchange() {
-    return stepsByPacketId != null;
+    return exchangesByPacketId != null;
   }
 
   void advancePast(long sequence) {
@@ -47,13 +51,15 @@ final class InFlightDeliveries {
         || (withheldSequences != null && withheldSequences.contains(sequence));
   }
 
-  /** Also forgets the withheld entries below {@code headSequence}, which have been dropped. */
-  void addWithheldEntry(long sequence, long headSequence) {
+  void setWithheld(long sequence, boolean isWithheld) {
     if (withheldSequences == null) {
       withheldSequences = new TreeSet<>();
     }
-    withheldSequences.headSet(headSequence).clear();
-    withheldSequences.add(sequence);
+    if (isWithheld) {
+      withheldSequences.add(sequence);
+    } else {
+      withheldSequences.remove(sequence);
+    }
   }
 
   long[] listWithheldSequences() {
@@ -64,37 +70,38 @@ final class InFlightDeliveries {
 
   /** Returns the sequence of the open exchange with {@code packetId}. */
   long getSequence(int packetId) {
-    return PacketIds.toSequence(packetId, nextSequence);
+    return requireNonNull(requireNonNull(exchangesByPacketId).get(packetId)).sequence();
   }
 
   @Nullable Step getStep(int packetId) {
-    return stepsByPacketId == null ? null : stepsByPacketId.get(packetId);
+    Exchange exchange = exchangesByPacketId == null ? null : exchangesByPacketId.get(packetId);
+    return exchange == null ? null : exchange.step();
   }
 
-  void setStep(int packetId, Step step) {
-    if (stepsByPacketId == null) {
-      stepsByPacketId = new Int2ObjectHashMap<>();
+  void setStep(long sequence, Step step) {
+    if (exchangesByPacketId == null) {
+      exchangesByPacketId = new Int2ObjectHashMap<>();
     }
-    stepsByPacketId.put(packetId, step);
+    exchangesByPacketId.put(PacketIds.toPacketId(sequence), new Exchange(sequence, step));
   }
 
   void removeExchange(int packetId) {
-    if (stepsByPacketId != null) {
-      stepsByPacketId.remove(packetId);
-      if (stepsByPacketId.isEmpty()) {
-        stepsByPacketId = null;
+    if (exchangesByPacketId != null) {
+      exchangesByPacketId.remove(packetId);
+      if (exchangesByPacketId.isEmpty()) {
+        exchangesByPacketId = null;
       }
     }
   }
 
   /** Returns the sequences of the open exchanges in ascending order. */
   long[] listSequences() {
-    if (stepsByPacketId == null) {
+    if (exchangesByPacketId == null) {
       return new long[0];
     }
-    long[] sequences = new long[stepsByPacketId.size()];
+    long[] sequences = new long[exchangesByPacketId.size()];
     int count = 0;
-    for (int packetId : stepsByPacketId.keySet()) {
+    for (int packetId : exchangesByPacketId.keySet()) {
       sequences[count++] = getSequence(packetId);
     }
     Arrays.sort(sequences);

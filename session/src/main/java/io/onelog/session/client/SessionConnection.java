@@ -140,7 +140,7 @@ final class SessionConnection implements SessionHandle {
     if (!accepted) {
       endExchange(packetId, Step.PUBREC);
     } else if (listener != null && inFlight.getStep(packetId) == Step.PUBREC) {
-      inFlight.setStep(packetId, Step.RELEASE);
+      inFlight.setStep(inFlight.getSequence(packetId), Step.RELEASE);
       channel.sendRequest(
           new SessionRequest.MarkReceived(connectionId, inFlight.getSequence(packetId)));
     }
@@ -246,7 +246,7 @@ final class SessionConnection implements SessionHandle {
     switch (event) {
       case SessionEvent.Deliver deliver -> handleDeliver(deliver, receiver);
       case SessionEvent.Withhold withhold ->
-          inFlight.addWithheldEntry(withhold.sequence(), withhold.headSequence());
+          inFlight.setWithheld(withhold.sequence(), withhold.isWithheld());
       case SessionEvent.Release release -> handleRelease(release.sequence(), receiver);
       case SessionEvent.Connected connected -> {
         established = true;
@@ -397,7 +397,7 @@ final class SessionConnection implements SessionHandle {
     if (qos == 0) {
       sendCompletion(deliver.sequence());
     } else {
-      inFlight.setStep(deliver.delivery().packetId(), qos == 1 ? Step.PUBACK : Step.PUBREC);
+      inFlight.setStep(deliver.sequence(), qos == 1 ? Step.PUBACK : Step.PUBREC);
     }
     receiver.onDeliver(deliver.delivery());
   }
@@ -411,14 +411,15 @@ final class SessionConnection implements SessionHandle {
     } else if (inFlight.getStep(packetId) != Step.RELEASE) {
       return;
     }
-    inFlight.setStep(packetId, Step.PUBCOMP);
+    inFlight.setStep(sequence, Step.PUBCOMP);
     receiver.onRelease(packetId);
   }
 
   private void endExchange(int packetId, Step expectedStep) {
     if (listener != null && inFlight.getStep(packetId) == expectedStep) {
+      long sequence = inFlight.getSequence(packetId);
       inFlight.removeExchange(packetId);
-      sendCompletion(inFlight.getSequence(packetId));
+      sendCompletion(sequence);
     }
   }
 

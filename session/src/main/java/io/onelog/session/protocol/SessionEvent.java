@@ -40,11 +40,11 @@ public sealed interface SessionEvent {
       implements SessionEvent {}
 
   /**
-   * The entry at {@code sequence} is passed over and may follow later. Those below {@code
-   * headSequence} are complete.
+   * The entry at {@code sequence} is passed over and may follow later. Unless {@code isWithheld},
+   * it has since been dropped.
    */
   @TypeId(60)
-  record Withhold(long connectionId, long sequence, long headSequence) implements SessionEvent {}
+  record Withhold(long connectionId, long sequence, boolean isWithheld) implements SessionEvent {}
 
   /** The PUBREC of the entry at {@code sequence} is committed. */
   @TypeId(4)

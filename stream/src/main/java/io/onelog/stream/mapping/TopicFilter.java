@@ -1,5 +1,7 @@
 package io.onelog.stream.mapping;
 
+import java.util.List;
+
 /** The syntax and matching rules of MQTT topic filters (MQTT 5, section 4.7). */
 public final class TopicFilter {
   private TopicFilter() {}
@@ -45,6 +47,24 @@ public final class TopicFilter {
       topicStart += topicLevelLength + 1;
     }
     return topicStart > topic.length();
+  }
+
+  /** Returns whether some topic may match both valid filters. It ignores the rule for {@code $}. */
+  public static boolean mayOverlap(String first, String second) {
+    String[] firstLevels = first.split("/", -1);
+    String[] secondLevels = second.split("/", -1);
+    int commonCount = Math.min(firstLevels.length, secondLevels.length);
+    for (int index = 0; index < commonCount; index++) {
+      List<String> levels = List.of(firstLevels[index], secondLevels[index]);
+      if (levels.contains("#")) {
+        return true;
+      }
+      if (!levels.contains("+") && !firstLevels[index].equals(secondLevels[index])) {
+        return false;
+      }
+    }
+    String[] longer = firstLevels.length > commonCount ? firstLevels : secondLevels;
+    return longer.length == commonCount || longer[commonCount].equals("#");
   }
 
   /** Returns the text with which every topic that matches the valid {@code filter} starts. */

@@ -96,9 +96,9 @@ public final class SessionAccess {
         .canReceive(ownerId == TopicResolver.NO_STREAM ? streamId : ownerId, topicBytes);
   }
 
-  /** See {@link Permissions#mayReceiveAny}. */
-  public boolean mayReceiveAny(Session session, String filter) {
-    return getPermissions(session).mayReceiveAny(filter);
+  /** See {@link Permissions#canReceiveAll}. */
+  public boolean canReceiveAll(Session session, String filter, int streamId) {
+    return getPermissions(session).canReceiveAll(filter, streamId);
   }
 
   /** A will outlasts a change of its user's login, and follows that user's current rules. */

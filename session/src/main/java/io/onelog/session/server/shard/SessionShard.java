@@ -110,9 +110,7 @@ public final class SessionShard implements ShardStateMachine {
   @Override
   public void onLeadershipAcquired() {
     MemoryAdmission memory = new MemoryAdmission(context, state, sessionAccount);
-    leader =
-        new ShardLeader(
-            context, replica, state, memory, new InboxPolicy(context, state, inboxAccount, memory));
+    leader = new ShardLeader(context, replica, state, memory, inboxAccount);
     leaders.put(shardIndex, leader);
     leader.start();
   }

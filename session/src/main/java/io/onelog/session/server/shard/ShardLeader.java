@@ -3,6 +3,7 @@ package io.onelog.session.server.shard;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.session.CloseReason;
 import io.onelog.session.CredentialChange;
@@ -79,7 +80,7 @@ public final class ShardLeader {
       Replica replica,
       SessionShardState state,
       MemoryAdmission memory,
-      InboxPolicy policy) {
+      StateBudget.Account inboxAccount) {
     this.memory = memory;
     this.context = context;
     this.replica = replica;
@@ -88,7 +89,8 @@ public final class ShardLeader {
     log = new OperationLog(context.loop(), replica, state, context.router().getSessionShardCount());
     cache = new MessageCache(context.cacheCapacity());
     AttachmentTable attachments = new AttachmentTable(cache);
-    cursors = new StreamCursors(context, state, log);
+    InboxPolicy policy = new InboxPolicy(context, state, inboxAccount, memory, attachments);
+    cursors = new StreamCursors(context, state, log, policy);
 
     dispatcher =
         new Dispatcher(

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Session#updateBacklogCursor}.
  *
  * @param offset the first record that has not been matched against the session's subscriptions
- * @param startOffsets by filter, the first offset of each subscription that was added meanwhile
+ * @param startOffsets by filter, the first offset of each subscription that was added meanwhile, or
+ *     has overtaken a paused one
  * @param retainedScans by filter, in order; each runs once {@code offset} has reached its end
  *     offset
  */
@@ -55,7 +56,7 @@ public record BacklogCursor(
     return first == null ? Long.MAX_VALUE : first.endOffset();
   }
 
-  BacklogCursor withOffset(long newOffset) {
+  public BacklogCursor withOffset(long newOffset) {
     return new BacklogCursor(source, newOffset, startOffsets, retainedScans);
   }
 

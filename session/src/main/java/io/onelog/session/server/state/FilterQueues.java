@@ -181,6 +181,11 @@ public final class FilterQueues {
     session.removeUnusedReplacedOptions();
   }
 
+  void applyBypass(SessionOperation.BypassQueues bypass) {
+    Session session = shard.getSession(bypass.sessionId());
+    takeRange(session, bypass.source(), findFirstQueuedOffset(session, bypass.source()));
+  }
+
   void applyCompact(SessionOperation.CompactQueue compact) {
     shrinkQueue(getQueue(compact.filter()), FilterQueue::compactRecords);
   }

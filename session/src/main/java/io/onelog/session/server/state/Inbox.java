@@ -1,8 +1,14 @@
 package io.onelog.session.server.state;
 
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.session.protocol.PacketIds;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,52 +18,106 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Inbox {
   private static final @Nullable InboxEntry[] NO_ENTRIES = {};
+  private static final int MAX_SLOTS_PER_ENTRY = 8;
 
   /** A ring whose length is a power of two, indexed by sequence. Completed entries are null. */
   private @Nullable InboxEntry[] entries = NO_ENTRIES;
 
-  private long headSequence;
-  private int span;
+  /** The entries below the ring, which many later ones have overtaken. Null instead of empty. */
+  private @Nullable Overtaken overtaken;
+
+  private long ringStartSequence;
+  private int ringSpan;
+  private int entryCount;
+
+  private static final class Overtaken {
+    final NavigableMap<Long, InboxEntry> entries = new TreeMap<>();
+
+    final NavigableSet<Integer> packetIds = new TreeSet<>();
+  }
 
   /** Returns the sequence of the oldest unfinished entry, or the end sequence if there is none. */
   public long getHeadSequence() {
-    return headSequence;
+    return overtaken == null ? ringStartSequence : overtaken.entries.firstKey();
   }
 
   /** Returns the sequence that the next entry gets. */
   public long getEndSequence() {
-    return headSequence + span;
+    return ringStartSequence + ringSpan;
   }
 
-  /** Returns the number of sequences from the head to the end, completed ones included. */
-  public int getSpan() {
-    return span;
+  /** Returns the number of unfinished entries. */
+  public int getEntryCount() {
+    return entryCount;
   }
 
   /** Returns the entry at {@code sequence}, or null if it is complete or does not exist yet. */
   public @Nullable InboxEntry getEntry(long sequence) {
-    return sequence < headSequence || sequence >= getEndSequence()
-        ? null
-        : entries[toSlot(sequence, entries.length)];
+    if (sequence < ringStartSequence) {
+      return overtaken == null ? null : overtaken.entries.get(sequence);
+    }
+    return sequence >= getEndSequence() ? null : entries[toSlot(sequence, entries.length)];
   }
 
-  void addEntry(@Nullable InboxEntry entry) {
-    if (span == entries.length) {
-      @Nullable InboxEntry[] larger = new InboxEntry[Math.max(2, span * 2)];
-      for (long sequence = headSequence; sequence < getEndSequence(); sequence++) {
-        larger[toSlot(sequence, larger.length)] = getEntry(sequence);
-      }
-      entries = larger;
+  /** Returns the first sequence from {@code fromSequence} on that is unfinished or unused. */
+  public long findNextSequence(long fromSequence) {
+    Long older = overtaken == null ? null : overtaken.entries.ceilingKey(fromSequence);
+    long sequence = older == null ? Math.max(fromSequence, ringStartSequence) : older;
+    while (sequence < getEndSequence() && getEntry(sequence) == null) {
+      sequence++;
     }
+    return sequence;
+  }
+
+  /** Returns the sequences of the unfinished entries in ascending order. */
+  public long[] listSequences() {
+    long[] sequences = new long[entryCount];
+    for (int index = 0; index < entryCount; index++) {
+      sequences[index] = findNextSequence(index == 0 ? 0 : sequences[index - 1] + 1);
+    }
+    return sequences;
+  }
+
+  /**
+   * Returns how many entries can be added before one would have the packet id of an unfinished
+   * entry. If that is 0, {@link SessionOperation.SkipUsedPacketIds} must come first.
+   */
+  public int countFreePacketIds() {
+    int freeCount = PacketIds.ID_COUNT - ringSpan;
+    if (overtaken == null) {
+      return freeCount;
+    }
+    int nextId = PacketIds.toPacketId(getEndSequence());
+    Integer usedId = overtaken.packetIds.ceiling(nextId);
+    return Math.min(
+        freeCount,
+        (usedId == null ? overtaken.packetIds.first() + PacketIds.ID_COUNT : usedId) - nextId);
+  }
+
+  void skipUsedPacketIds() {
+    emptyRing();
+    while (countFreePacketIds() == 0) {
+      ringStartSequence++;
+    }
+  }
+
+  void addEntry(InboxEntry entry) {
+    ensureFreeSlot();
     entries[toSlot(getEndSequence(), entries.length)] = entry;
-    span++;
+    ringSpan++;
+    entryCount++;
   }
 
   void markReceived(long sequence) {
     InboxEntry entry = getEntry(sequence);
-    if (entry != null) {
-      entries[toSlot(sequence, entries.length)] =
-          new InboxEntry(entry.source(), entry.offset(), entry.options(), true);
+    if (entry == null) {
+      return;
+    }
+    InboxEntry received = new InboxEntry(entry.source(), entry.offset(), entry.options(), true);
+    if (overtaken != null && sequence < ringStartSequence) {
+      overtaken.entries.put(sequence, received);
+    } else {
+      entries[toSlot(sequence, entries.length)] = received;
     }
   }
 
@@ -65,49 +125,92 @@ public final class Inbox {
     if (getEntry(sequence) == null) {
       return;
     }
-    entries[toSlot(sequence, entries.length)] = null;
-    while (span > 0 && getEntry(headSequence) == null) {
-      headSequence++;
-      span--;
+    entryCount--;
+    if (overtaken != null && sequence < ringStartSequence) {
+      overtaken.entries.remove(sequence);
+      overtaken.packetIds.remove(PacketIds.toPacketId(sequence));
+      overtaken = overtaken.entries.isEmpty() ? null : overtaken;
+      return;
     }
-    if (span == 0) {
+    entries[toSlot(sequence, entries.length)] = null;
+    while (ringSpan > 0 && getEntry(ringStartSequence) == null) {
+      ringStartSequence++;
+      ringSpan--;
+    }
+    if (ringSpan == 0) {
       entries = NO_ENTRIES;
     }
   }
 
   /** Completes the QoS 0 entries, which must not reach a second connection. */
   void completeQos0Entries() {
-    long endSequence = getEndSequence();
-    for (long sequence = headSequence; sequence < endSequence; sequence++) {
-      InboxEntry entry = getEntry(sequence);
-      if (entry != null && entry.options().qos() == 0) {
+    for (long sequence : listSequences()) {
+      if (requireNonNull(getEntry(sequence)).options().qos() == 0) {
         completeEntry(sequence);
       }
     }
   }
 
   Image takeImage() {
-    List<InboxEntry> unfinished = new ArrayList<>();
-    long[] sequences = new long[span];
-    for (long sequence = headSequence; sequence < getEndSequence(); sequence++) {
-      InboxEntry entry = getEntry(sequence);
-      if (entry != null) {
-        sequences[unfinished.size()] = sequence;
-        unfinished.add(entry);
-      }
+    long[] sequences = listSequences();
+    List<InboxEntry> unfinished = new ArrayList<>(sequences.length);
+    for (long sequence : sequences) {
+      unfinished.add(requireNonNull(getEntry(sequence)));
     }
-    return new Image(getEndSequence(), Arrays.copyOf(sequences, unfinished.size()), unfinished);
+    return new Image(getEndSequence(), sequences, unfinished);
   }
 
   /** Fills an unused inbox from {@code image}. */
   void restoreImage(Image image) {
-    long[] sequences = image.sequences();
-    headSequence = sequences.length == 0 ? image.endSequence() : sequences[0];
-    int index = 0;
-    while (getEndSequence() < image.endSequence()) {
-      boolean unfinished = index < sequences.length && sequences[index] == getEndSequence();
-      addEntry(unfinished ? image.entries().get(index++) : null);
+    for (int index = 0; index < image.sequences().length; index++) {
+      skipToSequence(image.sequences()[index]);
+      addEntry(image.entries().get(index));
     }
+    skipToSequence(image.endSequence());
+  }
+
+  private void skipToSequence(long endSequence) {
+    while (ringSpan > 0 && endSequence - ringStartSequence > entries.length) {
+      growOrEmptyRing();
+    }
+    if (ringSpan == 0) {
+      ringStartSequence = endSequence;
+    } else {
+      ringSpan = (int) (endSequence - ringStartSequence);
+    }
+  }
+
+  private void ensureFreeSlot() {
+    while (ringSpan == entries.length) {
+      growOrEmptyRing();
+    }
+  }
+
+  /** Doubles the ring, or moves its entries to {@link #overtaken} if it is sparse. */
+  private void growOrEmptyRing() {
+    int ringCount = entryCount - (overtaken == null ? 0 : overtaken.entries.size());
+    if (ringCount >= entries.length / MAX_SLOTS_PER_ENTRY) {
+      @Nullable InboxEntry[] larger = new InboxEntry[Math.max(2, entries.length * 2)];
+      for (long sequence = ringStartSequence; sequence < getEndSequence(); sequence++) {
+        larger[toSlot(sequence, larger.length)] = getEntry(sequence);
+      }
+      entries = larger;
+    } else {
+      emptyRing();
+    }
+  }
+
+  private void emptyRing() {
+    Overtaken target = overtaken == null ? new Overtaken() : overtaken;
+    for (; ringSpan > 0; ringSpan--, ringStartSequence++) {
+      InboxEntry entry = getEntry(ringStartSequence);
+      if (entry != null) {
+        target.entries.put(ringStartSequence, entry);
+        target.packetIds.add(PacketIds.toPacketId(ringStartSequence));
+      }
+    }
+    overtaken = target.entries.isEmpty() ? null : target;
+    entries = NO_ENTRIES;
   }
 
   private static int toSlot(long sequence, int length) {

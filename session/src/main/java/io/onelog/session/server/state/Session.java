@@ -203,7 +203,7 @@ public final class Session {
   }
 
   boolean hasUnreadMessages() {
-    return inbox.getSpan() > 0 || backlog != null;
+    return inbox.getEntryCount() > 0 || backlog != null;
   }
 
   void connect(SessionOperation.Connect connect) {

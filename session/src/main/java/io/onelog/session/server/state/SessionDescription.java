@@ -57,7 +57,7 @@ public record SessionDescription(
     Inbox inbox = session.getInbox();
     List<PendingDelivery> pending = new ArrayList<>();
     int pendingCount = 0;
-    for (long sequence = inbox.getHeadSequence(); sequence < inbox.getEndSequence(); sequence++) {
+    for (long sequence : inbox.listSequences()) {
       InboxEntry entry = inbox.getEntry(sequence);
       if (entry != null && pendingCount++ < MAX_LISTED_DELIVERIES) {
         boolean isSent = sequence < Math.max(sendSequence, session.getStartedSequence());

@@ -208,4 +208,25 @@ public sealed interface SessionOperation {
   @TypeId(41)
   record ReplaceSubscription(long sessionId, Subscription subscription)
       implements SessionOperation {}
+
+  /** Moves the end of an inbox past the sequences whose packet ids unfinished entries have. */
+  @TypeId(60)
+  record SkipUsedPacketIds(long sessionId) implements SessionOperation {}
+
+  /**
+   * A {@link Refill} for {@code filters} only, whose start offsets rise to {@code nextOffset}. The
+   * cursor stays for the other subscriptions.
+   */
+  @TypeId(61)
+  record RefillFilters(
+      long sessionId,
+      ShardId source,
+      List<InboxEntry> entries,
+      long nextOffset,
+      List<String> filters)
+      implements SessionOperation {}
+
+  /** Has a session read its queued records of {@code source} through its own cursor instead. */
+  @TypeId(62)
+  record BypassQueues(long sessionId, ShardId source) implements SessionOperation {}
 }

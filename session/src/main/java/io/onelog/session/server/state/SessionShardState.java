@@ -106,7 +106,7 @@ public final class SessionShardState {
     size.addBytes(deltaBytes);
   }
 
-  /** Returns the sum of the spans of all inboxes. */
+  /** Returns the number of entries in all inboxes. */
   public long getReferenceCount() {
     return referenceCount;
   }
@@ -139,6 +139,10 @@ public final class SessionShardState {
       case SessionOperation.MarkReceived received ->
           getSession(received.sessionId()).getInbox().markReceived(received.sequence());
       case SessionOperation.Refill refill -> applyRefill(refill);
+      case SessionOperation.RefillFilters refill -> refillFilters(refill);
+      case SessionOperation.BypassQueues bypass -> queues.applyBypass(bypass);
+      case SessionOperation.SkipUsedPacketIds skip ->
+          getSession(skip.sessionId()).getInbox().skipUsedPacketIds();
       case SessionOperation.StartRetainedScan start -> startRetainedScan(start);
       case SessionOperation.DeferStart defer -> deferStart(defer);
       case SessionOperation.ResolveStart resolve -> resolveStart(resolve);
@@ -232,14 +236,14 @@ public final class SessionShardState {
   }
 
   void addEntry(Session session, InboxEntry entry) {
-    int previousSpan = session.getInbox().getSpan();
+    int previousCount = session.getInbox().getEntryCount();
     session.getInbox().addEntry(entry);
-    trackUnreadMessages(session, previousSpan);
+    trackUnreadMessages(session, previousCount);
   }
 
   void putBacklogCursor(Session session, BacklogCursor cursor) {
     session.putBacklogCursor(cursor);
-    trackUnreadMessages(session, session.getInbox().getSpan());
+    trackUnreadMessages(session, session.getInbox().getEntryCount());
   }
 
   boolean hasCursor(ShardId source) {
@@ -251,9 +255,9 @@ public final class SessionShardState {
   }
 
   void completeEntry(Session session, long sequence) {
-    int previousSpan = session.getInbox().getSpan();
+    int previousCount = session.getInbox().getEntryCount();
     session.getInbox().completeEntry(sequence);
-    trackUnreadMessages(session, previousSpan);
+    trackUnreadMessages(session, previousCount);
   }
 
   private void applyConnect(SessionOperation.Connect connect) {
@@ -273,10 +277,10 @@ public final class SessionShardState {
     Session session = getSession(disconnect.sessionId());
     shares.returnLeases(
         session, Math.max(session.getStartedSequence(), disconnect.startedSequence()));
-    int previousSpan = session.getInbox().getSpan();
+    int previousCount = session.getInbox().getEntryCount();
     session.disconnect(disconnect);
     session.getSubscriptions().forEach(queues::updateSubscription);
-    trackUnreadMessages(session, previousSpan);
+    trackUnreadMessages(session, previousCount);
   }
 
   private void endSession(Session session) {
@@ -287,7 +291,7 @@ public final class SessionShardState {
     sessionsByClientId.remove(session.getClientId());
     sessionsById.remove(session.getSessionId());
     sessionsWithUnreadMessages.remove(session.getSessionId());
-    referenceCount -= session.getInbox().getSpan();
+    referenceCount -= session.getInbox().getEntryCount();
     session.getSubscriptions().forEach(queues::removeSubscription);
     List<ShardId> usedShards = session.getUsedShards();
     if (!usedShards.isEmpty()) {
@@ -370,7 +374,7 @@ public final class SessionShardState {
           base ->
               base.withScan(new RetainedScan(subscription.getFilter(), "", offset, deferredStart)));
     }
-    trackUnreadMessages(session, session.getInbox().getSpan());
+    trackUnreadMessages(session, session.getInbox().getEntryCount());
   }
 
   private void refillRetained(SessionOperation.RefillRetained refill) {
@@ -444,7 +448,7 @@ public final class SessionShardState {
         session.removeBacklogCursor(cursor.source());
       }
     }
-    trackUnreadMessages(session, session.getInbox().getSpan());
+    trackUnreadMessages(session, session.getInbox().getEntryCount());
   }
 
   private void applyEnqueue(SessionOperation.Enqueue enqueue) {
@@ -462,14 +466,14 @@ public final class SessionShardState {
     for (long sessionId : route.overflowedSessionIds()) {
       Session session = getSession(sessionId);
       session.putBacklogCursor(BacklogCursor.of(route.source(), route.offset()));
-      trackUnreadMessages(session, session.getInbox().getSpan());
+      trackUnreadMessages(session, session.getInbox().getEntryCount());
     }
   }
 
   private void applyRefill(SessionOperation.Refill refill) {
     Session session = getSession(refill.sessionId());
     ShardId source = refill.source();
-    int previousSpan = session.getInbox().getSpan();
+    int previousCount = session.getInbox().getEntryCount();
     refill.entries().forEach(session.getInbox()::addEntry);
     BacklogCursor cursor = Objects.requireNonNull(session.findBacklogCursor(source));
     if (cursor.retainedScans().isEmpty() && refill.nextOffset() >= getCursor(source)) {
@@ -477,12 +481,25 @@ public final class SessionShardState {
     } else {
       session.putBacklogCursor(cursor.withOffset(refill.nextOffset()));
     }
-    trackUnreadMessages(session, previousSpan);
+    trackUnreadMessages(session, previousCount);
   }
 
-  /** Updates the totals after the inbox of {@code session} changed from {@code previousSpan}. */
-  private void trackUnreadMessages(Session session, int previousSpan) {
-    referenceCount += session.getInbox().getSpan() - previousSpan;
+  private void refillFilters(SessionOperation.RefillFilters refill) {
+    Session session = getSession(refill.sessionId());
+    for (String filter : refill.filters()) {
+      BacklogCursor cursor = Objects.requireNonNull(session.findBacklogCursor(refill.source()));
+      if (cursor.hasStarted(filter, refill.nextOffset())) {
+        String sharedInstance = getSubscription(session, filter).getFilter();
+        session.updateBacklogCursor(
+            cursor, base -> base.withStartOffset(sharedInstance, refill.nextOffset()));
+      }
+    }
+    refill.entries().forEach(entry -> addEntry(session, entry));
+  }
+
+  /** Updates the totals after the inbox of {@code session} changed from {@code previousCount}. */
+  private void trackUnreadMessages(Session session, int previousCount) {
+    referenceCount += session.getInbox().getEntryCount() - previousCount;
     if (session.hasUnreadMessages()) {
       sessionsWithUnreadMessages.put(session.getSessionId(), session);
     } else {

@@ -236,7 +236,7 @@ public final class ShareState {
   }
 
   private void discardQueue(Session group) {
-    while (group.getInbox().getSpan() > 0) {
+    while (group.getInbox().getEntryCount() > 0) {
       shard.completeEntry(group, group.getInbox().getHeadSequence());
     }
     getMembers(group).values().forEach(member -> member.status = ShareGroupMember.Status.ORPHANED);

@@ -123,7 +123,7 @@ public final class SessionLifecycle {
         .getWorkBudget()
         .charge(
             (long) session.getSubscriptions().size()
-                + session.getInbox().getSpan() / HoldScan.ENTRIES_PER_WORK_UNIT);
+                + session.getInbox().getEntryCount() / HoldScan.ENTRIES_PER_WORK_UNIT);
     log.appendOperation(
         new SessionOperation.Disconnect(
             session.getSessionId(), nowMs, expirySeconds, keepWill, startedSequence));
@@ -225,7 +225,9 @@ public final class SessionLifecycle {
   private void countUnsentQos0Entries(Session session, @Nullable Attachment attachment) {
     Inbox inbox = session.getInbox();
     long firstSequence = attachment == null ? inbox.getHeadSequence() : attachment.sendSequence;
-    for (long sequence = firstSequence; sequence < inbox.getEndSequence(); sequence++) {
+    for (long sequence = firstSequence;
+        sequence < inbox.getEndSequence();
+        sequence = inbox.findNextSequence(sequence + 1)) {
       InboxEntry entry = inbox.getEntry(sequence);
       // A shared subscription's entry goes to another member.
       if (entry != null
@@ -292,7 +294,7 @@ public final class SessionLifecycle {
   private void endSession(Session session) {
     disconnectTimes.removeSession(session);
     connectOrder.recordEndedSession(session);
-    context.metrics().endedSessionMessages.increment(session.getInbox().getSpan());
+    context.metrics().endedSessionMessages.increment(session.getInbox().getEntryCount());
     log.appendOperation(new SessionOperation.EndSession(session.getSessionId()));
     usedShards.closeEndedSession(session.getSessionId());
     members.requestReports(session);

@@ -57,6 +57,7 @@ public final class BacklogReader<T extends InboxOwner> {
   private final MessageSink<T> cache;
   private final StreamCursors cursors;
   private final InboxPolicy policy;
+  private final FilterPauser pauser;
   private final Consumer<T> onRefilled;
   private final BudgetedJob refillJob;
   private Set<T> scheduled = new LinkedHashSet<>();
@@ -88,6 +89,7 @@ public final class BacklogReader<T extends InboxOwner> {
     this.cache = cache;
     this.cursors = cursors;
     this.policy = policy;
+    pauser = policy.getPauser();
     this.onRefilled = onRefilled;
     refillJob = new BudgetedJob(context.loop(), this::refillNextInbox);
   }
@@ -148,15 +150,15 @@ public final class BacklogReader<T extends InboxOwner> {
     int freeCount = policy.getFreeCount(session);
     int maxReadCount =
         Math.min(MAX_CONCURRENT_READS, Math.min(freeCount, session.getBacklog().size()));
-    BacklogCursor cursor =
+    BacklogCursor stored =
         owner.getReadCount() < maxReadCount
-            ? owner.findIdleCursor(
-                idle -> !deferUnavailableScan(owner, idle) && !deferBehindCatchAll(owner, idle))
+            ? owner.findIdleCursor(idle -> checkReadable(owner, idle.source()))
             : null;
-    if (cursor == null) {
+    if (stored == null) {
       return;
     }
-    ShardId source = cursor.source();
+    ShardId source = stored.source();
+    BacklogCursor cursor = requireNonNull(pauser.findRunningCursor(session, source));
     StreamInterest interest = context.router().getInterests().findInterest(source.streamId());
     if (interest == null || !replica.isWritable()) {
       scheduleRefill(owner);
@@ -175,6 +177,33 @@ public final class BacklogReader<T extends InboxOwner> {
       searchLog(owner, cursor, interest, findEndOffset(session, cursor), freeCount / maxReadCount);
     }
     refillInbox(owner);
+  }
+
+  /** Returns whether {@code source} can be read now, and otherwise arranges the next attempt. */
+  private boolean checkReadable(T owner, ShardId source) {
+    BacklogCursor cursor = pauser.findRunningCursor(owner.session, source);
+    return cursor != null
+        && !deferAtEndOffset(owner, cursor)
+        && !deferUnavailableScan(owner, cursor)
+        && !deferBehindCatchAll(owner, cursor);
+  }
+
+  /**
+   * Live routing does not take over while a paused filter keeps the cursor, so each tick looks for
+   * records.
+   */
+  private boolean deferAtEndOffset(T owner, BacklogCursor cursor) {
+    boolean isAtEnd =
+        pauser.hasPausedFilter(owner.session, cursor.source())
+            && cursor.offset() < cursor.getNextScanOffset()
+            && cursor.offset()
+                >= Math.min(
+                    getPositionOrZero(cursor.source()),
+                    FilterQueues.findFirstQueuedOffset(owner.session, cursor.source()));
+    if (isAtEnd) {
+      scheduleRefill(owner);
+    }
+    return isAtEnd;
   }
 
   private boolean deferBehindCatchAll(T owner, BacklogCursor cursor) {
@@ -208,7 +237,7 @@ public final class BacklogReader<T extends InboxOwner> {
         source,
         Selection.ofRecordsBefore(fromOffset, requireNonNull(scan.deferredStart()).position()),
         page -> {
-          BacklogCursor current = owner.session.findBacklogCursor(source);
+          BacklogCursor current = pauser.findRunningCursor(owner.session, source);
           if (current == null || !scan.equals(current.findFirstScan())) {
             return;
           }
@@ -237,17 +266,17 @@ public final class BacklogReader<T extends InboxOwner> {
       T owner, BacklogCursor cursor, StreamInterest interest, long endOffset, int maxMessages) {
     Session session = owner.session;
     ShardId source = cursor.source();
-    List<ActiveSubscription> subscriptions = session.getSubscriptions();
+    List<ActiveSubscription> subscriptions = pauser.listRunningSubscriptions(session, source);
     Consumer<MessagePage> onPage =
         page -> {
           owner.endRead(source);
-          BacklogCursor current = session.findBacklogCursor(source);
+          BacklogCursor current = pauser.findRunningCursor(session, source);
           // A subscription added meanwhile may match messages that the search did not ask for.
           if (current != null
               && current.offset() == page.fromOffset()
-              && subscriptions.equals(session.getSubscriptions())) {
-            appendPage(owner, current, page);
-            BacklogCursor next = session.findBacklogCursor(source);
+              && subscriptions.equals(pauser.listRunningSubscriptions(session, source))) {
+            appendPage(owner, current, subscriptions, page);
+            BacklogCursor next = pauser.findRunningCursor(session, source);
             // A search that starts during this callback does not wait for the scan's next pass.
             if (next != null
                 && next.offset() == page.nextOffset()
@@ -285,7 +314,7 @@ public final class BacklogReader<T extends InboxOwner> {
         source,
         selection,
         page -> {
-          BacklogCursor current = owner.session.findBacklogCursor(source);
+          BacklogCursor current = pauser.findRunningCursor(owner.session, source);
           if (current != null && scan.equals(current.findFirstScan())) {
             appendRetained(owner, current, page);
           }
@@ -361,7 +390,8 @@ public final class BacklogReader<T extends InboxOwner> {
     }
   }
 
-  private void appendPage(T owner, BacklogCursor cursor, MessagePage page) {
+  private void appendPage(
+      T owner, BacklogCursor cursor, List<ActiveSubscription> subscriptions, MessagePage page) {
     Session session = owner.session;
     ShardId source = cursor.source();
     long nextOffset = Math.min(page.nextOffset(), findEndOffset(session, cursor));
@@ -373,7 +403,7 @@ public final class BacklogReader<T extends InboxOwner> {
         nextOffset = Math.min(nextOffset, message.offset());
         break;
       }
-      DeliveryOptions options = matchSubscriptions(session, cursor, message);
+      DeliveryOptions options = matchSubscriptions(subscriptions, cursor, message);
       if (options != null) {
         cache.offerMessage(owner, firstSequence + entries.size(), message);
         entries.add(new InboxEntry(source, message.offset(), options, false));
@@ -387,14 +417,23 @@ public final class BacklogReader<T extends InboxOwner> {
     // Whether the session has caught up is decided against the logged cursor.
     cursors.checkpointStream(source.streamId());
     log.appendOperation(
-        new SessionOperation.Refill(session.getSessionId(), source, entries, nextOffset));
+        pauser.hasPausedFilter(session, source)
+            ? new SessionOperation.RefillFilters(
+                session.getSessionId(),
+                source,
+                entries,
+                nextOffset,
+                pauser.listRunningSubscriptions(session, source).stream()
+                    .map(ActiveSubscription::getFilter)
+                    .toList())
+            : new SessionOperation.Refill(session.getSessionId(), source, entries, nextOffset));
   }
 
   /** Returns how a {@code message} behind {@code cursor} is delivered, or null if it is not. */
   public static @Nullable DeliveryOptions matchSubscriptions(
-      Session session, BacklogCursor cursor, SourceMessage message) {
+      List<ActiveSubscription> subscriptions, BacklogCursor cursor, SourceMessage message) {
     List<ActiveSubscription> matches = new ArrayList<>(1);
-    for (ActiveSubscription subscription : session.getSubscriptions()) {
+    for (ActiveSubscription subscription : subscriptions) {
       if (TopicFilter.matches(subscription.getFilter(), message.message().topic())
           && cursor.hasStarted(subscription.getFilter(), message.offset())) {
         matches.add(subscription);

@@ -57,15 +57,6 @@ public final class DeliveryGuard {
     return entry.options().qos() == 0 && access.isUpToDate() ? Verdict.DROP : Verdict.WITHHOLD;
   }
 
-  /** Returns whether the rules may allow some message of a subscription of {@code session}. */
-  boolean mayAllowAnyMessage(Session session) {
-    SessionAccess access = context.access();
-    return session.getSubscriptions().stream()
-            .anyMatch(subscription -> access.mayReceiveAny(session, subscription.getFilter()))
-        || state.getShares().getMemberships(session).stream()
-            .anyMatch(member -> access.canSubscribe(session, member.getSubscription().filter()));
-  }
-
   /** The caller is iterating over the inbox, which a disconnect changes. */
   private void scheduleEviction(Attachment attachment) {
     attachment.writable = false;

@@ -22,6 +22,7 @@ import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -57,7 +58,7 @@ public final class Dispatcher {
     this.log = log;
     this.cache = cache;
     payloads = new PayloadReader(context, log, cache, this::dispatchInbox);
-    withholder = new EntryWithholder(context, policy, guard, this::dispatchInbox);
+    withholder = new EntryWithholder(context, this::dispatchInbox);
     resumeJob = new BudgetedJob(context.loop(), this::resumeNextConnection);
     queues =
         new QueueReader(
@@ -124,11 +125,13 @@ public final class Dispatcher {
       long[] inFlightSequences,
       long[] withheldSequences) {
     Inbox inbox = attachment.session.getInbox();
-    for (long sequence = inbox.getHeadSequence(); sequence < nextSequence; sequence++) {
-      InboxEntry entry = inbox.getEntry(sequence);
-      if (entry == null) {
-        continue;
-      }
+    for (long sequence : withheldSequences) {
+      EntryWithholder.reportIfDropped(attachment, sequence);
+    }
+    for (long sequence = inbox.getHeadSequence();
+        sequence < nextSequence;
+        sequence = inbox.findNextSequence(sequence + 1)) {
+      InboxEntry entry = Objects.requireNonNull(inbox.getEntry(sequence));
       if (Arrays.binarySearch(inFlightSequences, sequence) >= 0) {
         attachment.addInFlightCount(entry.options().qos(), 1);
       } else if (Arrays.binarySearch(withheldSequences, sequence) >= 0) {
@@ -138,7 +141,7 @@ public final class Dispatcher {
       }
     }
     attachment.sendSequence = Math.max(nextSequence, inbox.getHeadSequence());
-    if (inbox.getSpan() > 0 || !attachment.session.getBacklog().isEmpty()) {
+    if (inbox.getEntryCount() > 0 || !attachment.session.getBacklog().isEmpty()) {
       dispatchAfterCommit(attachment);
     }
     queues.requestTurn(attachment);
@@ -210,11 +213,10 @@ public final class Dispatcher {
     while (attachment.writable && dispatchNextEntry(attachment)) {
       context.loop().getWorkBudget().charge(1);
     }
-    while (withholder.isHeadBlocking(attachment)) {
-      long sequence = attachment.session.getInbox().getHeadSequence();
-      EntryWithholder.releaseEntry(
-          attachment, sequence, !attachment.session.isStartedExchange(sequence));
-      dropEntry(attachment, sequence, context.metrics().unauthorizedMessages);
+    Inbox inbox = attachment.session.getInbox();
+    if (inbox.countFreePacketIds() <= 0 && inbox.getEntryCount() < PacketIds.ID_COUNT) {
+      log.appendOperation(
+          new SessionOperation.SkipUsedPacketIds(attachment.session.getSessionId()));
     }
     queues.requestTurn(attachment);
     // Messages that wait behind a payload read would fill the cache, and then be read twice.
@@ -226,7 +228,12 @@ public final class Dispatcher {
   /** Sends, skips or withholds one entry, and returns false if it has to wait. */
   private boolean dispatchNextEntry(Attachment attachment) {
     long sequence = EntryWithholder.findDueSequence(attachment, 0);
-    if (sequence >= attachment.committedSequence || !dispatchEntry(attachment, sequence)) {
+    if (sequence >= attachment.committedSequence) {
+      // Any remaining entries below committedSequence were completed without being sent.
+      attachment.sendSequence = Math.max(attachment.sendSequence, attachment.committedSequence);
+      return false;
+    }
+    if (!dispatchEntry(attachment, sequence)) {
       return false;
     }
     EntryWithholder.advancePast(attachment, sequence);
@@ -270,7 +277,6 @@ public final class Dispatcher {
     message = context.logReader().resolveExpiry(entry.source(), message);
     return switch (guard.checkDelivery(attachment, sequence, entry, message.message().topic())) {
       case SEND -> {
-        EntryWithholder.restartGracePeriod(attachment, sequence);
         sendMessage(attachment, sequence, entry.options(), message);
         yield true;
       }
@@ -337,7 +343,7 @@ public final class Dispatcher {
   private boolean needsPromptCompletion(Attachment attachment) {
     Session session = attachment.session;
     return attachment.isHalfFull()
-        || policy.getFreeCount(session) <= session.getInbox().getSpan()
+        || policy.getFreeCount(session) <= session.getInbox().getEntryCount()
         || !session.getBacklog().isEmpty();
   }
 

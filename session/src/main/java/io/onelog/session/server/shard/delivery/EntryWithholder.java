@@ -6,7 +6,6 @@ import io.onelog.core.loop.BudgetedJob;
 import io.onelog.session.protocol.SessionEvent;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.connection.Attachment;
-import io.onelog.session.server.state.Session;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
@@ -18,28 +17,17 @@ import java.util.function.Consumer;
 final class EntryWithholder {
   private static final long CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /**
-   * None is dropped for this long after withheld entries have first filled a connection's inbox.
-   */
-  private static final long GRACE_PERIOD_NANOS = Duration.ofSeconds(30).toNanos();
-
   private final SessionShardContext context;
-  private final InboxPolicy policy;
-  private final DeliveryGuard guard;
+
   private final Consumer<Attachment> inboxDispatcher;
   private final BudgetedJob checkJob;
   private Set<Attachment> attachments = new LinkedHashSet<>();
   private Iterator<Attachment> dueAttachments = Collections.emptyIterator();
   private long nextCheckNanos;
 
-  EntryWithholder(
-      SessionShardContext context,
-      InboxPolicy policy,
-      DeliveryGuard guard,
-      Consumer<Attachment> inboxDispatcher) {
+  EntryWithholder(SessionShardContext context, Consumer<Attachment> inboxDispatcher) {
+
     this.context = context;
-    this.policy = policy;
-    this.guard = guard;
     this.inboxDispatcher = inboxDispatcher;
     checkJob = new BudgetedJob(context.loop(), this::checkNextConnection);
   }
@@ -48,38 +36,29 @@ final class EntryWithholder {
   static long findDueSequence(Attachment attachment, long fromSequence) {
     Long sequence =
         attachment.withheld == null ? null : attachment.withheld.findRetrySequence(fromSequence);
-    return sequence == null ? Math.max(fromSequence, attachment.sendSequence) : sequence;
+    return sequence == null
+        ? attachment
+            .session
+            .getInbox()
+            .findNextSequence(Math.max(fromSequence, attachment.sendSequence))
+        : sequence;
   }
 
   /** Ends the turn of {@code sequence}, which stays withheld only if this turn has withheld it. */
   static void advancePast(Attachment attachment, long sequence) {
-    if (sequence == attachment.sendSequence) {
-      attachment.sendSequence++;
+    if (sequence >= attachment.sendSequence) {
+      attachment.sendSequence = sequence + 1;
     } else if (findDueSequence(attachment, 0) == sequence) {
       requireNonNull(attachment.withheld).removeEntry(sequence);
+      reportIfDropped(attachment, sequence);
     }
   }
 
-  /**
-   * Forgets a withheld entry that is dropped, or has a retry send its PUBREL unless {@code
-   * isComplete}.
-   */
-  static void releaseEntry(Attachment attachment, long sequence, boolean isComplete) {
-    WithheldEntries entries = requireNonNull(attachment.withheld);
-    if (isComplete) {
-      entries.removeEntry(sequence);
-    } else {
-      entries.retryEntry(sequence);
-    }
-  }
-
-  /**
-   * Gives the next removal of a rule a new grace period, if the allowed {@code sequence} was
-   * withheld.
-   */
-  static void restartGracePeriod(Attachment attachment, long sequence) {
-    if (sequence < attachment.sendSequence) {
-      requireNonNull(attachment.withheld).clearOverflow();
+  /** Lets the gateway forget the withheld {@code sequence}, if its entry no longer exists. */
+  static void reportIfDropped(Attachment attachment, long sequence) {
+    if (attachment.session.getInbox().getEntry(sequence) == null) {
+      attachment.channel.sendEvent(
+          new SessionEvent.Withhold(attachment.connectionId, sequence, false));
     }
   }
 
@@ -87,30 +66,13 @@ final class EntryWithholder {
   void withholdEntry(Attachment attachment, long sequence, long expiryMs) {
     if (getEntries(attachment).addEntry(sequence, expiryMs)) {
       attachment.channel.sendEvent(
-          new SessionEvent.Withhold(
-              attachment.connectionId, sequence, attachment.session.getInbox().getHeadSequence()));
+          new SessionEvent.Withhold(attachment.connectionId, sequence, true));
     }
   }
 
   /** Takes an entry that was withheld on the connection's previous channel. */
   void restoreEntry(Attachment attachment, long sequence) {
     getEntries(attachment).retryEntry(sequence);
-  }
-
-  /**
-   * Returns whether the head of the inbox is withheld and must be dropped now, because allowed
-   * messages may be waiting for its space.
-   */
-  boolean isHeadBlocking(Attachment attachment) {
-    Session session = attachment.session;
-    WithheldEntries entries = attachment.withheld;
-    return entries != null
-        && entries.containsEntry(session.getInbox().getHeadSequence())
-        && entries.findRetrySequence(0) == null
-        && !policy.hasRoomForLiveRecord(session)
-        && entries.measureOverflowNanos(context.loop().getMonotonicNanos()) >= GRACE_PERIOD_NANOS
-        && context.access().isUpToDate()
-        && guard.mayAllowAnyMessage(session);
   }
 
   void onTick() {

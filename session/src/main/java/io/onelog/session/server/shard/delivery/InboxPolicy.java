@@ -4,6 +4,7 @@ import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.server.shard.MemoryAdmission;
 import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.shard.connection.AttachmentTable;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionShardState;
 
@@ -14,6 +15,9 @@ public final class InboxPolicy {
 
   /** The capacity of a filter's queue, as a multiple of that of an inbox. */
   private static final int INBOXES_PER_QUEUE = 4;
+
+  /** The withheld entries that take no room, as a multiple of the capacity of an inbox. */
+  private static final int MAX_WITHHELD_INBOXES = 8;
 
   /**
    * The capacity of an offline inbox while the shard holds twice that many, and of a connected one
@@ -28,16 +32,19 @@ public final class InboxPolicy {
   private final SessionConfig.Limits limits;
   private final SessionShardState state;
   private final MemoryAdmission memory;
+  private final FilterPauser pauser;
 
   public InboxPolicy(
       SessionShardContext context,
       SessionShardState state,
       StateBudget.Account account,
-      MemoryAdmission memory) {
+      MemoryAdmission memory,
+      AttachmentTable attachments) {
     this.memory = memory;
     this.account = account;
     this.limits = context.config().limits();
     this.state = state;
+    pauser = new FilterPauser(context, attachments, this::getCapacity);
   }
 
   /** Returns the number of records above which a filter's queue is compacted. */
@@ -53,13 +60,12 @@ public final class InboxPolicy {
    */
   boolean hasRoomForLiveRecord(Session session) {
     int capacity = session.getBacklog().isEmpty() ? getCapacity(session) : getCapacity(session) / 2;
-    return session.getInbox().getSpan() < capacity;
+    return getUsedCount(session) < capacity && session.getInbox().countFreePacketIds() > 0;
   }
 
   /** Returns whether the session has a backlog, and enough room to make a read worthwhile. */
   boolean needsRefill(Session session) {
-    return !session.getBacklog().isEmpty()
-        && session.getInbox().getSpan() <= getCapacity(session) / 2;
+    return !session.getBacklog().isEmpty() && getUsedCount(session) <= getCapacity(session) / 2;
   }
 
   MemoryAdmission getMemoryAdmission() {
@@ -68,7 +74,19 @@ public final class InboxPolicy {
 
   /** Returns how many more references the inbox takes, which may be negative. */
   public int getFreeCount(Session session) {
-    return getCapacity(session) - session.getInbox().getSpan();
+    return Math.min(
+        getCapacity(session) - getUsedCount(session), session.getInbox().countFreePacketIds());
+  }
+
+  FilterPauser getPauser() {
+    return pauser;
+  }
+
+  /** Withheld entries leave room for allowed ones. {@link FilterPauser} limits their number. */
+  private int getUsedCount(Session session) {
+    return session.getInbox().getEntryCount()
+        - Math.min(
+            pauser.countWithheldEntries(session), MAX_WITHHELD_INBOXES * limits.inboxCapacity());
   }
 
   /** Inboxes may take two thirds of the shard's memory, and queues one. */

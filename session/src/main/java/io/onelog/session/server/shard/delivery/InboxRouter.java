@@ -204,6 +204,7 @@ public final class InboxRouter implements RouteTarget {
     }
     boolean hasRoom =
         policy.hasRoomForLiveRecord(session)
+            && !policy.getPauser().isPaused(subscriptions.getFirst(), source)
             && !cursors.getTakeoverOrder().isBlocked(session, source);
     if (hasRoom) {
       recipients.add(new SessionOperation.Recipient(session.getSessionId(), options));

@@ -1,5 +1,6 @@
 package io.onelog.session.server.shard.delivery;
 
+import io.onelog.core.ShardId;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.replication.Replica;
 import io.onelog.session.server.protocol.SourceMessage;
@@ -7,6 +8,7 @@ import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.connection.GatewayChannel;
+import io.onelog.session.server.state.BacklogCursor;
 import io.onelog.session.server.state.FilterQueues;
 import io.onelog.session.server.state.Inbox;
 import io.onelog.session.server.state.InboxEntry;
@@ -122,6 +124,22 @@ final class QueueReader {
     return true;
   }
 
+  /** A dequeue cannot leave out the records of paused filters, but skips those behind a cursor. */
+  private void bypassPausedQueues(Attachment attachment) {
+    if (attachment.withheld == null) {
+      return;
+    }
+    Session session = attachment.session;
+    for (ShardId source : FilterQueues.listQueuedSources(session)) {
+      BacklogCursor cursor = session.findBacklogCursor(source);
+      if (policy.getPauser().hasPausedFilter(session, source)
+          && (cursor == null
+              || cursor.offset() > FilterQueues.findFirstQueuedOffset(session, source))) {
+        log.appendOperation(new SessionOperation.BypassQueues(session.getSessionId(), source));
+      }
+    }
+  }
+
   private void takeRecords(Attachment attachment, int maxCount) {
     Session session = attachment.session;
     int dequeueCount =
@@ -131,6 +149,7 @@ final class QueueReader {
       deferredReaders.add(attachment);
       return;
     }
+    bypassPausedQueues(attachment);
     Inbox inbox = session.getInbox();
     long firstSequence = inbox.getEndSequence();
     log.appendOperation(new SessionOperation.Dequeue(session.getSessionId(), dequeueCount));

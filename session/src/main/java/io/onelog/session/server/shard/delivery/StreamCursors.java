@@ -56,12 +56,13 @@ public final class StreamCursors {
   private boolean isReadingDeletionOffsets;
   private boolean closed;
 
-  public StreamCursors(SessionShardContext context, SessionShardState state, OperationLog log) {
+  public StreamCursors(
+      SessionShardContext context, SessionShardState state, OperationLog log, InboxPolicy policy) {
     this.context = context;
     this.interests = context.router().getInterests();
     this.state = state;
     this.log = log;
-    takeoverOrder = new TakeoverOrder(context);
+    takeoverOrder = new TakeoverOrder(context, policy.getPauser());
     barrierJob = new BudgetedJob(context.loop(), this::completeNextBarrier);
     backlogRemover = new BacklogRemover(context.loop(), state, log, this::isUnused);
     state.getCursors().forEach((id, offsets) -> positionsByStreamId.put(id, offsets.clone()));

@@ -21,6 +21,7 @@ final class TakeoverOrder {
   private static final Duration IN_FLIGHT_TIME = Duration.ofSeconds(2);
 
   private final SessionShardContext context;
+  private final FilterPauser pauser;
 
   /** The catch-all stream has no topic of a stream below {@link #boundedStreamId} from here on. */
   private long[] endOffsets = {};
@@ -28,7 +29,8 @@ final class TakeoverOrder {
   private int boundedStreamId;
   private boolean isBarrierPending;
 
-  TakeoverOrder(SessionShardContext context) {
+  TakeoverOrder(SessionShardContext context, FilterPauser pauser) {
+    this.pauser = pauser;
     this.context = context;
   }
 
@@ -81,8 +83,8 @@ final class TakeoverOrder {
   }
 
   /** A cursor that waits for a queued record cannot advance, so no queue may wait for it. */
-  private static boolean hasReadableBacklog(Session session, ShardId source, long endOffset) {
-    BacklogCursor cursor = session.findBacklogCursor(source);
+  private boolean hasReadableBacklog(Session session, ShardId source, long endOffset) {
+    BacklogCursor cursor = pauser.findRunningCursor(session, source);
     return cursor != null
         && (cursor.offset() < endOffset || cursor.findFirstScan() != null)
         && cursor.offset() < FilterQueues.findFirstQueuedOffset(session, source);

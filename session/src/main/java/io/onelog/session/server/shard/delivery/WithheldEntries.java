@@ -1,9 +1,13 @@
 package io.onelog.session.server.shard.delivery;
 
+import io.onelog.session.server.state.ActiveSubscription;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,28 +25,35 @@ public final class WithheldEntries {
   private long accessVersion;
 
   private long earliestExpiryMs = Long.MAX_VALUE;
-  private long overflowStartNanos = Long.MAX_VALUE;
+
+  /** By stream id, the results of {@link FilterPauser} for {@link #evaluatedSubscriptions}. */
+  private final Map<Integer, Set<String>> pausedFilters = new HashMap<>();
+
+  private List<ActiveSubscription> evaluatedSubscriptions = List.of();
 
   WithheldEntries(long accessVersion) {
     this.accessVersion = accessVersion;
   }
 
-  /** Returns the time since the first call after {@link #clearOverflow}. */
-  long measureOverflowNanos(long nowNanos) {
-    overflowStartNanos = Math.min(overflowStartNanos, nowNanos);
-    return nowNanos - overflowStartNanos;
+  /**
+   * Returns the result of {@code finder}, which is cached until rules or {@code subscriptions}
+   * change.
+   */
+  Set<String> getPausedFilters(
+      int streamId, List<ActiveSubscription> subscriptions, Supplier<Set<String>> finder) {
+    if (!evaluatedSubscriptions.equals(subscriptions)) {
+      evaluatedSubscriptions = subscriptions;
+      pausedFilters.clear();
+    }
+    return pausedFilters.computeIfAbsent(streamId, _ -> finder.get());
   }
 
-  void clearOverflow() {
-    overflowStartNanos = Long.MAX_VALUE;
+  int getCount() {
+    return expiryTimesMs.size() + retrySequences.size();
   }
 
   boolean isEmpty() {
     return expiryTimesMs.isEmpty() && retrySequences.isEmpty();
-  }
-
-  boolean containsEntry(long sequence) {
-    return expiryTimesMs.containsKey(sequence);
   }
 
   /** Returns the first sequence from {@code fromSequence} on that the retry visits, if any. */
@@ -70,6 +81,7 @@ public final class WithheldEntries {
   void retryIfRulesChanged(long currentAccessVersion) {
     if (accessVersion != currentAccessVersion) {
       accessVersion = currentAccessVersion;
+      pausedFilters.clear();
       retrySequences.addAll(expiryTimesMs.keySet());
       expiryTimesMs.clear();
     }

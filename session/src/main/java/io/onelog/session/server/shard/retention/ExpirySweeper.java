@@ -280,7 +280,9 @@ public final class ExpirySweeper {
             skipExpiredMessages(
                 sweep,
                 page,
-                message -> BacklogReader.matchSubscriptions(session, cursor, message) != null));
+                message ->
+                    BacklogReader.matchSubscriptions(session.getSubscriptions(), cursor, message)
+                        != null));
     if (nextOffset > cursor.offset()) {
       cursors.checkpointStream(sweep.source.streamId());
       log.appendOperation(
@@ -332,8 +334,8 @@ public final class ExpirySweeper {
   /** Returns the sequences of the inbox entries that need a record of {@code source}. */
   private LongStream streamSequences(Session session, ShardId source) {
     Inbox inbox = session.getInbox();
-    context.loop().getWorkBudget().charge(inbox.getSpan() / HoldScan.ENTRIES_PER_WORK_UNIT);
-    return LongStream.range(inbox.getHeadSequence(), inbox.getEndSequence())
+    context.loop().getWorkBudget().charge(inbox.getEntryCount() / HoldScan.ENTRIES_PER_WORK_UNIT);
+    return LongStream.of(inbox.listSequences())
         .filter(
             sequence -> {
               InboxEntry entry = inbox.getEntry(sequence);

@@ -102,8 +102,8 @@ public final class HoldScan {
     Map<ShardId, Long> offsets = new LinkedHashMap<>();
     session.getBacklog().forEach(cursor -> offsets.put(cursor.source(), cursor.offset()));
     Inbox inbox = session.getInbox();
-    long entryCount = inbox.getSpan();
-    for (long sequence = inbox.getHeadSequence(); sequence < inbox.getEndSequence(); sequence++) {
+    long entryCount = inbox.getEntryCount();
+    for (long sequence : inbox.listSequences()) {
       InboxEntry entry = inbox.getEntry(sequence);
       if (entry != null && !entry.received()) {
         offsets.merge(entry.source(), entry.offset(), Math::min);

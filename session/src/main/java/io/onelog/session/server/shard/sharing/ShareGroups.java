@@ -246,7 +246,7 @@ public final class ShareGroups {
         .noneMatch(
             other ->
                 other.getKey() != memberId && other.getValue().getStatus() == Status.SUBSCRIBED)) {
-      context.metrics().endedSessionMessages.increment(group.getInbox().getSpan());
+      context.metrics().endedSessionMessages.increment(group.getInbox().getEntryCount());
       operations.add(
           new SessionOperation.Unsubscribe(
               sessionId, group.getSubscriptions().getFirst().getFilter()));
@@ -305,7 +305,7 @@ public final class ShareGroups {
 
   private void leaseEntries(Group group) {
     SortedSet<Long> servedMemberIds = new TreeSet<>();
-    while (group.session.getInbox().getSpan() > 0 && !group.readyMemberIds.isEmpty()) {
+    while (group.session.getInbox().getEntryCount() > 0 && !group.readyMemberIds.isEmpty()) {
       long memberId = group.readyMemberIds.removeFirst();
       appendChange(new ShareChange.GrantLease(group.session.getSessionId(), memberId));
       servedMemberIds.add(memberId);
