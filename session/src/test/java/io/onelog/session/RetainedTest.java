@@ -85,6 +85,7 @@ class RetainedTest {
     cluster.createStream(4, "alarms", "alarms/{key}");
     topics.forEach(topic -> cluster.publishRetained(topic, 1, ""));
     cluster.runForSeconds(2);
+    device.subscribe(new Subscription("alarms/#", 1, false, false, 2, 0));
     int probedNodeId =
         (cluster.getSessionShard("d1").getLeaderId() + 1) % SessionCluster.STORAGE_NODE_COUNT;
     cluster.getNodeProcess(probedNodeId).pause();

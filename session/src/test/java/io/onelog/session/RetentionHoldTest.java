@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.core.ShardId;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.session.testing.Device;
+import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
@@ -127,6 +128,7 @@ class RetentionHoldTest {
     String clientId = cluster.findClientIdOnNode(1);
     cluster.runForSeconds(2);
     cluster.getSessionShard(clientId).setAvailable(true, false);
+    moveCommandLeadersToNode1();
     cluster.isolateNode(0);
 
     new Device(cluster, clientId).connect(0).subscribe(TOPIC, 1).disconnect();
@@ -140,6 +142,7 @@ class RetentionHoldTest {
   void shouldHoldFirstSubscriptionThatOnlyOtherVotersSaw(boolean restartsVoters) {
     String clientId = cluster.findClientIdOnNode(1);
     cluster.runForSeconds(2);
+    moveCommandLeadersToNode1();
     cluster.isolateNode(0);
     new Device(cluster, clientId).connect(0).subscribe(TOPIC, 1).disconnect();
     produceMessages(TOPIC, 3, MessageProperties.NO_EXPIRY);
@@ -161,6 +164,7 @@ class RetentionHoldTest {
     Device device =
         new Device(cluster, cluster.findClientIdOnNode(1)).connect(0).subscribe(TOPIC, 1);
     cluster.runForSeconds(2);
+    moveCommandLeadersToNode1();
     cluster.getSimulator().getNetwork().partition(List.of("host1"), List.of("host0", "host2"));
     assertThat(device.subscribe(Subscription.of("devices/b/commands", 1)))
         .containsExactly(SubscribeResult.GRANTED);
@@ -190,6 +194,17 @@ class RetentionHoldTest {
         streamId, "new", deletesCommands ? "devices/{key}/commands" : "alarms/{key}");
 
     assertThat(limitLogStart(new ShardId(streamId, 1), 7)).isEqualTo(expectedOffset);
+  }
+
+  /** A new subscription needs every shard of its stream, and no controller moves them here. */
+  private void moveCommandLeadersToNode1() {
+    for (int index = 0; index < SessionCluster.SHARD_COUNT; index++) {
+      InMemoryShard shard = cluster.getShard(new ShardId(COMMANDS, index));
+      while (shard.getLeaderId() != 1) {
+        cluster.failOver(shard, 0);
+      }
+    }
+    cluster.settle();
   }
 
   private List<Device> createOfflineSessions(int count, String filter) {

@@ -26,6 +26,7 @@ import io.onelog.session.server.shard.delivery.DeliveryWindow;
 import io.onelog.session.server.shard.delivery.MessageCache;
 import io.onelog.session.server.shard.sharing.ShareTransport;
 import io.onelog.session.server.source.CommitOffsetAnnouncer;
+import io.onelog.session.server.source.CommitOffsetConfirmer;
 import io.onelog.session.server.source.SourceService;
 import io.onelog.session.server.state.SubscriptionIndex;
 import io.onelog.stream.record.Decompressor;
@@ -78,6 +79,7 @@ public final class SessionService {
             index,
             new Router(environment, config, messenger, metadataView, index),
             new LogReader(environment, config, messenger, metadataView, index),
+            new CommitOffsetConfirmer(environment.loop(), messenger, metadataView, replicas),
             new EventSender(environment, messenger),
             shareTransport,
             fenceClients,
@@ -190,6 +192,7 @@ public final class SessionService {
     referenceCount.set(references);
     context.router().onTick();
     context.logReader().onTick();
+    context.offsetConfirmer().onTick();
     context.deliveryWindow().onTick();
     source.onTick();
   }

@@ -28,7 +28,7 @@ public abstract class Checker {
         new OrderChecker(history, cluster.getShape().hasRetention()),
         new ConnectionOrderChecker(history),
         new ExactlyOnceChecker(history),
-        new SubscriptionStartChecker(history, cluster, coverage),
+        new SubscriptionStartChecker(),
         new ResumptionChecker(history),
         new QuorumChecker(history, coverage),
         new CredentialChecker(coverage),

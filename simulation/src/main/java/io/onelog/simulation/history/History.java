@@ -23,16 +23,11 @@ public final class History {
   private final Map<TopicPartition, NavigableMap<Long, SimulatedMessage>> logs =
       new LinkedHashMap<>();
   private final List<Consumer<Event>> listeners = new ArrayList<>();
-  private final IncompleteBarriers incompleteBarriers;
+
   private long digest;
 
   public History(Simulator simulator) {
     this.simulator = simulator;
-    incompleteBarriers = new IncompleteBarriers(simulator);
-  }
-
-  public IncompleteBarriers getIncompleteBarriers() {
-    return incompleteBarriers;
   }
 
   /** Calls {@code listener} with each event, after the event has been applied to this history. */

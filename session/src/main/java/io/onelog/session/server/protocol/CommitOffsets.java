@@ -6,8 +6,8 @@ import io.onelog.transport.Message;
 import java.util.Map;
 
 /**
- * Offsets that the sender's replicas know to be committed. A session shard's first subscription to
- * a stream starts there in a shard that is unavailable.
+ * Offsets that the sender's replicas know to be committed. A session shard that begins to read a
+ * stream starts routing there in a shard that is unavailable.
  */
 @TypeId(430)
 public record CommitOffsets(Map<ShardId, Position> positions) implements Message {

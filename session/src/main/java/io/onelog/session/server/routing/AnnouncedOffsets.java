@@ -4,7 +4,6 @@ import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.session.server.protocol.CommitOffsets;
 import io.onelog.session.server.protocol.Poll;
-import io.onelog.session.server.protocol.StartPosition;
 import io.onelog.transport.Endpoint;
 import java.time.Duration;
 import java.util.Collections;
@@ -27,9 +26,6 @@ final class AnnouncedOffsets {
   private final long validityNanos;
   private final NavigableMap<ShardId, CommitOffsets.Position> latestPositions = new TreeMap<>();
 
-  /** Omits routed offsets, whose epoch is the metadata's and may follow an accepted loss. */
-  private final NavigableMap<ShardId, CommitOffsets.Position> announcedPositions = new TreeMap<>();
-
   private final Map<Endpoint, NavigableMap<ShardId, Announcement>> announcementsBySender =
       new HashMap<>();
 
@@ -47,16 +43,9 @@ final class AnnouncedOffsets {
         .forEach(
             (source, position) -> {
               recordPosition(source, position);
-              announcedPositions.merge(source, position, BinaryOperator.maxBy(BY_RECENCY));
+
               announcements.put(source, new Announcement(position.offset(), expiryNanos));
             });
-  }
-
-  synchronized StartPosition getStartPosition(ShardId source) {
-    CommitOffsets.Position position = announcedPositions.get(source);
-    return position == null
-        ? new StartPosition(0, 0)
-        : new StartPosition(position.leaderEpoch(), position.offset());
   }
 
   synchronized void recordPosition(ShardId source, CommitOffsets.Position position) {
@@ -98,7 +87,7 @@ final class AnnouncedOffsets {
 
   private void removeShards(ShardId first, ShardId end) {
     latestPositions.subMap(first, end).clear();
-    announcedPositions.subMap(first, end).clear();
+
     announcementsBySender
         .values()
         .forEach(announcements -> announcements.subMap(first, end).clear());

@@ -9,7 +9,6 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.server.protocol.CommitOffsets;
 import io.onelog.session.server.protocol.Poll;
-import io.onelog.session.server.protocol.StartPosition;
 import io.onelog.session.server.state.SubscriptionIndex;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -149,11 +148,6 @@ public final class Router {
         .filter(poller::mayHaveRetained)
         .mapToObj(index -> new ShardId(interest.getStreamId(), index))
         .toList();
-  }
-
-  /** Returns where a subscription that is logged now starts in {@code source}. */
-  public StartPosition getStartPosition(ShardId source) {
-    return announcedOffsets.getStartPosition(source);
   }
 
   /** Returns whether {@code source} has failed to answer a barrier, and has answered none since. */

@@ -9,6 +9,7 @@ import io.onelog.session.server.shard.connection.EventSender;
 import io.onelog.session.server.shard.delivery.DeliveryWindow;
 import io.onelog.session.server.shard.delivery.MessageCache;
 import io.onelog.session.server.shard.sharing.ShareTransport;
+import io.onelog.session.server.source.CommitOffsetConfirmer;
 import io.onelog.session.server.state.SubscriptionIndex;
 import io.onelog.stream.client.FenceClient;
 
@@ -21,6 +22,7 @@ public record SessionShardContext(
     SubscriptionIndex subscriptionIndex,
     Router router,
     LogReader logReader,
+    CommitOffsetConfirmer offsetConfirmer,
     EventSender eventSender,
     ShareTransport shareTransport,
     FenceClientFactory fenceClients,

@@ -182,8 +182,8 @@ public sealed interface SessionOperation {
 
   /**
    * Blocks the session in each source of {@code positionsBySource}, where the new subscription to
-   * {@code filter} starts after the records committed before that position. It precedes {@link
-   * StartRetainedScan}.
+   * {@code filter} starts after the records committed before that position. Only earlier releases
+   * log it.
    */
   @TypeId(28)
   record DeferStart(long sessionId, String filter, Map<ShardId, StartPosition> positionsBySource)

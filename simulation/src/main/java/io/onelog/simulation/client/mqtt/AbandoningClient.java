@@ -35,9 +35,6 @@ public final class AbandoningClient implements Client {
   private final List<DeviceConnection> connections = new ArrayList<>();
   private @Nullable DeviceConnection connection;
   private int lastReceivedRank;
-  private long subscribedAtNanos;
-  private long subackNanos;
-  private long lastReceivedNanos;
 
   public AbandoningClient(ClientContext context) {
     this.context = context;
@@ -142,7 +139,7 @@ public final class AbandoningClient implements Client {
         RESPONSE_TIMEOUT,
         observer -> {
           opened.add(observer);
-          subscribedAtNanos = context.history().getNowNanos();
+
           observer.sendPacket(
               Packets.encodePacket(Packets.CONNECT, 0, startConnect("", CLEAN_START_FLAG, 0)));
           observer.sendPacket(Packets.encodeSubscribe(true, TOPIC, 0, 1));
@@ -152,34 +149,18 @@ public final class AbandoningClient implements Client {
 
   private void onObserverPacket(
       DeviceConnection unusedSource, int type, int unusedFlags, ByteBuffer body) {
-    if (type == Packets.SUBACK) {
-      subackNanos = context.history().getNowNanos();
-    }
+
     if (type != Packets.PUBLISH) {
       return;
     }
     int rank = body.getInt(body.limit() - Integer.BYTES);
     if (!unorderedNumbers.get(rank / 2)) {
       context.coverage().increment("mqtt.connection_order_checked");
-      if (rank < lastReceivedRank && !mayPrecedeSubscription()) {
+      if (rank < lastReceivedRank) {
         context.reportInvalidResponse("rank=" + rank + " follows rank=" + lastReceivedRank);
       }
       lastReceivedRank = rank;
-      lastReceivedNanos = context.history().getNowNanos();
     }
-  }
-
-  /** The first message of a subscription may be a repetition, within the limits of P3. */
-  private boolean mayPrecedeSubscription() {
-    return lastReceivedNanos < subscribedAtNanos
-        && context
-            .history()
-            .getIncompleteBarriers()
-            .allowsEarlyDelivery(
-                context.shape().computePartition("mqtt", TOPIC)::equals,
-                lastReceivedNanos,
-                subscribedAtNanos,
-                subackNanos);
   }
 
   private static WireWriter startConnect(String clientId, int flags, int expirySeconds) {

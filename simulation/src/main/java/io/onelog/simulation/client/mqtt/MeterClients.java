@@ -2,7 +2,6 @@ package io.onelog.simulation.client.mqtt;
 
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.client.Workload;
-import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.Draws;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -123,7 +122,7 @@ public final class MeterClients {
   private final class Viewer extends SessionEndpoint {
     private int[] versions = new int[TOPIC_COUNT];
     private int[] minFirstVersions = new int[TOPIC_COUNT];
-    private long[] minFirstVersionNanos = new long[TOPIC_COUNT];
+
     private long connectedNanos;
 
     Viewer(ClientContext context) {
@@ -134,7 +133,7 @@ public final class MeterClients {
     void onConnected() {
       versions = new int[TOPIC_COUNT];
       minFirstVersions = acknowledgedVersions.clone();
-      minFirstVersionNanos = acknowledgedNanos.clone();
+
       connectedNanos = context.getNowNanos();
     }
 
@@ -143,7 +142,7 @@ public final class MeterClients {
       int index = getTopicIndex(value);
       int version = Integer.parseInt(value.payload());
       if (versions[index] == 0
-          ? version < minFirstVersions[index] && !mayPrecedeSubscription(value)
+          ? version < minFirstVersions[index]
           : version != versions[index] + 1 || value.retain()) {
         context.reportInvalidResponse(
             "%s follows version=%d, with minFirstVersion=%d"
@@ -162,22 +161,6 @@ public final class MeterClients {
         }
       }
       return super.findPendingWork(sinceNanos);
-    }
-
-    /**
-     * A subscription may start early in an unavailable shard, within the limits of P3. Every later
-     * version still follows.
-     */
-    private boolean mayPrecedeSubscription(Text value) {
-      return !value.retain()
-          && context
-              .history()
-              .getIncompleteBarriers()
-              .allowsEarlyDelivery(
-                  shard -> !ClusterShape.TOPICS.contains(shard.topic()),
-                  minFirstVersionNanos[getTopicIndex(value)],
-                  connectedNanos,
-                  isSubscribed() ? getSubackNanos() : context.getNowNanos());
     }
   }
 

@@ -36,7 +36,6 @@ abstract class SessionEndpoint implements Client {
   private boolean isPublishReceived;
   private boolean isEstablished;
   private boolean isSubscribed;
-  private long subackNanos;
 
   /** Starts to connect, and subscribes to {@code filter}, if any, in each new session. */
   SessionEndpoint(ClientContext context, boolean isPersistent, @Nullable String filter) {
@@ -63,10 +62,6 @@ abstract class SessionEndpoint implements Client {
 
   final boolean isSubscribed() {
     return isSubscribed;
-  }
-
-  final long getSubackNanos() {
-    return subackNanos;
   }
 
   final boolean canPublish() {
@@ -109,7 +104,6 @@ abstract class SessionEndpoint implements Client {
       case Packets.CONNACK -> onConnectAcknowledgment(source, body.get(1));
       case Packets.SUBACK -> {
         isSubscribed = true;
-        subackNanos = context.getNowNanos();
       }
       case Packets.PUBLISH -> {
         String topic = Packets.readString(body);

@@ -48,6 +48,7 @@ public final class StreamCursors {
   private final BudgetedJob barrierJob;
   private final BacklogRemover backlogRemover;
   private final TakeoverOrder takeoverOrder;
+  private final SkippedSourceWaiter skippedSourceWaiter;
 
   /** Repeats the barriers that found no offset at which to start reading some shard. */
   private List<Runnable> barrierRetries = new ArrayList<>();
@@ -63,6 +64,13 @@ public final class StreamCursors {
     this.state = state;
     this.log = log;
     takeoverOrder = new TakeoverOrder(context, policy.getPauser());
+    skippedSourceWaiter =
+        new SkippedSourceWaiter(
+            context,
+            source ->
+                closed || interests.findInterest(source.streamId()) == null
+                    ? Long.MAX_VALUE
+                    : getPosition(source));
     barrierJob = new BudgetedJob(context.loop(), this::completeNextBarrier);
     backlogRemover = new BacklogRemover(context.loop(), state, log, this::isUnused);
     state.getCursors().forEach((id, offsets) -> positionsByStreamId.put(id, offsets.clone()));
@@ -70,6 +78,10 @@ public final class StreamCursors {
 
   TakeoverOrder getTakeoverOrder() {
     return takeoverOrder;
+  }
+
+  SkippedSourceWaiter getSkippedSourceWaiter() {
+    return skippedSourceWaiter;
   }
 
   long @Nullable [] getPositions(int streamId) {
@@ -159,6 +171,7 @@ public final class StreamCursors {
   }
 
   public void onTick() {
+    skippedSourceWaiter.checkWaits();
     long nowNanos = context.loop().getMonotonicNanos();
     if (nowNanos >= nextCheckpointNanos) {
       // The shards of a node log their cursors together, soon after the polls' progress reports.
@@ -179,6 +192,7 @@ public final class StreamCursors {
   public void close() {
     closed = true;
     backlogRemover.close();
+    skippedSourceWaiter.checkWaits();
     retryBarriers();
     completeBarriers();
   }

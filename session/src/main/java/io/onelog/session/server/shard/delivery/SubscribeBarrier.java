@@ -1,23 +1,18 @@
 package io.onelog.session.server.shard.delivery;
 
 import io.onelog.core.ShardId;
-import io.onelog.session.server.protocol.StartPosition;
 import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.routing.StreamInterests;
-import io.onelog.session.server.shard.SessionShardContext;
-import io.onelog.session.server.state.SessionOperation;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 
 /**
  * The wait that precedes a subscription. A subscription starts at the shard's cursors, so it stores
@@ -29,7 +24,8 @@ public final class SubscribeBarrier {
    * What a barrier has found.
    *
    * @param streamsByFilter the streams that each filter overlaps
-   * @param skippedSources the unavailable shards that the barrier did not wait for
+   * @param skippedSources the shards that did not answer the barrier, and so may have retained
+   *     messages
    */
   public record Result(
       Map<String, List<StreamInterest>> streamsByFilter, Set<ShardId> skippedSources) {
@@ -37,49 +33,25 @@ public final class SubscribeBarrier {
       return streamsByFilter.getOrDefault(filter, List.of());
     }
 
-    /**
-     * Returns the skipped shards of the streams of {@code filter}. A Kafka producer can write its
-     * key to any.
-     */
-    List<ShardId> listSkippedSources(String filter) {
-      return listSkippedSources(filter, stream -> IntStream.range(0, stream.getShardCount()));
-    }
-
-    private List<ShardId> listSkippedSources(
-        String filter, Function<StreamInterest, IntStream> shardIndexes) {
+    /** Returns the skipped shards that the keys of {@code filter} hash to. */
+    List<ShardId> listSkippedKeySources(String filter) {
       return skippedSources.isEmpty()
           ? List.of()
           : getStreams(filter).stream()
               .flatMap(
                   stream ->
-                      shardIndexes
-                          .apply(stream)
+                      stream
+                          .streamKeyShards(filter)
                           .mapToObj(index -> new ShardId(stream.getStreamId(), index)))
               .filter(skippedSources::contains)
               .toList();
-    }
-
-    /** Returns the skipped shards that the keys of {@code filter} hash to. */
-    List<ShardId> listSkippedKeySources(String filter) {
-      return listSkippedSources(filter, stream -> stream.streamKeyShards(filter));
-    }
-
-    /** Returns the operation, if any, that must follow a new subscription to {@code filter}. */
-    public Optional<SessionOperation> createDeferStart(
-        SessionShardContext context, long sessionId, String filter) {
-      List<ShardId> sources = listSkippedSources(filter);
-      if (sources.isEmpty()) {
-        return Optional.empty();
-      }
-      Map<ShardId, StartPosition> positions = new LinkedHashMap<>();
-      sources.forEach(source -> positions.put(source, context.router().getStartPosition(source)));
-      return Optional.of(new SessionOperation.DeferStart(sessionId, filter, positions));
     }
   }
 
   private final StreamInterests interests;
   private final StreamCursors cursors;
   private final List<String> filters;
+  private final Predicate<String> isNewFilter;
   private final BooleanSupplier isNeeded;
   private final Consumer<Result> onPassed;
   private final Map<String, List<StreamInterest>> streamsByFilter = new LinkedHashMap<>();
@@ -89,16 +61,21 @@ public final class SubscribeBarrier {
   private final List<Integer> deletedBuiltInStreamIds;
   private int remainingCount;
 
-  /** Creates a barrier that gives {@code onPassed} its result, if {@code isNeeded} still holds. */
+  /**
+   * Creates a barrier that gives {@code onPassed} its result, if {@code isNeeded} still holds. Only
+   * a filter that {@code isNewFilter} waits for unavailable shards.
+   */
   public SubscribeBarrier(
       StreamInterests interests,
       StreamCursors cursors,
       List<String> filters,
+      Predicate<String> isNewFilter,
       BooleanSupplier isNeeded,
       Consumer<Result> onPassed) {
     this.interests = interests;
     this.cursors = cursors;
     this.filters = filters;
+    this.isNewFilter = isNewFilter;
     this.isNeeded = isNeeded;
     this.onPassed = onPassed;
     nextStreamId = interests.getNextStreamId();
@@ -121,14 +98,28 @@ public final class SubscribeBarrier {
 
   private void countStream(List<ShardId> skipped) {
     skippedSources.addAll(skipped);
-    if (--remainingCount > 0) {
-      return;
+    if (--remainingCount == 0) {
+      Result result = new Result(streamsByFilter, skippedSources);
+      List<ShardId> awaitedSources =
+          filters.stream()
+              .filter(isNewFilter)
+              .flatMap(filter -> result.getStreams(filter).stream())
+              .distinct()
+              .flatMap(
+                  stream ->
+                      skippedSources.stream()
+                          .filter(source -> source.streamId() == stream.getStreamId()))
+              .toList();
+      cursors.getSkippedSourceWaiter().awaitSources(awaitedSources, isNeeded, this::finishBarrier);
     }
+  }
+
+  private void finishBarrier() {
     if (isNeeded.getAsBoolean()
         && (nextStreamId != interests.getNextStreamId()
             || !deletedBuiltInStreamIds.equals(interests.getDeletedBuiltInStreamIds()))) {
       // Topics have moved to another stream meanwhile, and the filters need a barrier there too.
-      new SubscribeBarrier(interests, cursors, filters, isNeeded, onPassed).start();
+      new SubscribeBarrier(interests, cursors, filters, isNewFilter, isNeeded, onPassed).start();
     } else if (isNeeded.getAsBoolean()) {
       skippedSources.removeIf(source -> interests.findInterest(source.streamId()) == null);
       onPassed.accept(new Result(streamsByFilter, skippedSources));

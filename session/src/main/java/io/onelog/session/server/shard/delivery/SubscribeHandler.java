@@ -119,6 +119,7 @@ public final class SubscribeHandler {
             context.router().getInterests(),
             cursors,
             barrierFilters,
+            newFilters::contains,
             attachment::isActive,
             barrier -> {
               Set<String> refusedFilters =
@@ -210,7 +211,7 @@ public final class SubscribeHandler {
     for (Subscription subscription : subscriptions) {
       String filter = subscription.filter();
       boolean isNew = !hasSubscription(session, filter);
-      Set<ShardId> scanSources = new HashSet<>(barrier.listSkippedSources(filter));
+      Set<ShardId> scanSources = new HashSet<>();
       if (requestsRetained(subscription, isNew)) {
         scanSources.addAll(listRetainedSources(filter, barrier));
       }
@@ -240,9 +241,6 @@ public final class SubscribeHandler {
       }
       if (existing == null) {
         operations.add(new SessionOperation.Subscribe(session.getSessionId(), subscription));
-        barrier
-            .createDeferStart(context, session.getSessionId(), filter)
-            .ifPresent(operations::add);
       }
       if (requestsRetained(subscription, existing == null)
           && callNumber > session.getRetainedCallNumber()) {

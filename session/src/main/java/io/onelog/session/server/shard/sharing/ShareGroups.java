@@ -152,13 +152,14 @@ public final class ShareGroups {
               context.router().getInterests(),
               cursors,
               List.of(filter),
+              _ -> true,
               () -> !closed,
-              barrier -> createGroup(groupId, filter, barrier))
+              _ -> createGroup(groupId, filter))
           .start();
     }
   }
 
-  private void createGroup(String groupId, String filter, SubscribeBarrier.Result barrier) {
+  private void createGroup(String groupId, String filter) {
     Map<Long, Reporter> reporters = requireNonNull(pendingGroups.remove(groupId));
     if (reporters.isEmpty()) {
       return;
@@ -175,7 +176,7 @@ public final class ShareGroups {
     // These options leave each message's own QoS and RETAIN flag in its entry.
     operations.add(
         new SessionOperation.Subscribe(sessionId, new Subscription(filter, 2, false, true, 2, 0)));
-    barrier.createDeferStart(context, sessionId, filter).ifPresent(operations::add);
+
     reporters
         .keySet()
         .forEach(

@@ -1,0 +1,25 @@
+package io.onelog.session.server.protocol;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.TypeId;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Message;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks a replica of {@code source} for a commit offset that its leader has confirmed. A follower
+ * relays the query and the reply.
+ *
+ * @param origin the endpoint that asked the follower; null except between follower and leader
+ */
+@TypeId(440)
+public record ConfirmedOffsetQuery(long queryId, ShardId source, @Nullable Endpoint origin)
+    implements Message {
+  /** Every record that was acknowledged before {@code query} was sent is below {@code offset}. */
+  @TypeId(441)
+  public record Reply(ConfirmedOffsetQuery query, long offset) implements Message {}
+
+  public ConfirmedOffsetQuery withOrigin(@Nullable Endpoint newOrigin) {
+    return new ConfirmedOffsetQuery(queryId, source, newOrigin);
+  }
+}
