@@ -10,5 +10,6 @@ publish. None is acknowledged, so the client resends those with QoS 1 and 2. A s
 
 **Test.** `ConnectionEndTest.shouldStoreNoPublishBehindSubscribeThatTakeoverInterrupts`.
 
-**Cost and limits.** QoS 0 messages behind such a call are lost, and counted in `onelog_mqtt_publishes_refused_total`. Keeping them needs a
-session shard that runs a displaced connection's calls ahead of its successor's.
+**A bug of that fix.** The QoS 0 messages behind such a call were lost at every fast reconnect. A takeover now
+[waits for the old connection's calls](384-takeover-ignores-disconnect-expiry.md), so publishes are skipped only after that wait has timed out
+(`TakeoverTest.shouldRunCallsOfOldConnectionBeforeTakeover`, `ConnectionEndTest.shouldDelayTakeoverForDeferredSessionCallAndStoreQos0PublishBehindIt`).

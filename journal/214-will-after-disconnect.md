@@ -14,5 +14,4 @@ client now waits for its CONNACK instead (`shouldDelayConnackInsteadOfRefusingRe
 
 **Test.** `WillTest.shouldApplyDisconnectThatIsHandledAfterTakeover` and `shouldDiscardWillIfConnectOvertakesEndOfConnection`.
 
-**Cost and limits.** The will is still published if the drain ends first: the old gateway is silent for 0.3 s, or the leader changes.
-`WillTest.shouldDiscardWillIfStalledGatewayHoldsDisconnect` is expected to fail.
+**Limit.** The will was still published if the old gateway [stalled](520-stalled-gateway-takeover.md).

@@ -5,9 +5,8 @@ through and not implemented.
 
 | Bug | What a fix needs |
 |---|---|
-| `stalled-gateway-reconnect-drops-qos0`, `stalled-gateway-will-after-disconnect` | The leader cannot tell a stalled gateway from a dead one. The successor's publishes would have to wait without a bound. |
+| `stalled-gateway-reconnect-drops-qos0` | A wait without a bound; see [the stalled gateway](520-stalled-gateway-takeover.md). |
 | `overlapping-connect-drops-qos0`, `overlapping-connects-swap-order` | The leader has not heard of the older CONNECT when it accepts the newer one. Afterwards it can only drop or reorder; see [connection order](36-connection-order.md). |
-| `takeover-drops-qos0-behind-session-call` | A session shard that runs the calls of a displaced connection; see [the skipped SUBSCRIBE](211-takeover-skips-subscribe.md). |
 | `refused-publish-leaves-hole` | A connection could keep its ownership epoch while any of its writes has no outcome. One unavailable shard would then stop its publishes to all others. |
 | `client-fence-keys-collide` | Client ids instead of 64-bit hashes in every publish, fence and snapshot. |
 | `control-character-escape-ambiguous` | Every allowed string must be delivered unchanged, so none is left to stand for a disallowed one. The alternative is to refuse or withhold such messages. |

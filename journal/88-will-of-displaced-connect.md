@@ -8,7 +8,8 @@
 changed. The gateway had heard nothing, and resent the CONNECT, which the next leader accepted.
 
 **Fix:** a takeover discards the will of a connection that the leader has not confirmed, as every other close by the server does.
-By reading, the same history remains possible if the confirmation was sent and lost.
+The [takeover barrier](384-takeover-ignores-disconnect-expiry.md) has since replaced that rule: a takeover keeps a will only if the old gateway
+has answered after the confirmation.
 
 **Test:** `ConnectTest.shouldDiscardWillOfConnectThatIsDisplacedBeforeItsConfirmation`.
 

@@ -242,6 +242,11 @@ final class ClientSession implements SessionListener {
   }
 
   @Override
+  public boolean hasUnhandledSessionPackets() {
+    return connection.hasUnhandledSessionPackets();
+  }
+
+  @Override
   public boolean hasPendingPublishes() {
     return publisher != null
         && (publisher.hasPendingWrites()

@@ -50,6 +50,19 @@ final class DeferredPackets {
         .orElse(null);
   }
 
+  boolean hasSessionPacket() {
+    return packets.stream().anyMatch(DeferredPackets::isSessionPacket);
+  }
+
+  /** The first QoS 2 publish to a shard opens the session there. */
+  private static boolean isSessionPacket(ByteBuffer packet) {
+    return switch (FixedHeader.getType(packet)) {
+      case SUBSCRIBE, UNSUBSCRIBE, DISCONNECT -> true;
+      case PUBLISH -> FixedHeader.getPublishQos(packet) == 2;
+      default -> false;
+    };
+  }
+
   void removeFirst() {
     addDeferredBytes(-(packets.removeFirst().capacity() + OVERHEAD_BYTES));
   }

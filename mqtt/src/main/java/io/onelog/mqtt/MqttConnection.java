@@ -147,7 +147,17 @@ final class MqttConnection implements ConnectionHandler {
 
   /** Returns whether packets that have reached this host may still be handled. */
   boolean hasUnhandledInput() {
-    return !isClosed() && (deferred != null || unfinishedPauseCount > 0 || socket.hasUnreadInput());
+    return !isClosed() && (deferred != null || hasUnreadInput());
+  }
+
+  /** As {@link #hasUnhandledInput}, without the deferred packets that need no session. */
+  boolean hasUnhandledSessionPackets() {
+    return (deferred != null && deferred.hasSessionPacket())
+        || (!isSocketClosed && hasUnreadInput());
+  }
+
+  private boolean hasUnreadInput() {
+    return unfinishedPauseCount > 0 || socket.hasUnreadInput();
   }
 
   boolean hasPacketsBeforeSession() {

@@ -175,18 +175,43 @@ class ConnectionEndTest {
     assertThat(fixture.getSession().calls).containsExactly("disconnect will=false expiry=-1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldDelayTakeoverForDeferredSessionCallAndStoreQos0PublishBehindIt(boolean isSubscribe) {
+    TestClient client = fixture.connectDurably(MQTT_5);
+    FakeSession session = fixture.getSession();
+    session.arePublishesHeld = true;
+    client.publish("a/1", 1, 9);
+    assertThat(session.listener.hasUnhandledSessionPackets()).isFalse();
+    if (isSubscribe) {
+      sendSubscribe(client);
+    } else {
+      client.publish("a/2", 2, 1);
+    }
+    client.publish("a/3", 0, 0);
+    client.closeSocket();
+    assertThat(session.listener.hasUnhandledSessionPackets()).isTrue();
+
+    session.arePublishesHeld = false;
+    session.listener.onPublishesResumed();
+    session.completeRequest();
+
+    assertThat(session.listener.hasUnhandledSessionPackets()).isFalse();
+    assertThat(fixture.publisher.getTopics()).endsWith("a/3");
+  }
+
   @Test
-  void shouldStoreQos0PublishOnceSubscribeThatTakeoverInterruptsHasTakenEffect() {
+  void shouldDelayTakeoverForUnreadAndDeferredDisconnect() {
     TestClient client = fixture.connectDurably(MQTT_5);
     sendSubscribe(client);
-    client.publish("a", 0, 0);
+    fixture.process.pause();
+    client.sendHex(DISCONNECT);
+    assertThat(fixture.getSession().listener.hasUnhandledSessionPackets()).isTrue();
 
-    reportTakeover();
-    fixture.getSession().completeRequest();
+    fixture.process.resume();
+    fixture.settleNetwork();
 
-    expectFailure(
-        "takeover-drops-qos0-behind-session-call",
-        () -> assertThat(fixture.publisher.getTopics()).containsExactly("a"));
+    assertThat(fixture.getSession().listener.hasUnhandledSessionPackets()).isTrue();
   }
 
   private void reportTakeover() {

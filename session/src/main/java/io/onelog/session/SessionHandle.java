@@ -18,7 +18,10 @@ public interface SessionHandle {
   /** The {@code expirySeconds} of {@link #disconnect} that keeps the interval given at connect. */
   long KEEP_EXPIRY = -1;
 
-  /** The longest time for which {@link SessionListener#hasPendingPublishes} makes others wait. */
+  /**
+   * The longest time for which {@link SessionListener#hasUnhandledSessionPackets} or {@link
+   * SessionListener#hasPendingPublishes} makes others wait.
+   */
   Duration MAX_DRAIN_TIME = Duration.ofSeconds(5);
 
   /**

@@ -32,6 +32,12 @@ public interface SessionListener {
   ClientState pollClientState();
 
   /**
+   * Returns whether input that has reached this host may still cause a call of the {@link
+   * SessionHandle}. A takeover waits until it returns false.
+   */
+  boolean hasUnhandledSessionPackets();
+
+  /**
    * Returns whether publishes of the ended connection have yet to be committed. It is called until
    * it returns false, and meanwhile the will and the client id's later publishes wait.
    */

@@ -64,11 +64,12 @@ class ConnectTest {
   }
 
   @Test
-  void shouldTakeOverWithoutWaitingForFrozenGateway() {
+  void shouldTakeOverOnceFrozenGatewayIsLost() {
     device.connect(0);
     cluster.getGateway(0).getProcess().pause();
     Device successor = new Device(cluster, "d1");
     successor.startConnect(1);
+    cluster.runForSeconds(4);
     cluster.settle();
     assertThat(successor.session).isNotNull();
 
@@ -121,16 +122,10 @@ class ConnectTest {
 
   @Test
   void shouldNotAcceptDisplacedConnectAgainUnderLeaderWithLaterClock() {
-    sessionShard.setCommitsHeld(true);
-    device.startConnect(0);
-    cluster.settle();
-    Device successor = new Device(cluster, "d1");
-    successor.startConnect(1);
-    cluster.settle();
     int nextLeaderId = (sessionShard.getLeaderId() + 1) % SessionCluster.STORAGE_NODE_COUNT;
     cluster.getSimulator().getHost("host" + nextLeaderId).adjustClock(Duration.ofSeconds(11));
-    cluster.failOver(sessionShard, sessionShard.getUncommittedCount());
-    cluster.settle();
+
+    Device successor = displaceConnectWithLostConfirmation();
 
     assertThat(device.closeReason).isEqualTo(CloseReason.SERVER_BUSY);
     assertThat(successor.session).isNotNull();
@@ -140,16 +135,23 @@ class ConnectTest {
   @Test
   void shouldDiscardWillOfConnectThatIsDisplacedBeforeItsConfirmation() {
     device.will = new Will(SessionCluster.createMessage("status/d1", 1, "offline"), 0);
-    sessionShard.setCommitsHeld(true);
-    device.startConnect(0);
-    cluster.settle();
-    new Device(cluster, "d1").startConnect(1);
-    cluster.settle();
 
-    cluster.failOver(sessionShard, sessionShard.getUncommittedCount());
+    displaceConnectWithLostConfirmation();
     cluster.runForSeconds(2);
 
     assertThat(cluster.getStreams().getPublishedWills()).isEmpty();
+  }
+
+  private Device displaceConnectWithLostConfirmation() {
+    sessionShard.setCommitsHeld(true);
+    device.startConnect(0);
+    cluster.settle();
+    cluster.getGateway(0).getProcess().pause();
+    cluster.failOver(sessionShard, sessionShard.getUncommittedCount());
+    Device successor = new Device(cluster, "d1").connect(1);
+    cluster.getGateway(0).getProcess().resume();
+    cluster.settle();
+    return successor;
   }
 
   @Test

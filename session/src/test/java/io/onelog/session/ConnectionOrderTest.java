@@ -8,10 +8,8 @@ import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two connections of one client id, through different gateways. */
@@ -85,11 +83,12 @@ class ConnectionOrderTest {
   @Test
   void shouldStopHoldingPublishesWhenOldGatewayIsSilent() {
     connectWithPendingPublishes();
+    second.connect(1);
     cluster.getGateway(0).getProcess().pause();
 
-    second.startConnect(1);
-    cluster.getSimulator().runFor(Duration.ofMillis(50));
-    assertThat(second.session).isNotNull();
+    cluster.runForSeconds(2);
+    assertThat(second.handle.arePublishesHeld()).isTrue();
+    cluster.runForSeconds(2);
     cluster.settle();
 
     assertThat(second.handle.arePublishesHeld()).isFalse();
@@ -108,29 +107,18 @@ class ConnectionOrderTest {
     assertThat(wills).hasSize(1);
   }
 
-  @ParameterizedTest
-  @CsvSource({"true, 400", "false, 1500"})
-  void shouldNotHoldPublishesForGatewayThatIsAlreadySilent(
-      boolean hasEarlierTakeover, int pauseMs) {
+  @Test
+  void shouldNotHoldPublishesForGatewayThatIsAlreadyLost() {
     connectWithPendingPublishes();
-    String otherId =
-        Stream.iterate("other", id -> id + "1")
-            .filter(id -> cluster.getSessionShard(id).equals(cluster.getSessionShard("d1")))
-            .findFirst()
-            .orElseThrow();
-    new Device(cluster, otherId).connect(0);
     cluster.getGateway(0).getProcess().pause();
-    if (hasEarlierTakeover) {
-      new Device(cluster, otherId).startConnect(1);
-    }
-    cluster.getSimulator().runFor(Duration.ofMillis(pauseMs));
+    cluster.runForSeconds(5);
 
     second.startConnect(1);
     cluster.getSimulator().runFor(Duration.ofMillis(100));
 
     assertThat(second.session).isNotNull();
     assertThat(second.handle.arePublishesHeld()).isFalse();
-    assertThat(wills).hasSize(1);
+    assertThat(wills).isEmpty();
   }
 
   @Test
@@ -176,12 +164,13 @@ class ConnectionOrderTest {
     connectWithPendingPublishes();
     cluster.getGateway(0).getProcess().pause();
 
-    second.connect(1);
-    cluster.runForSeconds(1);
+    second.startConnect(1);
+    cluster.runForSeconds(2);
+    assertThat(second.session).isNull();
+    cluster.runForSeconds(8);
 
-    expectFailure(
-        "stalled-gateway-reconnect-drops-qos0",
-        () -> assertThat(second.handle.arePublishesHeld()).isTrue());
+    boolean isHeld = second.session == null || second.handle.arePublishesHeld();
+    expectFailure("stalled-gateway-reconnect-drops-qos0", () -> assertThat(isHeld).isTrue());
   }
 
   private void connectWithPendingPublishes() {

@@ -113,11 +113,16 @@ class WillTest {
   }
 
   @Test
-  void shouldPublishWillBeforeConnackOfTakeoverFromSilentGateway() {
+  void shouldPublishWillBeforePublishesOfTakeoverFromStalledGateway() {
     connectWithWill(0);
     cluster.getGateway(0).getProcess().pause();
     cluster.runForSeconds(2);
-    new Device(cluster, "d1").connect(1);
+
+    Device successor = new Device(cluster, "d1");
+    successor.startConnect(1);
+    cluster.settle();
+    cluster.getGateway(0).getProcess().resume();
+    cluster.runUntil(() -> successor.session != null && !successor.handle.arePublishesHeld());
 
     assertThat(wills).hasSize(1);
   }
@@ -306,19 +311,16 @@ class WillTest {
 
   @Test
   void shouldEndSessionIfConnectOvertakesDisconnectWithExpiryOfZero() {
-    device.hasPendingPublishes = true;
+    device.hasUnhandledSessionPackets = true;
     connectWithWill(0);
     Device successor = new Device(cluster, "d1");
     successor.startConnect(1);
-    cluster.runUntil(() -> device.closeReason == CloseReason.TAKEN_OVER);
-
-    device.handle.disconnect(false, 0);
-    device.hasPendingPublishes = false;
     cluster.settle();
 
-    boolean isSessionPresent = successor.session.sessionPresent();
-    expectFailure(
-        "takeover-ignores-disconnect-expiry", () -> assertThat(isSessionPresent).isFalse());
+    device.handle.disconnect(false, 0);
+    cluster.settle();
+
+    assertThat(successor.session.sessionPresent()).isFalse();
   }
 
   @Test
@@ -355,18 +357,19 @@ class WillTest {
     assertThat(device.session.sessionPresent()).isEqualTo(offlineSeconds < expirySeconds);
   }
 
-  @Test
-  void shouldDiscardWillIfStalledGatewayHoldsDisconnect() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void shouldDiscardWillIfStalledGatewayHoldsDisconnect(int pauseSeconds) {
     connectWithWill(0);
     device.handle.disconnect(false, SessionHandle.KEEP_EXPIRY);
     cluster.getGateway(0).getProcess().pause();
-    new Device(cluster, "d1").connect(1);
-    cluster.runForSeconds(1);
+    new Device(cluster, "d1").startConnect(1);
+    cluster.runForSeconds(pauseSeconds);
 
     cluster.getGateway(0).getProcess().resume();
     cluster.settle();
 
-    expectFailure("stalled-gateway-will-after-disconnect", () -> assertThat(wills).isEmpty());
+    assertThat(wills).isEmpty();
   }
 
   @Test

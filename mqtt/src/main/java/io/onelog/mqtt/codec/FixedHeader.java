@@ -62,6 +62,11 @@ public final class FixedHeader {
     return PacketType.fromHeaderByte(buffer.get(buffer.position()) & 0xFF);
   }
 
+  /** Returns the unvalidated QoS of the PUBLISH at the position of {@code buffer}. */
+  public static int getPublishQos(ByteBuffer buffer) {
+    return (buffer.get(buffer.position()) >>> PublishDecoder.QOS_SHIFT) & 0x03;
+  }
+
   /** Returns the number of bytes in the shortest encoding of a variable byte integer. */
   static int measureVarint(int value) {
     return value < 1 << 7 ? 1 : value < 1 << 14 ? 2 : value < 1 << 21 ? 3 : 4;

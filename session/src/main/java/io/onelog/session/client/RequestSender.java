@@ -4,6 +4,7 @@ import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.session.protocol.GatewayIds;
 import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -27,7 +28,9 @@ final class RequestSender {
 
   RequestSender(EventLoop loop, SessionConfig.Timeouts timeouts, Messenger messenger) {
     this.loop = loop;
-    long gatewayId = loop.getRandom().nextLong();
+    long gatewayId =
+        GatewayIds.createGatewayId(
+            messenger.getLocalEndpoint().nodeId(), loop.getRandom().nextLong());
     batcher = new SessionFrameBatcher<>(messenger, batches -> new GatewayFrame(gatewayId, batches));
     flushTimer =
         new CoalescingTimer(loop, timeouts.batchInterval(), () -> flushChannels(dueChannels));

@@ -29,6 +29,7 @@ final class SessionConnection implements SessionHandle {
   private record Call(SessionRequest request, Consumer<SessionEvent> replyHandler) {}
 
   private static final long MIN_POLL_DELAY_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long TAKEOVER_RETRY_WINDOW_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final EventLoop loop;
   private final ClientChannel channel;
@@ -68,6 +69,9 @@ final class SessionConnection implements SessionHandle {
 
   /** Set from a takeover until the leader has been told to discard the will. */
   private boolean canDiscardDueWill;
+
+  /** Until this time, a takeover does not wait, because the wait of another one has timed out. */
+  private long takeoverAllowedUntilNanos = Long.MIN_VALUE;
 
   private int callCount;
   private boolean established;
@@ -223,6 +227,9 @@ final class SessionConnection implements SessionHandle {
     } else if (disconnectRequest == null) {
       sendConnect();
     }
+    if (drainingListener != null) {
+      channel.sendRequest(new SessionRequest.Drain(connectionId, options.clientId(), false));
+    }
     if (disconnectRequest != null) {
       channel.sendRequest(disconnectRequest);
     } else if (calls != null) {
@@ -256,6 +263,7 @@ final class SessionConnection implements SessionHandle {
         hasNoLocalSubscription = connected.hasNoLocalSubscription();
         receiver.onConnected(connected.session());
       }
+      case SessionEvent.PrepareTakeover _ -> allowTakeoverAfterInput(loop.getMonotonicNanos());
       case SessionEvent.ConnectConflict conflict -> handleConflict(conflict, receiver);
       case SessionEvent.Subscribed _, SessionEvent.Unsubscribed _, SessionEvent.ShardOpened _ ->
           completeCall(event);
@@ -268,6 +276,23 @@ final class SessionConnection implements SessionHandle {
     if (receiver != null) {
       endConnection();
       receiver.onClosed(reason);
+    }
+  }
+
+  private void allowTakeoverAfterInput(long startNanos) {
+    if (listener == null) {
+      return;
+    }
+    long nowNanos = loop.getMonotonicNanos();
+    if (nowNanos - startNanos >= MAX_DRAIN_TIME.toNanos()) {
+      // A client with a shorter connect timeout gets the session with its next CONNECT.
+      takeoverAllowedUntilNanos = nowNanos + TAKEOVER_RETRY_WINDOW_NANOS;
+    }
+    if (nowNanos < takeoverAllowedUntilNanos
+        || (calls == null && !listener.hasUnhandledSessionPackets())) {
+      channel.sendRequest(new SessionRequest.AllowTakeover(connectionId));
+    } else {
+      schedulePoll(nowNanos - startNanos, () -> allowTakeoverAfterInput(startNanos));
     }
   }
 
@@ -350,7 +375,7 @@ final class SessionConnection implements SessionHandle {
       channel.countStaleConnect();
       disconnect(false, KEEP_EXPIRY);
       receiver.onClosed(CloseReason.SERVER_BUSY);
-    } else if (state == ClientState.WAITING) {
+    } else if (state == ClientState.WAITING && !conflict.isOwnerPending()) {
       sendConnect();
     } else {
       scheduleConnect(pending);

@@ -11,7 +11,7 @@ import java.util.List;
  * batches in each direction, so it either delivers everything in order or ends; the gateway then
  * opens another and replays the state of its connections.
  *
- * @param gatewayId random, and different after each restart of the gateway
+ * @param gatewayId different after each restart of the gateway; see {@link GatewayIds}
  */
 @TypeId(400)
 public record GatewayFrame(long gatewayId, List<RequestBatch> batches) implements Message {

@@ -71,7 +71,8 @@ public sealed interface SessionEvent {
    * only an upper bound. The gateway repeats or cancels the request.
    *
    * @param orderAgeNanos no connection of the client id supersedes a CONNECT of at most this age
-   * @param isOwnerPending whether the session's connection is still waiting for its CONNACK
+   * @param isOwnerPending whether the session's connection has yet to get its CONNACK or to answer
+   *     {@link PrepareTakeover}
    */
   @TypeId(8)
   record ConnectConflict(
@@ -81,6 +82,13 @@ public sealed interface SessionEvent {
       long orderAgeNanos,
       boolean isOwnerPending)
       implements SessionEvent {}
+
+  /**
+   * A newer CONNECT is waiting for the session. Answered by {@link SessionRequest.AllowTakeover},
+   * unless the connection ends.
+   */
+  @TypeId(42)
+  record PrepareTakeover(long connectionId) implements SessionEvent {}
 
   /** The earlier connections of the client id have no publish or will left to wait for. */
   @TypeId(40)

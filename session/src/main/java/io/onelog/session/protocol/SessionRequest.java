@@ -109,6 +109,10 @@ public sealed interface SessionRequest {
   @TypeId(41)
   record AwaitPredecessors(long connectionId) implements SessionRequest {}
 
+  /** Answers {@link SessionEvent.PrepareTakeover} once no received packet needs the session. */
+  @TypeId(44)
+  record AllowTakeover(long connectionId) implements SessionRequest {}
+
   /**
    * Concerns all connections of the channel, and follows their replay. Answered by {@link
    * SessionEvent.OwnershipConfirmed}.

@@ -75,6 +75,7 @@ public final class SessionService {
             environment.loop(),
             config,
             new SessionMetrics(environment),
+            metadataView,
             new SessionAccess(metadataView),
             index,
             new Router(environment, config, messenger, metadataView, index),

@@ -52,6 +52,7 @@ public final class Device {
   public Duration authenticationTime = Duration.ZERO;
 
   public boolean hasPendingPublishes;
+  public boolean hasUnhandledSessionPackets;
 
   public SessionHandle handle;
   public SessionInfo session;
@@ -139,6 +140,11 @@ public final class Device {
     @Override
     public ClientState pollClientState() {
       return clientState;
+    }
+
+    @Override
+    public boolean hasUnhandledSessionPackets() {
+      return hasUnhandledSessionPackets;
     }
 
     @Override

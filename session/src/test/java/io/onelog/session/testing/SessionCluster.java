@@ -7,6 +7,8 @@ import io.onelog.core.ShardId;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.VoterSet;
@@ -209,6 +211,15 @@ public final class SessionCluster {
             stream.name(),
             stream.config().withMessageExpirySeconds(seconds),
             stream.shards()));
+    publishMetadata();
+  }
+
+  /** Registers gateway {@code index} in the metadata. */
+  public void setGatewayAlive(int index, boolean isAlive) {
+    int nodeId = shape.storageNodeCount() + index;
+    metadata.putNode(
+        new NodeInfo(
+            ClusterMetadataBuilder.createDescriptor(nodeId, NodeRole.GATEWAY), 1, isAlive));
     publishMetadata();
   }
 

@@ -1,6 +1,7 @@
 package io.onelog.session.server.shard;
 
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.server.routing.LogReader;
@@ -18,6 +19,7 @@ public record SessionShardContext(
     EventLoop loop,
     SessionConfig config,
     SessionMetrics metrics,
+    MetadataView metadataView,
     SessionAccess access,
     SubscriptionIndex subscriptionIndex,
     Router router,

@@ -392,6 +392,7 @@ public final class ShardLeader {
       case SessionRequest.Unsubscribe unsubscribe ->
           subscribes.handleUnsubscribe(attachment, unsubscribe);
       case SessionRequest.AwaitPredecessors _ -> connects.resumeAfterPredecessors(attachment);
+      case SessionRequest.AllowTakeover _ -> attachment.isPreparingTakeover = false;
       case SessionRequest.UseShard use -> handleUseShard(attachment, use.shard());
       default -> throw new IllegalArgumentException("request=" + request + " needs no attachment");
     }

@@ -87,6 +87,11 @@ public final class Session {
     return isConnected() && gatewayId == ownerGatewayId && connectionId == ownerConnectionId;
   }
 
+  /** Returns the gateway of the latest connection. */
+  public long getGatewayId() {
+    return gatewayId;
+  }
+
   /** Returns when the latest CONNECT was accepted. It is only shown to operators. */
   long getRequestedAtMs() {
     return requestedAtMs;

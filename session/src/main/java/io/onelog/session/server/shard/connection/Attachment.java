@@ -47,6 +47,12 @@ public final class Attachment extends InboxOwner {
   /** Whether the gateway has closed the connection in order to stop, and the grace period runs. */
   boolean released;
 
+  /** When the leader last asked the gateway to prepare for a takeover. */
+  long takeoverRequestedAtNanos = Long.MIN_VALUE;
+
+  /** Whether the request of {@link #takeoverRequestedAtNanos} is unanswered. */
+  public boolean isPreparingTakeover;
+
   /** Messages for unsent entries, by sequence. Owned by {@link MessageCache}; null if empty. */
   public @Nullable Long2ObjectHashMap<SourceMessage> messages;
 

@@ -69,7 +69,8 @@ public final class ConnectHandler {
     this.attachments = attachments;
     this.lifecycle = lifecycle;
     this.tasks = tasks;
-    this.drains = new PublishDrains(context.loop(), tasks);
+    this.drains =
+        new PublishDrains(context.loop(), context.config().timeouts().requestTimeout(), tasks);
 
     this.dispatcher = dispatcher;
   }
@@ -112,7 +113,7 @@ public final class ConnectHandler {
    * Answers {@code request} and returns true if a connection of its client id conflicts with it.
    */
   public boolean reportConflict(GatewayChannel channel, SessionRequest.Connect request) {
-    return lifecycle.getConnectOrder().reportConflict(channel, request, attachments);
+    return lifecycle.getConnectOrder().reportConflict(channel, request);
   }
 
   public void handleDrain(GatewayChannel channel, SessionRequest.Drain request) {
@@ -247,13 +248,11 @@ public final class ConnectHandler {
     if (session.isConnected()) {
       // A device that returns within the grace period of its lost gateway was never offline.
       Attachment previous = attachments.findActiveAttachment(session);
-      if (previous != null && previous.channel.isResponsive()) {
+      if (previous != null) {
         long epoch = session.getConnectionEpoch();
         drains.startTakeoverDrain(previous, () -> lifecycle.getWills().discardDueWill(epoch));
       }
-      // After a failover, the gateway resends or refuses a CONNECT that was not confirmed.
-      boolean keepWill = previous != null && previous.established;
-      lifecycle.disconnectSession(session, keepWill, session.getExpirySeconds());
+      lifecycle.disconnectSession(session, previous != null, session.getExpirySeconds());
       if (previous != null) {
         context.metrics().takeovers.increment();
         sendClosed(previous.channel, previous.connectionId, CloseReason.TAKEN_OVER);
@@ -362,11 +361,8 @@ public final class ConnectHandler {
   }
 
   private void sendConnected(Attachment attachment, SessionEvent.Connected connected) {
-    // A connection that is already displaced may have publishes that wait for its CONNACK.
-    if (attachment.isActive() || drains.hasDrain(attachment.channel, attachment.connectionId)) {
-      attachment.channel.sendEvent(connected);
-    }
     if (attachment.isActive()) {
+      attachment.channel.sendEvent(connected);
       attachment.established = true;
       dispatcher.dispatchInbox(attachment);
       members.requestReports(attachment.session);

@@ -15,6 +15,7 @@ public final class ConnectOrder {
 
   private final SessionShardState state;
   private final EventLoop loop;
+  private final TakeoverBarrier takeoverBarrier;
   private final ConnectTimes connectTimes;
   private final ConnectQueues queues = new ConnectQueues();
 
@@ -24,7 +25,8 @@ public final class ConnectOrder {
    */
   private final long[] maxEpochs = new long[BUCKET_COUNT];
 
-  ConnectOrder(SessionShardState state, EventLoop loop) {
+  ConnectOrder(SessionShardState state, EventLoop loop, TakeoverBarrier takeoverBarrier) {
+    this.takeoverBarrier = takeoverBarrier;
     this.state = state;
     this.loop = loop;
     connectTimes = new ConnectTimes(loop.getMonotonicNanos());
@@ -39,8 +41,7 @@ public final class ConnectOrder {
   /**
    * Answers {@code request} and returns true if a connection of its client id conflicts with it.
    */
-  boolean reportConflict(
-      GatewayChannel channel, SessionRequest.Connect request, AttachmentTable attachments) {
+  boolean reportConflict(GatewayChannel channel, SessionRequest.Connect request) {
     String clientId = request.options().clientId();
     Session session = state.findSession(clientId);
     if (session != null && session.isOwnedBy(channel.getGatewayId(), request.connectionId())) {
@@ -53,22 +54,18 @@ public final class ConnectOrder {
     boolean hasPredecessor =
         request.clientState() != ClientState.WAITING
             && queues.enqueueRequest(channel, request, arrivalNanos, nowNanos);
-    boolean isConflict =
-        hasPredecessor
-            || (latestEpoch > 0 && latestEpoch >= request.epochLimit())
-            || (session != null
-                && session.isConnected()
-                && request.clientState() == ClientState.CLOSED);
+    boolean exceedsLimit = latestEpoch > 0 && latestEpoch >= request.epochLimit();
+    boolean isConflict = hasPredecessor || exceedsLimit;
+    boolean isOwnerPending = false;
+    if (session != null && session.isConnected()) {
+      isOwnerPending = !takeoverBarrier.checkOrPrepareTakeover(session, arrivalNanos);
+      isConflict |= isOwnerPending || request.clientState() == ClientState.CLOSED;
+    }
     if (isConflict) {
       long orderAgeNanos = nowNanos - connectTimes.getOrderNanos(clientId);
-      Attachment owner = session == null ? null : attachments.findActiveAttachment(session);
       channel.sendEvent(
           new SessionEvent.ConnectConflict(
-              request.connectionId(),
-              latestEpoch,
-              session != null,
-              orderAgeNanos,
-              owner != null && !owner.established));
+              request.connectionId(), latestEpoch, session != null, orderAgeNanos, isOwnerPending));
     } else {
       connectTimes.recordConnect(request, arrivalNanos, nowNanos);
     }

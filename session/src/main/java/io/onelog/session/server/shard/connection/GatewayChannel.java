@@ -44,7 +44,7 @@ public final class GatewayChannel {
   private long bytesInNodeWindow;
   private long contactTick;
   private long reportedConnectionEpoch;
-  private boolean isResponsive = true;
+  private long closedAtNanos;
   private boolean closed;
 
   /** Null while no batch is due. */
@@ -131,18 +131,15 @@ public final class GatewayChannel {
     return contactTick;
   }
 
-  /** Records that a drain report is overdue, until the next batch or heartbeat. */
-  void markUnresponsive() {
-    isResponsive = false;
-  }
-
-  boolean isResponsive() {
-    return isResponsive && !silenceTimer.isHeartbeatOverdue(contactTick);
+  /** Requires a closed channel. */
+  long getClosedAtNanos() {
+    return closedAtNanos;
   }
 
   /** Ends the channel and tells the gateway. Its attachments become inactive. */
   public void close() {
     closed = true;
+    closedAtNanos = loop.getMonotonicNanos();
     updateNodeWindow();
     events = null;
     waitingForWindow.clear();
@@ -258,7 +255,6 @@ public final class GatewayChannel {
 
   private void recordContact(long sentAtNanos) {
     contactTick = silenceTimer.getCurrentTick();
-    isResponsive = true;
     clock.recordSample(sentAtNanos, loop.getMonotonicNanos());
   }
 

@@ -2,7 +2,6 @@ package io.onelog.session.server.shard.connection;
 
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
-import io.onelog.session.protocol.SessionRequest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -12,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ended connections whose last publishes are still on their way to stream shards. A will or a
- * later connection's publish would fence them, so those wait in the {@link ClientTaskQueue} for as
- * long as the gateway keeps reporting. Order does not depend on this wait, which is not replicated.
+ * later connection's publish would fence them, so those wait in the {@link ClientTaskQueue} until
+ * the gateway reports their commit or is lost. Order does not depend on this wait, which is not
+ * replicated.
  */
-public final class PublishDrains {
-  public static final Duration SILENCE_TIMEOUT = SessionRequest.Drain.MAX_INTERVAL.multipliedBy(6);
+final class PublishDrains {
 
   private record ConnectionKey(long gatewayId, long connectionId) {}
 
@@ -36,21 +35,19 @@ public final class PublishDrains {
   }
 
   private final EventLoop loop;
+  private final Duration silenceTimeout;
   private final ClientTaskQueue tasks;
   private final Map<ConnectionKey, Drain> drains = new HashMap<>();
   private final Map<String, Integer> drainCountsByClientId = new HashMap<>();
 
-  PublishDrains(EventLoop loop, ClientTaskQueue tasks) {
+  PublishDrains(EventLoop loop, Duration silenceTimeout, ClientTaskQueue tasks) {
+    this.silenceTimeout = silenceTimeout;
     this.loop = loop;
     this.tasks = tasks;
   }
 
   boolean hasDrain(String clientId) {
     return drainCountsByClientId.containsKey(clientId);
-  }
-
-  boolean hasDrain(GatewayChannel channel, long connectionId) {
-    return drains.containsKey(new ConnectionKey(channel.getGatewayId(), connectionId));
   }
 
   /** Starts a drain, unless the connection has one. {@link #restartTimeout} must follow. */
@@ -91,13 +88,7 @@ public final class PublishDrains {
     Drain drain = findDrain(channel, connectionId);
     if (drain != null) {
       cancelTimeout(drain);
-      drain.timeout =
-          loop.schedule(
-              SILENCE_TIMEOUT,
-              () -> {
-                channel.markUnresponsive();
-                completeDrain(channel, connectionId);
-              });
+      drain.timeout = loop.schedule(silenceTimeout, () -> completeDrain(channel, connectionId));
     }
   }
 

@@ -58,7 +58,8 @@ public final class SessionLifecycle {
       UsedShardManager usedShards,
       ShareMembers members) {
     this.members = members;
-    this.connectOrder = new ConnectOrder(state, context.loop());
+    this.connectOrder =
+        new ConnectOrder(state, context.loop(), new TakeoverBarrier(context, attachments));
     this.context = context;
     this.state = state;
     this.log = log;

@@ -8,7 +8,7 @@ import java.util.List;
  * Measures the silence of one leader's channels in ticks, so that a pause of its node closes none.
  */
 public final class SilenceTimer {
-  private final long overdueTickCount;
+
   private final long timeoutTickCount;
   private long currentTick;
 
@@ -17,11 +17,6 @@ public final class SilenceTimer {
 
   public SilenceTimer(SessionConfig.Timeouts timeouts) {
     timeoutTickCount = timeouts.requestTimeout().dividedBy(timeouts.tickInterval());
-    overdueTickCount =
-        timeouts
-            .heartbeatInterval()
-            .plus(PublishDrains.SILENCE_TIMEOUT)
-            .dividedBy(timeouts.tickInterval());
   }
 
   /**
@@ -40,9 +35,5 @@ public final class SilenceTimer {
 
   long getCurrentTick() {
     return currentTick;
-  }
-
-  boolean isHeartbeatOverdue(long contactTick) {
-    return currentTick - contactTick > overdueTickCount;
   }
 }

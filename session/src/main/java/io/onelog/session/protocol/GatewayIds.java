@@ -1,0 +1,17 @@
+package io.onelog.session.protocol;
+
+/** The layout of {@link GatewayFrame#gatewayId}: 48 random bits, and the low 16 of the node id. */
+public final class GatewayIds {
+  private static final long NODE_ID_MASK = 0xFFFF;
+
+  private GatewayIds() {}
+
+  public static long createGatewayId(int nodeId, long randomBits) {
+    return (randomBits & ~NODE_ID_MASK) | (nodeId & NODE_ID_MASK);
+  }
+
+  /** Node ids with equal low bits match each other's gateways, so safety must not depend on it. */
+  public static boolean isOnNode(long gatewayId, int nodeId) {
+    return ((gatewayId ^ nodeId) & NODE_ID_MASK) == 0;
+  }
+}

@@ -1,0 +1,55 @@
+package io.onelog.session.server.shard.connection;
+
+import io.onelog.metadata.NodeRole;
+import io.onelog.session.protocol.GatewayIds;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.state.Session;
+
+/**
+ * Delays a takeover until the old connection has handled the packets that reached its gateway
+ * before the new CONNECT and need its session, or until that gateway is lost.
+ */
+final class TakeoverBarrier {
+  private final SessionShardContext context;
+  private final AttachmentTable attachments;
+  private final long leaderStartNanos;
+
+  TakeoverBarrier(SessionShardContext context, AttachmentTable attachments) {
+    this.context = context;
+    this.attachments = attachments;
+    leaderStartNanos = context.loop().getMonotonicNanos();
+  }
+
+  /**
+   * Returns whether a CONNECT that arrived at the leader's time {@code arrivalNanos} may displace
+   * the connection of {@code session}. Otherwise it asks that connection's gateway if necessary.
+   */
+  boolean checkOrPrepareTakeover(Session session, long arrivalNanos) {
+    Attachment owner = attachments.findAttachment(session);
+    if (owner == null) {
+      return !isAttachExpected(session, leaderStartNanos);
+    }
+    if (!owner.isActive()) {
+      return owner.released || !isAttachExpected(session, owner.channel.getClosedAtNanos());
+    }
+    if (owner.isPreparingTakeover || !owner.established) {
+      return false;
+    }
+    if (owner.takeoverRequestedAtNanos >= arrivalNanos) {
+      return true;
+    }
+    owner.isPreparingTakeover = true;
+    owner.takeoverRequestedAtNanos = context.loop().getMonotonicNanos();
+    owner.channel.sendEvent(new SessionEvent.PrepareTakeover(owner.connectionId));
+    return false;
+  }
+
+  /** A live gateway replays its connections soon after a failover or the reset of a channel. */
+  private boolean isAttachExpected(Session session, long detachedAtNanos) {
+    return context.loop().getMonotonicNanos() - detachedAtNanos
+            < context.config().timeouts().heartbeatInterval().toNanos()
+        && context.metadataView().getMetadata().getLiveNodes(NodeRole.GATEWAY).stream()
+            .anyMatch(node -> GatewayIds.isOnNode(session.getGatewayId(), node.id()));
+  }
+}
