@@ -9,4 +9,4 @@ whose creation was lost, and with it 100 records.
 
 **Test.** `IdentifierReuseTest` fails without the fix.
 
-**Cost.** A skipped id counts as deleted, so the nodes delete the logs of a stream whose creation was lost. The command says so before it asks.
+**Regression.** The nodes then [deleted the lost stream's logs](540-lost-creation-deletes-records.md).

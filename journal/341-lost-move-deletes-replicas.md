@@ -11,5 +11,10 @@ The cluster was healthy, and 0 of 300 records remained, although two running nod
 
 **Cost.** The node's other shards lose that replica too, and may need another `accept-loss`.
 
-**Still open.** The records can be exported, but the shard continues without them. Its election would have to ask every storage node, and no replica records
-that it has deleted a log. `LostCommitTest.shouldNotElectEmptyReplicaAfterControllerHasLostMove` is expected to fail.
+**Second fix.** `SkipIdentifiers` extends every ISR to all storage nodes, so the ordinary election finds the moved log, and an ordinary move returns it.
+This also covers a lost ISR change. The test still failed with that alone: three dedicated voters that were restored from one stop confirmed each other, and nothing was skipped.
+A booting node that has witnessed later generations of most voters now requests the skip.
+`LostCommitTest.shouldNotElectEmptyReplicaAfterControllerHasLostMove` fails without either part. Every shard now waits if two storage nodes are absent or damaged.
+
+**Still open.** The controller cannot ask nodes whose addition it has lost. They are diverged and keep the records for export, but the shard continues without them.
+Admitting them was not attempted. `LostCommitTest.shouldNotElectEmptyReplicaAfterControllerHasLostTargetNodes` is expected to fail.

@@ -37,6 +37,7 @@ public final class ClusterMetadata {
           ClusterMembership.EMPTY,
           List.of(),
           List.of(),
+          List.of(),
           List.of());
 
   private final long version;
@@ -49,6 +50,7 @@ public final class ClusterMetadata {
   private final List<NodeInfo> nodes;
   private final List<StreamInfo> streams;
   private final List<StreamDeletion> recentDeletions;
+  private final List<StreamIdRange> skippedStreamIds;
   private final List<Integer> deletedBuiltInStreamIds;
   private final Int2ObjectHashMap<NodeInfo> nodesById = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<StreamInfo> streamsById = new Int2ObjectHashMap<>();
@@ -65,7 +67,9 @@ public final class ClusterMetadata {
       ClusterMembership membership,
       Collection<NodeInfo> nodes,
       Collection<StreamInfo> streams,
-      List<StreamDeletion> recentDeletions) {
+      List<StreamDeletion> recentDeletions,
+      List<StreamIdRange> skippedStreamIds) {
+    this.skippedStreamIds = List.copyOf(skippedStreamIds);
     this.recentDeletions = List.copyOf(recentDeletions);
     this.version = version;
     this.clusterId = clusterId;
@@ -194,6 +198,19 @@ public final class ClusterMetadata {
   /** Returns the latest deletions of streams with MQTT topics, oldest first. */
   public List<StreamDeletion> getRecentDeletions() {
     return recentDeletions;
+  }
+
+  /**
+   * Returns the ids that accepted losses have skipped. They count as {@linkplain #isStreamDeleted
+   * deleted}, but may belong to a stream whose creation the controller has lost.
+   */
+  public List<StreamIdRange> getSkippedStreamIds() {
+    return skippedStreamIds;
+  }
+
+  public boolean isStreamIdSkipped(int streamId) {
+    return isStreamDeleted(streamId)
+        && skippedStreamIds.stream().anyMatch(range -> range.contains(streamId));
   }
 
   /** Returns how many streams have ever been deleted. */

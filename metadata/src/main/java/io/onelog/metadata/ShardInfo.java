@@ -78,6 +78,14 @@ public record ShardInfo(
     return move != null && move.isJoining(nodeId);
   }
 
+  /**
+   * Returns whether the replica on {@code nodeId} is in neither the source nor the target of a
+   * move.
+   */
+  public boolean isTemporaryReplica(int nodeId) {
+    return move != null && !move.source().contains(nodeId) && !move.target().contains(nodeId);
+  }
+
   /** Returns whether an accepted loss has given votes to replicas that may lack commits. */
   public boolean isRecoveringFromLoss() {
     return successorId == GREATEST_LOG;
@@ -151,6 +159,11 @@ public record ShardInfo(
             Stream.of(source, isr, target).flatMap(List::stream).distinct().toList(),
             new ReplicaMove(source, target))
         .completeMoveIfDue();
+  }
+
+  /** Returns this shard without the temporary replicas that have left the ISR. */
+  public ShardInfo withoutUnusedReplicas() {
+    return move == null ? this : withTarget(move.target());
   }
 
   /** A move is complete when the ISR holds every joining replica and no leaving one. */

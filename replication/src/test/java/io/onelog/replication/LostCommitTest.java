@@ -3,16 +3,19 @@ package io.onelog.replication;
 import static io.onelog.replication.TestCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.metadata.testing.SimulatedMetadataCluster;
 import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
 import io.onelog.testkit.ExpectedFailure;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -24,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostCommitTest {
   private static final Duration SETTLE_DURATION = Duration.ofSeconds(3);
   private static final int SPARE_NODE_ID = 6;
+  private static final List<Integer> TARGET_NODE_IDS = List.of(6, 7, 8);
 
   private final TestCluster cluster = new TestCluster(Options.DEFAULT.withSeparateController());
   private final int holderId = cluster.getLeaderId();
@@ -170,40 +174,131 @@ class LostCommitTest {
     assertThat(listDivergedNodeIds()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void shouldNotElectEmptyReplicaAfterControllerHasLostMove(int absentTargetCount) {
+    List<Integer> sourceIds = cluster.getShard().replicas();
+    List<Integer> absentIds = TARGET_NODE_IDS.subList(0, absentTargetCount);
+    startTargetNodes();
+
+    rollBackController(this::moveShardToTargetNodes, absentIds);
+
+    assertThat(cluster.getShard().hasLeader()).isEqualTo(absentTargetCount < 2);
+    absentIds.forEach(cluster.getCluster()::startNode);
+    assertThat(cluster.waitForWritableLeader().getEndOffset()).isEqualTo(10);
+    cluster.runUntil(() -> cluster.getShard().replicas().equals(sourceIds));
+    cluster.runFor(SETTLE_DURATION.multipliedBy(3));
+
+    cluster.verifyConvergence();
+    assertThat(listDivergedNodeIds()).isEmpty();
+    for (int nodeId : TARGET_NODE_IDS) {
+      assertThat(cluster.getNode(nodeId).store().getShardIds()).doesNotContain(SHARD);
+    }
+  }
+
   @Test
-  void shouldNotElectEmptyReplicaAfterControllerHasLostMove() {
+  void shouldRemoveTemporaryReplicasWhileAssignedReplicaIsAbsent() {
+    List<Integer> replicaIds = cluster.getShard().replicas();
+    startTargetNodes();
+
+    rollBackController(() -> {}, List.of(laggingId));
+
+    assertThat(cluster.waitForWritableLeader().getEndOffset()).isEqualTo(10);
+    assertThat(cluster.getShard().replicas()).isEqualTo(replicaIds);
+  }
+
+  @Test
+  void shouldKeepLogsOfStreamWhoseCreationIsLost() {
+    List<ShardId> shardIds = new ArrayList<>();
+    startTargetNodes();
+    rollBackController(
+        () -> {
+          CommandResult result =
+              executeCommand(
+                  new Command.CreateStream(
+                      "lost",
+                      1,
+                      StreamConfig.createDefault("lost"),
+                      false,
+                      List.of(TARGET_NODE_IDS)));
+          shardIds.add(new ShardId((int) result.value(), 0));
+        },
+        List.of());
+
+    assertThat(cluster.getShard().leaderEpoch()).isGreaterThan(ShardInfo.LOSS_EPOCH_STEP);
+    for (int nodeId : TARGET_NODE_IDS) {
+      assertThat(cluster.getNode(nodeId).store().getShardIds()).isEqualTo(shardIds);
+      assertThat(cluster.getNode(nodeId).store().openLog(shardIds.getFirst()).getLastIndex())
+          .isPositive();
+    }
+  }
+
+  @Test
+  void shouldNotElectEmptyReplicaAfterControllerHasLostTargetNodes() {
+    rollBackController(
+        () -> {
+          startTargetNodes();
+          moveShardToTargetNodes();
+          cluster.getHistory(SHARD).acceptLoss();
+        },
+        List.of());
+
+    for (int nodeId : TARGET_NODE_IDS) {
+      assertThat(cluster.getNode(nodeId).store().openLog(SHARD).getEndOffset()).isEqualTo(10);
+    }
+    Replica leader = cluster.getCluster().findLeader(SHARD);
+    ExpectedFailure.expectFailure(
+        "lost-move-to-added-nodes",
+        () -> assertThat(leader == null || leader.getEndOffset() == 10).isTrue());
+  }
+
+  private void startTargetNodes() {
+    executeCommand(new Command.SetBalancing(false));
+    TARGET_NODE_IDS.forEach(cluster.getCluster()::startNode);
+    cluster.runFor(SETTLE_DURATION);
+  }
+
+  private void moveShardToTargetNodes() {
+    executeCommand(new Command.MoveShard(SHARD, TARGET_NODE_IDS));
+    cluster.runUntil(() -> cluster.getShard().replicas().equals(TARGET_NODE_IDS));
+    cluster.runFor(SETTLE_DURATION);
+  }
+
+  /**
+   * Restarts all nodes but {@code absentIds}, with the voters' disks from before {@code change}.
+   */
+  private void rollBackController(Runnable change, List<Integer> absentIds) {
     SimulatedMetadataCluster metadata = cluster.getCluster().getMetadataCluster();
     List<Integer> voterIds = metadata.getLatestMetadata().getMembership().voters().voterIds();
-    List<Integer> sourceIds = cluster.getShard().replicas();
-    List<Integer> targetIds = List.of(6, 7, 8);
-    metadata.executeCommand(holderId, new Command.SetBalancing(false));
-    targetIds.forEach(cluster.getCluster()::startNode);
+    List<Integer> storageIds = new ArrayList<>(cluster.getShard().replicas());
+    storageIds.addAll(TARGET_NODE_IDS);
     cluster.writeBatches(1);
     cluster.runFor(SETTLE_DURATION);
     List<SimulatedDisk.Image> copies =
         voterIds.stream().map(id -> cluster.getHost(id).getDisk().copyImage()).toList();
     int entryCount = metadata.getConsensus().getEntryCount();
-    metadata.executeCommand(holderId, new Command.MoveShard(SHARD, targetIds));
-    cluster.runUntil(() -> cluster.getShard().replicas().equals(targetIds));
+    change.run();
     cluster.runFor(SETTLE_DURATION);
-    List.of(voterIds, sourceIds, targetIds).forEach(ids -> ids.forEach(cluster::crashNode));
+    List.of(voterIds, storageIds).forEach(ids -> ids.forEach(cluster::crashNode));
     metadata.getConsensus().rollBackLogs(entryCount);
-    cluster.getHistory(SHARD).acceptLoss();
     for (int nodeId : voterIds) {
       cluster.getHost(nodeId).getDisk().restoreImage(copies.get(voterIds.indexOf(nodeId)));
       metadata.startNode(ClusterMetadataBuilder.createDescriptor(nodeId, NodeRole.CONTROLLER));
     }
-    List.of(sourceIds, targetIds).forEach(ids -> ids.forEach(cluster.getCluster()::startNode));
+    storageIds.removeAll(absentIds);
+    storageIds.forEach(cluster.getCluster()::startNode);
     cluster.runFor(SETTLE_DURATION);
 
     metadata.getNode(voterIds.getFirst()).getClient().stopWaitingFor(voterIds);
     cluster.runUntil(() -> metadata.getNode(holderId).getClient().isControllerReachable());
     cluster.runFor(SETTLE_DURATION.multipliedBy(3));
+  }
 
-    Replica leader = cluster.getCluster().findLeader(SHARD);
-    ExpectedFailure.expectFailure(
-        "lost-move-elects-empty-replica",
-        () -> assertThat(leader == null || leader.getEndOffset() == 10).isTrue());
+  private CommandResult executeCommand(Command command) {
+    CommandResult result =
+        cluster.getCluster().getMetadataCluster().executeCommand(holderId, command);
+    assertThat(result.isOk()).isTrue();
+    return result;
   }
 
   private List<Integer> listDivergedNodeIds() {

@@ -49,8 +49,8 @@ public record DiskIdentity(
    * @param isStopPlanned whether the process was stopping gracefully
    * @param isDiverged whether the cluster has abandoned the history in this directory
    * @param walId the write-ahead log to which {@code walPosition} belongs, or 0
-   * @param isLossAccepted whether this voter continues after an accepted loss, and has not heard a
-   *     leader since
+   * @param isLossAccepted whether this node continues after an accepted loss or a restore of the
+   *     voters, and has not heard a leader since
    */
   public record Evidence(
       long minVouchingGeneration,

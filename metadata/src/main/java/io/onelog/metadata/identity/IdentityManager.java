@@ -422,6 +422,7 @@ public final class IdentityManager {
           keepsVote
               && voterTracker.getVoters().contains(node.id())
               && verifier.isVoterLossAccepted();
+      isLossAccepted |= verifier.isControllerRolledBack();
       finishVerification(
           keepsVote ? DiskState.VERIFIED : DiskState.REPLACED, verified, verificationCallback);
     }

@@ -123,6 +123,13 @@ final class IdentityVerifier {
     return getVoters().getNodeIds().stream().anyMatch(acceptedLossNodeIds::contains);
   }
 
+  /**
+   * Returns whether most voters run on older copies. Copies from one stop do not refute each other.
+   */
+  boolean isControllerRolledBack() {
+    return isMajority(createRule()::isRolledBack);
+  }
+
   /** Returns whether this node has registered before, and a majority of the voters denies that. */
   boolean isRegistrationLost() {
     return isMajority(createRule()::deniesRegistration);

@@ -122,6 +122,18 @@ record VouchingRule(
             < stored.evidence().witnessedVersions().getOrDefault(nodeId, NO_VERSION).generation();
   }
 
+  /** Returns whether {@code nodeId} runs on an older copy than this node has witnessed. */
+  boolean isRolledBack(int nodeId) {
+    IdentityResponse witness = witnesses.get(nodeId);
+    return witness != null
+        && witness
+            .disks()
+            .versions()
+            .getOrDefault(nodeId, NO_VERSION)
+            .isRolledBackFrom(
+                stored.evidence().witnessedVersions().getOrDefault(nodeId, NO_VERSION));
+  }
+
   boolean deniesRegistration(int nodeId) {
     IdentityResponse witness = witnesses.get(nodeId);
     return witness != null && witness.isNodeUnknown() && stored.hasRegistered();

@@ -2,6 +2,7 @@ package io.onelog.metadata.protocol;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A point in the history of one node's data directory. Identity files store this record.
@@ -53,11 +54,24 @@ public record DiskVersion(long voterId, long generation, List<Run> runs) {
         && (hasRunBranchingFrom(other) || other.hasRunBranchingFrom(this));
   }
 
+  /**
+   * Returns whether a run of this version has continued from a copy that is older than {@code
+   * other}.
+   */
+  public boolean isRolledBackFrom(DiskVersion other) {
+    return findBranchingRun(other) != null;
+  }
+
   private Stream<Run> streamLatestRuns(int maxCount) {
     return runs.stream().skip(Math.max(0, runs.size() - maxCount));
   }
 
   private boolean hasRunBranchingFrom(DiskVersion other) {
+    Run run = findBranchingRun(other);
+    return run != null && !run.isConfirmed();
+  }
+
+  private @Nullable Run findBranchingRun(DiskVersion other) {
     // The other version may have dropped the runs that precede its oldest one.
     long oldestGeneration = other.runs.isEmpty() ? 0 : other.runs.getFirst().baseGeneration();
     for (Run run : runs) {
@@ -65,9 +79,9 @@ public record DiskVersion(long voterId, long generation, List<Run> runs) {
           && run.baseGeneration() >= oldestGeneration
           && run.baseGeneration() < other.generation
           && !other.runs.contains(run)) {
-        return !run.isConfirmed();
+        return run;
       }
     }
-    return false;
+    return null;
   }
 }

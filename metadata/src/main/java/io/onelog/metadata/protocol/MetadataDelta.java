@@ -9,6 +9,7 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamDeletion;
+import io.onelog.metadata.StreamIdRange;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.access.AccessControl;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param streams the new streams, and those whose settings or shard count changed
  * @param shards the changed shards of the other streams
  * @param recentDeletions null if they did not change
+ * @param skippedStreamIds all those of the target
  */
 public record MetadataDelta(
     long version,
@@ -40,7 +42,8 @@ public record MetadataDelta(
     List<StreamInfo> streams,
     Map<ShardId, ShardInfo> shards,
     List<Integer> deletedStreamIds,
-    @AddedIn(formatVersion = 5) @Nullable List<StreamDeletion> recentDeletions) {
+    @AddedIn(formatVersion = 5) @Nullable List<StreamDeletion> recentDeletions,
+    @AddedIn(formatVersion = 5) List<StreamIdRange> skippedStreamIds) {
 
   /** Returns the delta that turns {@code base} into {@code target}. */
   public static MetadataDelta between(ClusterMetadata base, ClusterMetadata target) {
@@ -78,7 +81,8 @@ public record MetadataDelta(
         base.getStreams().stream().map(StreamInfo::id).filter(target::isStreamDeleted).toList(),
         target.getRecentDeletions().equals(base.getRecentDeletions())
             ? null
-            : target.getRecentDeletions());
+            : target.getRecentDeletions(),
+        target.getSkippedStreamIds());
   }
 
   public MetadataDelta withStreams(List<StreamInfo> newStreams) {
@@ -93,7 +97,8 @@ public record MetadataDelta(
         newStreams,
         shards,
         deletedStreamIds,
-        recentDeletions);
+        recentDeletions,
+        skippedStreamIds);
   }
 
   /** Returns the target image, with {@code controllerId} as its controller. */
@@ -129,6 +134,7 @@ public record MetadataDelta(
         newMembership,
         newNodes.values(),
         newStreams.values(),
-        recentDeletions == null ? base.getRecentDeletions() : recentDeletions);
+        recentDeletions == null ? base.getRecentDeletions() : recentDeletions,
+        skippedStreamIds);
   }
 }

@@ -15,6 +15,7 @@ import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamDeletion;
+import io.onelog.metadata.StreamIdRange;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.VoterSet;
@@ -69,6 +70,7 @@ final class ControllerState {
   private ClusterMembership membership = ClusterMembership.EMPTY;
   private int nextStreamId;
   private List<StreamDeletion> recentDeletions = List.of();
+  private List<StreamIdRange> skippedStreamIds = List.of();
   private AccessControl accessControl = AccessControl.INITIAL;
   private long metadataVersion;
   private long brokersVersion;
@@ -99,7 +101,8 @@ final class ControllerState {
       @AddedIn(formatVersion = 4) long activityTimeMs,
       @AddedIn(formatVersion = 4) byte[] deletedStreamNames,
       @AddedIn(formatVersion = 5) long retiredIncarnation,
-      @AddedIn(formatVersion = 5) List<StreamDeletion> recentDeletions) {}
+      @AddedIn(formatVersion = 5) List<StreamDeletion> recentDeletions,
+      @AddedIn(formatVersion = 5) List<StreamIdRange> skippedStreamIds) {}
 
   static ControllerState decodeSnapshot(byte[] bytes) {
     Snapshot snapshot = SNAPSHOT_CODEC.decode(bytes);
@@ -122,6 +125,7 @@ final class ControllerState {
     state.retiredProducerIdLimit = snapshot.retiredProducerIdLimit();
     state.retiredIncarnation = snapshot.retiredIncarnation();
     state.recentDeletions = snapshot.recentDeletions();
+    state.skippedStreamIds = snapshot.skippedStreamIds();
     state.accessControl = snapshot.accessControl();
     state.membership = snapshot.membership();
     return state;
@@ -150,7 +154,8 @@ final class ControllerState {
             activityTimeMs,
             deletedStreamNames.toByteArray(),
             retiredIncarnation,
-            recentDeletions);
+            recentDeletions,
+            skippedStreamIds);
     return () -> SNAPSHOT_CODEC.encode(snapshot);
   }
 
@@ -223,7 +228,9 @@ final class ControllerState {
 
   /** The skipped ids count as those of deleted streams. */
   void skipStreamIds(int count) {
-    nextStreamId += count;
+    StreamIdRange range = new StreamIdRange(nextStreamId, nextStreamId + count);
+    skippedStreamIds = Stream.concat(skippedStreamIds.stream(), Stream.of(range)).toList();
+    nextStreamId = range.endId();
     invalidateMetadata();
   }
 
@@ -342,7 +349,8 @@ final class ControllerState {
         membership,
         nodes.values(),
         includedStreams,
-        recentDeletions);
+        recentDeletions,
+        skippedStreamIds);
   }
 
   private void invalidateMetadata() {

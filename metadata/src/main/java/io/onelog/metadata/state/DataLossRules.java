@@ -6,6 +6,7 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import java.util.List;
@@ -69,15 +70,29 @@ public final class DataLossRules {
                 .reduce(state.retiredIncarnation, Math::max)
             + count;
     state.skipStreamIds(count);
+    List<Integer> storageIds =
+        metadata.getNodes().stream()
+            .filter(node -> node.hasRole(NodeRole.STORAGE))
+            .map(NodeInfo::id)
+            .toList();
     for (StreamInfo stream : metadata.getStreams()) {
       state.putStream(
           stream.withShards(
               stream.shards().stream()
                   .map(shard -> shard.withSkippedEpochs(SKIPPED_EPOCH_COUNT))
+                  .map(shard -> extendIsr(shard, storageIds))
                   .toList()));
     }
     // A lost entry may have added a shard, whose logs remain.
     state.retiredLeaderEpoch += SKIPPED_EPOCH_COUNT;
+  }
+
+  /**
+   * Lost entries may have changed the ISR or moved the shard, so a commit quorum may be on any of
+   * {@code storageIds}. The elected leader then moves the shard back to its assigned replicas.
+   */
+  private static ShardInfo extendIsr(ShardInfo shard, List<Integer> storageIds) {
+    return shard.withIsr(storageIds, shard.damaged()).withTarget(shard.getTargetReplicas());
   }
 
   static CommandResult acceptDataLossV1(ControllerState state, List<Integer> lostIds) {

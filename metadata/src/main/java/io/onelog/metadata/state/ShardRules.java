@@ -97,7 +97,9 @@ final class ShardRules {
             shard.damaged().stream()
                 .filter(id -> isr.contains(id) && !change.repaired().contains(id))
                 .toList();
-        state.putShard(change.shardId(), shard.withIsr(isr, damaged));
+        ShardInfo changed = shard.withIsr(isr, damaged);
+        state.putShard(
+            change.shardId(), state.rulesVersion >= 5 ? changed.withoutUnusedReplicas() : changed);
       } else {
         refusedCount++;
       }

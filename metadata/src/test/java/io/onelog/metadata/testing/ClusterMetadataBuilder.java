@@ -162,6 +162,7 @@ public final class ClusterMetadataBuilder {
         membership,
         nodes.values(),
         streams.values(),
+        List.of(),
         List.of());
   }
 }

@@ -183,8 +183,17 @@ final class InSyncSet {
     }
     if (isTargetInSync(desired)) {
       desired.removeIf(link -> !shard.getTargetReplicas().contains(link.getNodeId()));
+    } else if (hasQuorumWithoutTemporaryReplicas(desired)) {
+      desired.removeIf(link -> shard.isTemporaryReplica(link.getNodeId()));
     }
     return desired;
+  }
+
+  private boolean hasQuorumWithoutTemporaryReplicas(List<FollowerLink> followers) {
+    return followers.stream()
+            .filter(link -> link.isCaughtUp() && !shard.isTemporaryReplica(link.getNodeId()))
+            .count()
+        >= getQuorumSize() - 1;
   }
 
   /**

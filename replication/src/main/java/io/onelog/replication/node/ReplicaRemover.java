@@ -15,6 +15,8 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the logs of shards that have moved away from this node.
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * lacks the replica, any later addition voids what leaders know of it, and the log may go.
  */
 final class ReplicaRemover {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRemover.class);
+
   private final ReplicationContext context;
   private final ReplicaTable replicas;
 
@@ -34,6 +38,7 @@ final class ReplicaRemover {
   /** Suspended logs that have passed the barrier, but may hold commits that the shard has lost. */
   private final SortedSet<ShardId> uncheckedShardIds = new TreeSet<>();
 
+  private final SortedSet<ShardId> orphanedShardIds = new TreeSet<>();
   private boolean isBarrierPending;
 
   ReplicaRemover(ReplicationContext context, ReplicaTable replicas) {
@@ -73,6 +78,16 @@ final class ReplicaRemover {
     }
     uncheckedShardIds.remove(shardId);
     context.getStore().deleteLog(shardId);
+  }
+
+  /** Warns once per boot that the log of {@code shardId} belongs to no stream and is kept. */
+  void reportOrphanedLog(ShardId shardId) {
+    if (orphanedShardIds.add(shardId)) {
+      LOGGER.warn(
+          "Keeping shardId={} with sizeBytes={}, whose stream's creation the controller has lost. Save its records with `onelog log export`; an empty data directory frees the space",
+          shardId,
+          context.getStore().openLog(shardId).getSizeBytes());
+    }
   }
 
   /** Asks the leaders for the last entry of each log that may hold lost commits. */

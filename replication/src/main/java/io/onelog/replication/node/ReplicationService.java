@@ -226,7 +226,9 @@ public final class ReplicationService implements ReadableReplicas {
   private void removeObsoleteReplicas(ClusterMetadata metadata) {
     for (ShardId shardId : context.getStore().getShardIds()) {
       ShardInfo shard = metadata.getShard(shardId);
-      if (metadata.isStreamDeleted(shardId.streamId())) {
+      if (metadata.isStreamIdSkipped(shardId.streamId())) {
+        remover.reportOrphanedLog(shardId);
+      } else if (metadata.isStreamDeleted(shardId.streamId())) {
         remover.deleteReplica(shardId);
       } else if (shard != null && !shard.replicas().contains(context.getNodeId())) {
         remover.suspendReplica(shardId, shard, appliedImage.getShard(shardId));

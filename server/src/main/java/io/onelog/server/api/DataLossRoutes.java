@@ -167,7 +167,8 @@ final class DataLossRoutes {
           "in each shard with a damaged replica, the records that only nodes "
               + lostIds
               + " still hold");
-      losses.add("the records of each stream whose creation no running voter holds, on every node");
+      losses.add(
+          "each stream whose creation no running voter holds; its nodes keep the records for `onelog log export`");
       pendingWork.add("the controller has no leader");
     }
     for (NodeInfo node : metadata.getNodes()) {
