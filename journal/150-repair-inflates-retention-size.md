@@ -11,5 +11,4 @@ had the same estimate, and now uses the file's span index if that is in memory.
 
 **Test.** `DiskLogStoreTest.shouldKeepSizeThroughRepairsOfEntriesOfMixedSizes` and `shouldNotCountLargeEntriesThatWereTruncated`.
 
-**Cost and limits.** A truncation's size is still an estimate by entry counts within one span, or within the segment if its spans have left
-the memory. Sizes that an earlier release has inflated stay until their segments are deleted.
+**Limits.** Truncations have [their own fix](541-truncation-inflates-size.md). Sizes that an earlier release has inflated stay until their segments are deleted.

@@ -11,7 +11,6 @@
 | `equal-qos2-message-after-restart-dropped` | The packet equals a resend without DUP (143). | `ExactlyOncePublishTest` |
 | `late-close-executes-deletion` | The request equals that of a waiting client (197). | `AbandonedRequestTest` |
 | `sent-command-applies-after-timeout` | The controller does not know a command's deadline (198). | `CommandSubmissionTest` |
-| `truncation-inflates-retention-size` | The size is estimated by entry counts (150). | `DiskLogStoreTest` |
 | `kafkajs-idempotent-retry-duplicated` | KafkaJS retries under a new sequence (78). The test replays its requests. | `IdempotentProduceTest` |
 | `late-retry-gets-no-offset` | No batch is pinned once the producer table is a quarter full (155). | `IdempotentProduceTest` |
 | `zero-produce-timeout-always-expires` | `timeout_ms` applies with `acks=1` too. | `ProduceHandlerTest` |

@@ -127,6 +127,10 @@ final class DiskShardLog implements ShardLog {
         endOffset,
         getShardId());
     applyChange(new TruncateAfter(index, endOffset));
+    if (index >= getFirstIndex()) {
+      // The read loads the index of the cut segment, which gives its size.
+      readByIndex(index, 1, IoClass.HISTORICAL, new DiscardingCallback());
+    }
   }
 
   @Override
@@ -281,5 +285,16 @@ final class DiskShardLog implements ShardLog {
     return index == segment.firstIndex()
         ? offset == segment.baseOffset()
         : offset >= segment.baseOffset() && offset <= segment.endOffset();
+  }
+
+  private static final class DiscardingCallback implements ReadCallback {
+    @Override
+    public void onEntries(ByteBuffer entries) {}
+
+    @Override
+    public void onNotFound() {}
+
+    @Override
+    public void onDamaged(long firstIndex, long lastIndex) {}
   }
 }

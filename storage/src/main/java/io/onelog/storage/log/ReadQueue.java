@@ -93,6 +93,9 @@ final class ReadQueue {
         index -> {
           // The request goes on at once, before another one can unload its index.
           files.installIndex(file, index, lastEvictedIndex);
+          if (request.getLog().getRevision() == revision) {
+            request.getLog().getSegments().refineSize(segment);
+          }
           serve(request, reader);
         },
         cause -> {

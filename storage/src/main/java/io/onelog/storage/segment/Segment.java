@@ -1,6 +1,8 @@
 package io.onelog.storage.segment;
 
+import io.onelog.storage.Entry;
 import io.onelog.storage.SegmentSummary;
+import org.jspecify.annotations.Nullable;
 
 /** A range of a log's entries, all of which one file holds. The file may hold others too. */
 public final class Segment {
@@ -11,6 +13,7 @@ public final class Segment {
   private long endOffset;
   private long maxTimestamp;
   private long sizeBytes;
+  private boolean isSizeLowerBound;
 
   Segment(SegmentFile file, SegmentSummary summary) {
     this.file = file;
@@ -73,11 +76,34 @@ public final class Segment {
   }
 
   private SegmentSummary summarizePart(long first, long last, long base, long end) {
-    SpanIndex spans = file.getLiveIndex();
-    double share =
-        spans == null
-            ? (double) (last - first + 1) / (lastIndex - firstIndex + 1)
-            : spans.estimateBytes(first, last) / spans.estimateBytes(firstIndex, lastIndex);
-    return new SegmentSummary(first, last, base, end, maxTimestamp, (long) (sizeBytes * share));
+    return new SegmentSummary(first, last, base, end, maxTimestamp, 0);
+  }
+
+  /**
+   * Replaces the size with a lower bound, so that retention never deletes early. Returns the
+   * change.
+   */
+  long resetSize() {
+    long previousBytes = sizeBytes;
+    isSizeLowerBound = true;
+    sizeBytes = (lastIndex - firstIndex + 1) * Entry.HEADER_BYTES;
+    refineSize();
+    return sizeBytes - previousBytes;
+  }
+
+  /** Raises a lower bound by the spans that are in memory, and returns the change. */
+  long refineSize() {
+    long previousBytes = sizeBytes;
+    if (isSizeLowerBound) {
+      raiseSize(file.getLiveIndex());
+      raiseSize(file.getLoadedIndex());
+    }
+    return sizeBytes - previousBytes;
+  }
+
+  private void raiseSize(@Nullable SpanIndex spans) {
+    if (spans != null) {
+      sizeBytes = Math.max(sizeBytes, spans.computeMinBytes(firstIndex, lastIndex));
+    }
   }
 }

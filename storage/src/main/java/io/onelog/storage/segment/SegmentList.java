@@ -157,19 +157,41 @@ public final class SegmentList {
       Segment segment = segments.remove(slot);
       lastSegment = null;
       sizeBytes -= segment.getSizeBytes();
+      if (!isRepair && segment.getSizeBytes() == 0) {
+        resetRepairedPartsBefore(slot);
+      }
+      int firstPartSlot = slot;
       if (segment.getFirstIndex() < removed.firstIndex()) {
         SegmentSummary before = segment.summarizeBefore(removed.firstIndex(), removed.baseOffset());
+        insert(slot++, segment.getFile(), before.withSizeBytes(segment.getSizeBytes()));
+      }
+      if (segment.getLastIndex() > removed.lastIndex()) {
         insert(
             slot++,
             segment.getFile(),
-            isRepair ? before.withSizeBytes(segment.getSizeBytes()) : before);
+            segment.summarizeAfter(removed.lastIndex(), removed.endOffset()));
       }
-      if (segment.getLastIndex() > removed.lastIndex()) {
-        SegmentSummary after = segment.summarizeAfter(removed.lastIndex(), removed.endOffset());
-        insert(slot++, segment.getFile(), isRepair ? after.withSizeBytes(0) : after);
+      if (!isRepair) {
+        segments.subList(firstPartSlot, slot).forEach(part -> sizeBytes += part.resetSize());
       }
       files.releaseWhenDurable(segment.getFile());
     }
+  }
+
+  /** Resets the parts of a repaired segment, whose first part counts the one at {@code endSlot}. */
+  private void resetRepairedPartsBefore(int endSlot) {
+    boolean isFirstPart = false;
+    for (int slot = endSlot - 1; slot >= 0 && !isFirstPart; slot--) {
+      isFirstPart = segments.get(slot).getSizeBytes() > 0;
+      sizeBytes += segments.get(slot).resetSize();
+    }
+  }
+
+  /**
+   * Corrects the size of {@code segment}, if it was cut, after its file's index has been loaded.
+   */
+  public void refineSize(Segment segment) {
+    sizeBytes += segment.refineSize();
   }
 
   public void removeAll() {

@@ -113,17 +113,17 @@ public final class SpanIndex {
     spanCount -= count - 1;
   }
 
-  /** Returns the length of the given entries, taking those of one span as equal in length. */
-  double estimateBytes(long firstIndex, long lastIndex) {
-    double sizeBytes = 0;
+  /** Returns a lower bound of the length of the given entries, which is exact for whole spans. */
+  long computeMinBytes(long firstIndex, long lastIndex) {
+    long sizeBytes = 0;
+    long unmeasuredCount = lastIndex - firstIndex + 1;
     for (int span = 0; span < spanCount; span++) {
-      long includedCount =
-          Math.min(lastIndex, getLastIndex(span)) - Math.max(firstIndex, getFirstIndex(span)) + 1;
-      double share =
-          (double) Math.max(0, includedCount) / (getLastIndex(span) - getFirstIndex(span) + 1);
-      sizeBytes += share * (getEnd(span) - getStart(span));
+      if (getFirstIndex(span) >= firstIndex && getLastIndex(span) <= lastIndex) {
+        sizeBytes += getEnd(span) - getStart(span);
+        unmeasuredCount -= getLastIndex(span) - getFirstIndex(span) + 1;
+      }
     }
-    return sizeBytes;
+    return sizeBytes + unmeasuredCount * Entry.HEADER_BYTES;
   }
 
   long getMemoryBytes() {

@@ -2,7 +2,6 @@ package io.onelog.storage.log;
 
 import static io.onelog.storage.TestCallbacks.adaptRead;
 import static io.onelog.storage.TestCallbacks.adaptWrite;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.within;
@@ -384,12 +383,39 @@ class DiskLogStoreTest {
 
     log.truncateAfter(200, 200);
 
-    long sizeBytes = log.getSizeBytes();
-    expectFailure(
-        "truncation-inflates-retention-size",
-        () ->
-            assertThat(sizeBytes)
-                .isCloseTo(expectedBytes, within((long) StorageConfig.SMALL.indexIntervalBytes())));
+    assertThat(log.getSizeBytes()).isLessThanOrEqualTo(expectedBytes);
+    assertThat(log.getSizeBytes())
+        .isCloseTo(expectedBytes, within((long) StorageConfig.SMALL.indexIntervalBytes()));
+  }
+
+  @Test
+  void shouldCountLargeEntriesBeforeTruncationOnceIndexIsLoaded() {
+    appendDurably(20);
+    long expectedBytes = log.getSizeBytes();
+    long endOffset = log.getEndOffset();
+    appendDurably(MANY_ENTRIES);
+    restart();
+
+    log.truncateAfter(20, endOffset);
+    fixture.runUntilIdle();
+
+    assertThat(log.getSizeBytes())
+        .isBetween(expectedBytes - StorageConfig.SMALL.indexIntervalBytes(), expectedBytes);
+  }
+
+  @Test
+  void shouldNotCountTruncatedEntriesOfRepairedSegment() {
+    appendDurably(5);
+    long expectedBytes = log.getSizeBytes();
+    long endOffset = log.getEndOffset();
+    appendDurably(10);
+    assertThat(
+            fixture.<Boolean>awaitResult(done -> log.repair(encodeEntries(3, 1), adaptWrite(done))))
+        .isTrue();
+
+    log.truncateAfter(5, endOffset);
+
+    assertThat(log.getSizeBytes()).isBetween(1L, expectedBytes);
   }
 
   private void appendEntries(int count) {
