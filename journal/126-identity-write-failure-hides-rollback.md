@@ -6,7 +6,8 @@
 
 **Fix.** Five failures in a row, about 0.5 s, stop the node, as a failed log store does. A write that blocks must not stop it, because shared
 storage can stall all nodes at once. The node then announces that it is stalled, and a witness does not vouch for that generation.
-A witness that restarts forgets this.
+A witness at first forgot this when it restarted, and now stores it in its identity file
+(`DiskIdentityTest.shouldRememberBlockedIdentityWriteAfterWitnessRestart`, which was an expected failure).
 
 **Tests.** `DiskIdentityTest.shouldStopNodeWhoseIdentityWritesKeepFailing` and `shouldNotVouchForNodeThatRanOnWhileItsIdentityWriteBlocked`
 fail without the fix.

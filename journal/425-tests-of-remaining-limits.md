@@ -5,7 +5,6 @@
 | Bug | Cause | Test |
 |---|---|---|
 | `stale-voter-list-trusted` | An intact but older `raft-meta.conf` is used once the log is purged (journal 136). | `VoterMembershipTest` |
-| `restarted-witness-vouches-for-stalled-disk` | A witness keeps a stalled generation only in memory (126). | `DiskIdentityTest` |
 | `stale-metadata-misroutes-will` | `WillPublisher` resolves the stream by its own node's image. | `StaleWillRoutingTest` |
 | `stale-metadata-discards-will` | It also authorizes by that image. | `AccessTest` in `session` |
 | `equal-qos2-message-after-restart-dropped` | The packet equals a resend without DUP (143). | `ExactlyOncePublishTest` |

@@ -51,6 +51,8 @@ public record DiskIdentity(
    * @param walId the write-ahead log to which {@code walPosition} belongs, or 0
    * @param isLossAccepted whether this node continues after an accepted loss or a restore of the
    *     voters, and has not heard a leader since
+   * @param stalledGenerations the last generation at which each other node was heard to run on
+   *     without writing its identity
    */
   public record Evidence(
       long minVouchingGeneration,
@@ -61,7 +63,8 @@ public record DiskIdentity(
       boolean isStopPlanned,
       boolean isDiverged,
       @AddedIn(formatVersion = 4) long walId,
-      @AddedIn(formatVersion = 4) boolean isLossAccepted) {}
+      @AddedIn(formatVersion = 4) boolean isLossAccepted,
+      @AddedIn(formatVersion = 4) Map<Integer, Long> stalledGenerations) {}
 
   static DiskIdentity createEmpty(int nodeId, RandomGenerator random) {
     return new DiskIdentity(
@@ -71,7 +74,7 @@ public record DiskIdentity(
         createId(random),
         new DiskVersion(createId(random), 0, List.of()),
         0,
-        new Evidence(0, 0, Map.of(), VoterSet.EMPTY, Map.of(), false, false, 0, false));
+        new Evidence(0, 0, Map.of(), VoterSet.EMPTY, Map.of(), false, false, 0, false, Map.of()));
   }
 
   /** Returns a positive random id. */
@@ -128,7 +131,8 @@ public record DiskIdentity(
             evidence.isStopPlanned(),
             evidence.isDiverged(),
             evidence.walId(),
-            evidence.isLossAccepted());
+            evidence.isLossAccepted(),
+            evidence.stalledGenerations());
     return new DiskIdentity(
         nodeId, clusterId, founders, diskId, version, consensusIndex, newEvidence);
   }

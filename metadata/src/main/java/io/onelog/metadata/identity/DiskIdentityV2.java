@@ -46,6 +46,7 @@ record DiskIdentityV2(
             false,
             false,
             0,
-            false));
+            false,
+            Map.of()));
   }
 }

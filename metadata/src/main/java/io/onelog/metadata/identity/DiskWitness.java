@@ -34,7 +34,7 @@ final class DiskWitness {
   private final Set<Integer> excludedNodeIds = new TreeSet<>();
 
   /** The last generation at which each node was heard to run on without writing its identity. */
-  private final Map<Integer, Long> stalledGenerations = new TreeMap<>();
+  private final Map<Integer, Long> stalledGenerations;
 
   /** This node's generation as each other node last announced it. */
   private final Map<Integer, Long> echoedGenerations = new TreeMap<>();
@@ -51,6 +51,7 @@ final class DiskWitness {
     this.durableIdentity = durableIdentity;
     this.versions = new TreeMap<>(durableIdentity.get().evidence().witnessedVersions());
     this.versions.remove(durableIdentity.get().nodeId());
+    this.stalledGenerations = new TreeMap<>(durableIdentity.get().evidence().stalledGenerations());
     this.bootGeneration = durableIdentity.get().generation();
     this.lastActiveNanos = loop.getMonotonicNanos();
     loop.schedulePeriodic(config.heartbeatInterval(), this::detectOwnPause);
@@ -59,6 +60,10 @@ final class DiskWitness {
   /** Returns a new map with the latest version of each other node. */
   Map<Integer, DiskVersion> copyVersions() {
     return new TreeMap<>(versions);
+  }
+
+  Map<Integer, Long> copyStalledGenerations() {
+    return new TreeMap<>(stalledGenerations);
   }
 
   /** Records that the unverified node {@code senderId} is running. */

@@ -456,7 +456,8 @@ public final class IdentityManager {
                 isStopPlanned,
                 isDiverged(),
                 walId,
-                isLossAccepted));
+                isLossAccepted,
+                witness.copyStalledGenerations()));
   }
 
   private boolean isEveryNodeAlive() {

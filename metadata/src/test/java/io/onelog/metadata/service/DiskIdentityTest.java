@@ -1,6 +1,5 @@
 package io.onelog.metadata.service;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -278,9 +277,7 @@ class DiskIdentityTest extends ClusterTestBase {
     simulator.runFor(TIMEOUT);
 
     var awaitedNodeIds = cluster.getNode(1).getClient().getDiskStatus().awaitedNodeIds();
-    expectFailure(
-        "restarted-witness-vouches-for-stalled-disk",
-        () -> assertThat(awaitedNodeIds).containsEntry(1, List.of(0)));
+    assertThat(awaitedNodeIds).containsEntry(1, List.of(0));
   }
 
   @Test
