@@ -4,6 +4,6 @@
 
 **Cause.** Ratis only logs an invalid configuration file. Once the log was purged, the voter fell back on the three founders.
 
-**Fix.** A voter with entries but no stored configuration counts as damaged. An intact but older file, as after a failed write, is not detected.
+**Fix.** A voter with entries but no stored configuration counts as damaged. An intact but older file, as after a failed write, is [repaired from a backup](542-stale-voter-list.md).
 
 **Test.** `VoterRecoveryTest.shouldNotFallBackOnFoundersIfStoredConfigurationIsDamaged` fails without the fix.

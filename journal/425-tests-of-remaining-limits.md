@@ -4,7 +4,6 @@
 
 | Bug | Cause | Test |
 |---|---|---|
-| `stale-voter-list-trusted` | An intact but older `raft-meta.conf` is used once the log is purged (journal 136). | `VoterMembershipTest` |
 | `stale-metadata-misroutes-will` | `WillPublisher` resolves the stream by its own node's image. | `StaleWillRoutingTest` |
 | `stale-metadata-discards-will` | It also authorizes by that image. | `AccessTest` in `session` |
 | `equal-qos2-message-after-restart-dropped` | The packet equals a resend without DUP (143). | `ExactlyOncePublishTest` |
@@ -17,7 +16,6 @@
 | `idle-hung-disk-passes-stop-check` | An idle voter misses no entry (321). The test covers only the voter's report. | `IdleVoterTest` |
 | `bench-subscriber-reports-false-loss` | The audit counts readings from after the end of the subscriber's session. | `SubscriberTaskTest` |
 | `last-snapshot-damage-stops-shard` | A snapshot is replaced only from a running replica (245). | `ScrubTest` |
-| `stalled-joiner-blocks-replacement` | Each leader starts with the joiner of the lowest node id (199). | `VoterMembershipTest` |
 | `large-partition-never-compacted` | A pass's index must fit in one entry (152). | `CompactionChunkLimitTest` |
 | `failover-extends-member-timeout` | Heartbeat times are not replicated (187). | `CoordinatorFailoverTest` |
 | `wildcard-resume-scans-whole-backlog` | The key cache cannot serve wildcards (100). | `BacklogScanCostTest` |

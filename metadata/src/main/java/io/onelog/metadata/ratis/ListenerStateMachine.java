@@ -58,7 +58,9 @@ final class ListenerStateMachine extends BaseStateMachine {
   /** Keeps the applied index equal to that of the last entry in the queue of {@link #executor}. */
   private final Object applyLock = new Object();
 
-  private volatile long configurationTerm;
+  /** The last configuration that this server has applied or received with a snapshot. */
+  private volatile @Nullable LogEntryProto configurationEntry;
+
   private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
 
   /** Changes of the voter's role. Each runs on the main loop, in order with the entries. */
@@ -162,6 +164,10 @@ final class ListenerStateMachine extends BaseStateMachine {
       executor.execute(() -> capture.complete(listener.captureSnapshot()));
     }
     byte[] snapshot = Futures.awaitResult(capture, CAPTURE_TIMEOUT, "capturing the state").get();
+    LogEntryProto configuration = configurationEntry;
+    if (configuration != null) {
+      voterStorage.getConfigurationBackup().writeBackup(applied.getIndex(), configuration);
+    }
 
     Path path = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
     Path temporaryPath = path.resolveSibling("pending-snapshot");
@@ -177,7 +183,12 @@ final class ListenerStateMachine extends BaseStateMachine {
   @Override
   public void notifyConfigurationChanged(
       long term, long index, RaftConfigurationProto configuration) {
-    configurationTerm = term;
+    configurationEntry =
+        LogEntryProto.newBuilder()
+            .setTerm(term)
+            .setIndex(index)
+            .setConfigurationEntry(configuration)
+            .build();
     if (configuration.getPeersList().stream()
         .anyMatch(peer -> peer.getId().equals(getId().toByteString()))) {
       loop.execute(events::onAdmitted);
@@ -187,7 +198,7 @@ final class ListenerStateMachine extends BaseStateMachine {
   /** A leader is ready once it has applied the configuration entry that starts its term. */
   @Override
   public void notifyLeaderReady() {
-    long term = configurationTerm;
+    long term = requireNonNull(configurationEntry).getTerm();
     executor.execute(() -> events.onLeaderReady(term));
   }
 

@@ -180,9 +180,22 @@ final class MessengerRpc implements RaftServerRpc {
 
   private InstallSnapshotReplyProto installSnapshot(
       RaftServer server, InstallSnapshotRequestProto request) throws IOException {
+    if (request.getLeaderTerm()
+        < getDivision(server, request.getServerRequest()).getInfo().getCurrentTerm()) {
+      // Ratis refuses a deposed leader's chunk, but would still adopt its configuration.
+      return server.installSnapshot(
+          request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
+    }
     if (request.getSnapshotChunk().getRequestIndex() == 0) {
       storage.deleteIncompleteTransfers();
       truncateConflictingEntries(server, request);
+    }
+    if (request.getSnapshotChunk().getDone()) {
+      storage
+          .getConfigurationBackup()
+          .writeBackup(
+              request.getSnapshotChunk().getTermIndex().getIndex(),
+              request.getLastRaftConfigurationLogEntryProto());
     }
     return server.installSnapshot(request);
   }

@@ -5,6 +5,7 @@ import io.onelog.core.Environment;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.net.Listener;
 import io.onelog.metadata.consensus.ConsensusLog;
+import io.onelog.metadata.ratis.PeerChangeQueue.PeerChange;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
@@ -52,6 +53,7 @@ public final class RatisConsensusLog implements ConsensusLog {
   private final VoterDirectories directories;
   private final RpcChannel channel;
   private final CrashElection crashElection;
+  private final PeerChangeQueue changeQueue = new PeerChangeQueue();
   private final Counter failedAppends;
   private final Counter restarts;
   private final ExecutorService controlThread =
@@ -67,9 +69,6 @@ public final class RatisConsensusLog implements ConsensusLog {
   private @Nullable PeerChange peerChange;
   private long peerChangeStartNanos;
   private boolean isClosed;
-
-  /** A configuration change that gives {@code nodeId} the voter {@code peer}, or none. */
-  private record PeerChange(int nodeId, @Nullable RaftPeer peer) {}
 
   @FunctionalInterface
   private interface VoterTask {
@@ -242,12 +241,16 @@ public final class RatisConsensusLog implements ConsensusLog {
       return false;
     }
     if (!isConfigured && running == null) {
-      startChange(change);
+      if (changeQueue.isEmpty()) {
+        // A new leader requests all due changes in one task.
+        loop.execute(this::startNextChange);
+      }
+      changeQueue.addChange(change);
     } else if (!isConfigured && isPeerChangeOverdue()) {
       stepDown(
           "a joining voter makes no progress, and nodeId=" + change.nodeId() + " waits for it");
     }
-    return isConfigured;
+    return isConfigured && !changeQueue.hasChangeOf(change.nodeId());
   }
 
   private boolean isPeerChangeOverdue() {
@@ -255,13 +258,16 @@ public final class RatisConsensusLog implements ConsensusLog {
         > config.electionTimeout().multipliedBy(MAX_JOIN_TIMEOUTS).toNanos();
   }
 
-  private void startChange(PeerChange change) {
+  private void startNextChange() {
+    RatisVoter current = voter;
+    PeerChange change = changeQueue.takeNextChange(id -> current != null && current.hasVoterOn(id));
     peerChangeStartNanos = loop.getMonotonicNanos();
     peerChange = change;
     submitRequest(
         running -> running.replacePeer(change.nodeId(), change.peer()),
         isSuccess -> {
           peerChange = null;
+          changeQueue.recordResult(change.nodeId(), isSuccess);
           if (isSuccess) {
             LOG.info(
                 "The voter of nodeId={} is now {}",

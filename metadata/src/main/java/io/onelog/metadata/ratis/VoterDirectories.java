@@ -1,11 +1,14 @@
 package io.onelog.metadata.ratis;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -25,6 +28,15 @@ final class VoterDirectories {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }
+  }
+
+  /** Atomically and durably replaces the contents of {@code file}. */
+  static void replaceFile(Path file, byte[] contents) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.write(temporaryFile, contents);
+    syncPath(temporaryFile);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(requireNonNull(file.getParent()));
   }
 
   /** Makes {@code directory} and everything in it durable. */

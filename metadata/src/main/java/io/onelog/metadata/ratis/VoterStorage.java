@@ -2,14 +2,13 @@ package io.onelog.metadata.ratis;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Properties;
 import java.util.UUID;
@@ -30,16 +29,22 @@ final class VoterStorage {
   private final RaftGroupId groupId;
   private final Path groupDirectory;
   private final DirectorySyncer logSyncer;
+  private final ConfigurationBackup configurationBackup;
 
   VoterStorage(Path directory, long clusterId) {
     this.directory = directory.toAbsolutePath();
     this.groupId = RaftGroupId.valueOf(new UUID(clusterId, 0));
     this.groupDirectory = directory.resolve(groupId.getUuid().toString());
     this.logSyncer = new DirectorySyncer(groupDirectory.resolve("current"));
+    this.configurationBackup = new ConfigurationBackup(groupDirectory);
   }
 
   Path getDirectory() {
     return directory;
+  }
+
+  ConfigurationBackup getConfigurationBackup() {
+    return configurationBackup;
   }
 
   RaftGroupId getGroupId() {
@@ -57,6 +62,7 @@ final class VoterStorage {
     if (!Files.notExists(metaFile, LinkOption.NOFOLLOW_LINKS)) {
       VoterDirectories.checkAccess(directory);
       raiseTerm(metaFile, minimumTerm);
+      configurationBackup.repairStaleFile();
       // Ratis treats what it recovers as durable, but after a crash it may be in the page cache.
       VoterDirectories.syncTree(directory);
       return StartupOption.RECOVER;
@@ -75,12 +81,9 @@ final class VoterStorage {
     properties.load(new StringReader(Files.readString(metaFile)));
     if (Long.parseLong(properties.getProperty(TERM_KEY)) < minimumTerm) {
       properties.setProperty(TERM_KEY, Long.toString(minimumTerm));
-      Path temporaryFile = metaFile.resolveSibling("raft-meta.tmp");
-      try (OutputStream output = Files.newOutputStream(temporaryFile)) {
-        properties.store(output, "");
-      }
-      VoterDirectories.syncPath(temporaryFile);
-      Files.move(temporaryFile, metaFile, StandardCopyOption.ATOMIC_MOVE);
+      ByteArrayOutputStream output = new ByteArrayOutputStream();
+      properties.store(output, "");
+      VoterDirectories.replaceFile(metaFile, output.toByteArray());
     }
   }
 

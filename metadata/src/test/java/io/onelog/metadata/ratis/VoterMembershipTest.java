@@ -1,6 +1,5 @@
 package io.onelog.metadata.ratis;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,8 +41,8 @@ class VoterMembershipTest extends VoterGroupTestBase {
 
     TestVoter voter = restartVoter();
 
-    boolean usesStaleConfiguration = voter.isOpen && !voter.ensureVoter(3, 13);
-    expectFailure("stale-voter-list-trusted", () -> assertThat(usesStaleConfiguration).isFalse());
+    assertThat(voter.isOpen).isTrue();
+    assertThat(voter.ensureVoter(3, 13)).isTrue();
   }
 
   /** The controller requests the changes in the same order in every term. Node 3 never answers. */
@@ -67,9 +66,7 @@ class VoterMembershipTest extends VoterGroupTestBase {
           });
     }
 
-    expectFailure(
-        "stalled-joiner-blocks-replacement",
-        () -> assertThat(replacement.state.entries()).isNotEmpty());
+    assertThat(replacement.state.entries()).isNotEmpty();
   }
 
   /** Adds node 3, and stops all voters once node 2 has purged that change from its log. */
