@@ -9,4 +9,9 @@
 
 **Cost.** A node that changes its address after a power loss waits up to 3 s for the old connections to time out.
 
-**Still open.** While the original is not connected, a copy looks like a node that has changed its address. `shouldRefuseCopyThatConnectsBeforeRunningOriginal` is expected to fail.
+**Second fix.** A node that is not connected to the original closes the first connection from another address, and dials the known one. It accepts the
+process only if that dial fails or reaches the same process. `shouldRefuseCopyThatConnectsBeforeRunningOriginal` was an expected failure. A node that is known
+under another name than it advertises loses its first connection, and the messages on it.
+
+**Still open.** While the original does not answer, a test restore and a real move of the directory to a new host send the same bytes. The move must be accepted,
+or its records are lost, so no rule can refuse the copy. `shouldRefuseCopyWhileOriginalIsUnreachable` is expected to fail.

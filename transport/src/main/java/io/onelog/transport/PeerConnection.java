@@ -150,20 +150,24 @@ final class PeerConnection implements ConnectionHandler {
 
   /**
    * A new process at the known address is a restart. One at another address may run on a copy of
-   * the node's directory, so it must not displace a process that is still connected.
+   * the node's directory, so it must not displace a process that still answers.
    */
   private void acceptSelection(PeerLink peerLink, Frames.Select selection) {
     int nodeId = peerLink.getNodeId();
-    if (advertisedAddress != null
-        && !advertisedAddress.equals(messenger.getAddress(nodeId))
-        && messenger.isConnectedToOtherProcess(nodeId, selection.bootId())) {
-      messenger.logRefusal(
-          connection,
-          nodeId,
-          "it advertises %s, and another process with that node id is connected at %s"
-              .formatted(advertisedAddress, messenger.getAddress(nodeId)));
-      abort();
-      return;
+    if (advertisedAddress != null && !advertisedAddress.equals(messenger.getAddress(nodeId))) {
+      boolean isDuplicate = messenger.isConnectedToOtherProcess(nodeId, selection.bootId());
+      if (isDuplicate) {
+        messenger.logRefusal(
+            connection,
+            nodeId,
+            "it advertises %s, and another process with that node id is connected at %s"
+                .formatted(advertisedAddress, messenger.getAddress(nodeId)));
+      }
+      if (isDuplicate
+          || !messenger.getLink(nodeId, Lane.LIVE).verifyAddressChange(selection.bootId())) {
+        abort();
+        return;
+      }
     }
     peerBootId = selection.bootId();
     peerLink.selectConnection(this, selection);

@@ -26,6 +26,12 @@ final class PeerLink {
   private boolean isRefused;
   private long earliestDialNanos;
 
+  /** The process at another address that waits for the outcome of a dial to the known one, or 0. */
+  private long candidateBootId;
+
+  /** The last such process for which the known address did not answer, or 0. */
+  private long relocatedBootId;
+
   PeerLink(NetworkMessenger messenger, int nodeId, Lane lane) {
     this.messenger = messenger;
     this.nodeId = nodeId;
@@ -45,6 +51,20 @@ final class PeerLink {
     if (sendConnection == null) {
       startDial();
     }
+  }
+
+  /**
+   * Returns whether the process {@code bootId}, which advertises another address than the known
+   * one, may speak for the peer. If not, it dials the known address, which decides the next
+   * attempt.
+   */
+  boolean verifyAddressChange(long bootId) {
+    if (bootId == receiveSelection.bootId() || bootId == relocatedBootId) {
+      return true;
+    }
+    candidateBootId = bootId;
+    ensureConnection();
+    return false;
   }
 
   void sendFrame(ByteBuffer frame) {
@@ -89,6 +109,8 @@ final class PeerLink {
       connection.abort();
       return;
     }
+    candidateBootId = 0;
+    relocatedBootId = 0;
     PeerConnection previous = receiveConnection;
     receiveSelection = selection;
     receiveConnection = connection;
@@ -115,6 +137,7 @@ final class PeerLink {
     }
     if (wasSending) {
       sendConnection = null;
+      relocatedBootId = candidateBootId;
       if (receiveConnection != null) {
         receiveConnection.abort();
       }
@@ -180,6 +203,7 @@ final class PeerLink {
     if (sendConnection != null) {
       return;
     }
+    relocatedBootId = candidateBootId;
     setRefused(refused);
     if (pendingFrames.getSize() > 0) {
       pendingFrames = new WireWriter();

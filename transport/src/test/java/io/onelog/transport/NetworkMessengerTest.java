@@ -111,11 +111,41 @@ class NetworkMessengerTest {
     Peer copy = new Peer(simulator, 0, 0, "copy");
     copy.messenger.setAddress(0, new HostPort("copy", PORT));
 
-    copy.sendTo(second);
-    simulator.runFor(TIMEOUT);
+    sendTwice(copy, second);
+
+    assertThat(second.received).isEmpty();
+  }
+
+  @Test
+  void shouldRefuseCopyWhileOriginalIsUnreachable() {
+    Peer copy = new Peer(simulator, 0, 0, "copy");
+    copy.messenger.setAddress(0, new HostPort("copy", PORT));
+    first.process.pause();
+
+    sendTwice(copy, second);
 
     ExpectedFailure.expectFailure(
-        "test-restore-replaces-unconnected-node", () -> assertThat(second.received).isEmpty());
+        "test-restore-replaces-unreachable-node", () -> assertThat(second.received).isEmpty());
+  }
+
+  @Test
+  void shouldAcceptNodeThatAdvertisesAliasOfKnownAddress() {
+    first.messenger.setAddress(0, new HostPort("alias", PORT));
+
+    sendTwice(first, second);
+    first.messenger.send(Endpoint.ofNode(1), Lane.BULK, new Numbered(7, ByteBuffer.allocate(1)));
+    simulator.runFor(TIMEOUT);
+
+    assertThat(second.received).containsExactly(1, 7);
+    assertThat(first.disconnectCount).isOne();
+  }
+
+  /** The first connection from an unknown address is closed while the known one is probed. */
+  private void sendTwice(Peer sender, Peer receiver) {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      sender.sendTo(receiver);
+      simulator.runFor(TIMEOUT);
+    }
   }
 
   @Test
