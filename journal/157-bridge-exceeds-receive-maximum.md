@@ -11,4 +11,5 @@ interoperability suite, which expects 0x93 for the 1,025th QoS 2 publish.
 
 **Test.** `PublishTest.shouldAllowOneMorePublishAfterInitialQos1Message`.
 
-**Cost and limits.** A client that exceeds the limit by more is still closed without the pending acknowledgments.
+**A larger excess.** Such a client was closed without its pending acknowledgments, and so resent the same backlog on every connection. The gateway now
+discards its further packets, and sends 0x93 after those acknowledgments (`PublishTest.shouldAcknowledgeAcceptedPublishesBeforeDisconnectForReceiveMaximum`).

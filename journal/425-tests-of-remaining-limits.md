@@ -12,7 +12,6 @@
 | `kafkajs-idempotent-retry-duplicated` | KafkaJS retries under a new sequence (78). The test replays its requests. | `IdempotentProduceTest` |
 | `late-retry-gets-no-offset` | No batch is pinned once the producer table is a quarter full (155). | `IdempotentProduceTest` |
 | `zero-produce-timeout-always-expires` | `timeout_ms` applies with `acks=1` too. | `ProduceHandlerTest` |
-| `receive-maximum-drops-acknowledgments` | The gateway closes at once (157). | `PublishTest` in `mqtt` |
 | `idle-hung-disk-passes-stop-check` | An idle voter misses no entry (321). The test covers only the voter's report. | `IdleVoterTest` |
 | `bench-subscriber-reports-false-loss` | The audit counts readings from after the end of the subscriber's session. | `SubscriberTaskTest` |
 | `last-snapshot-damage-stops-shard` | A snapshot is replaced only from a running replica (245). | `ScrubTest` |

@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 /** Translates between one connection's packets and its session, from admission to the close. */
 final class ClientSession implements SessionListener {
 
-  private static final Duration INPUT_POLL_INTERVAL = Duration.ofMillis(5);
-
   /** Ends before the drain does, so that a deferred DISCONNECT still discards the will. */
   private static final Duration INPUT_TIMEOUT = SessionHandle.MAX_DRAIN_TIME.minusMillis(100);
 
@@ -83,6 +81,14 @@ final class ClientSession implements SessionListener {
   static boolean isUnordered(PacketType type) {
     return switch (type) {
       case PINGREQ, PUBACK, PUBREC, PUBCOMP -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns whether a packet of {@code type} counts toward the data rate, not the control rate. */
+  static boolean isDataPacket(PacketType type) {
+    return switch (type) {
+      case PUBLISH, PUBACK, PUBREC, PUBREL, PUBCOMP -> true;
       default -> false;
     };
   }
@@ -216,7 +222,12 @@ final class ClientSession implements SessionListener {
     if (publisher.cancelSessionCalls() || isAwaitingReply) {
       connection.resume();
     }
-    closeAfterInput(context.loop.getMonotonicNanos() + INPUT_TIMEOUT.toNanos());
+    // A client may publish, close and connect again before this gateway has read its publishes.
+    ConditionPoller.runWhen(
+        context.loop,
+        () -> !connection.hasUnhandledInput(),
+        INPUT_TIMEOUT,
+        () -> connection.close(CloseCause.TAKEN_OVER));
   }
 
   @Override
@@ -251,15 +262,6 @@ final class ClientSession implements SessionListener {
     return publisher != null
         && (publisher.hasPendingWrites()
             || (!hasReceivedDisconnect && connection.hasUnhandledInput()));
-  }
-
-  /** A client may publish, close and connect again before this gateway has read its publishes. */
-  private void closeAfterInput(long deadlineNanos) {
-    if (connection.hasUnhandledInput() && context.loop.getMonotonicNanos() < deadlineNanos) {
-      context.loop.schedule(INPUT_POLL_INTERVAL, () -> closeAfterInput(deadlineNanos));
-    } else {
-      connection.close(CloseCause.TAKEN_OVER);
-    }
   }
 
   /**

@@ -6,6 +6,7 @@ import io.onelog.mqtt.codec.ConnectPacket;
 import io.onelog.mqtt.codec.ProtocolVersion;
 import io.onelog.session.Login;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * authentication. It exists until CONNACK or the close.
  */
 final class ConnectAttempt {
+  /**
+   * A wrong password is refused at a multiple of this time after its CONNECT. Users and devices are
+   * checked in different ways, whose durations would reveal which user names exist.
+   */
+  private static final long REFUSAL_INTERVAL_NANOS = 250_000_000L;
+
   private final GatewayContext context;
   private final MqttConnection connection;
   private final Connection socket;
@@ -84,6 +91,14 @@ final class ConnectAttempt {
   /** Returns {@code cause}, or a retriable cause if outdated users or rules may have led to it. */
   CloseCause adjustCloseCause(CloseCause cause) {
     return hasStaleRules && cause.dependsOnAccessControl() ? CloseCause.STALE_RULES : cause;
+  }
+
+  /** Runs {@code refusal} at the end of a refusal interval, counted from {@code startNanos}. */
+  void delayRefusal(long startNanos, Runnable refusal) {
+    long waitedNanos = context.loop.getMonotonicNanos() - startNanos;
+    socket.setReadEnabled(false);
+    context.loop.schedule(
+        Duration.ofNanos(REFUSAL_INTERVAL_NANOS - waitedNanos % REFUSAL_INTERVAL_NANOS), refusal);
   }
 
   /** Called once, when the connection has been established or closed. */

@@ -20,6 +20,7 @@ import io.onelog.session.Login;
 import io.onelog.stream.record.Slice;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,11 +39,10 @@ final class MqttConnection implements ConnectionHandler {
   /** A client is disconnected after one and a half keep-alive intervals. */
   private static final long KEEP_ALIVE_NANOS_PER_SECOND = 1_500_000_000L;
 
-  /**
-   * A wrong password is refused at a multiple of this time after its CONNECT. Users and devices are
-   * checked in different ways, whose durations would reveal which user names exist.
-   */
-  private static final long REFUSAL_INTERVAL_NANOS = 250_000_000L;
+  /** After this time without a packet, a client's send buffer counts as empty. */
+  private static final long INPUT_IDLE_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final Duration INPUT_DISCARD_TIMEOUT = Duration.ofSeconds(5);
 
   private enum State {
     AWAITING_CONNECT,
@@ -93,6 +93,9 @@ final class MqttConnection implements ConnectionHandler {
   private boolean isWritable = true;
   private boolean isSocketClosed;
   private boolean hasDeferredDisconnect;
+
+  /** Set from {@link #closeWhen} on. */
+  private boolean isClosing;
 
   MqttConnection(GatewayContext context, Connection socket) {
     this.context = context;
@@ -297,6 +300,9 @@ final class MqttConnection implements ConnectionHandler {
 
   /** Handles deferred packets until one has to wait again. */
   void resume() {
+    if (isClosing) {
+      return;
+    }
     isSuspended = false;
     try {
       while (deferred != null && !isSuspended) {
@@ -322,7 +328,7 @@ final class MqttConnection implements ConnectionHandler {
         !rateLimiter.checkThrottled()
             && !isWaitingForTurn
             && !output.isReplyQueueFull()
-            && (deferred == null || !deferred.isFull());
+            && (deferred == null || !deferred.isFull() || isClosing);
     if (shouldRead != isReading) {
       isReading = shouldRead;
       lastPacketNanos = context.loop.getMonotonicNanos();
@@ -347,6 +353,9 @@ final class MqttConnection implements ConnectionHandler {
    * gateway was paused or did not read is not held against the client.
    */
   long checkTimeouts(long nowNanos) {
+    if (isClosing) {
+      return checkToken(nowNanos);
+    }
     MqttConfig.Timeouts timeouts = context.config.timeouts();
     if (state == State.AWAITING_CONNECT) {
       long timeoutNanos = timeouts.connectTimeout().toNanos();
@@ -408,10 +417,34 @@ final class MqttConnection implements ConnectionHandler {
   private long checkTimeout(long startNanos, long timeoutNanos, long nowNanos, CloseCause cause) {
     long deadlineNanos =
         Math.max(startNanos, context.pauseDetector.getLastPauseEndNanos()) + timeoutNanos;
-    if (deadlineNanos <= nowNanos) {
+    boolean hasExpired = deadlineNanos <= nowNanos;
+    if (hasExpired && cause == CloseCause.HOLD_TIMEOUT && isEstablished() && !isReading) {
+      closeAfterInput(() -> close(cause));
+    } else if (hasExpired) {
       close(cause);
     }
     return deadlineNanos;
+  }
+
+  /** Unread input may hold a DISCONNECT, and would make the close reset the connection. */
+  private void closeAfterInput(Runnable closer) {
+    lastPacketNanos = context.loop.getMonotonicNanos();
+    closeWhen(this::hasReadLastPacket, INPUT_DISCARD_TIMEOUT, closer);
+  }
+
+  private boolean hasReadLastPacket() {
+    boolean isIdle = context.loop.getMonotonicNanos() - lastPacketNanos >= INPUT_IDLE_NANOS;
+    return hasDeferredDisconnect || isSocketClosed || (isIdle && !hasUnreadInput());
+  }
+
+  /**
+   * Discards all input except a DISCONNECT until {@code isReady} holds or {@code timeout} passes.
+   */
+  private void closeWhen(BooleanSupplier isReady, Duration timeout, Runnable closer) {
+    isClosing = true;
+    updateFlowControl();
+    ConditionPoller.runWhen(
+        context.loop, () -> isClosed() || isReady.getAsBoolean(), timeout, closer);
   }
 
   private void receivePackets(ByteBuffer data) {
@@ -425,9 +458,13 @@ final class MqttConnection implements ConnectionHandler {
         return;
       }
       PacketType type = FixedHeader.getType(data);
-      rateLimiter.countPacket(isDataPacket(type), packetBytes);
+      rateLimiter.countPacket(ClientSession.isDataPacket(type), packetBytes);
       if (isFirstPacket) {
         receiveConnect(type, data, packetBytes);
+      } else if (isClosing) {
+        if (type == PacketType.DISCONNECT && !hasDeferredDisconnect) {
+          defer(data, packetBytes);
+        }
       } else if (isSuspended && !(isEstablished() && ClientSession.isUnordered(type))) {
         defer(data, packetBytes);
       } else if (!tryHandle(type, data, packetBytes)) {
@@ -461,13 +498,6 @@ final class MqttConnection implements ConnectionHandler {
   private void startTurn() {
     isWaitingForTurn = false;
     updateFlowControl();
-  }
-
-  private static boolean isDataPacket(PacketType type) {
-    return switch (type) {
-      case PUBLISH, PUBACK, PUBREC, PUBREL, PUBCOMP -> true;
-      default -> false;
-    };
   }
 
   private void receiveConnect(PacketType type, ByteBuffer data, int packetBytes) {
@@ -513,8 +543,18 @@ final class MqttConnection implements ConnectionHandler {
 
   private void reject(ProtocolViolationException violation) {
     LOG.debug("Closing {}: {}", socket.getRemoteAddress(), violation.getMessage());
-    context.metrics.countInvalidPacket(violation.getReasonCode());
-    close(CloseCause.PROTOCOL_VIOLATION, violation.getReasonCode(), violation.getMessage());
+    ReasonCode reason = violation.getReasonCode();
+    context.metrics.countInvalidPacket(reason);
+    Runnable closer = () -> close(CloseCause.PROTOCOL_VIOLATION, reason, violation.getMessage());
+    if (reason == ReasonCode.RECEIVE_MAXIMUM_EXCEEDED) {
+      // Without its acknowledgments, the client would resend the same backlog on every connection.
+      closeWhen(
+          () -> !requireNonNull(publisher).hasWritesInFlight(),
+          context.config.timeouts().holdTimeout(),
+          () -> closeAfterInput(closer));
+    } else {
+      closer.run();
+    }
   }
 
   private void close(CloseCause cause, @Nullable ReasonCode reason, @Nullable String description) {
@@ -535,11 +575,7 @@ final class MqttConnection implements ConnectionHandler {
           }
         };
     if (cause.isBadSecret()) {
-      long waitedNanos = context.loop.getMonotonicNanos() - suspendedSinceNanos;
-      socket.setReadEnabled(false);
-      context.loop.schedule(
-          Duration.ofNanos(REFUSAL_INTERVAL_NANOS - waitedNanos % REFUSAL_INTERVAL_NANOS),
-          socketCloser);
+      getConnectAttempt().delayRefusal(suspendedSinceNanos, socketCloser);
     } else {
       socketCloser.run();
     }

@@ -1,7 +1,6 @@
 package io.onelog.mqtt;
 
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -123,9 +122,11 @@ class ConnectionEndTest {
         .containsExactly("disconnect will=" + publishesWill + " expiry=-1");
   }
 
-  @Test
-  void shouldApplyUnreadDisconnectAtHoldTimeout() {
-    fixture.simulator.getNetwork().setWindowBytes(1 << 20);
+  /** With the smaller window, the DISCONNECT is still in the client's send buffer. */
+  @ParameterizedTest
+  @ValueSource(ints = {1 << 12, 1 << 20})
+  void shouldApplyUnreadDisconnectAtHoldTimeout(int windowBytes) {
+    fixture.simulator.getNetwork().setWindowBytes(windowBytes);
     TestClient client = fixture.connectDurably(MQTT_5);
     sendSubscribe(client);
     for (int count = 0; count < 100; count++) {
@@ -135,16 +136,14 @@ class ConnectionEndTest {
               .build());
     }
     client.sendHex(DISCONNECT);
-    client.closeSocket();
+    if (windowBytes == 1 << 20) {
+      client.closeSocket();
+    }
 
     fixture.advanceSeconds(35);
 
-    assertThat(fixture.getSession().calls).hasSize(1);
-    expectFailure(
-        "unread-disconnect-publishes-will",
-        () ->
-            assertThat(fixture.getSession().calls)
-                .containsExactly("disconnect will=false expiry=-1"));
+    assertThat(fixture.getSession().calls).containsExactly("disconnect will=false expiry=-1");
+    assertThat(fixture.publisher.writes).isEmpty();
   }
 
   @Test

@@ -8,7 +8,6 @@ import static io.onelog.mqtt.TestClient.createPublish;
 import static io.onelog.mqtt.codec.PacketType.PUBREL;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_3_1_1;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -210,8 +209,13 @@ class PublishTest {
       client.publish("a", 1 + packetId % 2, packetId);
     }
 
+    fixture.publisher.commitAll();
+    fixture.advanceSeconds(1);
+
     assertThat(writes).hasSize(RECEIVE_MAXIMUM);
-    assertThat(client.takeEvents()).containsExactly("DISCONNECT 0x93", "closed");
+    assertThat(client.takeEvents())
+        .hasSize(RECEIVE_MAXIMUM + 2)
+        .endsWith("DISCONNECT 0x93", "closed");
   }
 
   @Test
@@ -228,7 +232,14 @@ class PublishTest {
     assertThat(client.takeEvents()).doesNotContain("closed");
 
     client.publish("a", 2, RECEIVE_MAXIMUM + 3);
-    assertThat(client.takeEvents()).containsExactly("DISCONNECT 0x93", "closed");
+    fixture.publisher.commitAll();
+    fixture.advanceSeconds(1);
+    assertThat(client.takeEvents())
+        .containsExactly(
+            "PUBREC " + (RECEIVE_MAXIMUM + 1),
+            "PUBREC " + (RECEIVE_MAXIMUM + 2),
+            "DISCONNECT 0x93",
+            "closed");
   }
 
   @Test
@@ -303,13 +314,10 @@ class PublishTest {
 
     fixture.publisher.commitAll();
 
+    fixture.advanceSeconds(1);
     var events = client.takeEvents();
     assertThat(events).endsWith("DISCONNECT 0x93", "closed");
-    expectFailure(
-        "receive-maximum-drops-acknowledgments",
-        () ->
-            assertThat(events)
-                .filteredOn(event -> event.startsWith("PUBREC"))
-                .hasSize(acceptedCount));
+    assertThat(events).filteredOn(event -> event.startsWith("PUBREC")).hasSize(acceptedCount);
+    assertThat(writes).hasSize(acceptedCount);
   }
 }
