@@ -10,6 +10,7 @@ import io.onelog.systemtests.fault.history.Event.FaultStarted;
 import io.onelog.systemtests.fault.history.Event.Stalled;
 import io.onelog.systemtests.fault.history.History;
 import io.onelog.systemtests.fault.history.History.Entry;
+import io.onelog.systemtests.fault.load.ClientTimeouts;
 import io.onelog.systemtests.fault.load.ClusterSecurity;
 import io.onelog.systemtests.fault.load.Load;
 import java.io.IOException;
@@ -27,6 +28,7 @@ record FaultRun(
     String bootstrapServers,
     List<HostPort> gateways,
     ClusterSecurity security,
+    ClientTimeouts timeouts,
     int deviceCount,
     long seed) {
   /**
@@ -56,7 +58,9 @@ record FaultRun(
     void injectFaults(Load load, History history) throws Exception;
   }
 
-  static FaultRun createLocal(LocalCluster cluster, int deviceCount, long seed) throws IOException {
+  static FaultRun createLocal(
+      LocalCluster cluster, ClientTimeouts timeouts, int deviceCount, long seed)
+      throws IOException {
     return new FaultRun(
         cluster.getBootstrapServers(),
         cluster.getNodes().stream().map(ClusterNode::getMqttAddress).toList(),
@@ -65,6 +69,7 @@ record FaultRun(
             : new ClusterSecurity(
                 cluster.getCredentials(),
                 cluster.getNodes().stream().map(ClusterNode::getHttpAddress).toList()),
+        timeouts,
         deviceCount,
         seed);
   }
@@ -81,7 +86,7 @@ record FaultRun(
             System.out.println(Instant.now() + " " + event);
           }
         });
-    Load load = new Load(bootstrapServers, security, history);
+    Load load = new Load(bootstrapServers, security, timeouts, history);
     try (load) {
       load.start(gateways, deviceCount, seed);
       schedule.injectFaults(load, history);

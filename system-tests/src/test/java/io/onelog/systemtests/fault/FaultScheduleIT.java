@@ -6,6 +6,7 @@ import io.onelog.systemtests.cluster.LocalCluster;
 import io.onelog.systemtests.fault.check.Violations;
 import io.onelog.systemtests.fault.injection.FaultInjector;
 import io.onelog.systemtests.fault.injection.FaultKind;
+import io.onelog.systemtests.fault.load.ClientTimeouts;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -31,7 +32,7 @@ class FaultScheduleIT {
   @Test
   void shouldKeepEveryPromiseUnderFaults() throws Exception {
     Violations violations =
-        FaultRun.createLocal(CLUSTER, DEVICE_COUNT, SEED)
+        FaultRun.createLocal(CLUSTER, ClientTimeouts.SHORT, DEVICE_COUNT, SEED)
             .execute(
                 (load, history) -> {
                   FaultInjector injector = new FaultInjector(CLUSTER, load, history, SEED);

@@ -8,6 +8,7 @@ import io.onelog.systemtests.fault.history.Event.FaultStarted;
 import io.onelog.systemtests.fault.injection.FaultInjector;
 import io.onelog.systemtests.fault.injection.FaultKind;
 import io.onelog.systemtests.fault.injection.Sandbox;
+import io.onelog.systemtests.fault.load.ClientTimeouts;
 import io.onelog.systemtests.fault.load.ClusterSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -105,6 +106,16 @@ public final class FaultTestCommand implements Callable<Integer> {
       description = "Limits the faults to: ${COMPLETION-CANDIDATES}.")
   private List<FaultKind> kinds;
 
+  @Option(
+      names = "--list-kinds",
+      description = "Prints the kinds that a run would inject, one per line, and exits.")
+  private boolean isListingKinds;
+
+  @Option(
+      names = "--timeouts",
+      description = "Of the Java Kafka clients: SHORT (3 s), or their own DEFAULT.")
+  private ClientTimeouts timeouts = ClientTimeouts.SHORT;
+
   @ArgGroup(
       exclusive = false,
       heading = "%nTo use an existing cluster with empty streams, and inject faults yourself:%n")
@@ -119,6 +130,10 @@ public final class FaultTestCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    if (isListingKinds) {
+      selectKinds().forEach(System.out::println);
+      return 0;
+    }
     Files.createDirectories(outputDirectory);
     Violations violations = existing == null ? testLocalCluster() : testExistingCluster();
     boolean isClean = violations.getViolatedRules().isEmpty();
@@ -129,7 +144,8 @@ public final class FaultTestCommand implements Callable<Integer> {
   private Violations testExistingCluster() throws Exception {
     ClusterSecurity security =
         existing.security == null ? null : existing.security.createSecurity();
-    return new FaultRun(existing.bootstrapServers, existing.gateways, security, deviceCount, seed)
+    return new FaultRun(
+            existing.bootstrapServers, existing.gateways, security, timeouts, deviceCount, seed)
         .execute(
             (load, history) -> {
               history.record(new FaultStarted("EXTERNAL", existing.faultyNodeIds));
@@ -139,14 +155,17 @@ public final class FaultTestCommand implements Callable<Integer> {
             outputDirectory);
   }
 
+  private List<FaultKind> selectKinds() {
+    return kinds != null
+        ? kinds
+        : Stream.of(FaultKind.values())
+            .filter(kind -> Sandbox.isAvailable() || !kind.needsSandbox())
+            .filter(kind -> kind.isPossibleWith(storageNodeCount))
+            .toList();
+  }
+
   private Violations testLocalCluster() throws Exception {
-    List<FaultKind> selected =
-        kinds != null
-            ? kinds
-            : Stream.of(FaultKind.values())
-                .filter(kind -> Sandbox.isAvailable() || !kind.needsSandbox())
-                .filter(kind -> kind.isPossibleWith(storageNodeCount))
-                .toList();
+    List<FaultKind> selected = selectKinds();
     boolean needsSandbox = selected.stream().anyMatch(FaultKind::needsSandbox);
     if (needsSandbox && !Sandbox.isAvailable()) {
       throw new IllegalArgumentException(
@@ -167,7 +186,7 @@ public final class FaultTestCommand implements Callable<Integer> {
       if (needsSandbox) {
         Sandbox.adoptCluster(cluster);
       }
-      return FaultRun.createLocal(cluster, deviceCount, seed)
+      return FaultRun.createLocal(cluster, timeouts, deviceCount, seed)
           .execute(
               (load, history) ->
                   new FaultInjector(cluster, load, history, seed)

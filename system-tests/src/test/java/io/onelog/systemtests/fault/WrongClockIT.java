@@ -8,6 +8,7 @@ import io.onelog.systemtests.cluster.LocalCluster;
 import io.onelog.systemtests.fault.check.Violations;
 import io.onelog.systemtests.fault.injection.FaultInjector;
 import io.onelog.systemtests.fault.injection.FaultKind;
+import io.onelog.systemtests.fault.load.ClientTimeouts;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,7 @@ class WrongClockIT {
   @Test
   void shouldKeepEveryPromiseAndReportSkew() throws Exception {
     Violations violations =
-        FaultRun.createLocal(CLUSTER, DEVICE_COUNT, SEED)
+        FaultRun.createLocal(CLUSTER, ClientTimeouts.SHORT, DEVICE_COUNT, SEED)
             .execute(
                 (load, history) ->
                     new FaultInjector(CLUSTER, load, history, SEED)

@@ -12,10 +12,10 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
- * Creates Kafka's Java clients with timeouts that suit faults of a few seconds. A null {@code
- * security} means plaintext.
+ * Creates Kafka's Java clients with the given {@code timeouts}. A null {@code security} means
+ * plaintext.
  */
-record KafkaSettings(String bootstrapServers, ClusterSecurity security) {
+record KafkaSettings(String bootstrapServers, ClusterSecurity security, ClientTimeouts timeouts) {
   static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
@@ -53,9 +53,11 @@ record KafkaSettings(String bootstrapServers, ClusterSecurity security) {
       String saslMechanism, Map<String, Object> overrides) {
     Map<String, Object> properties = new HashMap<>(overrides);
     properties.put("bootstrap.servers", bootstrapServers);
-    properties.put("request.timeout.ms", (int) REQUEST_TIMEOUT.toMillis());
-    properties.put("socket.connection.setup.timeout.ms", REQUEST_TIMEOUT.toMillis());
-    properties.put("socket.connection.setup.timeout.max.ms", REQUEST_TIMEOUT.toMillis());
+    if (timeouts == ClientTimeouts.SHORT) {
+      properties.put("request.timeout.ms", (int) REQUEST_TIMEOUT.toMillis());
+      properties.put("socket.connection.setup.timeout.ms", REQUEST_TIMEOUT.toMillis());
+      properties.put("socket.connection.setup.timeout.max.ms", REQUEST_TIMEOUT.toMillis());
+    }
     if (security != null) {
       properties.putAll(security.getKafkaProperties(saslMechanism));
     }

@@ -85,10 +85,11 @@ public final class Load implements AutoCloseable {
   private volatile boolean isRunning = true;
 
   /** {@code security} is null for a cluster without TLS and authentication. */
-  public Load(String bootstrapServers, ClusterSecurity security, History history) {
+  public Load(
+      String bootstrapServers, ClusterSecurity security, ClientTimeouts timeouts, History history) {
     this.security = security;
     this.history = history;
-    settings = new KafkaSettings(bootstrapServers, security);
+    settings = new KafkaSettings(bootstrapServers, security, timeouts);
     recorder = new KafkaRecorder(history);
     history.addListener(progress::applyEvent);
   }
