@@ -2,6 +2,7 @@ package io.onelog.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import java.util.List;
@@ -43,6 +44,29 @@ class LargeMessageTest {
     cluster.getGateway(0).getProcess().resume();
     cluster.getGateway(1).getProcess().resume();
     waitForDeliveries(cluster, subscribers);
+  }
+
+  @Test
+  void shouldDeliverALargeMessageToManySessionsWithoutOverflowingAConnection() {
+    SessionCluster cluster = new SessionCluster();
+    List<Device> subscribers =
+        IntStream.range(0, 48)
+            .mapToObj(index -> new Device(cluster, "d" + index).connect(0).subscribe("large", 1))
+            .toList();
+
+    subscribers.forEach(Device::disconnect);
+    cluster.publish("large", 1, "x".repeat(4 << 20));
+    cluster.runForSeconds(2);
+    // A change of the metadata clears the read caches.
+    cluster.setShareBytes(HeapShare.SESSIONS, 1 << 30);
+
+    subscribers.forEach(device -> device.startConnect(0));
+    cluster.runUntil(
+        () ->
+            cluster.getCount("onelog.transport.overflows") > 0
+                || subscribers.stream().allMatch(device -> device.payloads.size() == 1));
+
+    assertThat(cluster.getCount("onelog.transport.overflows")).isZero();
   }
 
   @Test

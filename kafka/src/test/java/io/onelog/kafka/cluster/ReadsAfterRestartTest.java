@@ -100,6 +100,27 @@ class ReadsAfterRestartTest {
 
     cluster.restartNode((nodeId + 1) % KafkaCluster.NODE_COUNT);
     cluster.restartNode((nodeId + 2) % KafkaCluster.NODE_COUNT);
+
+    assertWritesResume();
+  }
+
+  /** After stops in sequence, no running node can vouch for the disks of the two. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void shouldNameAbsentNodeAndResumeWritesWithOneNodeOnceLossIsAccepted(int nodeId) {
+    assertThat(getValues(fetch(restartAlone(nodeId), 0))).hasSize(2);
+    List<Integer> absentIds = List.of((nodeId + 2) % KafkaCluster.NODE_COUNT);
+    cluster.restartNode((nodeId + 1) % KafkaCluster.NODE_COUNT);
+    cluster.runFor(Duration.ofSeconds(10));
+    var metadataClient = cluster.getNodes().getMetadataCluster().getNode(nodeId).getClient();
+    assertThat(metadataClient.getDiskStatus().awaitedNodeIds()).containsValue(absentIds);
+
+    metadataClient.stopWaitingFor(absentIds);
+
+    assertWritesResume();
+  }
+
+  private void assertWritesResume() {
     cluster.runFor(Duration.ofSeconds(10));
     cluster.waitUntilWritable();
 

@@ -6,8 +6,10 @@ import io.onelog.simulation.cluster.Draws;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -15,7 +17,6 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
-import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +36,17 @@ public final class ConsumerProtocolMember implements Client {
   private final Map<Uuid, List<Integer>> owned = new TreeMap<>();
   private int epoch;
   private int incarnation;
-  private boolean hasCommitted;
   private @Nullable Overlap suspectedOverlap;
+  private long joinResponseNanos;
+
+  /** When the heartbeat was sent whose response had the current epoch first. */
+  private long epochRequestNanos;
+
+  /**
+   * Members that had a partition of this one, and whose epochs are not comparable, because the
+   * group may have expired and restarted them. One of each pair must be fenced.
+   */
+  private final Set<ConsumerProtocolMember> conflictingMembers = new HashSet<>();
 
   /**
    * A member in {@code groupEpoch} had a partition of this one. That is correct only if this one
@@ -61,7 +71,7 @@ public final class ConsumerProtocolMember implements Client {
   /** Starts to leave, now and then. */
   @Override
   public void generateLoad() {
-    if (epoch > 0 && Draws.drawChance(context.getRandom(), 20)) {
+    if (epoch > 0 && conflictingMembers.isEmpty() && Draws.drawChance(context.getRandom(), 20)) {
       owned.clear();
       epoch = -1;
     }
@@ -74,6 +84,9 @@ public final class ConsumerProtocolMember implements Client {
 
   @Override
   public @Nullable String findPendingWork(long sinceNanos) {
+    if (!conflictingMembers.isEmpty()) {
+      return "shared a partition with another member, and neither was fenced";
+    }
     int ownedCount =
         group.stream().flatMap(member -> member.owned.values().stream()).mapToInt(List::size).sum();
     return ownedCount == context.shape().getPartitions().size()
@@ -99,10 +112,6 @@ public final class ConsumerProtocolMember implements Client {
       scheduleHeartbeat();
       return;
     }
-    if (group.stream().noneMatch(member -> member.hasCommitted)) {
-      commitFirstOffset(coordinator.nodeId());
-      return;
-    }
     ConsumerGroupHeartbeatRequestData request =
         new ConsumerGroupHeartbeatRequestData()
             .setGroupId(GROUP_ID)
@@ -123,6 +132,7 @@ public final class ConsumerProtocolMember implements Client {
                     new ConsumerGroupHeartbeatRequestData.TopicPartitions()
                         .setTopicId(topicId)
                         .setPartitions(partitions)));
+    long requestNanos = context.getNowNanos();
     brokers.sendRequest(
         coordinator.nodeId(),
         request,
@@ -130,31 +140,14 @@ public final class ConsumerProtocolMember implements Client {
         ConsumerGroupHeartbeatResponseData.class,
         response -> {
           if (request.memberEpoch() == epoch) {
-            onResponse(response);
+            onResponse(response, requestNanos);
           }
           scheduleHeartbeat();
         },
         this::scheduleHeartbeat);
   }
 
-  /** An offset keeps the group from expiring, which would restart the epochs that are compared. */
-  private void commitFirstOffset(int coordinatorId) {
-    brokers.sendRequest(
-        coordinatorId,
-        new GroupRequests(GROUP_ID)
-            .createCommit("", -1, Map.of(context.shape().getPartitions().getFirst(), 0L)),
-        9,
-        OffsetCommitResponseData.class,
-        response -> {
-          hasCommitted =
-              response.topics().getFirst().partitions().getFirst().errorCode()
-                  == Errors.NONE.code();
-          scheduleHeartbeat();
-        },
-        this::scheduleHeartbeat);
-  }
-
-  private void onResponse(ConsumerGroupHeartbeatResponseData response) {
+  private void onResponse(ConsumerGroupHeartbeatResponseData response, long requestNanos) {
     Errors error = Errors.forCode(response.errorCode());
     if (epoch < 0 && error == Errors.NONE) {
       incarnation++;
@@ -164,9 +157,17 @@ public final class ConsumerProtocolMember implements Client {
       owned.clear();
       epoch = 0;
       suspectedOverlap = null;
+      conflictingMembers.forEach(other -> other.conflictingMembers.remove(this));
+      conflictingMembers.clear();
     } else if (error != Errors.NONE) {
       brokers.requireRetriable(error, GROUP_ID);
     } else {
+      if (epoch == 0) {
+        joinResponseNanos = context.getNowNanos();
+      }
+      if (epoch != response.memberEpoch()) {
+        epochRequestNanos = requestNanos;
+      }
       epoch = response.memberEpoch();
       if (suspectedOverlap != null && epoch >= suspectedOverlap.groupEpoch()) {
         context.reportInvalidResponse(suspectedOverlap.description());
@@ -186,7 +187,11 @@ public final class ConsumerProtocolMember implements Client {
       if (!Collections.disjoint(other.owned.getOrDefault(topicId, List.of()), partitions)) {
         context.coverage().increment("kafka.consumer_protocol_overlaps");
         ConsumerProtocolMember older = epoch < other.epoch ? this : other;
-        if (older.suspectedOverlap == null) {
+        ConsumerProtocolMember newer = epoch < other.epoch ? other : this;
+        if (older.joinResponseNanos > newer.epochRequestNanos) {
+          older.conflictingMembers.add(newer);
+          newer.conflictingMembers.add(older);
+        } else if (older.suspectedOverlap == null) {
           older.suspectedOverlap =
               new Overlap(
                   Math.max(epoch, other.epoch),
