@@ -1,11 +1,12 @@
 package io.onelog.cli.admin;
 
-import io.onelog.cli.client.ExitCodes;
 import io.onelog.cli.client.Output;
 import io.onelog.server.api.ControllerExport;
 import io.onelog.storage.disk.ReadOnlyFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -20,9 +21,11 @@ final class ExportControllerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Output output = new Output();
+    List<String> problems = new ArrayList<>();
     try (ReadOnlyFileSystem files = ReadOnlyFileSystem.open(directory)) {
-      new Output().printJson(ControllerExport.readDirectory(directory, files));
+      output.printJson(ControllerExport.readDirectory(directory, files, problems::add));
     }
-    return ExitCodes.OK;
+    return LogCommand.reportProblems(problems, output);
   }
 }

@@ -14,9 +14,11 @@ import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.Slice;
 import io.onelog.stream.server.retained.RetainedMessage;
+import io.onelog.stream.server.shard.OfflineShard;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,6 +35,7 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
       @Nullable Bytes value,
       List<RecordView.Header> headers,
       boolean isKnownCommitted,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isDeleted,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String retainedTopic) {}
 
   @Option(
@@ -49,9 +52,15 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
 
   private final class RecordPrinter implements LogCommand.EntryPrinter {
     private final Output output;
+    private LongPredicate isDeleted = _ -> false;
 
     RecordPrinter(Output output) {
       this.output = output;
+    }
+
+    @Override
+    public void startShard(OfflineShard shard) throws IOException {
+      isDeleted = shard.findDeletedOffsets(new RecordReader(new KafkaDecompressor()));
     }
 
     @Override
@@ -59,7 +68,9 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
         OfflineStore.LogSummary log, Entry entry, RecordReader records, long endOffset) {
       while (records.next() && records.getOffset() < endOffset) {
         if (records.getOffset() >= firstOffset) {
-          output.printJson(describeRecord(records, log, entry.getIndex(), null));
+          output.printJson(
+              describeRecord(
+                  records, log, entry.getIndex(), isDeleted.test(records.getOffset()), null));
         }
       }
     }
@@ -84,13 +95,14 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
     batch.appendRecord(retained.timestampMs(), new Slice().wrap(body.toByteArray()));
     RecordReader reader = new RecordReader(new KafkaDecompressor()).wrap(batch.finish());
     reader.next();
-    return describeRecord(reader, log, 0, retained.message().topic());
+    return describeRecord(reader, log, 0, false, retained.message().topic());
   }
 
   private static ExportedRecord describeRecord(
       RecordReader reader,
       OfflineStore.LogSummary log,
       long entryIndex,
+      boolean isDeleted,
       @Nullable String retainedTopic) {
     List<RecordView.Header> headers = new ArrayList<>();
     reader.rewindHeaders();
@@ -107,6 +119,7 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
         LogCommand.encodeField(reader.getValue()),
         headers,
         reader.getOffset() < log.startOffset() || entryIndex <= log.commitIndex(),
+        isDeleted,
         retainedTopic);
   }
 }

@@ -22,6 +22,7 @@ import io.onelog.stream.server.shard.OfflineShard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -48,6 +49,9 @@ public final class LogCommand {
   interface EntryPrinter {
     /** Prints {@code entry} with those of its {@code records} that are below {@code endOffset}. */
     void printEntry(OfflineStore.LogSummary log, Entry entry, RecordReader records, long endOffset);
+
+    /** Precedes the entries of {@code shard}. */
+    default void startShard(OfflineShard shard) throws IOException {}
 
     /** Follows the entries with compacted records, and precedes those of the segments. */
     default void printRetainedMessages(
@@ -88,6 +92,7 @@ public final class LogCommand {
       RecordReader reader = new RecordReader(new KafkaDecompressor());
       for (OfflineStore.LogSummary log : logs) {
         OfflineShard shard = new OfflineShard(store, log);
+        printer.startShard(shard);
         if (firstOffset < log.startOffset()) {
           shard.scanCompactedRecords(
               reader,
@@ -105,8 +110,7 @@ public final class LogCommand {
                   return !output.isClosed();
                 }));
       }
-      problems.forEach(problem -> output.printDiagnostic("onelog: " + problem));
-      return problems.isEmpty() ? ExitCodes.OK : ExitCodes.FAILURE;
+      return reportProblems(problems, output);
     }
 
     @Override
@@ -312,6 +316,12 @@ public final class LogCommand {
       recordCount += entry.getRecordCount();
       sizeBytes += entry.getLength();
     }
+  }
+
+  /** Prints {@code problems} as diagnostics, and returns the exit code. */
+  static int reportProblems(Collection<String> problems, Output output) {
+    problems.forEach(problem -> output.printDiagnostic("onelog: " + problem));
+    return problems.isEmpty() ? ExitCodes.OK : ExitCodes.FAILURE;
   }
 
   static @Nullable Bytes encodeField(Slice field) {

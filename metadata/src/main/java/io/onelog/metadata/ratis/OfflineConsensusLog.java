@@ -24,13 +24,15 @@ public final class OfflineConsensusLog {
 
   /**
    * Passes the latest snapshot of {@code voterId} under {@code root}, if any, and then each later
-   * entry with its index. The last entries may be uncommitted.
+   * entry with its index. The last entries may be uncommitted. The replay ends at the first torn or
+   * damaged entry, whose description goes to {@code damageHandler}.
    */
   public static void replayLog(
       Path root,
       long voterId,
       Consumer<byte[]> snapshotHandler,
-      ObjLongConsumer<byte[]> entryHandler)
+      ObjLongConsumer<byte[]> entryHandler,
+      Consumer<String> damageHandler)
       throws IOException {
     List<Path> paths;
     try (Stream<Path> tree = Files.walk(new VoterDirectories(root).getDirectory(voterId))) {
@@ -44,18 +46,25 @@ public final class OfflineConsensusLog {
             .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
             .toList();
     for (LogSegmentPath segment : segments) {
-      LogSegment.readSegmentFile(
-          segment.getPath().toFile(),
-          segment.getStartEnd(),
-          SizeInBytes.valueOf(2L * ConsensusLog.MAX_ENTRY_BYTES),
-          CorruptionPolicy.EXCEPTION,
-          null,
-          entry -> {
-            if (entry.getIndex() > snapshotIndex && entry.hasStateMachineLogEntry()) {
-              entryHandler.accept(
-                  entry.getStateMachineLogEntry().getLogData().toByteArray(), entry.getIndex());
-            }
-          });
+      try {
+        LogSegment.readSegmentFile(
+            segment.getPath().toFile(),
+            segment.getStartEnd(),
+            SizeInBytes.valueOf(2L * ConsensusLog.MAX_ENTRY_BYTES),
+            CorruptionPolicy.EXCEPTION,
+            null,
+            entry -> {
+              if (entry.getIndex() > snapshotIndex && entry.hasStateMachineLogEntry()) {
+                entryHandler.accept(
+                    entry.getStateMachineLogEntry().getLogData().toByteArray(), entry.getIndex());
+              }
+            });
+      } catch (IOException e) {
+        damageHandler.accept(
+            "the log is unreadable from an entry in %s on: %s"
+                .formatted(segment.getPath(), e.getMessage()));
+        return;
+      }
     }
   }
 

@@ -180,7 +180,8 @@ public final class RatisConsensusLog implements ConsensusLog {
   public void replayStoredLog(
       long voterId, Consumer<byte[]> snapshotHandler, ObjLongConsumer<byte[]> entryHandler)
       throws IOException {
-    OfflineConsensusLog.replayLog(directories.getRoot(), voterId, snapshotHandler, entryHandler);
+    OfflineConsensusLog.replayLog(
+        directories.getRoot(), voterId, snapshotHandler, entryHandler, LOG::warn);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +21,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import jdk.jfr.consumer.RecordingStream;
 import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -90,7 +92,8 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
         directory.resolve("0"),
         10,
         _ -> {},
-        (entry, _) -> storedEntries.add(new String(entry, UTF_8)));
+        (entry, _) -> storedEntries.add(new String(entry, UTF_8)),
+        Assertions::fail);
     assertThat(storedEntries.stream().distinct()).isEqualTo(heldState.entries());
     assertThat(holder.isDiverged).isTrue();
   }
@@ -259,6 +262,27 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
     commitEntries(1);
     waitForConvergence();
     assertThat(voters.values()).allMatch(voter -> voter.isOpen && !voter.isDamaged);
+  }
+
+  @Test
+  void shouldReplayStoppedLogUpToTornEntry() throws IOException {
+    commitEntries(5);
+    waitForConvergence();
+    stopVoters();
+    byte[] tornEntryAndZeros = Arrays.copyOf(new byte[] {40, 8, 1, 16, 99}, 512);
+    Files.write(
+        listFiles(0, "log_inprogress").getFirst(), tornEntryAndZeros, StandardOpenOption.APPEND);
+
+    List<byte[]> exportedEntries = new ArrayList<>();
+    List<String> problems = new ArrayList<>();
+    OfflineConsensusLog.replayLog(
+        directory.resolve("0"),
+        10,
+        _ -> {},
+        (entry, _) -> exportedEntries.add(entry),
+        problems::add);
+    assertThat(exportedEntries).hasSizeGreaterThanOrEqualTo(5);
+    assertThat(problems).singleElement().asString().contains("log_inprogress");
   }
 
   @Test

@@ -86,7 +86,7 @@ public final class ShardSnapshot {
     return endOffset;
   }
 
-  long getLogStartOffset() {
+  public long getLogStartOffset() {
     return logStartOffset;
   }
 

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * The controller's state at the end of a stopped voter's log, without credentials.
@@ -29,15 +30,20 @@ public record ControllerExport(
   /** A stream's definition. */
   public record ExportedStream(int id, String name, int shardCount, StreamConfig config) {}
 
-  /** Replays the log in {@code dataDirectory}, which is the root of {@code fileSystem}. */
-  public static ControllerExport readDirectory(Path dataDirectory, FileSystem fileSystem)
+  /**
+   * Replays the log in {@code dataDirectory}, which is the root of {@code fileSystem}, up to any
+   * damage.
+   */
+  public static ControllerExport readDirectory(
+      Path dataDirectory, FileSystem fileSystem, Consumer<String> damageHandler)
       throws IOException {
     ControllerStateMachine state = new ControllerStateMachine();
     OfflineConsensusLog.replayLog(
         dataDirectory.resolve("controller"),
         IdentityFile.readIdentity(fileSystem).voterId(),
         state::restoreSnapshot,
-        (entry, index) -> state.apply(index, ControllerEntry.CODEC.decode(entry), (_, _) -> {}));
+        (entry, index) -> state.apply(index, ControllerEntry.CODEC.decode(entry), (_, _) -> {}),
+        damageHandler);
     Map<String, Map<String, Long>> groupOffsets = new TreeMap<>();
     for (GroupInfo group : state.getGroups().getGroups()) {
       Map<String, Long> offsets = new TreeMap<>();

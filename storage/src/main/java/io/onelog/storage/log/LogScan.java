@@ -57,7 +57,7 @@ final class LogScan {
     }
   }
 
-  void scanFile(Segment segment, SegmentReader reader) throws IOException {
+  void scanFile(Segment segment, SegmentReader reader) {
     if (isStopped) {
       return;
     }
@@ -72,6 +72,9 @@ final class LogScan {
     } catch (NoSuchFileException _) {
       reportDamage(path, index, lastIndex, "the file is missing");
       return;
+    } catch (IOException e) {
+      reportDamage(path, index, lastIndex, e.toString());
+      return;
     }
     int span = 0;
     while (index <= lastIndex && !isStopped) {
@@ -84,12 +87,7 @@ final class LogScan {
       }
       SpanIndex part = spans.copySpans(span, Math.min(span + SPANS_PER_READ, spans.getSpanCount()));
       index =
-          switch (reader.readSpans(
-              path,
-              part,
-              new EntryQuery(index, EntryQuery.UNBOUNDED, EntryQuery.UNBOUNDED),
-              lastIndex,
-              Integer.MAX_VALUE)) {
+          switch (readSpans(reader, path, part, index, lastIndex)) {
             case SegmentReader.Found(ByteBuffer entries) -> visitEntries(entries) + 1;
             case SegmentReader.NoMatch(long endIndex) -> endIndex + 1;
             case SegmentReader.Damaged damage -> {
@@ -98,6 +96,19 @@ final class LogScan {
               yield endIndex + 1;
             }
           };
+    }
+  }
+
+  /** After a read error it reads only the first span, so that a bad sector costs no others. */
+  private static SegmentReader.Result readSpans(
+      SegmentReader reader, String path, SpanIndex spans, long firstIndex, long lastIndex) {
+    EntryQuery query = new EntryQuery(firstIndex, EntryQuery.UNBOUNDED, EntryQuery.UNBOUNDED);
+    try {
+      return reader.readSpans(path, spans, query, lastIndex, Integer.MAX_VALUE);
+    } catch (IOException e) {
+      return spans.getSpanCount() > 1
+          ? readSpans(reader, path, spans.copySpans(0, 1), firstIndex, lastIndex)
+          : new SegmentReader.Damaged(firstIndex, spans.getLastIndex(), e.toString());
     }
   }
 

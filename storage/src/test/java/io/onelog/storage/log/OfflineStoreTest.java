@@ -84,6 +84,21 @@ class OfflineStoreTest {
   }
 
   @Test
+  void shouldReportUnreadableSectorAndContinueInSameSegment() throws IOException {
+    writeLog();
+    // A power loss would discard the index files, which locate the entries behind the sector.
+    OfflineStore store = OfflineStore.load(fixture.getProcess().getFileSystem(), 0);
+    OfflineStore.StoredSegment segment = store.listLogs().getFirst().segments().getFirst();
+    disk.failReads((path, position) -> path.equals(segment.path()) && position == 0);
+    List<Long> indexes = new ArrayList<>();
+
+    List<String> problems = store.verifyLog(SHARD, entry -> indexes.add(entry.getIndex()));
+
+    assertThat(problems).singleElement().asString().contains("entries 1 to ", segment.path());
+    assertThat(indexes).contains(segment.summary().lastIndex(), (long) ENTRY_COUNT);
+  }
+
+  @Test
   void shouldReportDamagedCopyOfManifestUntilStartRewritesIt() throws IOException {
     writeLog();
     disk.flipBit(DataPaths.MANIFEST, 8 * 30);

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -51,13 +53,7 @@ class LogExportIT {
                 return kafka.readRecords("t", "c").getFirst().offset() > 4;
               });
     }
-    String shard =
-        "--shard="
-            + new Api(node.getHttpAddress())
-                .sendRequest("GET /v1/streams/t", "")
-                .parseJson()
-                .findValue("id")
-            + "-0";
+    String shard = fetchShardOption("t");
     stopNodeAfterSegmentDeletion(shard, 4);
 
     List<String> lines = new ArrayList<>();
@@ -75,6 +71,30 @@ class LogExportIT {
   }
 
   @Test
+  void shouldMarkDeletedRecordsThatRemainInSegments() throws Exception {
+    try (Admin admin = kafka.createAdmin();
+        var producer = kafka.createProducer("none")) {
+      admin.createTopics(List.of(new NewTopic("orders", 1, (short) 3))).all().get();
+      producer.send(new ProducerRecord<>("orders", "a", "deleted")).get();
+      producer.send(new ProducerRecord<>("orders", "a", "kept")).get();
+      admin
+          .deleteRecords(Map.of(new TopicPartition("orders", 0), RecordsToDelete.beforeOffset(1)))
+          .all()
+          .get();
+    }
+    String shard = fetchShardOption("orders");
+    CLUSTER.getStorageNodes().forEach(ClusterNode::terminate);
+
+    // Only the leader is certain to know that the deletion is committed.
+    assertThat(CLUSTER.getStorageNodes())
+        .map(
+            stopped ->
+                cli.readOutput("log", "export", stopped.getDataDirectory().toString(), shard))
+        .map(output -> output.lines().map(line -> line.contains("\"is_deleted\":true")).toList())
+        .contains(List.of(true, false));
+  }
+
+  @Test
   void shouldFailIfOutputCannotBeWritten() throws Exception {
     try (var producer = kafka.createProducer("none")) {
       producer.send(new ProducerRecord<>("readings", "d42", "7.4")).get();
@@ -85,6 +105,12 @@ class LogExportIT {
 
     assertWriteFailure("log export " + directory);
     assertWriteFailure("log export-controller " + directory);
+  }
+
+  private String fetchShardOption(String stream) throws Exception {
+    JsonNode description =
+        new Api(node.getHttpAddress()).sendRequest("GET /v1/streams/" + stream, "").parseJson();
+    return "--shard=" + description.findValue("id") + "-0";
   }
 
   /** Only a stopped node shows whether it has deleted its segments below {@code offset}. */

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
+import org.agrona.collections.LongHashSet;
 
 /**
  * The messages of a stopped node's shard that have outlived their segments: the records that
@@ -26,16 +28,16 @@ public final class OfflineShard {
   private final OfflineStore store;
   private final OfflineStore.LogSummary log;
   private final StreamShardState state = new StreamShardState(TopicTemplate.NONE);
-  private final Map<Long, CompactedChunk> chunksByEntryIndex = new TreeMap<>();
   private final List<String> problems = new ArrayList<>();
   private final Map<Long, RetainedMessage> retainedByOffset = new TreeMap<>();
   private long appliedIndex;
+  private long committedLogStartOffset;
 
   /** Restores the snapshot of {@code log}, and applies the later entries up to any damage. */
   public OfflineShard(OfflineStore store, OfflineStore.LogSummary log) throws IOException {
     this.store = store;
     this.log = log;
-    if (log.shardId().streamId() == StreamInfo.SESSION_STREAM_ID || log.startOffset() == 0) {
+    if (log.shardId().streamId() == StreamInfo.SESSION_STREAM_ID) {
       return;
     }
 
@@ -45,15 +47,11 @@ public final class OfflineShard {
       state.apply(changes);
     }
     appliedIndex = snapshot.getIndex();
+    committedLogStartOffset = snapshot.getLogStartOffset();
     problems.addAll(store.scanLog(log.shardId(), snapshot.getEndOffset(), this::applyEntry));
     state.getRetainedTable().commitChanges(log.endOffset());
     for (RetainedMessage message : state.getRetainedTable().listMessages(log.startOffset())) {
       retainedByOffset.put(message.offset(), message);
-    }
-
-    CompactedChunkIndex chunkIndex = state.getCompaction().getServedIndex(log.startOffset());
-    if (chunkIndex.endOffset() >= log.startOffset()) {
-      chunkIndex.chunks().forEach(chunk -> chunksByEntryIndex.put(chunk.entryIndex(), chunk));
     }
   }
 
@@ -63,22 +61,54 @@ public final class OfflineShard {
    */
   public void scanCompactedRecords(RecordReader reader, BiConsumer<Entry, RecordReader> visitor)
       throws IOException {
-    Map<Long, CompactedChunk> unreadChunks = new TreeMap<>(chunksByEntryIndex);
-    if (unreadChunks.isEmpty()) {
+    scanChunks(
+        log.startOffset(),
+        (entry, batches) -> {
+          reader.wrap(batches);
+          while (!retainedByOffset.isEmpty() && reader.next()) {
+            retainedByOffset.remove(reader.getOffset());
+          }
+          visitor.accept(entry, reader.wrap(batches));
+        });
+  }
+
+  /**
+   * Returns a test for the offsets of records that remain in the segments, although retention,
+   * DeleteRecords or compaction has removed them.
+   */
+  public LongPredicate findDeletedOffsets(RecordReader reader) throws IOException {
+    LongPredicate isBelowLogStart =
+        offset -> offset >= log.startOffset() && offset < committedLogStartOffset;
+    LongHashSet keptOffsets = new LongHashSet();
+    scanChunks(
+        committedLogStartOffset,
+        (_, batches) -> {
+          reader.wrap(batches);
+          while (reader.next()) {
+            if (isBelowLogStart.test(reader.getOffset())) {
+              keptOffsets.add(reader.getOffset());
+            }
+          }
+        });
+    return isBelowLogStart.and(offset -> !keptOffsets.contains(offset));
+  }
+
+  /** Visits the batches of the compacted records that are served below {@code logStartOffset}. */
+  private void scanChunks(long logStartOffset, BiConsumer<Entry, ByteBuffer> visitor)
+      throws IOException {
+    CompactedChunkIndex chunkIndex = state.getCompaction().getServedIndex(logStartOffset);
+    if (chunkIndex.endOffset() < logStartOffset || chunkIndex.chunks().isEmpty()) {
       return;
     }
+    Map<Long, CompactedChunk> unreadChunks = new TreeMap<>();
+    chunkIndex.chunks().forEach(chunk -> unreadChunks.put(chunk.entryIndex(), chunk));
     store.scanLog(
         log.shardId(),
-        state.getCompaction().getServedIndex(log.startOffset()).endOffset(),
+        chunkIndex.endOffset(),
         entry -> {
           CompactedChunk chunk = unreadChunks.remove(entry.getIndex());
           if (chunk != null) {
-            ByteBuffer batches = chunk.sliceBatches(entry.sliceState());
-            reader.wrap(batches);
-            while (!retainedByOffset.isEmpty() && reader.next()) {
-              retainedByOffset.remove(reader.getOffset());
-            }
-            visitor.accept(entry, reader.wrap(batches));
+            visitor.accept(entry, chunk.sliceBatches(entry.sliceState()));
           }
           return !unreadChunks.isEmpty();
         });
@@ -107,6 +137,8 @@ public final class OfflineShard {
       appliedIndex++;
       if (entry.getType() == EntryType.DATA) {
         state.apply(entry.sliceState());
+      } else if (entry.getType() == EntryType.LOG_START && appliedIndex <= log.commitIndex()) {
+        committedLogStartOffset = Math.max(committedLogStartOffset, entry.sliceState().getLong());
       }
     }
     return entry.getIndex() <= appliedIndex;
