@@ -11,5 +11,12 @@ stays until it is five minutes old. It is replicated because the leadership soon
 
 **Test.** `IdempotentProduceTest.shouldReturnOriginalOffsetOfBatchThatWasInFlightToFormerLeader`.
 
-**Cost and limits.** 160 bytes per pinned batch, from the producers' budget. Nothing is pinned once that is a quarter full, and such a retry
-still gets no offset.
+**Cost and limits.** 160 bytes per pinned batch, from the producers' budget. Nothing is pinned once that is a quarter full.
+
+## Retries of batches that are not pinned
+
+**Fix.** `OriginalBatchSearch` reads the log backward from the producer's oldest remembered batch. It compares the records' hash, so other records
+under an old sequence now get `OUT_OF_ORDER_SEQUENCE_NUMBER`, where they were acknowledged and dropped. Only a retry whose original is deleted or unreadable
+still gets `DUPLICATE_SEQUENCE_NUMBER`.
+
+**Test.** `shouldReturnOriginalOffsetOfLateRetryIfProducerTableIsQuarterFull` and `shouldSearchLogForOriginalUntilItIsDeleted`.

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.Command;
 import io.onelog.metadata.StreamConfig;
+import io.onelog.replication.Replica;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.server.shard.ShardConfig;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -95,7 +97,7 @@ class IdempotentProduceTest {
     }
 
     assertThat(produce(createIdempotentBatch(PRODUCER_ID, 0, 1, "value")))
-        .isEqualTo(new Result(ProduceError.DUPLICATE_SEQUENCE_NUMBER, -1));
+        .isEqualTo(Result.createSuccess(1));
     assertThat(produceWithRetries(createIdempotentBatch(PRODUCER_ID, 0, 1, "value", "overlap")))
         .isEqualTo(new Result(ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1));
     assertThat(cluster.readValues()).hasSize(7);
@@ -118,7 +120,7 @@ class IdempotentProduceTest {
     assertThat(produce(batch)).isEqualTo(Result.createSuccess(1));
     cluster.simulator.runFor(Duration.ofMinutes(6));
     produce(createIdempotentBatch(PRODUCER_ID, 0, 22, "last"));
-    assertThat(produce(batch).error()).isEqualTo(ProduceError.DUPLICATE_SEQUENCE_NUMBER);
+    assertThat(produce(batch)).isEqualTo(Result.createSuccess(1));
   }
 
   @Test
@@ -126,11 +128,7 @@ class IdempotentProduceTest {
     ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, "a");
     produceBeforeNewerProducers(batch, 1100);
 
-    Result result = produce(batch);
-
-    expectFailure(
-        "forgotten-producer-retry-refused",
-        () -> assertThat(result).isEqualTo(Result.createSuccess(0)));
+    assertThat(produce(batch)).isEqualTo(Result.createSuccess(0));
   }
 
   @Test
@@ -139,9 +137,7 @@ class IdempotentProduceTest {
 
     Result result = produceWithRetries(createIdempotentBatch(PRODUCER_ID, 0, 1, 1, "new"));
 
-    expectFailure(
-        "forgotten-producer-backfill-refused",
-        () -> assertThat(result.error()).isEqualTo(ProduceError.NONE));
+    assertThat(result.error()).isEqualTo(ProduceError.NONE);
   }
 
   @Test
@@ -151,9 +147,69 @@ class IdempotentProduceTest {
     produce(createIdempotentBatch(PRODUCER_ID, 0, 0, 2, "a"));
 
     List<String> values = cluster.readValues();
+    assertThat(values).containsOnlyOnce("a");
+  }
+
+  @Test
+  void shouldRestoreEveryForgottenProducerAfterPowerLoss() {
+    produceBeforeNewerProducers(createIdempotentBatch(PRODUCER_ID, 0, 0, "a"), 1600);
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    for (int sequence = 0; sequence < 10; sequence++) {
+      produce(createIdempotentBatch(5000, 0, sequence, "expires 64 producers"));
+    }
+    cluster.restartAllAfterPowerLoss();
+
+    for (int index = 1; index <= 600; index++) {
+      assertThat(produce(createIdempotentBatch(PRODUCER_ID + index, 0, 0, "b")))
+          .isEqualTo(Result.createSuccess(index));
+    }
+  }
+
+  @Test
+  void shouldKeepOrderOfBatchesThatWaitForLookup() {
+    produceBeforeNewerProducers(createIdempotentBatch(PRODUCER_ID, 0, 0, "0"), 1100);
+    List<Result> results = new ArrayList<>();
+    int leaderId = cluster.waitForLeader();
+
+    for (int sequence = 0; sequence < 3; sequence++) {
+      submit(
+          leaderId,
+          createIdempotentBatch(PRODUCER_ID, 0, sequence, String.valueOf(sequence)),
+          results::add);
+    }
+    cluster.waitUntil(() -> results.size() == 3);
+
+    assertThat(results).extracting(Result::baseOffset).containsExactly(0L, 1101L, 1102L);
+  }
+
+  @Test
+  void shouldAppendEarlierTimestampAfterRetentionHasDeletedArchivedProducer() {
+    ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, 2, "a");
+    produceBeforeNewerProducers(batch, 1100);
+    deleteRecords();
+    assertThat(produce(batch).error()).isEqualTo(ProduceError.POLICY_VIOLATION);
+
+    Result result = produceWithRetries(createIdempotentBatch(PRODUCER_ID, 0, 1, 1, "new"));
+
     expectFailure(
-        "forgotten-producer-restamped-retry-duplicated",
-        () -> assertThat(values).containsOnlyOnce("a"));
+        "producer-history-ends-with-retention",
+        () -> assertThat(result.error()).isEqualTo(ProduceError.NONE));
+  }
+
+  @Test
+  void shouldSearchLogForOriginalUntilItIsDeleted() {
+    ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, "a");
+    produce(batch);
+    String[] values = Collections.nCopies(1000, "x").toArray(String[]::new);
+    for (int index = 0; index < 9; index++) {
+      produce(createIdempotentBatch(PRODUCER_ID, 0, 1 + index * values.length, values));
+    }
+
+    assertThat(produce(batch)).isEqualTo(Result.createSuccess(0));
+    assertThat(produce(createIdempotentBatch(PRODUCER_ID, 0, 0, "other")).error())
+        .isEqualTo(ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    deleteRecords();
+    assertThat(produce(batch).error()).isEqualTo(ProduceError.DUPLICATE_SEQUENCE_NUMBER);
   }
 
   @ParameterizedTest
@@ -161,11 +217,13 @@ class IdempotentProduceTest {
   void shouldExpireProducerOnlyAmongManyNewerOnes(int newerProducerCount, boolean isRemembered) {
     ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, "a");
     produceBeforeNewerProducers(batch, newerProducerCount);
+    deleteRecords();
 
     assertThat(produce(batch))
         .isEqualTo(
             isRemembered ? Result.createSuccess(0) : new Result(ProduceError.POLICY_VIOLATION, -1));
-    assertThat(cluster.readValues()).containsOnlyOnce("a");
+    assertThat(cluster.getReplica(cluster.waitForLeader()).getEndOffset())
+        .isEqualTo(1 + newerProducerCount);
   }
 
   @Test
@@ -291,8 +349,7 @@ class IdempotentProduceTest {
     Result result = produce(batch);
 
     assertThat(cluster.readValues()).hasSize(7);
-    expectFailure(
-        "late-retry-gets-no-offset", () -> assertThat(result).isEqualTo(Result.createSuccess(1)));
+    assertThat(result).isEqualTo(Result.createSuccess(1));
   }
 
   /**
@@ -326,6 +383,12 @@ class IdempotentProduceTest {
     for (int index = 1; index <= newerProducerCount; index++) {
       produce(createIdempotentBatch(PRODUCER_ID + index, 0, 0, "b"));
     }
+  }
+
+  private void deleteRecords() {
+    Replica leader = cluster.getReplica(cluster.waitForLeader());
+    leader.advanceLogStart(leader.getCommitOffset(), _ -> {});
+    cluster.simulator.runFor(Duration.ofMinutes(1));
   }
 
   /** Resends {@code batch} once a second after {@code NOT_ENOUGH_REPLICAS}, for up to 11 s. */

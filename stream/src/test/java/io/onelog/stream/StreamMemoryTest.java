@@ -59,6 +59,9 @@ class StreamMemoryTest {
     produce(createIdempotentBatch(2, 0, 0, "a"));
     cluster.simulator.runFor(Duration.ofMinutes(6));
     produce(createIdempotentBatch(3, 0, 0, "b"));
+    // This deletes the archived state of producer 1.
+    cluster.getReplica(cluster.waitForLeader()).advanceLogStart(4, _ -> {});
+    cluster.simulator.runFor(Duration.ofMinutes(1));
     cluster.restartAllAfterPowerLoss();
 
     assertThat(produce(createTimestampedBatch(0, 0, 200))).isEqualTo(ProduceError.POLICY_VIOLATION);

@@ -36,7 +36,7 @@ public final class MessageFingerprint {
   }
 
   /** Adds a record's key, value and headers to the fingerprint of a Kafka producer's batch. */
-  static long addRecord(long batchFingerprint, RecordReader record) {
+  public static long addRecord(long batchFingerprint, RecordReader record) {
     return avoidReservedValues(mixBytes(batchFingerprint, record.getBody()));
   }
 

@@ -7,6 +7,8 @@ public enum ProduceError {
   CORRUPT_MESSAGE(2),
   /** This node does not lead the shard, or stopped leading it. The batch may still commit. */
   NOT_LEADER_OR_FOLLOWER(6),
+  /** The shard cannot deduplicate the batch at present. An earlier copy may be committed. */
+  REQUEST_TIMED_OUT(7),
   MESSAGE_TOO_LARGE(10),
   /** The shard refuses writes for now, or awaits an earlier batch. Nothing was appended. */
   NOT_ENOUGH_REPLICAS(19),

@@ -34,6 +34,27 @@ public record ProducedBatch(
     @Nullable InvalidBatchException error,
     @Nullable InvalidBatchException duplicateError,
     long workUnits) {
+
+  /** Returns this batch with buffers of its own. */
+  ProducedBatch copyBytes() {
+    return new ProducedBatch(
+        shardId,
+        image,
+        copyBuffer(sent),
+        copyBuffer(converted),
+        minTimestamp,
+        maxTimestamp,
+        fingerprint,
+        hasRetainedRecord,
+        error,
+        duplicateError,
+        workUnits);
+  }
+
+  private static ByteBuffer copyBuffer(ByteBuffer source) {
+    return ByteBuffer.allocate(source.remaining()).put(source.duplicate()).flip();
+  }
+
   /**
    * Returns whether the validation may be relied on under {@code current}. A retained record may
    * belong to another stream or partition in any other image.

@@ -2,12 +2,15 @@ package io.onelog.stream.server.shard;
 
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.capacity.StateBudget;
+import io.onelog.replication.Replica;
+import io.onelog.storage.Entry;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 
 /**
- * Bounds the producers that a shard remembers. A producer that may still retry is never expired to
- * make room, because its retry would be appended again. A new producer is slowed down instead, and
- * finally refused.
+ * Bounds the producers that a shard keeps in memory. A producer that may still retry is never
+ * expired to make room, because retention may soon delete its archived state. A new producer is
+ * slowed down instead, and finally refused.
  */
 final class ProducerAdmission {
   /** The default delivery timeout of librdkafka. That of the Java client is 2 minutes. */
@@ -26,16 +29,19 @@ final class ProducerAdmission {
   private static final long MAX_REPLY_DELAY_MS = 8_000;
 
   private final StreamShardContext context;
+  private final Replica replica;
   private final StreamShardState state;
   private final EntryAppender appender;
   private final StateBudget.Account account;
 
   ProducerAdmission(
       StreamShardContext context,
+      Replica replica,
       StreamShardState state,
       EntryAppender appender,
       StateBudget.Account account) {
     this.context = context;
+    this.replica = replica;
     this.state = state;
     this.appender = appender;
     this.account = account;
@@ -53,12 +59,7 @@ final class ProducerAdmission {
       if (idleId < 0 || idleId == producerId || (needsRoom ? !isCrowded() : isTableSmall())) {
         break;
       }
-      WireWriter changes = appender.getOpenEntry().changes();
-      state
-          .getMutator()
-          .boundUnknownTimestamps(idleId, context.loop().getClock().getTimeMillis(), changes);
-      state.getMutator().expireProducer(idleId, changes);
-      context.metrics().expiredProducers.increment();
+      expireProducer(idleId);
     }
     if (needsRoom && expiredCount == 0 && !hasRoom()) {
       account.countRefusal();
@@ -82,6 +83,35 @@ final class ProducerAdmission {
   /** Returns whether {@link PinnedBatches} may grow without making the table crowded. */
   boolean hasRoomForPinnedBatch() {
     return getUsedRatio() < CROWDED_RATIO / 2;
+  }
+
+  /** Returns false if there is no memory for the producer of {@code node}. */
+  boolean restoreProducer(ProducerArchive.Node node, long loggedTimeMs) {
+    if (!admitProducer(node.producerId(), loggedTimeMs)) {
+      return false;
+    }
+    WireWriter changes = appender.getOpenEntry().changes();
+    if (node.isAdopted()) {
+      state.getMutator().adoptProducer(node.producerId(), changes);
+    }
+    for (ProducerTable.Batch batch : node.batches()) {
+      state.getMutator().addProducerBatch(batch.withLoggedTime(loggedTimeMs), changes);
+    }
+    return true;
+  }
+
+  /** Moves the producer to the {@link ProducerArchive}, in an entry of its own. */
+  private void expireProducer(long producerId) {
+    appender.flush();
+    WireWriter changes = new WireWriter();
+    StateMutator mutator = state.getMutator();
+    mutator.archiveProducer(
+        state.getProducers().createArchiveNode(producerId, replica.getLastIndex() + 1), changes);
+    mutator.boundUnknownTimestamps(producerId, context.loop().getClock().getTimeMillis(), changes);
+    mutator.expireProducer(producerId, changes);
+    replica.requestFlush();
+    replica.append(changes.getView(), ByteBuffer.allocate(0), 0, Entry.NO_TIMESTAMP);
+    context.metrics().expiredProducers.increment();
   }
 
   private boolean isCrowded() {

@@ -25,6 +25,7 @@ final class ProducerBatchHandler {
   private final Supplier<StreamConfig> config;
   private final RetainedQuota retainedQuota;
   private final ProducerAdmission producerAdmission;
+  private final ProducerLookups lookups;
   private final FirstSequenceGate firstSequences = new FirstSequenceGate();
   private final ProduceRate rate = new ProduceRate();
   private final long epochStartLoggedTimeMs;
@@ -62,18 +63,68 @@ final class ProducerBatchHandler {
     this.state = state;
     this.appender = appender;
     this.config = config;
+    lookups = new ProducerLookups(context, replica, appender, this::resumeBatch);
     epochStartOffset = replica.getEndOffset();
     epochStartLoggedTimeMs = state.getProducers().getLoggedTimeMs();
     epochStartUptimeMs = context.loop().getClock().getAgreedUptimeMillis();
   }
 
   void produce(ProducedBatch produced, ProduceCallback callback) {
-    handleBatch(produced, callback);
+    ProducerTable producers = state.getProducers();
+    long producerId =
+        produced.duplicateError() == null
+            ? new RecordBatch().wrap(produced.sent(), produced.sent().position()).getProducerId()
+            : RecordBatch.NO_PRODUCER_ID;
+    boolean mayBeExpired =
+        producerId != RecordBatch.NO_PRODUCER_ID
+            && producerId <= producers.getMaxExpiredProducerId()
+            && !producers.hasProducer(producerId);
+    long headIndex =
+        mayBeExpired ? producers.getArchiveHeadIndex(producerId) : ProducerArchive.CHAIN_END;
+    if (headIndex > ProducerArchive.CHAIN_END) {
+      lookups.holdBatch(producerId, headIndex, produced, callback);
+    } else {
+      handleBatch(ProducerLookups.describeChainEnd(headIndex), produced, callback);
+    }
+  }
+
+  void close() {
+    lookups.close();
+  }
+
+  private void resumeBatch(
+      ProducerLookups.Result lookup, ProducedBatch produced, ProduceCallback callback) {
+    if (lookup instanceof ProducerLookups.Found(ProducerArchive.Node node)
+        && !state.getProducers().hasProducer(node.producerId())
+        && !(replica.isWritable() && producerAdmission.restoreProducer(node, getLoggedTimeMs()))) {
+      context.refuseBatch(
+          callback,
+          ProduceError.REQUEST_TIMED_OUT,
+          "the shard is not writable, or has no memory to restore producerId=" + node.producerId());
+    } else if (!produced.isValidatedFor(context.view().getMetadata())) {
+      context.refuseBatch(
+          callback,
+          ProduceError.REQUEST_TIMED_OUT,
+          "the metadata changed during the lookup of the producer");
+    } else {
+      handleBatch(lookup, produced, callback);
+    }
+  }
+
+  private long getLoggedTimeMs() {
+    long ledMs = context.loop().getClock().getAgreedUptimeMillis() - epochStartUptimeMs;
+    return epochStartLoggedTimeMs + ledMs;
+  }
+
+  private void handleBatch(
+      ProducerLookups.Result lookup, ProducedBatch produced, ProduceCallback callback) {
+    deduplicateAndAppend(lookup, produced, callback);
     // Otherwise each idle shard would keep its last request alive.
     batch = new RecordBatch();
   }
 
-  private void handleBatch(ProducedBatch produced, ProduceCallback callback) {
+  private void deduplicateAndAppend(
+      ProducerLookups.Result lookup, ProducedBatch produced, ProduceCallback callback) {
     long nowMillis = context.loop().getClock().getTimeMillis();
     ByteBuffer stored = produced.converted();
     ProducerTable.Batch original;
@@ -87,7 +138,7 @@ final class ProducerBatchHandler {
       }
       if (!isDuplicate) {
         stored = convertNewBatch(produced, config.get().batches(), nowMillis);
-        checkProducer(produced.maxTimestamp());
+        checkProducer(lookup, produced.maxTimestamp());
       }
     } catch (InvalidBatchException e) {
       refuseInvalidBatch(e, callback);
@@ -95,15 +146,13 @@ final class ProducerBatchHandler {
     }
     // Duplicates come first: NOT_ENOUGH_REPLICAS tells the client that nothing was appended.
     if (original != null) {
-      answerDuplicate(
-          original.baseOffset(),
-          ProduceResult.createSuccess(original.baseOffset(), original.appendTimeMillis()),
-          callback);
+      ProduceResult result =
+          ProduceResult.createSuccess(original.baseOffset(), original.appendTimeMillis());
+      answerDuplicate(original.baseOffset(), new Reply(context, callback, result));
     } else if (isDuplicate) {
+      long endOffset = state.getProducers().getOldestOffset(batch.getProducerId());
       answerDuplicate(
-          state.getProducers().getOldestOffset(batch.getProducerId()) - 1,
-          ProduceResult.createFailure(ProduceError.DUPLICATE_SEQUENCE_NUMBER, null),
-          callback);
+          endOffset - 1, new OriginalBatchSearch(context, replica, produced, endOffset, callback));
     } else if (replica.isWritable()) {
       appendBatch(stored, produced, nowMillis, callback);
     } else {
@@ -136,7 +185,7 @@ final class ProducerBatchHandler {
   }
 
   /** Throws {@link InvalidBatchException} unless {@link #batch} is its producer's next one. */
-  private void checkProducer(long sentMaxTimestamp) {
+  private void checkProducer(ProducerLookups.Result lookup, long sentMaxTimestamp) {
     long producerId = batch.getProducerId();
     if (producerId == RecordBatch.NO_PRODUCER_ID) {
       return;
@@ -148,7 +197,11 @@ final class ProducerBatchHandler {
     }
     // The gate comes first, so that no newer batch overtakes a refused retry.
     firstSequences.checkFirstBatch(batch, context.loop().getCycleNanos());
-    if (state.getProducers().getExpiredProducers().mayContainBatch(producerId, sentMaxTimestamp)) {
+    if (lookup == ProducerLookups.Missing.CHAIN_TRUNCATED
+        && state
+            .getProducers()
+            .getExpiredProducers()
+            .mayContainBatch(producerId, sentMaxTimestamp)) {
       // After UNKNOWN_PRODUCER_ID, the Java client would resend the batch in a new epoch.
       throw new InvalidBatchException(
           ProduceError.POLICY_VIOLATION,
@@ -197,9 +250,8 @@ final class ProducerBatchHandler {
   }
 
   /** The original is committed once the record at {@code offset} is. */
-  private void answerDuplicate(long offset, ProduceResult result, ProduceCallback callback) {
+  private void answerDuplicate(long offset, CommitWaiter reply) {
     context.metrics().duplicateBatches.increment();
-    Reply reply = new Reply(context, callback, result);
     if (offset < replica.getCommitOffset()) {
       reply.onCommitted();
     } else {
@@ -228,8 +280,7 @@ final class ProducerBatchHandler {
       ByteBuffer source, ProducedBatch produced, long nowMillis, ProduceCallback callback) {
     long sentMaxTimestamp = produced.maxTimestamp();
     long maxTimestamp = batch.hasLogAppendTime() ? nowMillis : sentMaxTimestamp;
-    long ledMs = context.loop().getClock().getAgreedUptimeMillis() - epochStartUptimeMs;
-    long loggedTimeMs = epochStartLoggedTimeMs + ledMs;
+    long loggedTimeMs = getLoggedTimeMs();
     if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID
         && !producerAdmission.admitProducer(batch.getProducerId(), loggedTimeMs)) {
       context.refuseBatch(

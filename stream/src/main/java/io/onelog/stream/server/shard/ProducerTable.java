@@ -31,6 +31,7 @@ final class ProducerTable {
   private final SortedSet<Long> adoptedProducerIds = new TreeSet<>();
 
   private final ExpiredProducers expiredProducers = new ExpiredProducers();
+  private final ProducerArchive archive = new ProducerArchive();
   private final PinnedBatches pinnedBatches = new PinnedBatches();
   private long maxExpiredProducerId = RecordBatch.NO_PRODUCER_ID;
   private long loggedTimeMs;
@@ -54,6 +55,19 @@ final class ProducerTable {
       long loggedTimeMs,
       long maxTimestamp,
       long fingerprint) {
+    Batch withLoggedTime(long newLoggedTimeMs) {
+      return new Batch(
+          producerId,
+          epoch,
+          baseSequence,
+          recordCount,
+          baseOffset,
+          appendTimeMillis,
+          newLoggedTimeMs,
+          maxTimestamp,
+          fingerprint);
+    }
+
     boolean hasSequences(RecordBatch batch) {
       return epoch == batch.getProducerEpoch()
           && baseSequence == batch.getBaseSequence()
@@ -189,6 +203,30 @@ final class ProducerTable {
 
   List<Long> listAdoptedProducers() {
     return List.copyOf(adoptedProducerIds);
+  }
+
+  ProducerArchive getArchive() {
+    return archive;
+  }
+
+  /** Returns the entry index at which the archive's chain of {@code producerId} starts or ends. */
+  long getArchiveHeadIndex(long producerId) {
+    if (!archive.isEmpty()) {
+      return archive.getHeadIndex(producerId);
+    }
+    return maxExpiredProducerId < 0
+        ? ProducerArchive.CHAIN_END
+        : ProducerArchive.TRUNCATED_CHAIN_END;
+  }
+
+  /** Returns the state of a known producer, for the entry {@code entryIndex}. */
+  ProducerArchive.Node createArchiveNode(long producerId, long entryIndex) {
+    return new ProducerArchive.Node(
+        producerId,
+        entryIndex,
+        getArchiveHeadIndex(producerId),
+        adoptedProducerIds.contains(producerId),
+        List.copyOf(Objects.requireNonNull(batchesByProducer.get(producerId))));
   }
 
   void expireProducer(long producerId) {

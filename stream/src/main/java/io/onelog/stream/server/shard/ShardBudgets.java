@@ -9,10 +9,13 @@ import io.onelog.metadata.capacity.StateBudget.Account;
 
 /** The memory budgets of the state of a loop's stream shards. */
 final class ShardBudgets {
+  private static final long MAX_LOOKUP_BYTES = 4 << 20;
+
   private final StateBudget retainedMessages;
   private final StateBudget producers;
   private final StateBudget packetIds;
   private final StateBudget clientFences;
+  private long lookupBytes;
 
   /** The accounts of one replica. */
   record Accounts(
@@ -38,6 +41,19 @@ final class ShardBudgets {
         producers.openAccount(shardId),
         packetIds.openAccount(shardId),
         clientFences.openAccount(shardId));
+  }
+
+  /** Reserves memory for a batch that waits for the log. One reservation may exceed the limit. */
+  boolean tryReserveLookupBytes(long sizeBytes) {
+    if (lookupBytes >= MAX_LOOKUP_BYTES) {
+      return false;
+    }
+    lookupBytes += sizeBytes;
+    return true;
+  }
+
+  void releaseLookupBytes(long sizeBytes) {
+    lookupBytes -= sizeBytes;
   }
 
   private static StateBudget createBudget(

@@ -43,6 +43,8 @@ import java.nio.ByteBuffer;
  * 32 EXPIRED_PRODUCER_RANGE     firstId, lastId, int64 maxTimestamp
  * 33 PINNED_BATCH               as PRODUCER_HASHED_BATCH
  * 34 PRODUCER_HASHED_BATCH as PRODUCER_TIMESTAMPED_BATCH, which it replaces, then int64 fingerprint
+ * 35 PRODUCER_ARCHIVED          0, then a ProducerArchive.Node (the first change of its entry)
+ * 36 PRODUCER_ARCHIVE_HEADS     0, then an int64 entry index per bucket (only in snapshots)
  * 40 RETAINED_PUBLISHER offset, int64 clientKey (of a retained record of the entry)
  * 41 RETAINED_REMOVAL   0, then a RetainedTable.Removal
  * 42 RETAINED_CHANGE    0, then a RetainedTable.Change (only in snapshots)
@@ -79,6 +81,8 @@ final class StateChanges {
   static final byte EXPIRED_PRODUCER_RANGE = 32;
   static final byte PINNED_BATCH = 33;
   static final byte PRODUCER_HASHED_BATCH = 34;
+  static final byte PRODUCER_ARCHIVED = 35;
+  static final byte PRODUCER_ARCHIVE_HEADS = 36;
   static final byte RETAINED_PUBLISHER = 40;
   static final byte RETAINED_REMOVAL = 41;
   static final byte RETAINED_CHANGE = 42;
@@ -199,6 +203,22 @@ final class StateChanges {
         .writeUnsignedVarint(batch.loggedTimeMs())
         .writeLong(batch.maxTimestamp())
         .writeLong(batch.fingerprint());
+  }
+
+  static WireWriter writeArchiveNode(ProducerArchive.Node node, WireWriter log) {
+    ProducerArchive.Node.CODEC.write(startChange(PRODUCER_ARCHIVED, 0, log), node);
+    return log;
+  }
+
+  /** Decodes the first of an entry's {@code changes}. */
+  static ProducerArchive.Node readArchiveNode(ByteBuffer changes) {
+    WireReader input = openChanges(changes);
+    byte type = input.readByte();
+    if (type != PRODUCER_ARCHIVED) {
+      throw new DecodeException("shard state change type=" + type + " is not an archive node");
+    }
+    input.readUnsignedVarint();
+    return ProducerArchive.Node.CODEC.read(input);
   }
 
   static WireWriter writeExpiredProducers(ExpiredProducers.Range range, WireWriter log) {

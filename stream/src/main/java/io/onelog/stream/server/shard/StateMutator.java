@@ -96,6 +96,11 @@ final class StateMutator {
     }
   }
 
+  /** {@code log} must be empty, so that a lookup need not decode other changes. */
+  void archiveProducer(ProducerArchive.Node node, WireWriter log) {
+    logAndApply(StateChanges.writeArchiveNode(node, scratch.clear()), log);
+  }
+
   void expireProducer(long producerId, WireWriter log) {
     logAndApply(
         StateChanges.startChange(StateChanges.PRODUCER_EXPIRED, producerId, scratch.clear()), log);

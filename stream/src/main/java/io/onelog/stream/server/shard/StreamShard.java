@@ -192,7 +192,7 @@ final class StreamShard
                 appender,
                 this::getConfig,
                 quota,
-                new ProducerAdmission(context, state, appender, accounts.producers())),
+                new ProducerAdmission(context, replica, state, appender, accounts.producers())),
             quota,
             transfers,
             new TombstoneCollector(context, replica, state, appender),
@@ -215,6 +215,7 @@ final class StreamShard
       lost.tombstoneCollector().endCollection();
       lost.retainedExpirer().close();
       lost.supersededMessages().close();
+      lost.batches().close();
       lost.appender().abortWaiters();
     }
   }
@@ -288,6 +289,7 @@ final class StreamShard
     if (leadership != null) {
       leadershipListener.accept(null);
       leadership.supersededMessages().close();
+      leadership.batches().close();
     }
     accounts.close();
   }

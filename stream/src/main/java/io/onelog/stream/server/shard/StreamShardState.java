@@ -226,6 +226,9 @@ final class StreamShardState {
                   new ExpiredProducers.Range(id, input.readUnsignedVarint(), input.readLong()));
       case StateChanges.CLIENT_FENCE -> applyClientFence(id, input);
       case StateChanges.FENCES_COLLECTED -> clientFences.collectGeneration();
+      case StateChanges.PRODUCER_ARCHIVED ->
+          producers.getArchive().addNode(ProducerArchive.Node.CODEC.read(input));
+      case StateChanges.PRODUCER_ARCHIVE_HEADS -> producers.getArchive().readSnapshot(input);
       case StateChanges.PRODUCER_ADOPTED -> producers.adoptProducer(id);
       case StateChanges.PRODUCER_EXPIRED -> producers.expireProducer(id);
 
@@ -288,6 +291,7 @@ final class StreamShardState {
       StateChanges.startChange(
           StateChanges.PRODUCER_EXPIRED, producers.getMaxExpiredProducerId(), log);
     }
+    producers.getArchive().writeSnapshot(log);
     for (ExpiredProducers.Range range : producers.getExpiredProducers().listRanges()) {
       StateChanges.writeExpiredProducers(range, log);
     }

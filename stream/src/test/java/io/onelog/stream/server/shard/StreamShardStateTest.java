@@ -60,6 +60,21 @@ class StreamShardStateTest {
     ExpiredProducers expired = follower.getProducers().getExpiredProducers();
     assertThat(expired.mayContainBatch(9, 5000)).isTrue();
     assertThat(expired.mayContainBatch(9, 5001)).isFalse();
+    assertThat(follower.getProducers().getArchiveHeadIndex(9))
+        .isEqualTo(ProducerArchive.TRUNCATED_CHAIN_END);
+  }
+
+  @Test
+  void shouldRestoreArchiveHeadsFromSnapshot() {
+    addBatch(9, 0, 0, 0);
+    state.getMutator().archiveProducer(state.getProducers().createArchiveNode(9, 42), log);
+    state.getMutator().expireProducer(9, log);
+    StreamShardState restored = new StreamShardState(TopicTemplate.NONE);
+
+    restored.apply(ByteBuffer.wrap(state.takeSnapshot()));
+
+    assertThat(restored.getProducers().getArchiveHeadIndex(9)).isEqualTo(42);
+    assertThat(restored.getProducers().getArchiveHeadIndex(8)).isEqualTo(ProducerArchive.CHAIN_END);
   }
 
   @Property(seed = "1", tries = 200)
@@ -241,6 +256,11 @@ class StreamShardStateTest {
               .addProducerBatch(
                   new ProducerTable.Batch(id, number / 4, 1, 2, 3, number - 1, 4, number, 6), log);
       case 4 -> {
+        if (leader.getProducers().hasProducer(id)) {
+          leader
+              .getMutator()
+              .archiveProducer(leader.getProducers().createArchiveNode(id, number + 1L), log);
+        }
         leader.getMutator().expireProducer(id, log);
         leader.getMutator().adoptProducer(number, log);
         leader
