@@ -17,6 +17,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Passes batches to the shards of one shard loop in arrival order.
@@ -29,7 +30,11 @@ final class BatchDispatcher {
   /** The memory that a waiting batch takes besides its bytes, rounded up. */
   private static final int HELD_BATCH_OVERHEAD_BYTES = 256;
 
-  private record HeldBatch(ProducedBatch batch, ProduceCallback callback, long deadlineNanos) {}
+  private record HeldBatch(
+      ProducedBatch batch,
+      BooleanSupplier orderCheck,
+      ProduceCallback callback,
+      long deadlineNanos) {}
 
   private final EventLoop loop;
   private final ProduceConfig config;
@@ -54,12 +59,15 @@ final class BatchDispatcher {
     this.retryTimer = new CoalescingTimer(loop, config.holdRetryInterval(), this::retryHeldBatches);
   }
 
-  /** As {@link BatchProducer#appendValidated}. */
-  void dispatchBatch(ProducedBatch batch, ProduceCallback callback) {
+  /**
+   * As {@link BatchProducer#appendValidated}. A writable shard gets the batch only if {@code
+   * orderCheck} passes.
+   */
+  void dispatchBatch(ProducedBatch batch, BooleanSupplier orderCheck, ProduceCallback callback) {
     ShardId shardId = batch.shardId();
     ShardAccess access = resolveShard(shardId);
     if (!heldBatchesByShard.containsKey(shardId) && !shouldWait(access)) {
-      appendOrRefuse(access, batch, callback);
+      appendOrRefuse(access, batch, orderCheck, callback);
     } else if (heldBytes.get() + getHeldSize(batch) > config.maxHeldBytes()) {
       callback.onComplete(
           ProduceResult.createFailure(
@@ -71,7 +79,7 @@ final class BatchDispatcher {
       long deadlineNanos = loop.getMonotonicNanos() + config.maxHoldTime().toNanos();
       heldBatchesByShard
           .computeIfAbsent(shardId, _ -> new ArrayDeque<>())
-          .addLast(new HeldBatch(batch, callback, deadlineNanos));
+          .addLast(new HeldBatch(batch, orderCheck, callback, deadlineNanos));
       heldBytes.addAndGet(getHeldSize(batch));
       heldBatchCounter.increment();
       retryTimer.request();
@@ -106,7 +114,7 @@ final class BatchDispatcher {
       }
       HeldBatch held = queue.removeFirst();
       heldBytes.addAndGet(-getHeldSize(held.batch()));
-      appendOrRefuse(access, held.batch(), held.callback());
+      appendOrRefuse(access, held.batch(), held.orderCheck(), held.callback());
     }
   }
 
@@ -122,9 +130,20 @@ final class BatchDispatcher {
     };
   }
 
-  private void appendOrRefuse(ShardAccess access, ProducedBatch batch, ProduceCallback callback) {
+  private void appendOrRefuse(
+      ShardAccess access,
+      ProducedBatch batch,
+      BooleanSupplier orderCheck,
+      ProduceCallback callback) {
     if (access instanceof ShardAccess.Granted granted && !granted.isFallbackLeader()) {
-      producer.appendValidated(batch, callback);
+      if (granted.replica().isWritable() && !orderCheck.getAsBoolean()) {
+        callback.onComplete(
+            ProduceResult.createFailure(
+                ProduceError.NOT_ENOUGH_REPLICAS,
+                "an earlier batch of this connection was refused; resend from the oldest open batch"));
+      } else {
+        producer.appendValidated(batch, callback);
+      }
     } else {
       // This code, unlike NOT_ENOUGH_REPLICAS, sends the client to look for a majority.
       callback.onComplete(

@@ -3,14 +3,17 @@ package io.onelog.kafka.produce;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.protocol.KafkaConnectionState;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.shard.ProduceResult;
 import io.onelog.stream.server.shard.ProducedBatch;
 import java.nio.ByteBuffer;
+import java.util.OptionalInt;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +24,24 @@ final class PartitionWrite {
 
   private final ShardId shardId;
   private final PartitionProduceResponse response;
+  private final RefusedBatches refusedBatches;
+
+  /** Empty for a batch that its sequence keeps in order. */
+  private final OptionalInt checksum;
+
+  private volatile boolean isOutOfOrder;
   private volatile @Nullable ByteBuffer bytes;
   private volatile @Nullable Outcome outcome;
 
   /** Copies {@code borrowedBytes}. */
-  PartitionWrite(ShardId shardId, ByteBuffer borrowedBytes, PartitionProduceResponse response) {
+  PartitionWrite(
+      ShardId shardId,
+      ByteBuffer borrowedBytes,
+      PartitionProduceResponse response,
+      RefusedBatches refusedBatches) {
     this.shardId = shardId;
+    this.refusedBatches = refusedBatches;
+    this.checksum = RecordBatch.findNonIdempotentChecksum(borrowedBytes);
     this.response = response;
     this.bytes = ByteBuffer.allocate(borrowedBytes.remaining()).put(borrowedBytes).flip();
   }
@@ -57,16 +72,36 @@ final class PartitionWrite {
     return outcome;
   }
 
+  /** Returns whether the batch was refused because of {@link RefusedBatches}. */
+  boolean isOutOfOrder() {
+    return isOutOfOrder;
+  }
+
+  /** Keeps the connection's later batches from overtaking the retry of this one. */
+  void recordRefusal(long nowNanos) {
+    checksum.ifPresent(value -> refusedBatches.addBatch(shardId, value, nowNanos));
+  }
+
   /** Runs on the shard loop. */
   void appendBatch(
       BatchDispatcher dispatcher,
       ProducedBatch batch,
       KafkaConnectionState client,
       Runnable onDone) {
+    EventLoop loop = dispatcher.getShards().getEnvironment().loop();
     dispatcher.dispatchBatch(
         batch,
+        () -> {
+          isOutOfOrder =
+              checksum.isPresent()
+                  && !refusedBatches.admitBatch(shardId, checksum.getAsInt(), loop.getCycleNanos());
+          return !isOutOfOrder;
+        },
         result -> {
           boolean isRedirected = result.error() == ProduceError.NOT_LEADER_OR_FOLLOWER;
+          if (isRedirected || result.error() == ProduceError.NOT_ENOUGH_REPLICAS) {
+            recordRefusal(loop.getCycleNanos());
+          }
           outcome =
               new Outcome(
                   result, isRedirected ? redirectClient(dispatcher.getShards(), client) : null);

@@ -38,6 +38,9 @@ final class ProduceHandler {
   private static final int MAX_RECORD_ERRORS_PER_RESPONSE = 1_000;
   private static final Duration QUORUM_CHECK_INTERVAL = Duration.ofMillis(500);
 
+  /** Replaces a {@code timeout_ms} of 0 or less, within which nothing could commit. */
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
   private final EventLoop loop;
   private final ProduceContext context;
   private final ErrorCounter errors;
@@ -76,6 +79,8 @@ final class ProduceHandler {
     }
 
     void start(ProduceRequestData body) {
+      RefusedBatches refusedBatches =
+          request.getClientState().getAttachment(RefusedBatches.class, RefusedBatches::new);
       for (TopicProduceData topic : body.topicData()) {
         TopicProduceResponse topicResult = new TopicProduceResponse().setName(topic.name());
         response.responses().add(topicResult);
@@ -97,13 +102,15 @@ final class ProduceHandler {
             result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
           } else if (partition.records() instanceof MemoryRecords records) {
             receivedBytes.increment(records.sizeInBytes());
-            writes.add(new PartitionWrite(shardId, records.buffer(), result));
+            writes.add(new PartitionWrite(shardId, records.buffer(), result, refusedBatches));
           } else {
             result.setErrorCode(Errors.INVALID_RECORD.code()).setErrorMessage("records is null");
           }
         }
       }
-      long deadlineNanos = loop.getMonotonicNanos() + Duration.ofMillis(body.timeoutMs()).toNanos();
+      Duration timeout =
+          body.timeoutMs() > 0 ? Duration.ofMillis(body.timeoutMs()) : DEFAULT_TIMEOUT;
+      long deadlineNanos = loop.getMonotonicNanos() + timeout.toNanos();
       // Without a response, a producer could not resend the batches that a timeout has skipped.
       if (acks != 0) {
         checkProgress(deadlineNanos);
@@ -210,6 +217,17 @@ final class ProduceHandler {
     private void finish() {
       if (timer != null) {
         timer.cancel();
+      }
+      for (PartitionWrite write : writes) {
+        // The timeout has skipped a batch that still has its bytes.
+        if (write.findBytes() != null) {
+          write.recordRefusal(loop.getCycleNanos());
+        }
+        // The retry may never come, or hold other records. A new connection awaits none.
+        if (write.isOutOfOrder()) {
+          request.closeAfterResponses(
+              KafkaCloseReason.REORDERED_PRODUCE, "shard=" + write.getShardId());
+        }
       }
       // A completed request is no longer charged for its queued batches.
       writes.forEach(PartitionWrite::releaseBytes);

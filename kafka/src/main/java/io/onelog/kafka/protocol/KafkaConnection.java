@@ -10,6 +10,7 @@ import io.onelog.core.net.InputState;
 import io.onelog.core.net.RateLimiter;
 import io.onelog.security.Permissions;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -41,6 +42,9 @@ final class KafkaConnection implements ConnectionHandler {
   /** A smaller request has too few fields to be expensive, unless it holds batches. */
   private static final int MIN_EXPENSIVE_REQUEST_BYTES = 8 << 10;
 
+  /** A close with unread requests is a reset, which can discard the responses in transit. */
+  private static final Duration CLOSE_DELAY = Duration.ofMillis(250);
+
   private final ConnectionAcceptor acceptor;
   private final Connection socket;
   private final String remoteHost;
@@ -63,6 +67,9 @@ final class KafkaConnection implements ConnectionHandler {
 
   /** Set while the connection waits in the {@link #scheduler}. */
   private @Nullable Runnable queuedTurn;
+
+  /** Set once no further request may start. It runs after the last response. */
+  private @Nullable Runnable deferredClose;
 
   private boolean hasExpensiveTurn;
   private boolean wasLastRequestExpensive;
@@ -286,9 +293,17 @@ final class KafkaConnection implements ConnectionHandler {
         close(KafkaCloseReason.UNENCODABLE_RESPONSE, e.toString());
       }
       lastActivityNanos = acceptor.getMonotonicNanos();
+      if (deferredClose != null && startedRequests.isEmpty()) {
+        getLoop().schedule(CLOSE_DELAY, deferredClose);
+      }
     }
     resumeIfPossible();
     updateMemory();
+  }
+
+  /** Requires a started request that is not completed. */
+  void closeAfterResponses(KafkaCloseReason reason, String detail) {
+    deferredClose = () -> close(reason, detail);
   }
 
   boolean isAbandoned() {
@@ -338,6 +353,7 @@ final class KafkaConnection implements ConnectionHandler {
 
   private boolean canStartNextRequest() {
     if (rateLimiter.checkThrottled()
+        || deferredClose != null
         || suspensionCount > 0
         || queuedTurn != null
         || authentication.isRawFramePending()

@@ -2,9 +2,10 @@ package io.onelog.kafka.protocol;
 
 import io.onelog.metadata.CommitOrigin;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** What handlers remember about a connection from one request to the next. */
 public final class KafkaConnectionState {
@@ -26,7 +27,7 @@ public final class KafkaConnectionState {
   private long redirectEndNanos;
 
   /** Confined to the connection's loop. */
-  private @Nullable Attachment attachment;
+  private final List<Attachment> attachments = new ArrayList<>(0);
 
   /** A handler's own state, whose memory is charged to the connection. */
   public interface Attachment {
@@ -56,16 +57,24 @@ public final class KafkaConnectionState {
     return new CommitOrigin(connectionId, memberEpoch, acceptedAtVersion);
   }
 
-  /** Returns the connection's only attachment, which {@code factory} creates at the first call. */
+  /** Returns the attachment of {@code type}, which {@code factory} creates at the first call. */
   public <T extends Attachment> T getAttachment(Class<T> type, Supplier<T> factory) {
-    if (attachment == null) {
-      attachment = factory.get();
+    for (Attachment attachment : attachments) {
+      if (type.isInstance(attachment)) {
+        return type.cast(attachment);
+      }
     }
-    return type.cast(attachment);
+    T created = factory.get();
+    attachments.add(created);
+    return created;
   }
 
   long getMemoryBytes() {
-    return attachment == null ? 0 : attachment.getMemoryBytes();
+    long sizeBytes = 0;
+    for (Attachment attachment : attachments) {
+      sizeBytes += attachment.getMemoryBytes();
+    }
+    return sizeBytes;
   }
 
   /** Makes the next Metadata responses name another node for the shards that have no quorum. */

@@ -10,7 +10,6 @@ import static io.onelog.kafka.testing.Requests.fetch;
 import static io.onelog.kafka.testing.Requests.getResult;
 import static io.onelog.kafka.testing.Requests.getValues;
 import static io.onelog.kafka.testing.Requests.produce;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.KafkaCluster;
@@ -138,7 +137,9 @@ class ProduceHandlerTest {
         call.awaitResponse().responses().iterator().next().partitionResponses();
     assertError(results.getFirst().errorCode(), Errors.NONE);
     assertError(results.getLast().errorCode(), Errors.REQUEST_TIMED_OUT);
-    assertThat(produce(leader, 0, createBatch("next")).baseOffset()).isBetween(100L, 1_000L);
+    assertError(produce(leader, 0, createBatch("next")).errorCode(), Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produce(cluster.connect(leaderId), 0, createBatch("next")).baseOffset())
+        .isBetween(100L, 1_000L);
   }
 
   @Test
@@ -157,22 +158,34 @@ class ProduceHandlerTest {
 
   @Test
   void shouldNotAppendBatchThatIsPipelinedBehindRefusedOne() {
-    List<Integer> followerIds =
-        cluster.getShard(0).replicas().stream().filter(id -> id != leaderId).toList();
-    followerIds.forEach(id -> cluster.getProcess(id).pause());
-    cluster.runFor(Duration.ofSeconds(5));
-    leader.send(createProduce(0, createBatch("first")), PRODUCE_VERSION);
-    cluster.runFor(Duration.ofSeconds(2));
-    followerIds.forEach(id -> cluster.getProcess(id).resume());
-    cluster.runFor(Duration.ofSeconds(10));
+    produceWithoutFollowers("first");
 
     // The client has read no response yet, so it cannot have resent the first batch.
     leader.send(createProduce(0, createBatch("second")), PRODUCE_VERSION);
     cluster.runFor(Duration.ofSeconds(1));
 
     List<String> values = getValues(fetch(cluster.connectToLeader(0), 0));
-    expectFailure(
-        "pipelined-produce-reordered", () -> assertThat(values).isNotEqualTo(List.of("second")));
+    assertThat(values).isEmpty();
+    assertThat(leader.isClosed()).isTrue();
+    assertError(
+        produce(cluster.connectToLeader(0), 0, createBatch("first")).errorCode(), Errors.NONE);
+  }
+
+  @Test
+  void shouldAppendRetriesOfRefusedBatchesOnSameConnection() {
+    produceWithoutFollowers("first", "second");
+
+    for (String value : List.of("first", "second", "third")) {
+      assertError(produce(leader, 0, createBatch(value)).errorCode(), Errors.NONE);
+    }
+  }
+
+  @Test
+  void shouldNotAwaitRetryBeyondRequestTimeout() {
+    produceWithoutFollowers("first");
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertError(produce(leader, 0, createBatch("second")).errorCode(), Errors.NONE);
   }
 
   @Test
@@ -271,7 +284,20 @@ class ProduceHandlerTest {
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(getValues(fetch(leader, 0))).containsExactly("a");
-    expectFailure("zero-produce-timeout-always-expires", () -> assertError(errorCode, Errors.NONE));
+    assertError(errorCode, Errors.NONE);
+  }
+
+  private void produceWithoutFollowers(String... values) {
+    List<Integer> followerIds =
+        cluster.getShard(0).replicas().stream().filter(id -> id != leaderId).toList();
+    followerIds.forEach(id -> cluster.getProcess(id).pause());
+    cluster.runFor(Duration.ofSeconds(5));
+    for (String value : values) {
+      leader.send(createProduce(0, createBatch(value)), PRODUCE_VERSION);
+    }
+    cluster.runFor(Duration.ofSeconds(2));
+    followerIds.forEach(id -> cluster.getProcess(id).resume());
+    cluster.runFor(Duration.ofSeconds(10));
   }
 
   private static long initProducer(WireClient client) {

@@ -1,6 +1,7 @@
 package io.onelog.stream.record;
 
 import java.nio.ByteBuffer;
+import java.util.OptionalInt;
 import java.util.zip.CRC32C;
 
 /**
@@ -114,6 +115,17 @@ public final class RecordBatch {
   void seal(long maxTimestamp) {
     buffer.putLong(start + MAX_TIMESTAMP_OFFSET, maxTimestamp);
     buffer.putInt(start + CHECKSUM_OFFSET, computeChecksum());
+  }
+
+  /**
+   * Returns the checksum field if the unvalidated {@code bytes} start with a header that has no
+   * producer id.
+   */
+  public static OptionalInt findNonIdempotentChecksum(ByteBuffer bytes) {
+    return bytes.remaining() >= HEADER_BYTES
+            && bytes.getLong(bytes.position() + PRODUCER_ID_OFFSET) == NO_PRODUCER_ID
+        ? OptionalInt.of(bytes.getInt(bytes.position() + CHECKSUM_OFFSET))
+        : OptionalInt.empty();
   }
 
   public int getSizeBytes() {
