@@ -1,6 +1,6 @@
 # Open bugs of reads during faults
 
-**Found by** the authors and reviewers of journals 12, 33, 35 and 36 (models). Each now has a test that is expected to fail. No fix was built; the obstacles are reasoned.
+**Found by** the authors and reviewers of journals 12, 33, 35 and 36 (models). Each now has a test that is expected to fail. The obstacles are reasoned. Journals 583, 585 and 586 continue the first three.
 
 | Bug | Test | Obstacle |
 |---|---|---|

@@ -5,7 +5,6 @@ import static io.onelog.kafka.testing.Requests.PRODUCE_VERSION;
 import static io.onelog.kafka.testing.Requests.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.micrometer.core.instrument.Gauge;
 import io.onelog.core.ShardId;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.Requests;
@@ -96,25 +95,6 @@ class MultipleLoopsTest {
     cluster.getProcess(2).pause();
 
     assertThat(fetchHighWatermarks()).containsOnly(-1L);
-  }
-
-  @Test
-  void shouldChargeFetchCursorsToTheMemoryBudgetUntilTheConnectionCloses() {
-    Gauge memory =
-        cluster
-            .getProcess(0)
-            .getEnvironment()
-            .metrics()
-            .get("onelog.kafka.connections.memory.bytes")
-            .gauge();
-    consumer.call(createFetch(0), FETCH_VERSION);
-    cluster.runFor(Duration.ofMillis(100));
-    assertThat(memory.value()).isGreaterThan(100.0 * shardIds.size());
-
-    consumer.close();
-    cluster.runFor(Duration.ofMillis(100));
-
-    assertThat(memory.value()).isZero();
   }
 
   /** Returns the shards that node 0 leads. */

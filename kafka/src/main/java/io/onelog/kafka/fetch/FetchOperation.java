@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A fetch that its {@link FetchPacer} delays sleeps without watching commits. Any other fetch is
  * answered as soon as it has records.
  *
- * <p>A response without records tells the consumer that it has read everything. Its high watermarks
- * therefore need a confirmation of the leadership that began after the request arrived.
+ * <p>A partition without records tells the consumer that it has read everything. Its high watermark
+ * therefore needs a confirmation of the leadership that began after the request arrived.
  */
 final class FetchOperation {
   private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
@@ -117,7 +117,7 @@ final class FetchOperation {
   }
 
   void start() {
-    history.removeExpiredCursors(receivedNanos);
+
     LoopFetch[] partsByLoop = new LoopFetch[context.readers().getLoopCount()];
     body.topics().forEach(topic -> addReads(topic, partsByLoop));
     request.setCloseListener(this::end);
@@ -161,8 +161,7 @@ final class FetchOperation {
       int index = query.partition();
       ShardId shardId = new ShardId(stream == null ? UNKNOWN_STREAM_ID : stream.id(), index);
       boolean exists = stream != null && stream.getShard(index) != null;
-      FetchCursor cursor = exists ? history.getCursor(shardId) : new FetchCursor();
-      PartitionRead read = new PartitionRead(query, shardId, cursor, acceptedNanos, receivedNanos);
+      PartitionRead read = new PartitionRead(query, shardId, acceptedNanos, receivedNanos);
       reads.add(read);
       if (!exists) {
         read.fail(
@@ -415,7 +414,7 @@ final class FetchOperation {
       FetchableTopicResponse topicResult = addTopicResult(response, topic);
       for (int count = topic.partitions().size(); count > 0; count--) {
         PartitionRead read = remainingReads.next();
-        PartitionData result = read.describeResult(context.errors(), recordCount == 0, nowNanos);
+        PartitionData result = read.describeResult(context.errors(), recordCount == 0);
         addLeaderHint(response, result, read.getLeaderHint());
         topicResult.partitions().add(result);
       }

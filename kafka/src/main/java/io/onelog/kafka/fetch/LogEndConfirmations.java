@@ -2,15 +2,15 @@ package io.onelog.kafka.fetch;
 
 import io.onelog.core.loop.EventLoop;
 import io.onelog.replication.Replica;
+import java.time.Duration;
 import java.util.Map;
 import java.util.WeakHashMap;
 
 /**
  * Records when a quorum last confirmed each local leader. Consumers take the high watermark for the
  * end of the log, and a leader that is cut off learns only seconds later that it was replaced. So a
- * connection gets high watermarks only after a confirmation that began since it was accepted, and a
- * response without records only after one that began since its request arrived. In any response,
- * the end of a partition needs one since its {@link FetchCursor} started.
+ * connection gets high watermarks only after a confirmation that began since it was accepted, and
+ * the end of a partition only after one that began since its request arrived.
  */
 final class LogEndConfirmations {
   /** The outcome of the confirmations since some time. */
@@ -24,7 +24,11 @@ final class LogEndConfirmations {
     long confirmedNanos = Long.MIN_VALUE;
     long failedNanos = Long.MIN_VALUE;
     int pendingCount;
+    boolean isLastFailed;
   }
+
+  /** For this long after a failure, no fetch delays its other records by a new confirmation. */
+  private static final long FAILURE_VALIDITY_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final EventLoop loop;
   private final Map<Replica, History> histories = new WeakHashMap<>();
@@ -38,7 +42,11 @@ final class LogEndConfirmations {
     if (history.confirmedNanos >= sinceNanos) {
       return Outcome.CONFIRMED;
     }
-    return history.failedNanos >= sinceNanos ? Outcome.FAILED : Outcome.NONE;
+    boolean isFailing =
+        history.isLastFailed
+            && (history.pendingCount > 0
+                || loop.getMonotonicNanos() - history.failedNanos < FAILURE_VALIDITY_NANOS);
+    return isFailing || history.failedNanos >= sinceNanos ? Outcome.FAILED : Outcome.NONE;
   }
 
   /** Returns when the latest successful confirmation began. */
@@ -53,6 +61,7 @@ final class LogEndConfirmations {
     replica.confirmLeadership(
         confirmed -> {
           history.pendingCount--;
+          history.isLastFailed = !confirmed;
           if (confirmed) {
             history.confirmedNanos = Math.max(history.confirmedNanos, startNanos);
           } else {

@@ -47,7 +47,6 @@ final class PartitionRead implements StreamedRecords {
 
   private final FetchPartition query;
   private final ShardId shardId;
-  private final FetchCursor cursor;
   private final long acceptedNanos;
   private final long receivedNanos;
   private final List<ByteBuffer> copiedRecords = new ArrayList<>(1);
@@ -75,15 +74,10 @@ final class PartitionRead implements StreamedRecords {
    * @param acceptedNanos when the connection was accepted
    * @param receivedNanos when the request arrived
    */
-  PartitionRead(
-      FetchPartition query,
-      ShardId shardId,
-      FetchCursor cursor,
-      long acceptedNanos,
-      long receivedNanos) {
+  PartitionRead(FetchPartition query, ShardId shardId, long acceptedNanos, long receivedNanos) {
+
     this.query = query;
     this.shardId = shardId;
-    this.cursor = cursor;
     this.acceptedNanos = acceptedNanos;
     this.receivedNanos = receivedNanos;
   }
@@ -259,16 +253,13 @@ final class PartitionRead implements StreamedRecords {
   }
 
   /** A response without records has high watermarks only after a confirmation since its request. */
-  PartitionData describeResult(ErrorCounter errors, boolean isResponseEmpty, long nowNanos) {
+  PartitionData describeResult(ErrorCounter errors, boolean isResponseEmpty) {
     PartitionData result =
         new PartitionData()
             .setPartitionIndex(query.partition())
             .setErrorCode(errors.recordError(error))
             .setHighWatermark(-1)
             .setRecords(this);
-    if (access != null) {
-      cursor.advanceOffset(query.fetchOffset(), getRecordCount(), receivedNanos, nowNanos);
-    }
     if (error == Errors.NONE) {
       boolean isConfirmed = isResponseEmpty ? isConfirmedSinceReceived : isConfirmedSinceAccepted;
       long endOffset = isConfirmed ? commitOffset : -1;
@@ -312,9 +303,7 @@ final class PartitionRead implements StreamedRecords {
       return Outcome.FAILED;
     }
     long sinceNanos =
-        query.fetchOffset() < granted.replica().getCommitOffset()
-            ? acceptedNanos
-            : cursor.getStartNanos(query.fetchOffset(), receivedNanos);
+        query.fetchOffset() < granted.replica().getCommitOffset() ? acceptedNanos : receivedNanos;
     Outcome outcome = confirmations.getOutcome(granted.replica(), sinceNanos);
     if (outcome == Outcome.FAILED) {
       confirmations.retryConfirmation(granted.replica());

@@ -31,7 +31,10 @@ public final class KafkaConnectionState {
 
   /** A handler's own state, whose memory is charged to the connection. */
   public interface Attachment {
-    long getMemoryBytes();
+    /** Returns the size of the part that can grow. */
+    default long getMemoryBytes() {
+      return 0;
+    }
   }
 
   KafkaConnectionState(long connectionId, long acceptedAtNanos) {

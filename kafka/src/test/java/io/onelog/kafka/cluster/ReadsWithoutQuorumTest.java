@@ -19,7 +19,6 @@ import static io.onelog.kafka.testing.Requests.getQuery;
 import static io.onelog.kafka.testing.Requests.getValues;
 import static io.onelog.kafka.testing.Requests.listOffset;
 import static io.onelog.kafka.testing.Requests.produce;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.GroupClient;
@@ -284,22 +283,23 @@ class ReadsWithoutQuorumTest {
 
     long highWatermark = fetch(isolated, request).highWatermark();
 
-    expectFailure(
-        "cut-off-leader-reports-stale-end", () -> assertThat(highWatermark).isEqualTo(-1));
+    assertThat(highWatermark).isEqualTo(-1);
   }
 
   @Test
-  void shouldNotReconfirmIdlePartitionDuringSequentialRead() {
+  void shouldNotDelayRecordsAgainAfterFailedConfirmation() {
     WireClient client = cluster.connectToLeader(0);
     FetchRequestData request = createFetch(0, 100);
     request.setTopics(
         List.of(request.topics().getFirst(), createFetchOfOtherTopic(client).topics().getFirst()));
     assertThat(fetch(client, request).highWatermark()).isZero();
-
-    // A confirmation would now fail, and give a high watermark of -1.
     isolateLeader(shard);
+    assertThat(fetch(client, request).highWatermark()).isEqualTo(-1);
 
-    assertThat(fetch(client, request).highWatermark()).isZero();
+    WireClient.Call<FetchResponseData> call = client.send(request, FETCH_VERSION);
+    cluster.runFor(Duration.ofMillis(20));
+
+    assertThat(call.isDone()).isTrue();
   }
 
   @Test

@@ -181,6 +181,24 @@ class ProduceHandlerTest {
   }
 
   @Test
+  void shouldChargeRefusedBatchesToTheMemoryBudgetUntilTheConnectionCloses() {
+    var memory =
+        cluster
+            .getProcess(leaderId)
+            .getEnvironment()
+            .metrics()
+            .get("onelog.kafka.connections.memory.bytes")
+            .gauge();
+    produceWithoutFollowers("first", "second");
+    assertThat(memory.value()).isGreaterThan(200);
+
+    leader.close();
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(memory.value()).isZero();
+  }
+
+  @Test
   void shouldNotAwaitRetryBeyondRequestTimeout() {
     produceWithoutFollowers("first");
     cluster.runFor(Duration.ofMinutes(1));
