@@ -129,6 +129,11 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public boolean hasUnacknowledgedOutput() {
+    return getQueuedBytes() > 0 || !inTransit.isEmpty() || peer.closed;
+  }
+
+  @Override
   public InputState pollInputState() {
     if (closing || closed || hasReceivedClose()) {
       return InputState.CLOSED;

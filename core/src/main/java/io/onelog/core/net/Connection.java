@@ -61,6 +61,14 @@ public interface Connection {
     return Long.MAX_VALUE;
   }
 
+  /**
+   * Returns whether the peer's host has yet to acknowledge a written byte. The answer is undefined
+   * once either side has closed. It may cost a system call.
+   */
+  default boolean hasUnacknowledgedOutput() {
+    return getQueuedBytes() > 0;
+  }
+
   /** Returns whether TLS protects the bytes. The answer never changes. */
   default boolean isEncrypted() {
     return false;

@@ -12,7 +12,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
  * loop.
  */
 public final class AbandonedRequestCheck {
-  /** TCP may retransmit a FIN some round trips after the request that precedes it. */
+  /** A proxy acknowledges a {@link ClientLivenessProbe} until the client's close has reached it. */
   public static final Duration CLOSE_TIMEOUT = Duration.ofMillis(500);
 
   private static final Duration MIN_SILENCE = Duration.ofSeconds(1);

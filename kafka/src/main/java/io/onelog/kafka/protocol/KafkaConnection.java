@@ -310,6 +310,10 @@ final class KafkaConnection implements ConnectionHandler {
     return closed || socket.pollInputState() == InputState.CLOSED;
   }
 
+  ClientLivenessProbe sendLivenessProbe() {
+    return new ClientLivenessProbe(getLoop(), socket);
+  }
+
   void closeIfIdle(long nowNanos) {
     if (startedRequests.isEmpty()
         && nowNanos - lastActivityNanos > limits.idleTimeout().toNanos()) {
@@ -423,7 +427,7 @@ final class KafkaConnection implements ConnectionHandler {
     if (apiId == ApiKeys.API_VERSIONS.id) {
       // Every client can parse version 0, and then retries with a version from this response.
       ApiMessage versions = acceptor.getRegistry().describeVersions(Errors.UNSUPPORTED_VERSION);
-      ResponseWriter.writeResponse(socket, correlationId, versions, (short) 0);
+      ResponseWriter.writeResponse(socket, correlationId, versions, (short) 0, 0);
     } else {
       close(KafkaCloseReason.UNSUPPORTED_REQUEST, "apiKey=" + apiId + ", apiVersion=" + version);
     }

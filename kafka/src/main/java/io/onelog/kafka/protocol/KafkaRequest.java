@@ -39,6 +39,7 @@ public final class KafkaRequest {
   private int memoryBytes;
   private @Nullable ApiMessage response;
   private @Nullable Runnable closeListener;
+  private @Nullable ClientLivenessProbe probe;
   private boolean completed;
 
   KafkaRequest(
@@ -199,14 +200,16 @@ public final class KafkaRequest {
   }
 
   /**
-   * Tells {@code callback}, on {@code callerLoop}, whether the client's close has reached this
-   * host.
+   * Tells {@code callback}, on {@code callerLoop}, whether the client has closed the connection.
+   * Not for Produce, whose response may not be the next one.
    */
   public void checkAbandoned(EventLoop callerLoop, Consumer<Boolean> callback) {
     Runnable check =
         () -> {
-          boolean isAbandoned = connection.isAbandoned();
-          callerLoop.execute(() -> callback.accept(isAbandoned));
+          if (probe == null) {
+            probe = connection.sendLivenessProbe();
+          }
+          probe.awaitOutcome(isAbandoned -> callerLoop.execute(() -> callback.accept(isAbandoned)));
         };
     connection.getLoop().execute(check);
   }
@@ -258,7 +261,12 @@ public final class KafkaRequest {
   int writeResponse(Connection socket) {
     return response == null
         ? 0
-        : ResponseWriter.writeResponse(socket, header.correlationId(), response, getVersion());
+        : ResponseWriter.writeResponse(
+            socket,
+            header.correlationId(),
+            response,
+            getVersion(),
+            probe == null ? 0 : ClientLivenessProbe.PROBE_BYTES);
   }
 
   void notifyClosed() {

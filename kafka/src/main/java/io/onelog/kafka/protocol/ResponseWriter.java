@@ -24,9 +24,11 @@ final class ResponseWriter extends ByteBufferAccessor {
   /**
    * Writes the frame's size, the response header and {@code body}, and returns the size without the
    * records.
+   *
+   * @param sentZeroBytes the leading bytes of the size that have already been sent as zeros
    */
   static int writeResponse(
-      Connection connection, int correlationId, ApiMessage body, short version) {
+      Connection connection, int correlationId, ApiMessage body, short version, int sentZeroBytes) {
     short headerVersion = ApiKeys.forId(body.apiKey()).responseHeaderVersion(version);
     ResponseHeaderData header = new ResponseHeaderData().setCorrelationId(correlationId);
     ObjectSerializationCache cache = new ObjectSerializationCache();
@@ -36,7 +38,12 @@ final class ResponseWriter extends ByteBufferAccessor {
 
     ByteBuffer envelope = ByteBuffer.allocate(Integer.BYTES + size.sizeExcludingZeroCopy());
     ResponseWriter writer = new ResponseWriter(connection, envelope);
-    writer.writeInt(size.totalSize());
+    if (Integer.numberOfLeadingZeros(size.totalSize()) < sentZeroBytes * Byte.SIZE) {
+      throw new IllegalArgumentException(
+          "size=" + size.totalSize() + " is too large for sentZeroBytes=" + sentZeroBytes);
+    }
+    writer.writeInt(size.totalSize() << (sentZeroBytes * Byte.SIZE));
+    envelope.position(Integer.BYTES - sentZeroBytes);
     header.write(writer, cache, headerVersion);
     body.write(writer, cache, version);
     writer.flushEnvelope();

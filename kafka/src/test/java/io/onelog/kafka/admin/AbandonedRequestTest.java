@@ -32,7 +32,23 @@ class AbandonedRequestTest {
         .isEqualTo(isAbandoned);
   }
 
-  /** The client's FIN is lost once more than its request, so it arrives 600 ms later. */
+  @Test
+  void shouldNotDeleteTopicIfCloseIsLostInNetwork() {
+    WireClient client = sendDeletionAfterIdleTime();
+    cluster.runFor(Duration.ofMillis(10));
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .blockLink("client", cluster.getProcess(0).getHost().getName());
+    client.closeGracefully();
+    cluster.runFor(Duration.ofSeconds(30));
+    cluster.getSimulator().getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.getNodes().getMetadata().getStreamByName(TOPIC)).isNotNull();
+  }
+
+  /** A proxy keeps its own socket open for 600 ms after it has forwarded the request. */
   @Test
   void shouldNotDeleteTopicIfCloseIsDelayed() {
     WireClient client = sendDeletionAfterIdleTime();

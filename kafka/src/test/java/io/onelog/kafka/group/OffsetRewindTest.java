@@ -106,6 +106,27 @@ class OffsetRewindTest {
   }
 
   @Test
+  void shouldDiscardOutsideCommitWhoseCloseIsLostInNetwork() {
+    WireClient abandoned = cluster.connect(coordinatorId);
+    commitEachPartition(abandoned, 10);
+    commitEachPartition(client.getConnection(), 100);
+
+    abandoned.send(client.createCommit(20), 8);
+    cluster.runFor(Duration.ofMillis(10));
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .blockLink("client", cluster.getProcess(coordinatorId).getHost().getName());
+    abandoned.close();
+    cluster.runFor(Duration.ofSeconds(30));
+    cluster.getSimulator().getNetwork().heal();
+    cluster.runFor(FAILOVER_TIME);
+
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(100);
+  }
+
+  /** A proxy keeps its own socket open for 1 s after it has forwarded the request. */
+  @Test
   void shouldDiscardOutsideCommitWhoseCloseIsDelayed() {
     WireClient abandoned = cluster.connect(coordinatorId);
     commitEachPartition(abandoned, 10);

@@ -11,14 +11,16 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the kernel whether a socket has unread input, or a FIN or reset behind that input, and when
- * its last input arrived.
+ * Asks the kernel whether a socket has unread input, or a FIN or reset behind that input, when its
+ * last input arrived, and whether its peer has acknowledged all output.
  *
  * <pre>
  * struct pollfd: int32 descriptor, int16 requested events, int16 returned events
- * struct tcp_info: uint32 tcpi_last_data_recv (ms ago) at 52, uint64 tcpi_bytes_received at 128
+ * struct tcp_info: uint32 tcpi_unacked at 24, uint32 tcpi_last_data_recv (ms ago) at 52,
+ *                  uint64 tcpi_bytes_received at 128, uint32 tcpi_notsent_bytes at 144
  * </pre>
  */
 final class InputProbe {
@@ -28,9 +30,11 @@ final class InputProbe {
   private static final int RETURNED_EVENTS_OFFSET = 6;
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_INFO = 11;
+  private static final int UNACKED_OFFSET = 24;
   private static final int LAST_DATA_RECV_OFFSET = 52;
   private static final int BYTES_RECEIVED_OFFSET = 128;
-  private static final int TCP_INFO_BYTES = BYTES_RECEIVED_OFFSET + Long.BYTES;
+  private static final int NOTSENT_BYTES_OFFSET = 144;
+  private static final int TCP_INFO_BYTES = NOTSENT_BYTES_OFFSET + Long.BYTES;
 
   /** The kernel measures the age in jiffies, which last at most this long. */
   private static final int MAX_JIFFY_MS = 10;
@@ -51,11 +55,25 @@ final class InputProbe {
 
   private InputProbe() {}
 
-  static long readInputAgeNanos(int descriptor) {
+  private static @Nullable MemorySegment readTcpInfo(int descriptor) {
     MemorySegment info = MemorySegment.ofArray(new long[TCP_INFO_BYTES / Long.BYTES]);
     MemorySegment length = MemorySegment.ofArray(new int[] {TCP_INFO_BYTES});
-    if (GETSOCKOPT.call(descriptor, IPPROTO_TCP, TCP_INFO, info, length) < 0
-        || length.get(JAVA_INT, 0) < TCP_INFO_BYTES) {
+    return GETSOCKOPT.call(descriptor, IPPROTO_TCP, TCP_INFO, info, length) < 0
+            || length.get(JAVA_INT, 0) < TCP_INFO_BYTES
+        ? null
+        : info;
+  }
+
+  static boolean hasUnacknowledgedOutput(int descriptor) {
+    MemorySegment info = readTcpInfo(descriptor);
+    return info != null
+        && (info.get(JAVA_INT, UNACKED_OFFSET) != 0
+            || info.get(JAVA_INT, NOTSENT_BYTES_OFFSET) != 0);
+  }
+
+  static long readInputAgeNanos(int descriptor) {
+    MemorySegment info = readTcpInfo(descriptor);
+    if (info == null) {
       return Long.MAX_VALUE;
     }
     long receivedBytes = info.get(JAVA_LONG, BYTES_RECEIVED_OFFSET);

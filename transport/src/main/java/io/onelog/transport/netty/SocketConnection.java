@@ -308,6 +308,12 @@ final class SocketConnection extends SocketHandle implements Connection {
   }
 
   @Override
+  public boolean hasUnacknowledgedOutput() {
+    return getQueuedBytes() > 0
+        || (socket.isOpen() && InputProbe.hasUnacknowledgedOutput(socket.intValue()));
+  }
+
+  @Override
   public InputState pollInputState() {
     return closing ? InputState.CLOSED : InputProbe.pollSocket(socket.intValue());
   }

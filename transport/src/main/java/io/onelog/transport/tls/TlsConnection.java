@@ -266,6 +266,11 @@ final class TlsConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public boolean hasUnacknowledgedOutput() {
+    return getQueuedBytes() > 0 || socket.hasUnacknowledgedOutput();
+  }
+
+  @Override
   public InputState pollInputState() {
     return isInputEnded ? InputState.CLOSED : socket.pollInputState();
   }

@@ -94,6 +94,20 @@ class SocketInputTest implements ConnectionHandler {
   }
 
   @Test
+  void shouldReportUnacknowledgedOutputUntilPeerHasRoomForIt() throws IOException {
+    int sizeBytes = 1 << 20;
+    loop.execute(() -> connection.write(ByteBuffer.allocate(sizeBytes)));
+    client.getInputStream().skipNBytes(1);
+    assertThat(loop.call(connection::hasUnacknowledgedOutput)).isTrue();
+
+    client.getInputStream().skipNBytes(sizeBytes - 1);
+
+    while (loop.call(connection::hasUnacknowledgedOutput)) {
+      Thread.onSpinWait();
+    }
+  }
+
+  @Test
   void shouldReportAgeOfLastInput() throws Exception {
     long delayNanos = TimeUnit.MILLISECONDS.toNanos(100);
     TimeUnit.NANOSECONDS.sleep(delayNanos);
