@@ -14,6 +14,9 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommitOrigin;
 import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.security.AuditLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -154,11 +157,19 @@ final class OffsetCommitHandler {
       callback.accept(Errors.NONE);
       return;
     }
+    List<String> rewinds = describeRewinds(body, offsets);
     cluster
         .getClient()
         .submit(
             new Command.CommitOffsets(body.groupId(), group.getCommitGeneration(body), offsets),
             result -> {
+              if (!rewinds.isEmpty()
+                  && (result.isOk() || result.status() == CommandResult.Status.TIMEOUT)) {
+                AuditLog.logChange(
+                    request.getPermissions().getPrincipal().name(),
+                    result.isOk() ? "applied" : "may have applied",
+                    "a rewind of group '" + body.groupId() + "': " + rewinds);
+              }
               if (result.status() == CommandResult.Status.SUPERSEDED) {
                 handleSupersededCommit(request, body, result.message());
               } else if (result.isOk() && cluster.containsDeletedShard(offsets.keySet())) {
@@ -168,6 +179,28 @@ final class OffsetCommitHandler {
                 callback.accept(toError(result, body, group));
               }
             });
+  }
+
+  /** Describes the {@code offsets} that are below the stored ones. Others would flood the log. */
+  private List<String> describeRewinds(
+      OffsetCommitRequestData body, Map<ShardId, CommittedOffset> offsets) {
+    GroupInfo saved = cluster.getClient().getGroups().getGroup(body.groupId());
+    if (saved == null) {
+      return List.of();
+    }
+    List<String> rewinds = new ArrayList<>();
+    offsets.forEach(
+        (shardId, requested) -> {
+          CommittedOffset stored = saved.offsets().get(shardId);
+          StreamInfo stream = cluster.getMetadata().getStream(shardId.streamId());
+          if (stored != null && stream != null && requested.offset() < stored.offset()) {
+            rewinds.add(
+                "%s-%d from %d to %d"
+                    .formatted(
+                        stream.name(), shardId.index(), stored.offset(), requested.offset()));
+          }
+        });
+    return rewinds;
   }
 
   private Errors toError(

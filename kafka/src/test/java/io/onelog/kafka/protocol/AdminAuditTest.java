@@ -1,13 +1,11 @@
 package io.onelog.kafka.protocol;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -21,13 +19,5 @@ class AdminAuditTest {
     assertThat(AdminAudit.isChange(new CreatePartitionsRequestData().setValidateOnly(true)))
         .isFalse();
     assertThat(AdminAudit.listErrorCodes(response)).containsExactly(Errors.NONE.code());
-  }
-
-  @Test
-  void shouldAuditOffsetCommitOfAdminClient() {
-    OffsetCommitRequestData rewind = new OffsetCommitRequestData().setGenerationIdOrMemberEpoch(-1);
-
-    expectFailure(
-        "offset-rewind-not-audited", () -> assertThat(AdminAudit.isChange(rewind)).isTrue());
   }
 }

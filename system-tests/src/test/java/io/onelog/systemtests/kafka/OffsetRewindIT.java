@@ -8,6 +8,7 @@ import io.onelog.systemtests.client.Program;
 import io.onelog.systemtests.cluster.ClusterNode;
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -75,6 +76,12 @@ class OffsetRewindIT {
         CLUSTER.awaitRecovery();
       }
     }
+    StringBuilder logs = new StringBuilder();
+    for (ClusterNode node : CLUSTER.getStorageNodes()) {
+      logs.append(
+          Files.readString(CLUSTER.getDirectory().resolve("node-" + node.getId() + ".log")));
+    }
+    assertThat(logs).contains("applied a rewind of group 'java-admin': [readings-0 from 10 to 9,");
   }
 
   private static Program startClient(String command, String groupId) throws IOException {
