@@ -96,6 +96,7 @@ class RetainedTest {
       cluster
           .getShard(new ShardId(catchAllId, index))
           .applyRetainedChange(new RetainedTable.Supersession(0, Long.MAX_VALUE, topics));
+      cluster.getShard(new ShardId(catchAllId, index)).discardSupersededMessages();
       cluster
           .getShard(new ShardId(4, index))
           .applyRetainedChange(
@@ -105,8 +106,7 @@ class RetainedTest {
     cluster.getNodeProcess(probedNodeId).resume();
     cluster.runForSeconds(5);
 
-    expectFailure(
-        "deleted-retained-message-reaches-scan", () -> assertThat(device.payloads).isEmpty());
+    assertThat(device.payloads).isEmpty();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.onelog.session;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -9,12 +8,14 @@ import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.KeyEncoding;
 import io.onelog.stream.mapping.Partitioner;
+import io.onelog.stream.server.retained.RetainedTable;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Topics move between the catch-all stream and a stream that is created or deleted. */
@@ -104,8 +105,15 @@ class TopicTransferTest {
     assertThat(listValues(device)).hasSize(60).isSorted();
   }
 
-  @Test
-  void shouldKeepOrderAcrossCreationWhileCatchAllShardIsUnavailable() {
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void shouldKeepOrderAcrossCreationWhileCatchAllShardIsUnavailable(
+      boolean failsOver, boolean isBroadcast) {
+    IntStream.range(0, 100)
+        .mapToObj(index -> "offline" + index)
+        .filter(id -> cluster.getSessionShard(id).equals(cluster.getSessionShard("d1")))
+        .limit(isBroadcast ? 2 : 0)
+        .forEach(id -> new Device(cluster, id).connect(0).subscribe(LIMIT_TOPIC, 1).disconnect());
     Device device = new Device(cluster, "d1").connect(0).subscribe(LIMIT_TOPIC, 1);
     InMemoryShard source =
         cluster.getShard(
@@ -113,12 +121,43 @@ class TopicTransferTest {
     source.setAvailable(false, false);
 
     publishAcrossCreation(50);
+    if (failsOver) {
+      cluster.failOver(cluster.getSessionShard("d1"), 0);
+      cluster.runForSeconds(5);
+    }
     source.setAvailable(true, true);
     cluster.runForSeconds(15);
 
     assertThat(device.payloads).hasSize(60);
-    expectFailure(
-        "stream-creation-reorders-during-outage", () -> assertThat(listValues(device)).isSorted());
+    assertThat(listValues(device)).isSorted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldWaitForLaterOutageOfCatchAllShardOnlyIfItHasInheritedMessages(boolean isInherited) {
+    InMemoryShard source =
+        cluster.getShard(
+            cluster.getStreams().resolveShard(SessionCluster.createMessage(LIMIT_TOPIC, 1, "")));
+    Device device = new Device(cluster, "d1").connect(0).subscribe(LIMIT_TOPIC, 1);
+    cluster.publishRetained(isInherited ? LIMIT_TOPIC : "other", 1, "0");
+    cluster.createStream(4, "sites", "sites/{key}/#");
+    if (isInherited) {
+      source.applyRetainedChange(
+          new RetainedTable.Transfer(1, 4, cluster.getMetadata().getStream(4).config().template()));
+    }
+    cluster.runForSeconds(5);
+    device.payloads.clear();
+    source.setAvailable(false, false);
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+
+    device.subscribe(LIMIT_TOPIC, 1);
+    cluster.publish(LIMIT_TOPIC, 1, "1");
+    cluster.runForSeconds(5);
+
+    assertThat(device.payloads).hasSize(isInherited ? 0 : 1);
+    source.setAvailable(true, true);
+    cluster.runForSeconds(10);
+    assertThat(listValues(device)).isEqualTo(isInherited ? List.of(0, 1) : List.of(1));
   }
 
   @Test
@@ -151,19 +190,36 @@ class TopicTransferTest {
 
     topics.forEach(topic -> cluster.publishRetained(topic, 1, "new"));
     device.disconnect();
+    for (int index = 0; isInherited && index < SessionCluster.SHARD_COUNT; index++) {
+      InMemoryShard shard = cluster.getShard(new ShardId(3, index));
+      // Each entry has one record.
+      shard.applyRetainedChange(
+          new RetainedTable.Supersession(shard.getEntryCount(), Long.MAX_VALUE, topics));
+    }
     device.payloads.clear();
     device.acknowledging = true;
     device.connect(0);
     cluster.runForSeconds(10);
 
     assertThat(Collections.frequency(device.payloads, "new")).isEqualTo(topics.size());
-    int oldCount = Collections.frequency(device.payloads, "old");
-    if (isInherited) {
-      expectFailure(
-          "inherited-retained-replaced", () -> assertThat(oldCount).isEqualTo(topics.size()));
-    } else {
-      assertThat(oldCount).isEqualTo(topics.size());
-    }
+    assertThat(Collections.frequency(device.payloads, "old")).isEqualTo(topics.size());
+  }
+
+  @Test
+  void shouldNotDeliverInheritedMessageWhoseDeletionIsInTheBacklog() {
+    cluster.publishRetained(LIMIT_TOPIC, 1, "deleted");
+    cluster.createStream(4, "sites", "sites/{key}/#");
+    Device device = new Device(cluster, "d1").connect(0);
+    device.subscribe(new Subscription(LIMIT_TOPIC, 1, false, false, 2, 0));
+    device.handle.setWritable(false);
+    IntStream.range(0, 20).forEach(_ -> cluster.publish(LIMIT_TOPIC, 1, "backlog"));
+    cluster.publishRetained(LIMIT_TOPIC, 1, "");
+    cluster.settle();
+
+    device.subscribe(LIMIT_TOPIC, 1).handle.setWritable(true);
+    cluster.runForSeconds(5);
+
+    assertThat(device.payloads).hasSize(21).doesNotContain("deleted");
   }
 
   private void publishAcrossCreation(int earlierCount) {

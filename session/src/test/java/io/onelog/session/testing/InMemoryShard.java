@@ -5,6 +5,7 @@ import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
+import io.onelog.stream.server.retained.ReplacedMessages;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.testkit.Simulator;
@@ -58,6 +59,18 @@ public final class InMemoryShard {
   public void applyRetainedChange(RetainedTable.Change change) {
     for (InMemoryReplica replica : replicas.values()) {
       ((RetainedSource) replica.getStateMachine()).getRetainedTable().addChange(change);
+    }
+  }
+
+  /**
+   * Does to each retained table what a new leader does, after which tombstones can be collected.
+   */
+  public void discardSupersededMessages() {
+    for (InMemoryReplica replica : replicas.values()) {
+      ((RetainedSource) replica.getStateMachine())
+          .getRetainedTable()
+          .getReplacedMessages()
+          .setCapacity(new ReplacedMessages.Capacity());
     }
   }
 

@@ -15,9 +15,15 @@ import org.jspecify.annotations.Nullable;
 @TypeId(440)
 public record ConfirmedOffsetQuery(long queryId, ShardId source, @Nullable Endpoint origin)
     implements Message {
-  /** Every record that was acknowledged before {@code query} was sent is below {@code offset}. */
+  /**
+   * Every record that was acknowledged before {@code query} was sent is below {@code offset}.
+   *
+   * @param firstInheritingStreamId no stream with a lower id has inherited a retained message of
+   *     the shard
+   */
   @TypeId(441)
-  public record Reply(ConfirmedOffsetQuery query, long offset) implements Message {}
+  public record Reply(ConfirmedOffsetQuery query, long offset, int firstInheritingStreamId)
+      implements Message {}
 
   public ConfirmedOffsetQuery withOrigin(@Nullable Endpoint newOrigin) {
     return new ConfirmedOffsetQuery(queryId, source, newOrigin);

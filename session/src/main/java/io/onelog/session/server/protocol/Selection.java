@@ -30,7 +30,10 @@ public record Selection(
    */
   public record Retained(String topicFilter, String afterTopic, List<String> probedTopics) {}
 
-  /** Asks which {@code topics} have had a retained record, once {@code endOffset} is committed. */
+  /**
+   * Asks which {@code topics} have had a retained record below {@code endOffset}. A catch-all shard
+   * answers with those that it can still serve.
+   */
   public static Selection ofChangedTopics(List<String> topics, long endOffset) {
     return ofRetained(new Retained("", "", topics), endOffset, 0);
   }

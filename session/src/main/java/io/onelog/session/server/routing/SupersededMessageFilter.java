@@ -25,7 +25,7 @@ public final class SupersededMessageFilter {
   /**
    * A read of the retained messages of {@code source}.
    *
-   * @param getPosition gives the offset of a shard below which the subscriber gets no live message
+   * @param getPosition gives the offset of a shard from which every record follows the scan
    */
   public record Scan(
       ShardId source,
@@ -41,7 +41,7 @@ public final class SupersededMessageFilter {
     this.resolver = new TopicResolver(metadataView);
   }
 
-  /** Gives the callback of {@code scan} a prefix of {@code page} without superseded messages. */
+  /** Gives the callback of {@code scan} {@code page} without superseded messages. */
   public void filterPage(Scan scan, MessagePage page) {
     Publication publication = new Publication();
     SequencedMap<ShardId, List<String>> topicsByShard = new LinkedHashMap<>();
@@ -51,14 +51,17 @@ public final class SupersededMessageFilter {
         topicsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(message.message().topic());
       }
     }
-    probeNextShard(scan, page, topicsByShard);
+    probeNextShard(scan, page, topicsByShard, new ArrayList<>());
   }
 
   private void probeNextShard(
-      Scan scan, MessagePage page, SequencedMap<ShardId, List<String>> topicsByShard) {
+      Scan scan,
+      MessagePage page,
+      SequencedMap<ShardId, List<String>> topicsByShard,
+      List<String> unchangedTopics) {
     Map.Entry<ShardId, List<String>> probe = topicsByShard.pollFirstEntry();
     if (probe == null) {
-      scan.callback().accept(page);
+      recheckSource(scan, page, unchangedTopics);
       return;
     }
     reader.readRecords(
@@ -66,29 +69,37 @@ public final class SupersededMessageFilter {
         Selection.ofChangedTopics(probe.getValue(), scan.getPosition().applyAsLong(probe.getKey())),
         scan.isNeeded(),
         answer -> {
-          Set<String> superseded = Set.copyOf(answer.changedTopics());
-          if (topicsByShard.isEmpty() || superseded.containsAll(probe.getValue())) {
-            probeNextShard(scan, removeTopics(page, superseded), topicsByShard);
-          } else {
-            // If a current message waited for another probe, its replacement could overtake it.
-            String unprobedTopic = topicsByShard.firstEntry().getValue().getFirst();
-            scan.callback().accept(removeTopics(truncatePage(page, unprobedTopic), superseded));
-          }
+          unchangedTopics.addAll(listOmittedTopics(probe.getValue(), answer));
+          probeNextShard(
+              scan, removeTopics(page, answer.changedTopics()), topicsByShard, unchangedTopics);
         });
   }
 
-  private static MessagePage removeTopics(MessagePage page, Set<String> topics) {
-    return page.withMessages(
-        page.messages().stream().filter(each -> !topics.contains(each.message().topic())).toList(),
-        page.afterTopic());
+  /**
+   * A tombstone is collected once the source has removed the message, which may be after {@code
+   * page} was read.
+   */
+  private void recheckSource(Scan scan, MessagePage page, List<String> topics) {
+    if (topics.isEmpty()) {
+      scan.callback().accept(page);
+      return;
+    }
+    reader.readRecords(
+        scan.source(),
+        Selection.ofChangedTopics(topics, page.nextOffset()),
+        scan.isNeeded(),
+        answer -> scan.callback().accept(removeTopics(page, listOmittedTopics(topics, answer))));
   }
 
-  /** Ends {@code page} before {@code endTopic}, which is not its first topic. */
-  private static MessagePage truncatePage(MessagePage page, String endTopic) {
-    List<SourceMessage> prefix =
-        page.messages().stream()
-            .takeWhile(each -> !each.message().topic().equals(endTopic))
-            .toList();
-    return page.withMessages(prefix, prefix.getLast().message().topic());
+  private static List<String> listOmittedTopics(List<String> probedTopics, MessagePage answer) {
+    Set<String> changedTopics = Set.copyOf(answer.changedTopics());
+    return probedTopics.stream().filter(topic -> !changedTopics.contains(topic)).toList();
+  }
+
+  private static MessagePage removeTopics(MessagePage page, List<String> topics) {
+    Set<String> removed = Set.copyOf(topics);
+    return page.withMessages(
+        page.messages().stream().filter(each -> !removed.contains(each.message().topic())).toList(),
+        page.afterTopic());
   }
 }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends, relays and answers a shard loop's {@link ConfirmedOffsetQuery} messages. They give a
@@ -45,13 +46,13 @@ public final class CommitOffsetConfirmer {
   }
 
   /**
-   * Returns the answer to a query from {@code minQueryId} on, or else {@link Long#MAX_VALUE}, and
-   * has the next tick query {@code source} again.
+   * Returns the answer to a query from {@code minQueryId} on, if there is one, and has the next
+   * tick query {@code source} again.
    */
-  public long pollOffset(ShardId source, long minQueryId) {
+  public ConfirmedOffsetQuery.@Nullable Reply pollReply(ShardId source, long minQueryId) {
     requestedSources.add(source);
     ConfirmedOffsetQuery.Reply reply = latestReplies.get(source);
-    return reply != null && reply.query().queryId() >= minQueryId ? reply.offset() : Long.MAX_VALUE;
+    return reply != null && reply.query().queryId() >= minQueryId ? reply : null;
   }
 
   public void onTick() {
@@ -77,7 +78,10 @@ public final class CommitOffsetConfirmer {
       replica.confirmLeadership(
           isConfirmed -> {
             if (isConfirmed) {
-              messenger.send(sender, new ConfirmedOffsetQuery.Reply(query, offset));
+              messenger.send(
+                  sender,
+                  new ConfirmedOffsetQuery.Reply(
+                      query, offset, findFirstInheritingStreamId(replica)));
             }
           });
     } else if (query.origin() == null && shard != null && shard.hasLeader()) {
@@ -86,11 +90,18 @@ public final class CommitOffsetConfirmer {
     }
   }
 
+  private int findFirstInheritingStreamId(Replica replica) {
+    return RetainedReader.getTable(replica).listTransferStreamIds().stream()
+        .reduce(metadataView.getMetadata().getNextStreamId(), Math::min);
+  }
+
   private void handleReply(ConfirmedOffsetQuery.Reply reply) {
     ConfirmedOffsetQuery query = reply.query();
     if (query.origin() != null) {
       messenger.send(
-          query.origin(), new ConfirmedOffsetQuery.Reply(query.withOrigin(null), reply.offset()));
+          query.origin(),
+          new ConfirmedOffsetQuery.Reply(
+              query.withOrigin(null), reply.offset(), reply.firstInheritingStreamId()));
     } else if (query.queryId() < nextQueryId) {
       latestReplies.merge(
           query.source(),

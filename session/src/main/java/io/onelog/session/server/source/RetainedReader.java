@@ -66,8 +66,11 @@ final class RetainedReader {
     int shardIndex = replica.getShardId().index();
     Selection.Retained scan = selection.retained();
     if (scan != null && !scan.probedTopics().isEmpty()) {
-      List<String> changedTopics =
-          scan.probedTopics().stream().filter(table::hasChangedTopic).toList();
+      Predicate<String> isChanged =
+          stream.config().template().isCatchAll()
+              ? table::hasInheritableMessage
+              : topic -> table.hasChangedTopicBelow(topic, selection.endOffset());
+      List<String> changedTopics = scan.probedTopics().stream().filter(isChanged).toList();
       return new MessagePage(shardIndex, 0, selection.endOffset(), List.of(), null, changedTopics);
     }
     if (scan != null) {

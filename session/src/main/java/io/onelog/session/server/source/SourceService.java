@@ -18,6 +18,7 @@ import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Poll;
 import io.onelog.session.server.protocol.ReadFrame;
+import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.protocol.StartPosition;
 import io.onelog.stream.record.Decompressor;
@@ -29,6 +30,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -163,10 +165,7 @@ public final class SourceService {
               page -> sendResult(peer, read, page))
           .startSearch(config.maxReplyBytes());
     } else if (replica != null && retainedReader.isResponsible(replica, read.selection())) {
-      sendResult(
-          peer,
-          read,
-          retainedReader.readMessages(replica, read.selection(), scanner.createBudget()));
+      readRetained(peer, read, replica);
     } else if (replica == null
         || !replica.canServeReads()
         || replica.getCommitOffset() <= read.selection().fromOffset()) {
@@ -174,6 +173,24 @@ public final class SourceService {
     } else {
       scanner.scanLog(
           replica, read.selection(), scanner.createBudget(), page -> sendResult(peer, read, page));
+    }
+  }
+
+  private void readRetained(Endpoint peer, ReadFrame.Read read, Replica replica) {
+    Consumer<Boolean> reply =
+        isCurrent ->
+            sendResult(
+                peer,
+                read,
+                isCurrent
+                    ? retainedReader.readMessages(replica, read.selection(), scanner.createBudget())
+                    : null);
+    Selection.Retained scan = read.selection().retained();
+    if (scan != null && !scan.probedTopics().isEmpty() && replica.isLeader()) {
+      // No offset shows that a deposed leader has missed a removal.
+      replica.confirmLeadership(reply::accept);
+    } else {
+      reply.accept(true);
     }
   }
 

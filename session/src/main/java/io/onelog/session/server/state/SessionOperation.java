@@ -209,6 +209,18 @@ public sealed interface SessionOperation {
   record ReplaceSubscription(long sessionId, Subscription subscription)
       implements SessionOperation {}
 
+  /**
+   * Bounds what each catch-all shard has of the topics of the streams below {@code nextStreamId}.
+   * The cursors have passed those records.
+   *
+   * @param endOffsets by shard index, the end of such records
+   * @param firstInheritingStreamIds by shard index, the lowest id of a stream that may have
+   *     inherited a retained message
+   */
+  @TypeId(63)
+  record SetTakeoverBounds(int nextStreamId, long[] endOffsets, int[] firstInheritingStreamIds)
+      implements SessionOperation {}
+
   /** Moves the end of an inbox past the sequences whose packet ids unfinished entries have. */
   @TypeId(60)
   record SkipUsedPacketIds(long sessionId) implements SessionOperation {}

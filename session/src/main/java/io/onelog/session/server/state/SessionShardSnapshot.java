@@ -7,6 +7,7 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.SlicedTask;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot format of a session shard. Records are in {@link RecordCodec} encoding.
@@ -31,7 +32,8 @@ public final class SessionShardSnapshot {
       ShareState.Image shares,
       byte[] credentials,
       @AddedIn(formatVersion = 4) long nextQueueSequence,
-      @AddedIn(formatVersion = 4, defaultValue = Integer.MAX_VALUE) int sessionCount) {}
+      @AddedIn(formatVersion = 4, defaultValue = Integer.MAX_VALUE) int sessionCount,
+      @AddedIn(formatVersion = 5) SessionOperation.@Nullable SetTakeoverBounds takeoverBounds) {}
 
   private SessionShardSnapshot() {}
 
@@ -52,7 +54,8 @@ public final class SessionShardSnapshot {
             state.getShares().takeImage(),
             state.getCredentials().takeImage(),
             state.getQueues().getNextSequence(),
-            state.getSessions().size()));
+            state.getSessions().size(),
+            state.getTakeoverBounds()));
     SlicedTask sessions = state.beginEncodingSessions(writer);
     QueueSnapshot queues = new QueueSnapshot(state.getQueues());
     return sliceBytes -> sessions.runSlice(sliceBytes) && queues.encodeSlice(writer, sliceBytes);

@@ -36,6 +36,7 @@ public final class SessionShardState {
   private long lastConnectionEpoch;
   private long referenceCount;
   private int snapshotNumber;
+  private SessionOperation.@Nullable SetTakeoverBounds takeoverBounds;
   private @Nullable SessionEncoder encoder;
 
   /** Creates an empty shard that keeps its subscriptions in the loop's {@code index}. */
@@ -71,6 +72,10 @@ public final class SessionShardState {
 
   public ShareState getShares() {
     return shares;
+  }
+
+  public SessionOperation.@Nullable SetTakeoverBounds getTakeoverBounds() {
+    return takeoverBounds;
   }
 
   public FilterQueues getQueues() {
@@ -168,6 +173,7 @@ public final class SessionShardState {
           cursorsByStreamId.put(set.streamId(), set.offsets().clone());
       case SessionOperation.PutCredential put -> credentials.putEntry(put.entry());
       case SessionOperation.DiscardWill discard -> getSession(discard.sessionId()).clearWill();
+      case SessionOperation.SetTakeoverBounds bounds -> takeoverBounds = bounds;
       case SessionOperation.Barrier _ -> {}
       case SessionOperation.SkipEpoch _ -> consumeId(getNextConnectionEpoch());
       case SessionOperation.SkipIds skip -> consumeId(skip.lastId());
@@ -191,6 +197,7 @@ public final class SessionShardState {
 
   void restoreHeader(SessionShardSnapshot.Header header) {
     lastConnectionEpoch = header.lastConnectionEpoch();
+    takeoverBounds = header.takeoverBounds();
     header.cursors().forEach(this::apply);
     queues.restoreNextSequence(header.nextQueueSequence());
     shares.restoreImage(header.shares());

@@ -25,9 +25,18 @@ public final class ReplacedMessages {
     private long sizeBytes;
   }
 
-  /** {@code stored} was its topic's message until the record at {@code replacementOffset}. */
+  /**
+   * {@code stored} was its topic's message until the record at {@code replacementOffset}. Without
+   * content, it stands for a topic that was unchanged until then.
+   *
+   * @param lastGeneration the last {@link #generation} in which the version is valid
+   */
   private record Version(
-      ReplacedMessages owner, Stored stored, long clientKey, long replacementOffset) {}
+      ReplacedMessages owner,
+      Stored stored,
+      long clientKey,
+      long replacementOffset,
+      long lastGeneration) {}
 
   private final NavigableMap<String, Queue<Version>> versionsByTopic = new TreeMap<>();
 
@@ -37,18 +46,49 @@ public final class ReplacedMessages {
   /** The versions that were replaced below this offset are withdrawn. */
   private long firstValidOffset;
 
+  private long generation;
+
   ReplacedMessages() {}
 
-  /** Starts to keep replaced messages, within {@code sharedCapacity}. */
+  /** Starts to keep replaced messages, within {@code sharedCapacity}. Each new leader calls it. */
   public void setCapacity(Capacity sharedCapacity) {
     capacity = sharedCapacity;
+    // Another leader may since have let the tombstones go that hide them.
+    withdrawSupersededVersions();
   }
 
   void addVersion(@Nullable Stored stored, long clientKey, RetainedTable.Change replacement) {
-    if (capacity == null || stored == null) {
+    if (stored != null) {
+      storeVersion(new Version(this, stored, clientKey, replacement.getOffset(), Long.MAX_VALUE));
+    }
+  }
+
+  /** A supersession is no record, so a scan that ends at {@code endOffset} may have preceded it. */
+  void addSupersededVersion(Stored stored, long clientKey, long endOffset) {
+    storeVersion(new Version(this, stored, clientKey, endOffset, generation));
+  }
+
+  void withdrawSupersededVersions() {
+    generation++;
+  }
+
+  boolean containsSupersededVersion(String topic) {
+    Queue<Version> versions = versionsByTopic.get(topic);
+    return versions != null
+        && versions.stream().anyMatch(version -> version.lastGeneration() == generation);
+  }
+
+  /** Returns whether {@code topic} is known to have had no change below {@code endOffset}. */
+  boolean wasUnchanged(String topic, long endOffset) {
+    Stored version = versionsByTopic.containsKey(topic) ? findVersion(topic, endOffset) : null;
+    return version != null && version.encoded().length == 0;
+  }
+
+  private void storeVersion(Version added) {
+    if (capacity == null) {
       return;
     }
-    Version added = new Version(this, stored, clientKey, replacement.getOffset());
+    Stored stored = added.stored();
     versionsByTopic.computeIfAbsent(stored.topic(), _ -> new ArrayDeque<>(1)).add(added);
     capacity.versions.add(added);
     capacity.sizeBytes += stored.sizeBytes();
@@ -81,6 +121,7 @@ public final class ReplacedMessages {
   /** Keeps every scan from a version that a removal at {@code endOffset} may have covered. */
   void withdrawVersions(long endOffset) {
     firstValidOffset = endOffset;
+    withdrawSupersededVersions();
   }
 
   /** Implements {@link RetainedTable#scanMessages} for the table's {@code current} messages. */
@@ -120,7 +161,10 @@ public final class ReplacedMessages {
         selected = message.offset() < endOffset ? message : selected;
         message = getNextOrNull(messages);
       }
-      if ((selected != null && TopicFilter.matches(filter, topic) && !visitor.test(selected))
+      if ((selected != null
+              && selected.encoded().length > 0
+              && TopicFilter.matches(filter, topic)
+              && !visitor.test(selected))
           || ++topicCount >= maxTopicCount) {
         lastTopic = topic;
       }
@@ -130,6 +174,7 @@ public final class ReplacedMessages {
   private @Nullable Stored findVersion(String topic, long endOffset) {
     for (Version version : Objects.requireNonNull(versionsByTopic.get(topic))) {
       if (version.stored().offset() < endOffset
+          && version.lastGeneration() >= generation
           && version.replacementOffset() >= Math.max(endOffset, firstValidOffset)) {
         return version.stored();
       }

@@ -5,11 +5,9 @@ import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.TypeId;
 import io.onelog.core.codec.WireReader;
 import io.onelog.metadata.TopicTemplate;
-import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.mapping.RecordDecoder;
-import io.onelog.stream.record.BatchValidator;
 import io.onelog.stream.record.RecordReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,9 +43,7 @@ public final class RetainedTable {
   /** The expired messages that one task removes or counts, at about two work units each. */
   private static final int EXPIRY_BATCH_COUNT = 512;
 
-  private static final long NEVER = Long.MAX_VALUE;
-  private static final RecordCodec<RetainedMessage> MESSAGE_CODEC =
-      RecordCodec.of(RetainedMessage.class);
+  static final long NEVER = Long.MAX_VALUE;
   private static final RecordCodec<Stored> STORED_CODEC = RecordCodec.of(Stored.class);
   private static final RecordCodec<Policy> POLICY_CODEC = RecordCodec.of(Policy.class);
 
@@ -295,7 +291,8 @@ public final class RetainedTable {
       if (message != null) {
         RetainedMessage retained =
             new RetainedMessage(records.getOffset(), getPublishTime.applyAsLong(records), message);
-        Stored stored = encodeMessage(retained, measureRecord(message.topic(), records));
+        Stored stored =
+            StoredMessageCodec.encodeMessage(retained, measureRecord(message.topic(), records));
         uncommittedChanges.add(
             new Update(
                 stored,
@@ -345,7 +342,7 @@ public final class RetainedTable {
   /** Returns the message of the record at {@code offset}, if it is its topic's retained message. */
   public @Nullable RetainedMessage findMessage(long offset) {
     Stored stored = messagesByOffset.get(offset);
-    return stored == null ? null : MESSAGE_CODEC.decode(stored.encoded());
+    return stored == null ? null : StoredMessageCodec.decodeMessage(stored);
   }
 
   /**
@@ -354,6 +351,22 @@ public final class RetainedTable {
    */
   public boolean hasChangedTopic(String topic) {
     return hasMessage(topic) || tombstones.containsTopic(topic);
+  }
+
+  /**
+   * As {@link #hasChangedTopic}, but without the changes that are known to be from {@code
+   * endOffset} on.
+   */
+  public boolean hasChangedTopicBelow(String topic, long endOffset) {
+    return hasChangedTopic(topic) && !replaced.wasUnchanged(topic, endOffset);
+  }
+
+  /**
+   * Returns whether a scan of this catch-all shard can get a message on the transferred {@code
+   * topic}.
+   */
+  public boolean hasInheritableMessage(String topic) {
+    return hasMessage(topic) || replaced.containsSupersededVersion(topic);
   }
 
   /**
@@ -378,14 +391,14 @@ public final class RetainedTable {
         afterTopic,
         endOffset,
         maxTopicCount,
-        stored -> visitor.test(MESSAGE_CODEC.decode(stored.encoded())));
+        stored -> visitor.test(StoredMessageCodec.decodeMessage(stored)));
   }
 
   /** Returns the committed messages below {@code endOffset}, in the order of their topics. */
   public List<RetainedMessage> listMessages(long endOffset) {
     return messagesByTopic.values().stream()
         .filter(stored -> stored.offset() < endOffset)
-        .map(stored -> MESSAGE_CODEC.decode(stored.encoded()))
+        .map(stored -> StoredMessageCodec.decodeMessage(stored))
         .toList();
   }
 
@@ -422,43 +435,15 @@ public final class RetainedTable {
       if (messagesByTopic.containsKey(stored.topic())) {
         throw new DecodeException("the snapshot repeats topic=" + stored.topic());
       }
-      putMessage(limitUserProperties(stored), Publication.NO_CLIENT);
+      putMessage(StoredMessageCodec.limitUserProperties(stored), Publication.NO_CLIENT);
     }
     for (int count = input.readLength(); count > 0; count--) {
       applyChange(
           new Update(
-              limitUserProperties(STORED_CODEC.read(input)),
+              StoredMessageCodec.limitUserProperties(STORED_CODEC.read(input)),
               POLICY_CODEC.read(input),
               Publication.NO_CLIENT));
     }
-  }
-
-  /** Leaves out the user properties that {@link RecordDecoder} would not decode today. */
-  private static Stored limitUserProperties(Stored stored) {
-    int maxCount = BatchValidator.MAX_HEADERS_PER_RECORD;
-    if (stored.encoded().length <= maxCount) {
-      return stored;
-    }
-    RetainedMessage retained = MESSAGE_CODEC.decode(stored.encoded());
-    MqttMessage message = retained.message();
-    MqttMessage limited =
-        message.withProperties(message.properties().withFirstUserProperties(maxCount));
-    return encodeMessage(
-        new RetainedMessage(retained.offset(), retained.timestampMs(), limited),
-        stored.sizeBytes());
-  }
-
-  private static Stored encodeMessage(RetainedMessage retained, long sizeBytes) {
-    MqttMessage message = retained.message();
-    long expirySeconds = message.properties().expirySeconds();
-    return new Stored(
-        message.topic(),
-        retained.offset(),
-        expirySeconds == MessageProperties.NO_EXPIRY
-            ? NEVER
-            : retained.timestampMs() + expirySeconds * 1000,
-        sizeBytes,
-        message.payload().length == 0 ? new byte[0] : MESSAGE_CODEC.encode(retained));
   }
 
   /** Applies a committed {@code change}, and returns false if its message did not fit. */
@@ -489,9 +474,8 @@ public final class RetainedTable {
         removeTransferredMessages(removal.streamId());
         yield true;
       }
-      case Supersession(long _, long checkedOffset, List<String> topics) -> {
-        removeMessages(
-            topics.stream().map(messagesByTopic::get).filter(Objects::nonNull), checkedOffset);
+      case Supersession supersession -> {
+        applySupersession(supersession);
         yield true;
       }
       case PendingTombstone tombstone -> {
@@ -505,18 +489,25 @@ public final class RetainedTable {
     };
   }
 
-  private void removeTransferredMessages(int streamId) {
-    Transfer transfer = transfersByStreamId.remove(streamId);
-    if (transfer != null) {
-      removeMessages(findMessages(transfer.template()), transfer.endOffset());
+  private void applySupersession(Supersession change) {
+    for (String topic : change.topics()) {
+      Stored stored = messagesByTopic.get(topic);
+      if (stored != null && stored.offset() < change.checkedOffset()) {
+        replaced.addSupersededVersion(stored, getClientKey(topic), change.endOffset());
+        removeMessage(topic);
+      }
     }
   }
 
-  private void removeMessages(Stream<Stored> messages, long endOffset) {
-    messages
-        .filter(stored -> stored.offset() < endOffset)
-        .toList()
-        .forEach(stored -> removeMessage(stored.topic()));
+  private void removeTransferredMessages(int streamId) {
+    Transfer transfer = transfersByStreamId.remove(streamId);
+    if (transfer != null) {
+      replaced.withdrawSupersededVersions();
+      findMessages(transfer.template())
+          .filter(stored -> stored.offset() < transfer.endOffset())
+          .toList()
+          .forEach(stored -> removeMessage(stored.topic()));
+    }
   }
 
   private List<String> listTopics(Removal removal) {
@@ -540,7 +531,16 @@ public final class RetainedTable {
   /** A message that does not fit still removes its predecessor, which would otherwise be stale. */
   private boolean applyUpdate(Update change) {
     Stored stored = change.stored();
-    replaced.addVersion(messagesByTopic.get(stored.topic()), getClientKey(stored.topic()), change);
+    Stored previous =
+        template.isCatchAll() || hasChangedTopic(stored.topic())
+            ? messagesByTopic.get(stored.topic())
+            : new Stored(
+                stored.topic(),
+                -1,
+                NEVER,
+                (long) OVERHEAD_BYTES + stored.topic().length(),
+                new byte[0]);
+    replaced.addVersion(previous, getClientKey(stored.topic()), change);
     removeMessage(stored.topic());
     reclaimExpiredBytes(change);
     if (stored.encoded().length == 0) {

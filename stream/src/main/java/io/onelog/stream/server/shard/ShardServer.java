@@ -208,7 +208,9 @@ public final class ShardServer {
         isConfirmed -> {
           if (isConfirmed) {
             List<String> inheritedTopics =
-                request.topics().stream().filter(shard.getRetainedTable()::hasMessage).toList();
+                request.topics().stream()
+                    .filter(shard.getRetainedTable()::hasInheritableMessage)
+                    .toList();
             context.messenger().send(sender, new InheritanceResponse(request, inheritedTopics));
           }
         });

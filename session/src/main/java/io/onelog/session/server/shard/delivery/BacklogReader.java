@@ -340,10 +340,32 @@ public final class BacklogReader<T extends InboxOwner> {
               if (selection.retained() == null) {
                 finishRead.accept(page);
               } else {
-                Scan scan = new Scan(source, this::getPositionOrZero, owner::isActive, finishRead);
+                String filter = selection.retained().topicFilter();
+                Scan scan =
+                    new Scan(
+                        source,
+                        shard -> findStartOffset(owner.session, filter, shard),
+                        owner::isActive,
+                        finishRead);
                 context.logReader().getSupersededFilter().filterPage(scan, page);
               }
             });
+  }
+
+  /**
+   * Returns the offset from which {@code source} has only undelivered records that follow the last
+   * SUBSCRIBE of {@code filter}.
+   */
+  private long findStartOffset(Session session, String filter, ShardId source) {
+    long queuedOffset = FilterQueues.findFirstQueuedOffset(session, source);
+    BacklogCursor cursor = session.findBacklogCursor(source);
+    if (cursor == null) {
+      return Math.min(queuedOffset, getPositionOrZero(source));
+    }
+    RetainedScan scan = cursor.retainedScans().get(filter);
+    return Math.max(
+        Math.min(queuedOffset, cursor.offset()),
+        scan == null ? cursor.startOffsets().getOrDefault(filter, 0L) : scan.endOffset());
   }
 
   private long getPositionOrZero(ShardId source) {

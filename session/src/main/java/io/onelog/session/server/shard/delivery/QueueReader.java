@@ -15,6 +15,7 @@ import io.onelog.session.server.state.InboxEntry;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
@@ -124,19 +125,26 @@ final class QueueReader {
     return true;
   }
 
-  /** A dequeue cannot leave out the records of paused filters, but skips those behind a cursor. */
-  private void bypassPausedQueues(Attachment attachment) {
-    if (attachment.withheld == null) {
+  /** A dequeue cannot leave out the records that must wait, but skips those behind a cursor. */
+  private void bypassBlockedSources(Attachment attachment, int dequeueCount) {
+    if (attachment.withheld == null && dequeueCount > 1) {
       return;
     }
     Session session = attachment.session;
-    for (ShardId source : FilterQueues.listQueuedSources(session)) {
-      BacklogCursor cursor = session.findBacklogCursor(source);
-      if (policy.getPauser().hasPausedFilter(session, source)
-          && (cursor == null
-              || cursor.offset() > FilterQueues.findFirstQueuedOffset(session, source))) {
-        log.appendOperation(new SessionOperation.BypassQueues(session.getSessionId(), source));
-      }
+    List<ShardId> sources = FilterQueues.listQueuedSources(session);
+    // After an outage, older records of the catch-all stream can be queued behind a new stream's.
+    if (order.isBlocked(session, sources.getFirst())) {
+      bypassQueues(session, sources.getFirst());
+    }
+    sources.stream()
+        .filter(source -> policy.getPauser().hasPausedFilter(session, source))
+        .forEach(source -> bypassQueues(session, source));
+  }
+
+  private void bypassQueues(Session session, ShardId source) {
+    BacklogCursor cursor = session.findBacklogCursor(source);
+    if (cursor == null || cursor.offset() > FilterQueues.findFirstQueuedOffset(session, source)) {
+      log.appendOperation(new SessionOperation.BypassQueues(session.getSessionId(), source));
     }
   }
 
@@ -149,7 +157,7 @@ final class QueueReader {
       deferredReaders.add(attachment);
       return;
     }
-    bypassPausedQueues(attachment);
+    bypassBlockedSources(attachment, dequeueCount);
     Inbox inbox = session.getInbox();
     long firstSequence = inbox.getEndSequence();
     log.appendOperation(new SessionOperation.Dequeue(session.getSessionId(), dequeueCount));

@@ -57,7 +57,10 @@ final class SkippedSourceWaiter {
   private void checkWait(Wait wait) {
     Map<ShardId, Long> offsets = wait.offsets();
     offsets.replaceAll(
-        (source, offset) -> Math.min(offset, confirmer.pollOffset(source, wait.minQueryId())));
+        (source, offset) -> {
+          var reply = confirmer.pollReply(source, wait.minQueryId());
+          return reply == null ? offset : Math.min(offset, reply.offset());
+        });
     offsets
         .entrySet()
         .removeIf(entry -> getPosition.applyAsLong(entry.getKey()) >= entry.getValue());

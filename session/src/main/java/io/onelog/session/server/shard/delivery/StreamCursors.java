@@ -47,6 +47,7 @@ public final class StreamCursors {
   private final Int2IntCounterMap pinCountsByStreamId = new Int2IntCounterMap(0);
   private final BudgetedJob barrierJob;
   private final BacklogRemover backlogRemover;
+  private final TakeoverBoundary takeoverBoundary;
   private final TakeoverOrder takeoverOrder;
   private final SkippedSourceWaiter skippedSourceWaiter;
 
@@ -63,7 +64,8 @@ public final class StreamCursors {
     this.interests = context.router().getInterests();
     this.state = state;
     this.log = log;
-    takeoverOrder = new TakeoverOrder(context, policy.getPauser());
+    takeoverBoundary = new TakeoverBoundary(context, state, log, this);
+    takeoverOrder = new TakeoverOrder(context, policy.getPauser(), takeoverBoundary);
     skippedSourceWaiter =
         new SkippedSourceWaiter(
             context,
@@ -140,6 +142,7 @@ public final class StreamCursors {
 
   /** Starts reading the streams that have subscribers, and stops reading the others. */
   public void reconcileStreams() {
+    takeoverBoundary.routeOlderRecords();
     for (StreamInterest interest : interests.getInterests()) {
       int streamId = interest.getStreamId();
       if (getPositions(streamId) != null || !interest.hasSubscribers(state.getShardIndex())) {
@@ -171,6 +174,7 @@ public final class StreamCursors {
   }
 
   public void onTick() {
+    takeoverBoundary.onTick();
     skippedSourceWaiter.checkWaits();
     long nowNanos = context.loop().getMonotonicNanos();
     if (nowNanos >= nextCheckpointNanos) {

@@ -13,6 +13,7 @@ import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.sharing.ShareMembers;
 import io.onelog.session.server.state.ActiveSubscription;
+import io.onelog.session.server.state.FilterQueues;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
@@ -213,7 +214,7 @@ public final class SubscribeHandler {
       boolean isNew = !hasSubscription(session, filter);
       Set<ShardId> scanSources = new HashSet<>();
       if (requestsRetained(subscription, isNew)) {
-        scanSources.addAll(listRetainedSources(filter, barrier));
+        scanSources.addAll(listRetainedSources(session, filter, barrier));
       }
       if (!admission.admitSubscription(subscription, isNew, scanSources)) {
         context.metrics().refusedSubscriptions.increment();
@@ -244,7 +245,7 @@ public final class SubscribeHandler {
       }
       if (requestsRetained(subscription, existing == null)
           && callNumber > session.getRetainedCallNumber()) {
-        List<ShardId> sources = listRetainedSources(filter, barrier);
+        List<ShardId> sources = listRetainedSources(session, filter, barrier);
         // Unless its call number is logged, a replay would scan what has since arrived live.
         if (!sources.isEmpty() || existing == null) {
           operations.add(
@@ -265,12 +266,31 @@ public final class SubscribeHandler {
         || (subscription.retainHandling() == SEND_RETAINED_IF_NEW && isNew);
   }
 
-  private List<ShardId> listRetainedSources(String filter, SubscribeBarrier.Result barrier) {
+  private List<ShardId> listRetainedSources(
+      Session session, String filter, SubscribeBarrier.Result barrier) {
     Set<ShardId> sources = new LinkedHashSet<>(barrier.listSkippedKeySources(filter));
     for (StreamInterest stream : barrier.getStreams(filter)) {
       // The stream may have been deleted during the barrier.
       if (context.router().getInterests().findInterest(stream.getStreamId()) != null) {
         sources.addAll(context.router().listRetainedSources(stream, filter));
+      }
+    }
+    StreamInterest catchAll = context.router().getInterests().findCatchAll();
+    if (catchAll != null
+        && sources.stream().anyMatch(source -> source.streamId() == catchAll.getStreamId())) {
+      // A scan marks where the older backlog ends, which may delete an inherited message.
+      for (StreamInterest stream : barrier.getStreams(filter)) {
+        if (stream.getStreamId() > catchAll.getStreamId()
+            && context.router().getInterests().findInterest(stream.getStreamId()) != null) {
+          stream
+              .streamKeyShards(filter)
+              .mapToObj(index -> new ShardId(stream.getStreamId(), index))
+              .filter(
+                  source ->
+                      session.findBacklogCursor(source) != null
+                          || FilterQueues.findFirstQueuedOffset(session, source) != Long.MAX_VALUE)
+              .forEach(sources::add);
+        }
       }
     }
     return List.copyOf(sources);

@@ -6,30 +6,27 @@ import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.state.BacklogCursor;
 import io.onelog.session.server.state.FilterQueues;
 import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionOperation;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Keeps a topic's order when a new stream takes it from the catch-all stream: a session gets no
- * record of that stream while its own cursors or queues in the catch-all stream may hold older
- * ones.
+ * record of that stream while routing, or its own cursors or queues, in the catch-all stream may
+ * hold older ones.
  */
 final class TakeoverOrder {
-  /** Publishes that were in flight at a creation reach the catch-all stream within this time. */
-  private static final Duration IN_FLIGHT_TIME = Duration.ofSeconds(2);
+  private static final Duration PROBE_DELAY = Duration.ofSeconds(2);
 
   private final SessionShardContext context;
   private final FilterPauser pauser;
 
-  /** The catch-all stream has no topic of a stream below {@link #boundedStreamId} from here on. */
-  private long[] endOffsets = {};
-
-  private int boundedStreamId;
+  private final TakeoverBoundary boundary;
   private boolean isBarrierPending;
 
-  TakeoverOrder(SessionShardContext context, FilterPauser pauser) {
+  TakeoverOrder(SessionShardContext context, FilterPauser pauser, TakeoverBoundary boundary) {
+    this.boundary = boundary;
     this.pauser = pauser;
     this.context = context;
   }
@@ -37,7 +34,9 @@ final class TakeoverOrder {
   /** Returns whether the live records and the backlog of {@code source} must wait. */
   boolean isBlocked(Session session, ShardId source) {
     boolean hasQueuedRecords = FilterQueues.hasQueuedRecords(session);
-    return (hasQueuedRecords || !session.getBacklog().isEmpty())
+    return (hasQueuedRecords
+            || !session.getBacklog().isEmpty()
+            || !boundary.hasRoutedOlderRecords(source.streamId()))
         && hasOlderRecords(session, source, hasQueuedRecords);
   }
 
@@ -62,19 +61,24 @@ final class TakeoverOrder {
     return isBlocked(session, newest) ? 1 : maxCount;
   }
 
-  /** An unavailable shard of the catch-all stream delays nothing. */
   private boolean hasOlderRecords(Session session, ShardId source, boolean includesQueues) {
     StreamInterest catchAll = context.router().getInterests().findCatchAll();
     if (catchAll == null || source.streamId() <= catchAll.getStreamId() || session.isShareGroup()) {
       return false;
     }
+    if (!boundary.hasRoutedOlderRecords(source.streamId())) {
+      return true;
+    }
+    SessionOperation.SetTakeoverBounds bounds = boundary.findBounds(source.streamId());
     for (int index = 0; index < catchAll.getShardCount(); index++) {
       ShardId older = new ShardId(catchAll.getStreamId(), index);
-      long endOffset = source.streamId() < boundedStreamId ? endOffsets[index] : Long.MAX_VALUE;
-      boolean hasRecords =
-          hasReadableBacklog(session, older, endOffset)
-              || (includesQueues && FilterQueues.findFirstQueuedOffset(session, older) < endOffset);
-      if (hasRecords && !context.router().isUnavailable(older)) {
+      long endOffset = bounds == null ? Long.MAX_VALUE : bounds.endOffsets()[index];
+      boolean includesScans =
+          bounds == null
+              || source.streamId() >= bounds.firstInheritingStreamIds()[index]
+              || !context.router().isUnavailable(older);
+      if (hasReadableBacklog(session, older, endOffset, includesScans)
+          || (includesQueues && FilterQueues.findFirstQueuedOffset(session, older) < endOffset)) {
         requestBarrier(catchAll.getStreamId());
         return true;
       }
@@ -83,30 +87,29 @@ final class TakeoverOrder {
   }
 
   /** A cursor that waits for a queued record cannot advance, so no queue may wait for it. */
-  private boolean hasReadableBacklog(Session session, ShardId source, long endOffset) {
+  private boolean hasReadableBacklog(
+      Session session, ShardId source, long endOffset, boolean includesScans) {
     BacklogCursor cursor = pauser.findRunningCursor(session, source);
     return cursor != null
-        && (cursor.offset() < endOffset || cursor.findFirstScan() != null)
+        && (cursor.offset() < endOffset || (includesScans && cursor.findFirstScan() != null))
         && cursor.offset() < FilterQueues.findFirstQueuedOffset(session, source);
   }
 
-  /** The barrier bounds the new streams, and finds the shards that have become unavailable. */
+  /** The barrier finds the shards that have become unavailable. */
   private void requestBarrier(int catchAllId) {
     if (isBarrierPending) {
       return;
     }
     isBarrierPending = true;
-    int nextStreamId = context.router().getInterests().getNextStreamId();
-    Consumer<long[]> onOffsets =
-        offsets -> {
-          if (boundedStreamId < nextStreamId) {
-            endOffsets = offsets;
-            boundedStreamId = nextStreamId;
-          }
-          isBarrierPending = false;
-        };
     context
         .loop()
-        .schedule(IN_FLIGHT_TIME, () -> context.router().requestBarrier(catchAllId, onOffsets));
+        .schedule(
+            PROBE_DELAY,
+            () -> {
+              isBarrierPending = false;
+              if (context.router().getInterests().findInterest(catchAllId) != null) {
+                context.router().requestBarrier(catchAllId, _ -> {});
+              }
+            });
   }
 }
