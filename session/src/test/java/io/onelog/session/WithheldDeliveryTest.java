@@ -12,12 +12,15 @@ import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WithheldDeliveryTest {
@@ -94,11 +97,7 @@ class WithheldDeliveryTest {
     List<AccessRule> tariffRules = createRules("mqtt", "tariffs/#");
     cluster.changeAccess(new AccessChange.AddRules(tariffRules));
     device.subscribe("tariffs/#", qos).subscribe(CONFIG_TOPIC, qos);
-    IntStream.range(0, 100)
-        .mapToObj(index -> "offline" + index)
-        .filter(id -> cluster.getSessionShard(id).equals(cluster.getSessionShard("d1")))
-        .limit(isBroadcast ? 2 : 0)
-        .forEach(id -> new Device(cluster, id).connect(0).subscribe("tariffs/#", 1).disconnect());
+    addOfflineSubscribers(isBroadcast ? 2 : 0);
     cluster.changeAccess(new AccessChange.RemoveRules(tariffRules));
 
     List<String> allowed = new ArrayList<>();
@@ -124,6 +123,49 @@ class WithheldDeliveryTest {
       assertThat(device.payloads)
           .filteredOn(payload -> payload.startsWith(prefix))
           .isEqualTo(IntStream.range(0, 20).mapToObj(index -> prefix + index).toList());
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void shouldDeliverEachTopicOnceAndInOrderWhileRulesChange(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<AccessRule> tariffRules = createRules("mqtt", "tariffs/#");
+    List<List<AccessRule>> ruleSets = List.of(tariffRules, CONFIG_RULES, COMMAND_RULES);
+    List<String> topics = List.of("tariffs/a", "tariffs/b", CONFIG_TOPIC, COMMAND_TOPIC);
+    cluster.changeAccess(new AccessChange.AddRules(tariffRules));
+    restoreCommandRule();
+    device.subscribe("tariffs/#", 2).subscribe("tariffs/a", 2).subscribe(CONFIG_TOPIC, 2);
+    addOfflineSubscribers(seed % 3);
+    BitSet removedIndexes = new BitSet();
+    List<String> expected = new ArrayList<>();
+
+    for (int step = 0; step < 500; step++) {
+      String topic = topics.get(random.nextInt(topics.size()));
+      expected.add(topic + ":" + step);
+      cluster.publish(topic, 2, expected.getLast());
+      cluster.getSimulator().runFor(Duration.ofMillis(random.nextInt(1 + seed % 5 * 20)));
+      int action = random.nextInt(100);
+      if (action < ruleSets.size()) {
+        removedIndexes.flip(action);
+        cluster.changeAccess(
+            removedIndexes.get(action)
+                ? new AccessChange.RemoveRules(ruleSets.get(action))
+                : new AccessChange.AddRules(ruleSets.get(action)));
+      } else if (action == 3) {
+        cluster.failOver(cluster.getSessionShard("d1"), random.nextInt(3));
+      } else if (action == 4) {
+        device.connect(random.nextInt(2));
+      }
+    }
+    removedIndexes.stream()
+        .forEach(index -> cluster.changeAccess(new AccessChange.AddRules(ruleSets.get(index))));
+    cluster.runForSeconds(30);
+
+    for (String topic : topics) {
+      assertThat(device.payloads)
+          .filteredOn(payload -> payload.startsWith(topic))
+          .isEqualTo(expected.stream().filter(payload -> payload.startsWith(topic)).toList());
     }
   }
 
@@ -176,6 +218,18 @@ class WithheldDeliveryTest {
     cluster.runForSeconds(2);
 
     assertThat(device.payloads).containsExactly("retained", "queued", "retained");
+  }
+
+  static IntStream streamSeeds() {
+    return IntStream.range(0, Integer.getInteger("seedCount", 30));
+  }
+
+  private void addOfflineSubscribers(int count) {
+    IntStream.range(0, 100)
+        .mapToObj(index -> "offline" + index)
+        .filter(id -> cluster.getSessionShard(id).equals(cluster.getSessionShard("d1")))
+        .limit(count)
+        .forEach(id -> new Device(cluster, id).connect(0).subscribe("tariffs/#", 1).disconnect());
   }
 
   private List<String> publishMessages(String topic, int qos, int count) {
