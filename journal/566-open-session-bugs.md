@@ -1,0 +1,18 @@
+# Open bugs of retained messages and escapes
+
+Each has a test that is expected to fail. No fix was built; the arguments are reasoned.
+
+**`control-character-escape-ambiguous`.** Every allowed topic must be delivered unchanged, so any allowed string that stands for a disallowed one is also
+another message's topic, and MQTT 3.1.1 has no other field for a mark. The only unambiguous form is the disallowed string itself. libmosquitto and Paho
+close the connection at it, so they would get neither that message nor any later one. A refusal would remove the documented storage of such strings,
+which Kafka headers with a stack trace need.
+
+**`paho-stops-at-emoji`.** Paho and a conforming client can send the same bytes up to the first such delivery. One needs the topic changed and the other
+unchanged, so no server can be right for both before a delivery has failed.
+
+**`retained-replaced-during-slow-scan`.** A scan may pause for as long as its session lasts, and each start offset can need another copy of the table, so no
+bounded memory suffices. Retention may have deleted the old record. A fix must log each replaced message with its replacement, which doubles the
+writes of retained messages and can exceed the size of an entry.
+
+**`will-above-quota-removes-retained`.** A fix must reserve the space in the stream shard at CONNECT, refuse the CONNECT otherwise, and release the
+reservation across failovers of both shards.
