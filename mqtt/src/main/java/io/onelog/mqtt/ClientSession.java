@@ -34,6 +34,8 @@ final class ClientSession implements SessionListener {
   /** Ends before the drain does, so that a deferred DISCONNECT still discards the will. */
   private static final Duration INPUT_TIMEOUT = SessionHandle.MAX_DRAIN_TIME.minusMillis(100);
 
+  private static final Duration PUBLISH_POLL_INTERVAL = Duration.ofMillis(20);
+
   /** The objects of one decoded filter, without its characters. */
   private static final int FILTER_OVERHEAD_BYTES = 80;
 
@@ -312,6 +314,26 @@ final class ClientSession implements SessionListener {
   /** Later publishes wait for SUBACK, so a client that does not wait still gets its responses. */
   private void subscribe(SubscribePacket packet, int packetBytes) {
     if (!tryStartCall(packetBytes, packet.subscriptions().size())) {
+      return;
+    }
+    subscribeAfterUnmarkedPublishes(packet);
+  }
+
+  /**
+   * Publishes name their session only while it has a no-local subscription, so the first must start
+   * after the others.
+   */
+  private void subscribeAfterUnmarkedPublishes(SubscribePacket packet) {
+    if (!handle.hasNoLocalSubscription()
+        && (handle.arePublishesHeld() || Objects.requireNonNull(publisher).hasWritesInFlight())
+        && packet.subscriptions().stream().anyMatch(Subscription::noLocal)) {
+      context.loop.schedule(
+          PUBLISH_POLL_INTERVAL,
+          () -> {
+            if (!isTakenOver && !connection.isClosed()) {
+              subscribeAfterUnmarkedPublishes(packet);
+            }
+          });
       return;
     }
     handle.subscribe(

@@ -20,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PublishTest {
   private final GatewayFixture fixture = new GatewayFixture();
@@ -287,6 +288,26 @@ class PublishTest {
     assertThat(writes)
         .extracting(write -> write.message().properties().publisherId())
         .containsExactly(0L, FakeSession.SESSION_ID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldStartFirstNoLocalSubscriptionAfterUnmarkedPublishes(boolean isFromPredecessor) {
+    TestClient client = fixture.connect(MQTT_5);
+    FakeSession session = fixture.getSession();
+    session.arePublishesHeld = isFromPredecessor;
+    if (!isFromPredecessor) {
+      client.publish("a", 0, 0);
+    }
+
+    client.sendHex("82 07 0001 00 0001 61 04");
+    fixture.advanceSeconds(1);
+
+    assertThat(session.pendingRequests).isEmpty();
+    session.arePublishesHeld = false;
+    writes.forEach(Write::commit);
+    fixture.advanceSeconds(1);
+    assertThat(session.pendingRequests).hasSize(1);
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.onelog.session;
 
 import static io.onelog.session.testing.SessionCluster.createMessage;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.capacity.HeapShare;
@@ -415,6 +414,17 @@ class WillTest {
     assertThat(wills).isEmpty();
     cluster.settle();
 
-    expectFailure("no-local-misses-message-in-flight", () -> assertThat(device.payloads).isEmpty());
+    assertThat(device.payloads).isEmpty();
+  }
+
+  @Test
+  void shouldRepeatWillWhileItsShardHasNoRoomForTombstones() {
+    cluster.getStreams().setRefusalCount(3);
+    connectWithWill(0);
+
+    device.dropConnection();
+    cluster.runForSeconds(5);
+
+    assertThat(wills).containsExactly("offline");
   }
 }

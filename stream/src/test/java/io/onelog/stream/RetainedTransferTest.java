@@ -1,7 +1,6 @@
 package io.onelog.stream;
 
 import static io.onelog.stream.client.PublishClient.NO_PACKET_ID;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -153,14 +152,15 @@ class RetainedTransferTest {
     PublishClient willClient = cluster.getService(0).createFenceClient(0, 1).getPublishClient();
     for (int index = 0; index < 2 * limitCount; index++) {
       assertThat(tryPublishRetained(willClient, ALARMS + "will" + index, new byte[0]))
-          .isEqualTo(PublishOutcome.COMMITTED);
+          .isEqualTo(PublishOutcome.RETAINED_QUOTA_EXCEEDED);
     }
 
     int tombstoneCount = getRetainedTable("alarms").listChanges().size();
-    int maxCount = 2 * limitCount;
-    expectFailure(
-        "will-tombstones-unbounded",
-        () -> assertThat(tombstoneCount).isLessThanOrEqualTo(maxCount));
+    assertThat(tombstoneCount).isEqualTo(limitCount);
+    cluster.droppedMessageType = Void.class;
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    assertThat(tryPublishRetained(willClient, ALARMS + "will", new byte[0]))
+        .isEqualTo(PublishOutcome.COMMITTED);
   }
 
   private void executeCommand(Command command) {

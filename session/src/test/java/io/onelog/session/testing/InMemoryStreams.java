@@ -41,6 +41,7 @@ public final class InMemoryStreams {
   private final Set<OpenSession> openSessions = new HashSet<>();
   private final Set<OpenSession> sessionsHoldingPacketId = new HashSet<>();
   private boolean areWillsBlocked;
+  private int refusalCount;
 
   InMemoryStreams(Map<ShardId, InMemoryShard> shards, MetadataView metadataView) {
     this.shards = shards;
@@ -57,6 +58,11 @@ public final class InMemoryStreams {
     areWillsBlocked = blocked;
   }
 
+  /** Refuses the next {@code count} publishes, as a shard at its limit of tombstones does. */
+  public void setRefusalCount(int count) {
+    refusalCount = count;
+  }
+
   public Set<OpenSession> getOpenSessions() {
     return openSessions;
   }
@@ -64,6 +70,18 @@ public final class InMemoryStreams {
   /** Returns the shard that an MQTT publish of {@code message} goes to. */
   public ShardId resolveShard(MqttMessage message) {
     return resolver.resolve(new Publication().setMessage(message));
+  }
+
+  private PublishOutcome storeWill(OpenSession session, long timestampMs, MqttMessage message) {
+    if (refusalCount > 0) {
+      refusalCount--;
+      return PublishOutcome.RETAINED_QUOTA_EXCEEDED;
+    }
+    if (sessionsHoldingPacketId.add(session)) {
+      appendMessages(session.shard(), timestampMs, List.of(message));
+      publishedWills.add(new String(message.payload(), UTF_8));
+    }
+    return PublishOutcome.COMMITTED;
   }
 
   /** Appends {@code messages} to {@code shardId} as one batch. */
@@ -195,11 +213,10 @@ public final class InMemoryStreams {
               if (isCancelled.getAsBoolean()) {
                 return;
               }
-              if (sessionsHoldingPacketId.add(new OpenSession(shard, sessionId))) {
-                appendMessages(shard, loop.getClock().getHostMillis(), List.of(message));
-                publishedWills.add(new String(message.payload(), UTF_8));
-              }
-              listener.onComplete(token, PublishOutcome.COMMITTED);
+              listener.onComplete(
+                  token,
+                  storeWill(
+                      new OpenSession(shard, sessionId), loop.getClock().getHostMillis(), message));
             });
         return true;
       }

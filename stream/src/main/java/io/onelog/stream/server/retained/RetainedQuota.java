@@ -35,7 +35,8 @@ import java.util.Queue;
  * three quarters of the shard's limit and of the budget's. These limits hold for wills too.
  *
  * <p>Pending {@link Tombstones} accumulate while the catch-all stream is unavailable. At their
- * limit, a record on a topic without a message is refused, even a deletion.
+ * limit, a record on a topic without a message is refused, even a deletion. So is a will, which its
+ * session shard then repeats.
  */
 public final class RetainedQuota {
   private static final int KEY_LIMIT_DIVISOR = 16;
@@ -116,6 +117,15 @@ public final class RetainedQuota {
     sizesByTopic.forEach(
         (topic, sizeBytes) -> addReservation(topic, clientKey, sizeBytes, endOffset));
     return true;
+  }
+
+  /**
+   * Returns whether a will must wait, because it may add a tombstone for which there is no room.
+   */
+  public boolean isWillDeferred(RecordReader records) {
+    return !hasRoomForTombstone()
+        && records.next()
+        && getLatestSizeBytes(findRetainedTopic(records)) == 0;
   }
 
   /**

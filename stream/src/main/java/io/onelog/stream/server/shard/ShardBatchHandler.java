@@ -13,6 +13,7 @@ import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.retained.RetainedQuota;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
 import io.onelog.stream.server.shard.ShardMetrics.ShardBatchRefusal;
+import java.nio.ByteBuffer;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -209,7 +210,12 @@ final class ShardBatchHandler {
     BatchWriter batch = context.scratchBatch();
     batch.reset(0, 0);
     batch.appendRecord(operation.getTimestamp(), operation.getBody());
-    RecordReader record = context.recordReader().wrap(batch.finish());
+    ByteBuffer records = batch.finish();
+    if (channel.isFromSessionShard()
+        && retainedQuota.isWillDeferred(context.recordReader().wrap(records.duplicate()))) {
+      return false;
+    }
+    RecordReader record = context.recordReader().wrap(records);
     long endOffset = entry.batches().getEndOffset() + 1;
     long clientKey = operation.getClientKey();
     long nowMs = context.loop().getClock().getAgreedMillis();

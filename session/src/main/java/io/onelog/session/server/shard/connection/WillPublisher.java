@@ -182,13 +182,23 @@ public final class WillPublisher {
         fences.openSession(shard, willId, epoch, this::publishWill);
       } else {
         Session session = state.findSession(will.clientId());
-        if (session != null && session.hasNoLocalSubscription()) {
+        // A connected client may subscribe before the will is stored.
+        if (session != null && (session.isConnected() || session.hasNoLocalSubscription())) {
           publication.setProperties(
               publication.getProperties().withPublisherId(session.getSessionId()));
         }
         publication.setSender(ClientKeys.computeClientKey(will.clientId()), endEpoch);
         PublishListener listener =
-            (_, outcome) -> handleOutcome(outcome == PublishOutcome.COMMITTED);
+            (_, outcome) -> {
+              if (outcome == PublishOutcome.RETAINED_QUOTA_EXCEEDED) {
+                isSent = false;
+                context
+                    .loop()
+                    .schedule(context.config().timeouts().heartbeatInterval(), this::publishWill);
+              } else {
+                handleOutcome(outcome == PublishOutcome.COMMITTED);
+              }
+            };
         isSent = client.publish(shard, publication, willId, epoch, WILL_PACKET_ID, listener, 0);
         if (!isSent) {
           handleOutcome(false);

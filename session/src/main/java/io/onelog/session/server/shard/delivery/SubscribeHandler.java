@@ -113,6 +113,7 @@ public final class SubscribeHandler {
             .filter(
                 subscription ->
                     newFilters.contains(subscription.filter())
+                        || (subscription.noLocal() && !session.hasNoLocalSubscription())
                         || subscription.retainHandling() == SEND_RETAINED_ALWAYS)
             .map(Subscription::filter)
             .toList();
