@@ -5,6 +5,6 @@
 **Cause.** The scrubber read only entries.
 
 **Fix.** Each pass after the first reads every snapshot, and a damaged one is replaced from the state in memory. A loop holds one snapshot
-in memory for that. The scrubber still starts over at each restart, and its rate is still fixed.
+in memory for that.
 
-**Test.** `ScrubTest`, in which the restart is an expected failure.
+**Test.** `ScrubTest`.

@@ -40,7 +40,7 @@ public record ReplicationConfig(
               Duration.ofSeconds(2),
               Duration.ofSeconds(5),
               Duration.ofSeconds(5)),
-          new Scrub(MIB, Duration.ofHours(1)));
+          new Scrub(MIB, Duration.ofHours(1), Duration.ofDays(1)));
 
   /** Sizes for tests and simulation, which reach every limit quickly. */
   public static final ReplicationConfig SMALL =
@@ -96,10 +96,12 @@ public record ReplicationConfig(
   /**
    * Background verification. The first pass begins when the node starts.
    *
-   * @param readBytes the size of a read, of which there is at most one per tick
+   * @param readBytes the size of a read, of which there is one per tick
    * @param passDelay the time between the end of one pass over all replicas and the next pass
+   * @param maxPassDuration a node that would need longer for a pass makes further reads in each
+   *     tick
    */
-  public record Scrub(int readBytes, Duration passDelay) {}
+  public record Scrub(int readBytes, Duration passDelay, Duration maxPassDuration) {}
 
   public ReplicationConfig withLimits(Limits newLimits) {
     return new ReplicationConfig(

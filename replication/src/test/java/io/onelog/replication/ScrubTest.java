@@ -47,8 +47,35 @@ class ScrubTest {
 
     assertThat(scrubbedBytes)
         .isGreaterThan(cluster.getNode(nodeId).store().openLog(TestCluster.SHARD).getSizeBytes());
-    boolean isDamageFound = isFound;
-    expectFailure("scrub-restarts-from-beginning", () -> assertThat(isDamageFound).isTrue());
+    assertThat(isFound).isTrue();
+  }
+
+  @Test
+  void shouldReadFasterToCompletePassWithinMaxDuration() {
+    Duration maxPassDuration = Duration.ofSeconds(10);
+    ReplicationConfig base = ReplicationConfig.SMALL;
+    ReplicationConfig config =
+        new ReplicationConfig(
+            base.groupCommitInterval(),
+            base.maxFlushDeferral(),
+            base.roundTokenInterval(),
+            base.limits(),
+            base.timeouts(),
+            new ReplicationConfig.Scrub(1, base.scrub().passDelay(), maxPassDuration));
+    TestCluster large =
+        new TestCluster(
+            new Options(Options.DEFAULT.settings(), Options.DEFAULT.storage(), config, true));
+    large.writeBatches(1500);
+    large.runFor(maxPassDuration);
+    int nodeId = large.getFollowerIds().getFirst();
+    large.crashNode(nodeId);
+
+    large.getCluster().startNode(nodeId);
+    large.runFor(maxPassDuration.plusSeconds(3));
+
+    assertThat(large.getEventCount(nodeId, ReplicationEvent.SCRUB_BYTES))
+        .isGreaterThanOrEqualTo(
+            large.getNode(nodeId).store().openLog(TestCluster.SHARD).getSizeBytes());
   }
 
   @Test

@@ -4,6 +4,8 @@ import io.onelog.core.ShardId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shard logs of one loop. Changes take effect in memory at once and become durable in the order
@@ -71,6 +73,18 @@ public interface LogStore extends AutoCloseable {
    * next recovery detect that changes were lost.
    */
   long getDurablePosition();
+
+  /**
+   * Passes the position that loop {@code loopIndex} has stored to {@code callback}, or null if none
+   * is readable.
+   */
+  void readScrubPosition(int loopIndex, Consumer<@Nullable ScrubPosition> callback);
+
+  /**
+   * Stores {@code position} for the next boot. {@code onDone} also runs after a failure, which only
+   * repeats work.
+   */
+  void writeScrubPosition(int loopIndex, ScrubPosition position, Runnable onDone);
 
   /** Stops the timers and callbacks of all loops. Changes that are not durable may be lost. */
   @Override

@@ -9,29 +9,42 @@ import io.onelog.replication.log.LogRepairer;
 import io.onelog.replication.log.ReplicaLog;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.ReadCallback;
+import io.onelog.storage.ScrubPosition;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads every replica's snapshot and committed entries in the background, so that damage is
  * repaired while the peers' copies are intact. The store verifies the checksums. A node's loops
- * take turns, so that it starts at most one read per tick.
+ * take turns, one per tick. The shards have a cyclic order, and a boot continues at the stored
+ * position.
  */
 final class LogScrubber {
-  /** A shard, and its commit index when the pass began. */
-  private record Target(ShardId shardId, long lastIndex) {}
+  private static final int TURNS_PER_POSITION_WRITE = 10;
 
   private final ReplicationContext context;
   private final ReplicationConfig.Scrub config;
   private final ReplicaTable replicas;
-  private final Queue<Target> remainingTargets = new ArrayDeque<>();
+  private final Queue<ScrubPosition> remainingTargets = new ArrayDeque<>();
   private final int loopIndex;
   private long tickCount;
+  private long turnCount;
+
+  /** A pass starts after this shard, and ends with it. */
+  private ShardId lastShardId = new ShardId(-1, 0);
+
+  private long minBytesPerTurn;
+
+  /** The bytes that the current turn has yet to read. */
+  private long turnBytes;
+
+  private boolean isWritingPosition;
   private boolean hasStarted;
 
   /**
@@ -52,14 +65,49 @@ final class LogScrubber {
 
   void onTick() {
     tickCount++;
-    hasStarted |= !replicas.getReplicas().isEmpty();
-    if (!hasStarted || isBusy || context.getTickNanos() < nextReadNanos) {
+    if (!hasStarted && !replicas.getReplicas().isEmpty()) {
+      hasStarted = true;
+      isBusy = true;
+      context.getStore().readScrubPosition(loopIndex, this::onPositionRead);
+    }
+    if (!hasStarted || context.getTickNanos() < nextReadNanos) {
       return;
     }
-    if (remainingTargets.isEmpty()) {
+    if (remainingTargets.isEmpty() && !isBusy) {
       startPass();
     }
-    if (tickCount % context.getLoopCount() != loopIndex) {
+    if (tickCount % context.getLoopCount() == loopIndex) {
+      turnBytes = minBytesPerTurn + 1;
+      writePositionIfDue();
+      continuePass();
+    }
+  }
+
+  private void onPositionRead(@Nullable ScrubPosition position) {
+    isBusy = false;
+    if (position != null) {
+      lastShardId = position.shardId();
+      remainingTargets.add(position);
+    }
+    startPass();
+  }
+
+  private void writePositionIfDue() {
+    ScrubPosition target = remainingTargets.peek();
+    if (++turnCount % TURNS_PER_POSITION_WRITE == 0 && target != null && !isWritingPosition) {
+      isWritingPosition = true;
+      context
+          .getStore()
+          .writeScrubPosition(
+              loopIndex,
+              new ScrubPosition(
+                  target.shardId(), Math.max(nextIndex, target.nextIndex()), target.lastIndex()),
+              () -> isWritingPosition = false);
+    }
+  }
+
+  private void continuePass() {
+    if (isBusy || turnBytes <= 0) {
       return;
     }
     while (!remainingTargets.isEmpty()) {
@@ -76,23 +124,31 @@ final class LogScrubber {
     delayNextRead(config.passDelay());
   }
 
-  /** Progress is not stored. A random order keeps restarts from always omitting the same shards. */
   private void startPass() {
     context.getSharedState().getScrubPasses().startPass(loopIndex);
-    List<ShardReplica> shuffled = new ArrayList<>(replicas.getReplicas());
-    Collections.shuffle(shuffled, context.getLoop().getRandom());
-    for (ShardReplica replica : shuffled) {
-      remainingTargets.add(new Target(replica.getShardId(), replica.getCommitIndex()));
+    List<ShardReplica> ordered = new ArrayList<>(replicas.getReplicas());
+    ordered.sort(
+        Comparator.comparing(
+                (ShardReplica replica) -> replica.getShardId().compareTo(lastShardId) <= 0)
+            .thenComparing(ShardReplica::getShardId));
+    long totalBytes = 0;
+    for (ShardReplica replica : ordered) {
+      remainingTargets.add(new ScrubPosition(replica.getShardId(), 0, replica.getCommitIndex()));
+      totalBytes += replica.getLog().getStoredLog().getSizeBytes();
     }
+    Duration turnInterval =
+        context.getTimeouts().tickInterval().multipliedBy(context.getLoopCount());
+    minBytesPerTurn = totalBytes / Math.max(1, config.maxPassDuration().dividedBy(turnInterval));
   }
 
   /** Returns false if {@code target} has no entry left to read. */
-  private boolean tryStartRead(Target target) {
+  private boolean tryStartRead(ScrubPosition target) {
     ShardReplica replica = replicas.getReplica(target.shardId());
     if (replica == null) {
       return false;
     }
     ReplicaLog log = replica.getLog();
+    nextIndex = Math.max(nextIndex, target.nextIndex());
     boolean isFirstRead = nextIndex == 0;
     nextIndex = Math.max(nextIndex, log.getStoredLog().getFirstIndex());
     if (isFirstRead && hasCompletedPass && log.getStoredLog().getSnapshotIndex() > 0) {
@@ -137,10 +193,12 @@ final class LogScrubber {
     @Override
     public void onEntries(ByteBuffer entries) {
       isBusy = false;
+      turnBytes -= entries.remaining();
       context.countEvents(ReplicationEvent.SCRUB_BYTES, entries.remaining());
       for (EntryCursor cursor = new EntryCursor(entries); cursor.advance(); ) {
         nextIndex = cursor.getEntry().getIndex() + 1;
       }
+      continuePass();
     }
 
     @Override

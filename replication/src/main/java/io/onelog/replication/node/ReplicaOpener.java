@@ -33,6 +33,10 @@ final class ReplicaOpener {
     pendingShardIds.add(shardId);
   }
 
+  boolean hasPendingReplicas() {
+    return !pendingShardIds.isEmpty();
+  }
+
   /** Must follow {@link #addShard} for every unopened replica of a registered boot's image. */
   void openPendingReplicas() {
     job.runSteps();

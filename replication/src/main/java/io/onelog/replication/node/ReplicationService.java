@@ -250,7 +250,9 @@ public final class ReplicationService implements ReadableReplicas {
       }
     }
     ackSender.sendFrames();
-    scrubber.onTick();
+    if (!opener.hasPendingReplicas()) {
+      scrubber.onTick();
+    }
     remover.sendEntryChecks();
     remover.startBarrier(() -> applyMetadata(context.getMetadata(), ClusterMetadata.EMPTY));
     if (context.hasElapsed(retentionCheckedAtNanos, context.getTimeouts().retentionInterval())) {

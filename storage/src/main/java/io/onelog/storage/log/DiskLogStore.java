@@ -5,6 +5,7 @@ import static io.onelog.core.Invariants.checkInvariant;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.storage.LogStore;
+import io.onelog.storage.ScrubPosition;
 import io.onelog.storage.ShardLog;
 import io.onelog.storage.WriteCapacity;
 import io.onelog.storage.log.LogChange.ClearLogDamage;
@@ -15,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ final class DiskLogStore implements LogStore {
   private final Journal journal;
   private final StoreState state;
   private final StoreServices services;
+  private final ScrubPositionFiles scrubFiles;
   private final Long2ObjectHashMap<ShardLog> logs = new Long2ObjectHashMap<>();
   private final List<ShardLog> durableLogs = new ArrayList<>();
   private @Nullable Listener listener;
@@ -46,6 +49,7 @@ final class DiskLogStore implements LogStore {
         new Journal(loop, sharedJournal, shared.config(), maxIndexBytes, this::reportDurableLogs);
     state = journal.getState();
     services = StoreServices.create(environment, shared, journal);
+    scrubFiles = new ScrubPositionFiles(loop, shared.snapshotExecutor());
     sharedJournal.addJournal(journal);
     shared
         .disk()
@@ -122,6 +126,16 @@ final class DiskLogStore implements LogStore {
   @Override
   public long getDurablePosition() {
     return store.getDurablePosition();
+  }
+
+  @Override
+  public void readScrubPosition(int loopIndex, Consumer<@Nullable ScrubPosition> callback) {
+    scrubFiles.readPosition(loopIndex, callback);
+  }
+
+  @Override
+  public void writeScrubPosition(int loopIndex, ScrubPosition position, Runnable onDone) {
+    scrubFiles.writePosition(loopIndex, position, onDone);
   }
 
   @Override

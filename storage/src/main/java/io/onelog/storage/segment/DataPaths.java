@@ -19,6 +19,10 @@ public final class DataPaths {
     return getPath(shardId, fileId, ".snapshot");
   }
 
+  public static String getScrubPositionPath(int loopIndex) {
+    return ROOT + "/scrub-" + loopIndex;
+  }
+
   static String getSegmentPath(ShardId shardId, long fileId) {
     return getPath(shardId, fileId, ".segment");
   }

@@ -2,6 +2,7 @@ package io.onelog.storage.log;
 
 import io.onelog.core.ShardId;
 import io.onelog.storage.LogStore;
+import io.onelog.storage.ScrubPosition;
 import io.onelog.storage.ShardLog;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.WriteCapacity;
@@ -10,7 +11,9 @@ import io.onelog.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The views of a {@link SharedStore} as one store, for a test that stands in for all of their
@@ -88,6 +91,16 @@ record MultiLoopStore(List<LogStore> views) implements LogStore {
   @Override
   public long getDurablePosition() {
     return views.getFirst().getDurablePosition();
+  }
+
+  @Override
+  public void readScrubPosition(int loopIndex, Consumer<@Nullable ScrubPosition> callback) {
+    views.getFirst().readScrubPosition(loopIndex, callback);
+  }
+
+  @Override
+  public void writeScrubPosition(int loopIndex, ScrubPosition position, Runnable onDone) {
+    views.getFirst().writeScrubPosition(loopIndex, position, onDone);
   }
 
   @Override
