@@ -66,20 +66,19 @@ final class RollbackPhase {
     long agedPosition = readDurablePosition(target);
     simulation.getSimulator().runFor(TORN_WRITE_WINDOW);
     faults.injectFault(Draws.drawElement(random, STOPS), target);
-    SimulatedDisk.Image intactImage = disk.copyImage();
     DiskRollback rollback = Draws.drawElement(random, List.of(DiskRollback.values()));
     rollback.applyTo(disk, copy);
+    target.recordDataLoss();
+    simulation.getSimulator().getNetwork().heal();
     if (rollback == DiskRollback.WAL_TAIL
         && target.hasRole(NodeRole.STORAGE)
         && readDurablePosition(target) >= agedPosition) {
-      // A checkpoint has confined the loss to TORN_WRITE_WINDOW, which the model exempts.
+      // A checkpoint has confined the loss to TORN_WRITE_WINDOW. Without the holders, that is the
+      // open bug lost-last-sync-keeps-vote.
       simulation.getCoverage().increment("phase.rollback_within_torn_write_window");
-      disk.restoreImage(intactImage);
+    } else {
+      holders.subList(0, random.nextInt(1, holders.size() + 1)).forEach(this::removeNode);
     }
-    target.recordDataLoss();
-
-    simulation.getSimulator().getNetwork().heal();
-    holders.subList(0, random.nextInt(1, holders.size() + 1)).forEach(this::removeNode);
     faults.runNode(target);
     laggingNodes.forEach(faults::runNode);
     runLoad(MAX_GAP, MAX_OUTAGE);
