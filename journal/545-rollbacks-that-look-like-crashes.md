@@ -19,4 +19,4 @@ then pass. But 11 other cases of `DiskVouchingTest` fail, among them `shouldLetE
 instructions have none.
 
 **The simulator.** `RollbackPhase` used to undo a fault that removed only the last 0.2 s. It now keeps the fault, and leaves the holders running in that case.
-In a build that forced this phase and `WAL_TAIL`, seeds 0-159 passed, with 33 such faults.
+In a build that forced this phase and `WAL_TAIL`, 660 seeds passed, with 157 such faults.

@@ -36,7 +36,7 @@ final class ScrubPositionFiles {
     loop.submit(
         executor,
         () -> CODEC.decode(ByteBuffer.wrap(SnapshotFiles.readFile(fileSystem, path))),
-        callback::accept,
+        callback,
         _ -> callback.accept(null));
   }
 
