@@ -162,7 +162,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: No majority of clocks agrees, so deletion and session expiry are paused
+          summary: No majority of clocks agrees, so session expiry is paused and retention may be
 
   - name: onelog-security
     rules:

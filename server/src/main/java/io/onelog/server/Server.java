@@ -28,6 +28,7 @@ import io.onelog.transport.TransportConfig;
 import io.onelog.transport.netty.LoopGroup;
 import io.onelog.transport.netty.NativeEventLoop;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,7 +49,6 @@ public final class Server implements AutoCloseable {
 
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-  private final ClusterClock clock = ClusterClock.createForHost();
   private final List<Gateway> gateways = new ArrayList<>();
   private final ServerNetworks networks;
   private final NativeEventLoop mainLoop;
@@ -62,6 +62,11 @@ public final class Server implements AutoCloseable {
    */
   public Server(NodeConfig config, Consumer<Throwable> failureHandler) throws IOException {
     AdministratorBootstrap bootstrap = new AdministratorBootstrap(config.security());
+    ClusterClock clock =
+        new ClusterClock(
+            System::nanoTime,
+            System::currentTimeMillis,
+            Files.readString(Path.of("/proc/sys/kernel/random/boot_id")));
     networks = new ServerNetworks(config, clock, metrics);
     TransportConfig transport = config.modules().transport();
     LoopGroup mainGroup = new LoopGroup("main", clock, failureHandler);

@@ -1,11 +1,11 @@
 package io.onelog.session;
 
 import static io.onelog.session.testing.SessionCluster.createMessage;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.time.Calibration;
 import io.onelog.core.time.ClusterClock;
+import io.onelog.core.time.TimeGaps;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import java.time.Duration;
@@ -75,13 +75,26 @@ class UnsynchronizedClockTest {
     device.expirySeconds = 60;
     device.connect(0).disconnect();
     long stepMillis = Duration.ofDays(1).toMillis();
+    long nowMillis = clock.getTimeMillis();
+    TimeGaps gaps = TimeGaps.NONE.withGap(nowMillis, nowMillis + stepMillis, TimeGaps.Cause.STEP);
 
     clock.setCalibration(
-        new Calibration(trueOffsetMillis + stepMillis, 0, 0, 0, Long.MAX_VALUE, 0, true, false));
+        new Calibration(
+            trueOffsetMillis + stepMillis,
+            0,
+            0,
+            0,
+            Long.MAX_VALUE,
+            0,
+            true,
+            false,
+            Long.MAX_VALUE,
+            gaps));
     cluster.runForSeconds(10);
 
-    long expiredCount = cluster.getCount("onelog.session.expired");
-    expectFailure("forward-clock-step-expires-early", () -> assertThat(expiredCount).isZero());
+    assertThat(cluster.getCount("onelog.session.expired")).isZero();
+    cluster.runForSeconds(52);
+    assertThat(cluster.getCount("onelog.session.expired")).isOne();
   }
 
   private void chooseWrongClock(long errorMillis) {

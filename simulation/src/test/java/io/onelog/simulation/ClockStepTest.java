@@ -1,6 +1,5 @@
 package io.onelog.simulation;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,8 +59,28 @@ class ClockStepTest {
 
     scenario.cluster.getNodes().forEach(node -> node.getHost().correctClock());
     scenario.simulator.runUntil(() -> replica.getLogStartOffset() > 0, Duration.ofSeconds(20));
-    expectFailure(
-        "clock-disagreement-pauses-retention", () -> assertThat(startOffset).isPositive());
+    assertThat(startOffset).isPositive();
+  }
+
+  @Test
+  void shouldExpireAndDeleteNothingEarlyWhenAllClocksStepForward() {
+    ClusterShape shape = ClusterShape.createFixedShape();
+    shape.tuning().put("metadata.cluster_settings.retention_ms", "40000");
+    FixedScenario scenario = new FixedScenario(shape, true);
+    ExpiryProbe probe = scenario.simulation.getWorkload().addClient("expiry", ExpiryProbe::new);
+    runLoad(scenario, probe);
+    ShardId shardId = new ShardId(1, 0);
+    Replica replica = requireNonNull(scenario.getLeader(shardId).getReplica(shardId));
+
+    scenario.cluster.getNodes().forEach(node -> node.getHost().adjustClock(Duration.ofDays(40)));
+    for (int count = 0; count < 100; count++) {
+      probe.generateLoad();
+      scenario.simulator.runFor(Duration.ofMillis(300));
+    }
+
+    assertThat(scenario.getCount("time.expiries_seen")).isZero();
+    assertThat(replica.getLogStartOffset()).isZero();
+    scenario.simulator.runUntil(() -> replica.getLogStartOffset() > 0, Duration.ofSeconds(40));
   }
 
   private static void runLoad(FixedScenario scenario, ExpiryProbe probe) {

@@ -29,7 +29,7 @@ final class ProcessState {
   ProcessState(Simulator simulator, SimulatedHost host) {
     this.simulator = simulator;
     this.host = host;
-    this.clock = new ClusterClock(host::getUptimeNanos, host::getWallClockMillis);
+    this.clock = new ClusterClock(host::getUptimeNanos, host::getWallClockMillis, host.getBootId());
   }
 
   int allocatePort() {

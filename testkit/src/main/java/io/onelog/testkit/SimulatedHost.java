@@ -97,6 +97,10 @@ public final class SimulatedHost {
     return getOscillatorNanos() - bootOscillatorNanos;
   }
 
+  String getBootId() {
+    return getName() + "@" + bootOscillatorNanos;
+  }
+
   private long getOscillatorNanos() {
     return oscillatorBaseNanos + (long) ((simulator.getNowNanos() - rateChangeNanos) * clockRate);
   }

@@ -12,6 +12,8 @@ package io.onelog.core.time;
  * @param agreedUptimeMillis the sum of the intervals between consecutive agreements
  * @param hasBounds whether {@code maxLeadMillis} and {@code maxLagMillis} are known
  * @param isInHoldover whether the time continues from an agreement that no majority confirms now
+ * @param reachedMillis a time that a majority of clocks has reached, even if they disagree
+ * @param gaps the intervals of cluster time that ages exclude
  */
 public record Calibration(
     long offsetMillis,
@@ -21,4 +23,31 @@ public record Calibration(
     long agreedUntilMillis,
     long agreedUptimeMillis,
     boolean hasBounds,
-    boolean isInHoldover) {}
+    boolean isInHoldover,
+    long reachedMillis,
+    TimeGaps gaps) {
+  /**
+   * Creates a calibration without gaps, whose {@code reachedMillis} is {@code agreedUntilMillis}.
+   */
+  public Calibration(
+      long offsetMillis,
+      long floorMillis,
+      long maxLeadMillis,
+      long maxLagMillis,
+      long agreedUntilMillis,
+      long agreedUptimeMillis,
+      boolean hasBounds,
+      boolean isInHoldover) {
+    this(
+        offsetMillis,
+        floorMillis,
+        maxLeadMillis,
+        maxLagMillis,
+        agreedUntilMillis,
+        agreedUptimeMillis,
+        hasBounds,
+        isInHoldover,
+        agreedUntilMillis,
+        TimeGaps.NONE);
+  }
+}

@@ -16,10 +16,12 @@ public final class ClusterClock {
 
   private final LongSupplier monotonicNanos;
   private final LongSupplier hostMillis;
+  private final String hostBootId;
   private final long startMillis;
   private volatile Calibration calibration;
 
-  public ClusterClock(LongSupplier monotonicNanos, LongSupplier hostMillis) {
+  public ClusterClock(LongSupplier monotonicNanos, LongSupplier hostMillis, String hostBootId) {
+    this.hostBootId = hostBootId;
     this.monotonicNanos = monotonicNanos;
     this.hostMillis = hostMillis;
     startMillis = getHostMillis();
@@ -27,8 +29,9 @@ public final class ClusterClock {
         new Calibration(startMillis - getMonotonicMillis(), 0, 0, 0, STANDALONE, 0, true, false);
   }
 
+  /** Returns a clock for a process outside a cluster, which needs no boot id. */
   public static ClusterClock createForHost() {
-    return new ClusterClock(System::nanoTime, System::currentTimeMillis);
+    return new ClusterClock(System::nanoTime, System::currentTimeMillis, "");
   }
 
   /**
@@ -40,8 +43,8 @@ public final class ClusterClock {
   }
 
   /**
-   * Returns a lower bound that keeps advancing without agreement. A message or a credential has
-   * expired only if its deadline is before this time.
+   * Returns a lower bound that keeps advancing without agreement. A credential has expired only if
+   * its deadline is before this time.
    */
   public long getEarliestMillis() {
     Calibration current = calibration;
@@ -55,12 +58,37 @@ public final class ClusterClock {
   }
 
   /**
-   * Returns the time that decides deletions. It stops while no majority of clocks agrees, and is 0
-   * before this process has seen an agreement.
+   * Returns the time that a majority has confirmed. It stops while no majority of clocks agrees,
+   * and is 0 before this process has seen an agreement.
    */
   public long getAgreedMillis() {
     Calibration current = calibration;
     return Math.min(computeTimeMillis(current), current.agreedUntilMillis());
+  }
+
+  /** Returns the reference for the age of a message that is about to be delivered. */
+  public AgeReference getDeliveryReference() {
+    Calibration current = calibration;
+    return new AgeReference(
+        computeTimeMillis(current) - current.maxLeadMillis(), current.gaps(), TimeGaps.Cause.STEP);
+  }
+
+  /** Returns the reference for the removal of expired messages, which stops without agreement. */
+  public AgeReference getMessageRemovalReference() {
+    Calibration current = calibration;
+    return createReference(current, current.agreedUntilMillis(), TimeGaps.Cause.STEP);
+  }
+
+  /** Returns the reference for retention and compaction, which stops without a majority. */
+  public AgeReference getRetentionReference() {
+    Calibration current = calibration;
+    return createReference(current, current.reachedMillis(), TimeGaps.Cause.RESTART);
+  }
+
+  /** Returns the reference for session expiry, which counts only the time under an agreement. */
+  public AgeReference getSessionReference() {
+    Calibration current = calibration;
+    return createReference(current, current.agreedUntilMillis(), TimeGaps.Cause.OUTAGE);
   }
 
   /**
@@ -99,8 +127,19 @@ public final class ClusterClock {
     return monotonicNanos.getAsLong() / NANOS_PER_MILLI;
   }
 
+  /** Identifies the origin of {@link #getMonotonicMillis}, which changes when the host reboots. */
+  public String getHostBootId() {
+    return hostBootId;
+  }
+
   public void setCalibration(Calibration calibration) {
     this.calibration = calibration;
+  }
+
+  private AgeReference createReference(
+      Calibration current, long maxMillis, TimeGaps.Cause maxCause) {
+    return new AgeReference(
+        Math.min(computeTimeMillis(current), maxMillis), current.gaps(), maxCause);
   }
 
   private long computeTimeMillis(Calibration current) {

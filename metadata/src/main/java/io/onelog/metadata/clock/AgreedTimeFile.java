@@ -1,32 +1,41 @@
 package io.onelog.metadata.clock;
 
-import io.onelog.core.disk.DiskFile;
+import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.disk.IoExecutor;
+import io.onelog.core.time.TimeGaps;
 import io.onelog.metadata.consensus.ChecksumFrame;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a recent agreed time on disk, to choose between two clocks after every node has restarted.
- * It is a hint that no deletion relies on, so a missing, damaged or unwritable file is tolerated.
+ * Keeps a recent {@link AgreementHistory} on disk, for a restart of every node. Each node has a
+ * copy, so a missing, damaged or unwritable file is tolerated.
  */
 final class AgreedTimeFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(AgreedTimeFile.class);
   private static final String PATH = "agreed-time";
   private static final long SAVE_INTERVAL_MILLIS = 60_000;
-  private static final int PAYLOAD_BYTES = 2 * Long.BYTES;
+  private static final RecordCodec<Contents> CODEC = RecordCodec.of(Contents.class);
 
-  /** An agreed time, and the host's monotonic clock at that time, which outlasts a process. */
-  record Contents(long agreedMillis, long monotonicMillis) {
-    static final Contents NONE = new Contents(0, 0);
+  /**
+   * The first byte. Version 0 is two longs: an agreed time, whose first byte is 0, and the
+   * monotonic time.
+   */
+  private static final byte VERSION = 1;
+
+  /** {@code monotonicMillis} is the host's monotonic clock at the end of {@code history}. */
+  record Contents(AgreementHistory history, long monotonicMillis, String hostBootId) {
+    static final Contents NONE = new Contents(AgreementHistory.EMPTY, 0, "");
   }
 
   private final FileSystem fileSystem;
   private final IoExecutor executor;
-  private long savedMillis;
+  private AgreementHistory saved = AgreementHistory.EMPTY;
 
   AgreedTimeFile(FileSystem fileSystem) {
     this.fileSystem = fileSystem;
@@ -38,21 +47,31 @@ final class AgreedTimeFile {
     try {
       byte[] frame = fileSystem.readFile(PATH);
       byte[] payload = frame == null ? null : ChecksumFrame.unwrap(frame);
-      if (payload == null || payload.length != PAYLOAD_BYTES) {
+      if (payload == null || payload.length < 2 * Long.BYTES) {
         return Contents.NONE;
       }
       ByteBuffer fields = ByteBuffer.wrap(payload);
-      return new Contents(fields.getLong(), fields.getLong());
-    } catch (IOException e) {
+      return switch (payload[0]) {
+        case 0 ->
+            new Contents(
+                new AgreementHistory(fields.getLong(), TimeGaps.NONE), fields.getLong(), "");
+        case VERSION -> CODEC.decode(Arrays.copyOfRange(payload, 1, payload.length));
+        default -> throw new IOException("unknown version=" + payload[0]);
+      };
+    } catch (IOException | DecodeException e) {
       LOGGER.warn("Cannot read {}: {}", PATH, e.toString());
       return Contents.NONE;
     }
   }
 
-  /** Saves {@code contents} in the background, unless a nearby time has been saved. */
+  /**
+   * Saves {@code contents} in the background, unless its gaps and a nearby time have been saved.
+   */
   void saveTime(Contents contents) {
-    if (Math.abs(contents.agreedMillis() - savedMillis) >= SAVE_INTERVAL_MILLIS) {
-      savedMillis = contents.agreedMillis();
+    AgreementHistory history = contents.history();
+    if (Math.abs(history.endMillis() - saved.endMillis()) >= SAVE_INTERVAL_MILLIS
+        || !history.gaps().equals(saved.gaps())) {
+      saved = history;
       executor.submit(
           () -> writeTime(contents),
           _ -> {},
@@ -61,13 +80,9 @@ final class AgreedTimeFile {
   }
 
   private Contents writeTime(Contents contents) throws IOException {
-    ByteBuffer payload = ByteBuffer.allocate(PAYLOAD_BYTES);
-    payload.putLong(contents.agreedMillis()).putLong(contents.monotonicMillis());
-    try (DiskFile file = fileSystem.open(PATH, false)) {
-      file.write(ChecksumFrame.wrap(payload.array()), 0);
-      file.sync();
-    }
-    fileSystem.syncDirectory("");
+    byte[] fields = CODEC.encode(contents);
+    byte[] payload = ByteBuffer.allocate(1 + fields.length).put(VERSION).put(fields).array();
+    fileSystem.replaceFile(PATH, ChecksumFrame.wrap(payload));
     return contents;
   }
 }

@@ -9,6 +9,7 @@ import io.onelog.transport.Message;
  * @param savedMillis the agreed time that its disk held at boot, or 0
  * @param isContinuous whether its wall clock shows {@code savedMillis} plus the monotonic time
  *     since then, so that the host has neither rebooted nor stepped its clock
+ * @param hasSeenAgreement whether the process has agreed itself, and not only copied a peer's time
  */
 @TypeId(181)
 public record ClockResponse(
@@ -17,5 +18,7 @@ public record ClockResponse(
     long clusterMillis,
     ClockState state,
     long savedMillis,
-    boolean isContinuous)
+    boolean isContinuous,
+    boolean hasSeenAgreement,
+    AgreementHistory history)
     implements Message {}

@@ -18,6 +18,13 @@ record ClockSample(ClockResponse response, long receivedAtMillis) {
     return computeOffset(response.clusterMillis());
   }
 
+  /** Returns an offset that the sender's own wall clock or monotonic clock has reached. */
+  long getReachedOffset() {
+    return response.hasSeenAgreement()
+        ? Math.max(getHostOffset().min(), getClusterOffset().min())
+        : getHostOffset().min();
+  }
+
   /** The extra millisecond on each side covers the truncation of both clocks. */
   private OffsetRange computeOffset(long remoteMillis) {
     return new OffsetRange(

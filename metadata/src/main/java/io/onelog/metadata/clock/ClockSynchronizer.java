@@ -60,7 +60,7 @@ public final class ClockSynchronizer implements PeerListener {
     this.metadata = metadata;
     file = fileSystem == null ? null : new AgreedTimeFile(fileSystem);
     saved = file == null ? AgreedTimeFile.Contents.NONE : file.readTime();
-    estimator = new TimeEstimator(clock, config);
+    estimator = new TimeEstimator(clock, config, saved.history());
     nodeId = messenger.getLocalEndpoint().nodeId();
     bootId = loop.getRandom().nextLong();
     Gauge.builder("onelog.clock.skew.seconds", () -> report.skewMillis() / 1000.0)
@@ -121,14 +121,17 @@ public final class ClockSynchronizer implements PeerListener {
   private ClockResponse createResponse(ClockRequest request) {
     long hostMillis = clock.getHostMillis();
     long continuedMillis =
-        saved.agreedMillis() + clock.getMonotonicMillis() - saved.monotonicMillis();
+        saved.history().endMillis() + clock.getMonotonicMillis() - saved.monotonicMillis();
     return new ClockResponse(
         request,
         hostMillis,
         clock.getTimeMillis(),
         estimator.getState(),
-        saved.agreedMillis(),
-        Math.abs(hostMillis - continuedMillis) <= config.maxSkew().toMillis());
+        saved.history().endMillis(),
+        saved.hostBootId().equals(clock.getHostBootId())
+            && Math.abs(hostMillis - continuedMillis) <= config.maxSkew().toMillis(),
+        clock.hasSeenAgreement(),
+        estimator.getHistory());
   }
 
   private void onResponse(Endpoint peer, ClockResponse response) {
@@ -144,16 +147,15 @@ public final class ClockSynchronizer implements PeerListener {
     long oldestMillis = own.receivedAtMillis() - config.getSampleTimeoutMillis();
     samples.keySet().retainAll(sources.nodeIds());
     samples.values().removeIf(sample -> sample.getSentAtMillis() < oldestMillis);
-    List<OffsetRange> votes = new ArrayList<>();
-    samples.values().forEach(sample -> votes.add(sample.getHostOffset()));
+    List<ClockSample> votes = new ArrayList<>(samples.values());
     if (sources.nodeIds().contains(nodeId)) {
-      votes.add(own.getHostOffset());
+      votes.add(own);
     }
-    estimator.updateClock(
-        own, samples.values(), sources.findMajorityOffset(votes, config.maxSkew().toMillis()));
+    estimator.updateClock(own, samples.values(), sources, votes);
     if (file != null && estimator.getState() == ClockState.AGREED) {
       file.saveTime(
-          new AgreedTimeFile.Contents(clock.getAgreedMillis(), clock.getMonotonicMillis()));
+          new AgreedTimeFile.Contents(
+              estimator.getHistory(), clock.getMonotonicMillis(), clock.getHostBootId()));
     }
     updateReport();
   }
@@ -169,7 +171,7 @@ public final class ClockSynchronizer implements PeerListener {
     }
     if (previous.state() == ClockState.AGREED && state != ClockState.AGREED) {
       LOGGER.warn(
-          "No majority of the nodes {} confirms cluster time; deletion and session expiry pause",
+          "No majority of the nodes {} confirms cluster time; session expiry pauses",
           sources.nodeIds());
     } else if (previous.state() != ClockState.AGREED && state == ClockState.AGREED) {
       LOGGER.info("A majority of the nodes {} agrees on the time", sources.nodeIds());

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Calibrates a {@link ClusterClock} from samples of other clocks. The offset from the monotonic
@@ -23,9 +22,11 @@ final class TimeEstimator {
   private final ClusterClock clock;
   private final ClockConfig config;
   private final long maxSkewMillis;
+  private final TimeGapTracker gapTracker;
   private ClockState state = ClockState.UNSYNCHRONIZED;
   private long offsetMillis;
   private long agreedUntilMillis;
+  private long reachedMillis;
   private long agreedUptimeMillis;
   private long lastUpdateMillis;
   private long stepDueMillis = NO_STEP;
@@ -38,10 +39,15 @@ final class TimeEstimator {
    */
   private List<ClockSample> candidates = List.of();
 
-  TimeEstimator(ClusterClock clock, ClockConfig config) {
+  TimeEstimator(ClusterClock clock, ClockConfig config, AgreementHistory saved) {
     this.clock = clock;
     this.config = config;
     maxSkewMillis = config.maxSkew().toMillis();
+    gapTracker = new TimeGapTracker(config, saved, clock.getMonotonicMillis());
+  }
+
+  AgreementHistory getHistory() {
+    return gapTracker.getHistory();
   }
 
   ClockState getState() {
@@ -52,9 +58,16 @@ final class TimeEstimator {
    * Recalibrates the clock.
    *
    * @param peers the unexpired samples of the other time sources
-   * @param majority the offset on which a majority of wall clocks agrees, or null
+   * @param votes {@code peers}, and {@code own} if this node is one of the {@code sources}
    */
-  void updateClock(ClockSample own, Collection<ClockSample> peers, @Nullable OffsetRange majority) {
+  void updateClock(
+      ClockSample own,
+      Collection<ClockSample> peers,
+      TimeSources sources,
+      List<ClockSample> votes) {
+    OffsetRange majority =
+        sources.findMajorityOffset(
+            votes.stream().map(ClockSample::getHostOffset).toList(), maxSkewMillis);
     hasSampledPeer |= !peers.isEmpty();
     ClockState previousState = state;
     long previousOffsetMillis = offsetMillis;
@@ -83,6 +96,11 @@ final class TimeEstimator {
                   Stream.of(List.of(own), peers, candidates).flatMap(Collection::stream).toList());
         };
     bounds.accept(offsetMillis);
+    sources
+        .findReachedOffset(votes)
+        .ifPresent(
+            offset -> reachedMillis = own.receivedAtMillis() + Math.min(offset, bounds.getMin()));
+    gapTracker.updateHistory(own, peers, state, offsetMillis);
     boolean isStep = Math.abs(offsetMillis - previousOffsetMillis) > maxSkewMillis;
     publishCalibration(
         bounds,
@@ -175,6 +193,8 @@ final class TimeEstimator {
         state == ClockState.AGREED
             ? timeMillis + 2 * config.pollInterval().toMillis()
             : Math.min(agreedUntilMillis, timeMillis);
+    reachedMillis =
+        state == ClockState.AGREED ? agreedUntilMillis : Math.min(reachedMillis, timeMillis);
     agreedUptimeMillis += advancesUptime ? timeMillis - lastUpdateMillis : 0;
     lastUpdateMillis = timeMillis;
     clock.setCalibration(
@@ -186,6 +206,8 @@ final class TimeEstimator {
             agreedUntilMillis,
             agreedUptimeMillis,
             hasBounds,
-            state == ClockState.HOLDOVER));
+            state == ClockState.HOLDOVER,
+            reachedMillis,
+            gapTracker.getGaps(bounds.getMin())));
   }
 }

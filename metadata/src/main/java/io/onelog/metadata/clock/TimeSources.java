@@ -6,6 +6,7 @@ import io.onelog.metadata.NodeRole;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,18 @@ record TimeSources(List<Integer> nodeIds, boolean isComplete) {
     long[] minima = group.stream().mapToLong(OffsetRange::min).sorted().toArray();
     long[] maxima = group.stream().mapToLong(OffsetRange::max).sorted().toArray();
     return new OffsetRange(minima[(group.size() - 1) / 2], maxima[group.size() / 2]);
+  }
+
+  /**
+   * Returns the greatest offset that a majority of the sources has reached, if one has answered.
+   */
+  Optional<Long> findReachedOffset(List<ClockSample> votes) {
+    return votes.stream()
+        .filter(_ -> isComplete)
+        .map(ClockSample::getReachedOffset)
+        .sorted(Comparator.reverseOrder())
+        .skip(nodeIds.size() / 2)
+        .findFirst();
   }
 
   private static List<OffsetRange> selectGroup(

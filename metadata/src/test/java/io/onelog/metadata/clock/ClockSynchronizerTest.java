@@ -4,14 +4,18 @@ import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.onelog.core.disk.FileSystem;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.consensus.ChecksumFrame;
 import io.onelog.testkit.SimulatedHost;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.NetworkMessenger;
 import io.onelog.transport.TransportConfig;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -220,9 +224,62 @@ class ClockSynchronizerTest {
 
     long errorMillis = restartTwoSourcesAfterPowerLoss(uptime.negated());
 
-    expectFailure(
-        "rebooted-slow-clock-trusted",
-        () -> assertThat(errorMillis).isGreaterThan(-MAX_ERROR_MILLIS));
+    assertThat(errorMillis).isGreaterThan(-MAX_ERROR_MILLIS);
+  }
+
+  @Test
+  void shouldExcludeForwardStepFromAgesOnEveryNodeAndAfterRestart() {
+    long startMillis = getClock(0).getTimeMillis();
+    stopNode(2);
+    NODE_IDS.forEach(id -> getHost(id).adjustClock(Duration.ofDays(40)));
+    simulator.runFor(Duration.ofSeconds(20));
+    startNode(2);
+    simulator.runFor(Duration.ofSeconds(10));
+    assertAgeSeconds(startMillis, 30, 30, 23);
+
+    NODE_IDS.forEach(this::stopNode);
+    startCluster();
+    assertThat(getClock(GATEWAY_ID).getDeliveryReference().computeAgeMillis(startMillis))
+        .isCloseTo(32_000, within(100L));
+
+    NODE_IDS.forEach(id -> getHost(id).correctClock());
+    simulator.runFor(Duration.ofSeconds(18));
+    assertThat(getClock(0).getRetentionReference().subtractAge(50_000))
+        .isCloseTo(startMillis, within(100L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 3610", "true, 10"})
+  void shouldExcludeDowntimeFromSessionAge(boolean reboots, long retentionAgeSeconds) {
+    long startMillis = getClock(0).getTimeMillis();
+    NODE_IDS.forEach(reboots ? id -> getHost(id).losePower() : this::stopNode);
+    simulator.runFor(Duration.ofHours(1));
+    startCluster();
+    simulator.runFor(Duration.ofSeconds(8));
+
+    assertAgeSeconds(startMillis, 3610, retentionAgeSeconds, 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 110", "2, 13"})
+  void shouldExcludeOnlyOutageOfMajorityFromSessionAge(int stoppedCount, long sessionAgeSeconds) {
+    long startMillis = getClock(0).getTimeMillis();
+    NODE_IDS.subList(0, stoppedCount).forEach(this::stopNode);
+    simulator.runFor(Duration.ofSeconds(100));
+    NODE_IDS.subList(0, stoppedCount).forEach(this::startNode);
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertAgeSeconds(startMillis, 110, 110, sessionAgeSeconds);
+  }
+
+  @Test
+  void shouldReadSavedTimeOfVersion0() throws IOException {
+    FileSystem fileSystem = nodes[GATEWAY_ID].process().getFileSystem();
+    byte[] payload = ByteBuffer.allocate(16).putLong(1_700_000_000_000L).putLong(5).array();
+    fileSystem.replaceFile("agreed-time", ChecksumFrame.wrap(payload));
+
+    assertThat(new AgreedTimeFile(fileSystem).readTime().history().endMillis())
+        .isEqualTo(1_700_000_000_000L);
   }
 
   @Test
@@ -297,6 +354,19 @@ class ClockSynchronizerTest {
     return Arrays.stream(nodes).filter(node -> node.process().isAlive()).toList();
   }
 
+  private void assertAgeSeconds(
+      long startMillis, long messageSeconds, long retentionSeconds, long sessionSeconds) {
+    for (TestNode node : listRunningNodes()) {
+      ClusterClock clock = node.process().getClock();
+      assertThat(clock.getDeliveryReference().computeAgeMillis(startMillis))
+          .isCloseTo(messageSeconds * 1000, within(100L));
+      assertThat(clock.getRetentionReference().computeAgeMillis(startMillis))
+          .isCloseTo(retentionSeconds * 1000, within(100L));
+      assertThat(clock.getSessionReference().computeAgeMillis(startMillis))
+          .isCloseTo(sessionSeconds * 1000, within(1500L));
+    }
+  }
+
   private void assertStates(ClockState expected) {
     assertThat(listRunningNodes())
         .extracting(node -> node.synchronizer().getReport().state())
@@ -311,6 +381,8 @@ class ClockSynchronizerTest {
         ClusterClock clock = node.process().getClock();
         assertThat(clock.getTimeMillis()).isCloseTo(trueMillis, within(maxErrorMillis));
         assertThat(clock.getAgreedMillis()).isLessThanOrEqualTo(trueMillis + maxErrorMillis);
+        assertThat(clock.getRetentionReference().nowMillis())
+            .isLessThanOrEqualTo(trueMillis + maxErrorMillis);
       }
     }
   }

@@ -199,7 +199,8 @@ public final class RetentionEnforcer {
 
   /** Returns the end of the oldest segments that are too old, or that the size limit can spare. */
   private long findExpiredOffset(long maxAgeMs, long maxBytes) {
-    long oldestKeptMillis = context.getLoop().getClock().getAgreedMillis() - maxAgeMs;
+    long oldestKeptMillis =
+        context.getLoop().getClock().getRetentionReference().subtractAge(maxAgeMs);
     long recentOffset = log.getStateMachine().findOffsetAppendedSince(oldestKeptMillis);
     long remainingBytes = log.getStoredLog().getSizeBytes();
     long expiredOffset = 0;

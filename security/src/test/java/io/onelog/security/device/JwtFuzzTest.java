@@ -20,7 +20,7 @@ class JwtFuzzTest {
           JwtKeySet.parse(
               "{\"keys\": [{\"kty\": \"oct\", \"alg\": \"HS256\", \"k\": \"%s\"}]}"
                   .formatted("A".repeat(44))),
-          new ClusterClock(() -> 0, () -> 0));
+          new ClusterClock(() -> 0, () -> 0, "boot"));
 
   static Stream<byte[]> listHeaders() {
     return Stream.of(

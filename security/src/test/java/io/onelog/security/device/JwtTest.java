@@ -60,7 +60,7 @@ class JwtTest {
         new JwtVerifier(
             CONFIG,
             JwtKeySet.parse(formatKeys(rsaKey.toPublicJWK(), ecKey.toPublicJWK(), secretKey)),
-            new ClusterClock(() -> 0, () -> NOW_SECONDS * 1000));
+            new ClusterClock(() -> 0, () -> NOW_SECONDS * 1000, "boot"));
   }
 
   @Test

@@ -183,7 +183,7 @@ public record Health(
         problems,
         Status.DEGRADED,
         "clock_disagreement",
-        "deletion and session expiry are paused, because no majority of clocks agrees, on",
+        "session expiry is paused and retention may be, because no majority of clocks agrees, on",
         selectReports(snapshot, report -> report.clock().state() != ClockState.AGREED));
   }
 

@@ -47,6 +47,9 @@ final class TimeChecker extends Checker {
 
   @Override
   public void onEvent(Event event) {
+    if (event instanceof Event.Expired) {
+      coverage.increment("time.expiries_seen");
+    }
     if (hadSeveralWrongClocks || hadUndecidableTime) {
       return;
     }

@@ -1,5 +1,6 @@
 package io.onelog.session.server.protocol;
 
+import io.onelog.core.time.AgeReference;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.stream.mapping.MessageProperties;
@@ -46,15 +47,15 @@ public record SourceMessage(
         false);
   }
 
-  /** Returns whether the message has an expiry interval that has passed at {@code nowMs}. */
-  public boolean hasExpired(long nowMs) {
-    return nowMs > getExpiryMs();
+  /** Returns whether the message has an expiry interval that has passed at {@code now}. */
+  public boolean hasExpired(AgeReference now) {
+    return now.nowMillis() > getExpiryMs(now);
   }
 
-  /** Returns the last time at which the message may be delivered. */
-  public long getExpiryMs() {
+  /** Returns the last time at which the message may be delivered, by the gaps up to {@code now}. */
+  public long getExpiryMs(AgeReference now) {
     long expirySeconds = message.properties().expirySeconds();
-    long intervalMs = expirySeconds * 1000;
+    long intervalMs = expirySeconds * 1000 + now.sumGapMillis(timestampMs);
     return expirySeconds == MessageProperties.NO_EXPIRY || timestampMs > Long.MAX_VALUE - intervalMs
         ? Long.MAX_VALUE
         : timestampMs + intervalMs;

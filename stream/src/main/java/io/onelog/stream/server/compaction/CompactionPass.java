@@ -2,6 +2,7 @@ package io.onelog.stream.server.compaction;
 
 import io.onelog.core.Environment;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.core.time.AgeReference;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.RemovedRecords;
 import io.onelog.replication.Replica;
@@ -57,7 +58,7 @@ final class CompactionPass {
   private final Consumer<Boolean> endListener;
 
   private final int leaderEpoch;
-  private final long nowMillis;
+  private final AgeReference now;
 
   /** The records from here on may have been appended within the retention time. */
   private final long recentOffset;
@@ -92,8 +93,8 @@ final class CompactionPass {
     this.endOffset = plan.endOffset();
     this.endListener = endListener;
     leaderEpoch = replica.getLeaderEpoch();
-    nowMillis = environment.loop().getClock().getAgreedMillis();
-    recentOffset = log.findOffsetAppendedSince(nowMillis - plan.ages().retentionMs());
+    now = environment.loop().getClock().getRetentionReference();
+    recentOffset = log.findOffsetAppendedSince(now.subtractAge(plan.ages().retentionMs()));
     previous = plan.previous().chunkIndex();
     superseded =
         new SupersededRecords(
@@ -178,7 +179,7 @@ final class CompactionPass {
             ? superseded.isOldRecordSuperseded(reader, oldRecordIndex++)
             : superseded.isNewRecordSuperseded(reader.getOffset());
     // A record without a timestamp has no age, and never expires.
-    long ageMillis = reader.getTimestamp() < 0 ? -1 : nowMillis - reader.getTimestamp();
+    long ageMillis = reader.getTimestamp() < 0 ? -1 : now.computeAgeMillis(reader.getTimestamp());
     boolean isExpiredTombstone =
         reader.getValue().isNull()
             && !reader.getKey().isNull()
@@ -190,7 +191,8 @@ final class CompactionPass {
 
   private boolean isTombstoneMarkExpired() {
     return previous.tombstoneMark().offset() == 0
-        || nowMillis - previous.tombstoneMark().timeMillis() >= plan.ages().tombstoneRetentionMs();
+        || now.computeAgeMillis(previous.tombstoneMark().timeMillis())
+            >= plan.ages().tombstoneRetentionMs();
   }
 
   private long getOldEndOffset() {

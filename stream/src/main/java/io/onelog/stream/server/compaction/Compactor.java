@@ -2,6 +2,7 @@ package io.onelog.stream.server.compaction;
 
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.time.AgeReference;
 import io.onelog.metadata.CleanupConfig;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.Replica;
@@ -143,8 +144,8 @@ public final class Compactor {
    */
   private long findEndOffset(
       Replica replica, CompactionLog log, CompactedChunkIndex compacted, CleanupConfig cleanup) {
-    long nowMillis = environment.loop().getClock().getAgreedMillis();
-    long newestMillis = nowMillis - cleanup.minCompactionLagMs();
+    AgeReference now = environment.loop().getClock().getRetentionReference();
+    long newestMillis = now.subtractAge(cleanup.minCompactionLagMs());
     long recentOffset = log.findOffsetAppendedSince(newestMillis);
     long maxEndOffset = replica.getCommitOffset() - 1;
     boolean isOverdue = false;
@@ -154,7 +155,7 @@ public final class Compactor {
     for (SegmentSummary segment : replica.getSegments()) {
       boolean isSegmentOverdue =
           segment.endOffset() > segment.baseOffset()
-              && nowMillis - segment.maxTimestamp() >= cleanup.maxCompactionLagMs() / 2;
+              && now.computeAgeMillis(segment.maxTimestamp()) >= cleanup.maxCompactionLagMs() / 2;
       if ((segment.endOffset() > maxEndOffset && !isSegmentOverdue)
           || (cleanup.minCompactionLagMs() > 0
               && (segment.maxTimestamp() > newestMillis || segment.endOffset() > recentOffset))) {

@@ -4,6 +4,7 @@ import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.TypeId;
 import io.onelog.core.codec.WireReader;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Publication;
@@ -11,15 +12,12 @@ import io.onelog.stream.mapping.RecordDecoder;
 import io.onelog.stream.record.RecordReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -162,9 +160,7 @@ public final class RetainedTable {
   private final ReplacedMessages replaced = new ReplacedMessages();
   private final NavigableMap<String, Stored> messagesByTopic = new TreeMap<>();
   private final Long2ObjectHashMap<Stored> messagesByOffset = new Long2ObjectHashMap<>();
-  private final NavigableSet<Stored> expiringMessages =
-      new TreeSet<>(
-          Comparator.comparingLong(Stored::expiresAtMs).thenComparingLong(Stored::offset));
+  private final ExpiringMessages expiringMessages = new ExpiringMessages();
   private final Queue<Change> uncommittedChanges = new ArrayDeque<>();
   private final Long2LongHashMap clientKeysByOffset = new Long2LongHashMap(Publication.NO_CLIENT);
   private final TopicTemplate template;
@@ -211,7 +207,7 @@ public final class RetainedTable {
   }
 
   public boolean hasExpiryBefore(long timeMs) {
-    return !expiringMessages.isEmpty() && expiringMessages.first().expiresAtMs() < timeMs;
+    return expiringMessages.hasExpiryBefore(timeMs);
   }
 
   RetainedUsage getUsage() {
@@ -235,13 +231,17 @@ public final class RetainedTable {
     return stored == null ? 0 : stored.sizeBytes();
   }
 
+  /** Returns the time that a leader logs in an {@link Expiry} or a {@link Policy}. */
+  public long computeRemovalTimeMs(ClusterClock clock) {
+    return expiringMessages.subtractGaps(clock.getMessageRemovalReference());
+  }
+
   /** Returns the size of the messages that an {@link Expiry} at {@code nowMs} would remove. */
   RetainedUsage getExpiredUsage(long nowMs) {
     if (lastExpired != null && lastExpired.expiresAtMs() >= nowMs) {
       resetExpiredUsage();
     }
-    for (Stored stored :
-        lastExpired == null ? expiringMessages : expiringMessages.tailSet(lastExpired, false)) {
+    for (Stored stored : expiringMessages.listMessagesAfter(lastExpired)) {
       if (stored.expiresAtMs() >= nowMs || expiredCount == EXPIRY_BATCH_COUNT) {
         break;
       }
@@ -462,7 +462,7 @@ public final class RetainedTable {
         for (int count = 0;
             count < EXPIRY_BATCH_COUNT && hasExpiryBefore(expiry.nowMs());
             count++) {
-          deleteTopic(expiringMessages.first().topic(), expiry);
+          deleteTopic(expiringMessages.getFirst().topic(), expiry);
         }
         yield true;
       }
@@ -564,7 +564,7 @@ public final class RetainedTable {
         && sizeBytes > 0
         && getSizeBytes() > targetBytes
         && hasExpiryBefore(update.policy().nowMs())) {
-      deleteTopic(expiringMessages.first().topic(), update);
+      deleteTopic(expiringMessages.getFirst().topic(), update);
     }
   }
 
@@ -572,7 +572,7 @@ public final class RetainedTable {
     messagesByTopic.put(stored.topic(), stored);
     messagesByOffset.put(stored.offset(), stored);
     if (stored.expiresAtMs() != NEVER) {
-      expiringMessages.add(stored);
+      expiringMessages.addMessage(stored);
     }
     if (clientKey != Publication.NO_CLIENT) {
       clientKeysByOffset.put(stored.offset(), clientKey);
@@ -592,7 +592,7 @@ public final class RetainedTable {
     Stored stored = messagesByTopic.remove(topic);
     if (stored != null) {
       messagesByOffset.remove(stored.offset());
-      expiringMessages.remove(stored);
+      expiringMessages.removeMessage(stored);
       usage.addBytes(topic, clientKeysByOffset.remove(stored.offset()), -stored.sizeBytes());
     }
   }

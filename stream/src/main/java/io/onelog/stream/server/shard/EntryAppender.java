@@ -95,7 +95,7 @@ final class EntryAppender {
     EntryBuffer entry = getOpenEntry();
     RetainedTable.Policy policy =
         new RetainedTable.Policy(
-            context.loop().getClock().getAgreedMillis(),
+            state.getRetainedTable().computeRemovalTimeMs(context.loop().getClock()),
             RetainedQuota.getCapacityBytes(context.config().maxRetainedBytes()));
     state.getMutator().markRetainedRecords(entry.batches().getEndOffset(), policy, entry.changes());
   }

@@ -306,7 +306,7 @@ final class ProducerBatchHandler {
           context.recordReader().wrap(source),
           Publication.NO_CLIENT,
           baseOffset + batch.getRecordCount(),
-          context.loop().getClock().getAgreedMillis())) {
+          state.getRetainedTable().computeRemovalTimeMs(context.loop().getClock()))) {
         context.refuseBatch(
             callback,
             ProduceError.POLICY_VIOLATION,

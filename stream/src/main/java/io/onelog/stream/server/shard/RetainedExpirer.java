@@ -38,7 +38,7 @@ final class RetainedExpirer implements CommitWaiter {
           loop.schedule(
               CHECK_INTERVAL,
               () -> {
-                checkedAtMs = loop.getClock().getAgreedMillis();
+                checkedAtMs = state.getRetainedTable().computeRemovalTimeMs(loop.getClock());
                 logNextExpiry();
               });
     }

@@ -218,7 +218,7 @@ final class ShardBatchHandler {
     RecordReader record = context.recordReader().wrap(records);
     long endOffset = entry.batches().getEndOffset() + 1;
     long clientKey = operation.getClientKey();
-    long nowMs = context.loop().getClock().getAgreedMillis();
+    long nowMs = state.getRetainedTable().computeRemovalTimeMs(context.loop().getClock());
     if (channel.isFromSessionShard()) {
       if (!retainedQuota.reserveWill(record, clientKey, endOffset, nowMs)) {
         state.getMutator().markUnretainedWill(endOffset - 1, entry.changes());

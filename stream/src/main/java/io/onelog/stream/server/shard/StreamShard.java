@@ -260,7 +260,8 @@ final class StreamShard
   @Override
   public long findLogStartLimit(StreamConfig config) {
     CompactedChunkIndex compacted = state.getCompaction().getLatestIndex();
-    long oldestKeptMillis = context.loop().getClock().getAgreedMillis() - config.retentionMs();
+    long oldestKeptMillis =
+        context.loop().getClock().getRetentionReference().subtractAge(config.retentionMs());
     boolean isKept =
         config.retentionBytes() == StreamConfig.UNLIMITED
             && compacted.coversLogStart(replica.getLogStartOffset())

@@ -1,5 +1,6 @@
 package io.onelog.session.server.shard.connection;
 
+import io.onelog.core.time.AgeReference;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.session.Will;
 import io.onelog.session.server.state.Session;
@@ -37,12 +38,23 @@ final class SessionDeadlines {
 
   private final Map<Long, Deadline> monotonicDeadlinesBySessionId = new HashMap<>();
 
+  /** The listed deadlines that gaps in cluster time have moved. */
+  private final Map<Long, Deadline> postponedDeadlinesBySessionId = new HashMap<>();
+
   SessionDeadlines(ClusterClock clock) {
     this.clock = clock;
   }
 
+  /** Lists {@code session}, or postpones its deadline by the gaps since it was listed. */
   void addSession(Session session) {
-    (session.getWill() == null ? expiryDeadlines : willDeadlines).add(getDeadline(session));
+    removeDeadline(session);
+    Deadline deadline = getDeadline(session);
+    long gapMs = getReference(session).sumGapMillis(session.getDisconnectedAtMs());
+    if (gapMs > 0) {
+      deadline = new Deadline(deadline.atMs() + gapMs, session);
+      postponedDeadlinesBySessionId.put(session.getSessionId(), deadline);
+    }
+    (session.getWill() == null ? expiryDeadlines : willDeadlines).add(deadline);
     if (session.getWill() != null
         && session.getDisconnectedAtMs() > clock.getEarliestMillis() + CLOCK_TOLERANCE_MS) {
       long atMs = clock.getMonotonicMillis() + getDelaySeconds(session) * 1000;
@@ -53,13 +65,18 @@ final class SessionDeadlines {
   }
 
   void removeSession(Session session) {
-    Deadline deadline = getDeadline(session);
-    willDeadlines.remove(deadline);
-    expiryDeadlines.remove(deadline);
+    removeDeadline(session);
     Deadline monotonic = monotonicDeadlinesBySessionId.remove(session.getSessionId());
     if (monotonic != null) {
       monotonicDeadlines.remove(monotonic);
     }
+  }
+
+  private void removeDeadline(Session session) {
+    Deadline postponed = postponedDeadlinesBySessionId.remove(session.getSessionId());
+    Deadline deadline = postponed == null ? getDeadline(session) : postponed;
+    willDeadlines.remove(deadline);
+    expiryDeadlines.remove(deadline);
   }
 
   /**
@@ -72,16 +89,19 @@ final class SessionDeadlines {
     }
     Deadline monotonic = monotonicDeadlinesBySessionId.get(session.getSessionId());
     return getDelaySeconds(session) == 0
-        || getDeadline(session).atMs() <= clock.getEarliestMillis() - ageMs
+        || getReference(session).computeAgeMillis(session.getDisconnectedAtMs()) - ageMs
+            >= getDelaySeconds(session) * 1000
         || (monotonic != null && monotonic.atMs() <= clock.getMonotonicMillis() - ageMs);
   }
 
   boolean hasExpired(Session session, long ageMs) {
     long expiryMs = session.getExpirySeconds() * 1000;
     return expiryMs == 0
-        || session.getDisconnectedAtMs() + expiryMs <= clock.getAgreedMillis() - ageMs;
+        || clock.getSessionReference().computeAgeMillis(session.getDisconnectedAtMs()) - ageMs
+            >= expiryMs;
   }
 
+  /** Returns a session that {@link #isDue}, or that must be added again after a gap. */
   @Nullable Session findDueSession() {
     Session session = findDueSession(willDeadlines);
     session = session != null ? session : findDueSession(monotonicDeadlines);
@@ -89,8 +109,17 @@ final class SessionDeadlines {
   }
 
   private @Nullable Session findDueSession(NavigableSet<Deadline> deadlines) {
-    Session first = deadlines.isEmpty() ? null : deadlines.first().session();
-    return first != null && isDue(first, 0) ? first : null;
+    if (deadlines.isEmpty()) {
+      return null;
+    }
+    Session first = deadlines.first().session();
+    return isDue(first, 0) || deadlines.first().atMs() <= getReference(first).nowMillis()
+        ? first
+        : null;
+  }
+
+  private AgeReference getReference(Session session) {
+    return session.getWill() == null ? clock.getSessionReference() : clock.getDeliveryReference();
   }
 
   private static Deadline getDeadline(Session session) {

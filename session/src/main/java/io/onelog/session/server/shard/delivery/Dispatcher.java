@@ -3,6 +3,7 @@ package io.onelog.session.server.shard.delivery;
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.LatencySampler;
 import io.onelog.core.loop.BudgetedJob;
+import io.onelog.core.time.AgeReference;
 import io.onelog.replication.Replica;
 import io.onelog.session.Delivery;
 import io.onelog.session.protocol.MessageSizes;
@@ -282,8 +283,9 @@ public final class Dispatcher {
       }
       case DROP -> dropEntry(attachment, sequence, context.metrics().unauthorizedMessages);
       case WITHHOLD -> {
-        if (!message.hasExpired(context.loop().getClock().getEarliestMillis())) {
-          withholder.withholdEntry(attachment, sequence, message.getExpiryMs());
+        AgeReference now = context.loop().getClock().getDeliveryReference();
+        if (!message.hasExpired(now)) {
+          withholder.withholdEntry(attachment, sequence, message.getExpiryMs(now));
           yield true;
         }
         yield dropEntry(attachment, sequence, context.metrics().expiredMessages);
@@ -312,10 +314,10 @@ public final class Dispatcher {
     MqttMessage message = source.message();
     long expirySeconds = message.properties().expirySeconds();
     if (expirySeconds != MessageProperties.NO_EXPIRY) {
-      long nowMs = context.loop().getClock().getEarliestMillis();
-      long ageMs = Math.max(0, nowMs - source.timestampMs());
+      AgeReference now = context.loop().getClock().getDeliveryReference();
+      long ageMs = Math.max(0, now.computeAgeMillis(source.timestampMs()));
       // The device may hold the packet id of a started QoS 2 exchange, so that one is finished.
-      if (source.hasExpired(nowMs) && !(started && options.qos() == 2)) {
+      if (source.hasExpired(now) && !(started && options.qos() == 2)) {
         context.metrics().expiredMessages.increment();
         completeEntry(attachment, sequence);
         return;

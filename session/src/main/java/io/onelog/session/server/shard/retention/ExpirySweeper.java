@@ -317,7 +317,7 @@ public final class ExpirySweeper {
     return context
         .logReader()
         .resolveExpiry(sweep.source, message)
-        .hasExpired(context.loop().getClock().getAgreedMillis());
+        .hasExpired(context.loop().getClock().getMessageRemovalReference());
   }
 
   /** A connection drops expired messages when their turn comes. */

@@ -1,0 +1,94 @@
+package io.onelog.core.time;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The intervals of cluster time that do not count toward an age.
+ *
+ * @param gaps disjoint, in ascending order
+ */
+public record TimeGaps(List<Gap> gaps) {
+  public static final TimeGaps NONE = new TimeGaps(List.of());
+
+  static final int MAX_COUNT_PER_CAUSE = 32;
+
+  /** An age excludes the gaps up to a {@code maxCause} in this order. */
+  public enum Cause {
+    /** Cluster time stepped forward, and no monotonic clock did. Every age excludes it. */
+    STEP,
+    /** All nodes were down, and no monotonic clock shows how long. Retention excludes it. */
+    RESTART,
+    /** The time passed without a majority of the time sources. Session expiry excludes it. */
+    OUTAGE
+  }
+
+  /** The cluster times from {@code startMillis} to {@code endMillis}. */
+  public record Gap(long startMillis, long endMillis, Cause cause) {
+    boolean isExcludedBy(Cause maxCause) {
+      return cause.compareTo(maxCause) <= 0;
+    }
+  }
+
+  /** Returns the total length of the gaps up to {@code maxCause} between two times. */
+  long sumGapMillis(long startMillis, long endMillis, Cause maxCause) {
+    long sumMillis = 0;
+    for (int index = gaps.size() - 1; index >= 0; index--) {
+      Gap gap = gaps.get(index);
+      if (gap.endMillis() <= startMillis) {
+        break;
+      }
+      if (gap.isExcludedBy(maxCause)) {
+        sumMillis +=
+            Math.max(
+                0, Math.min(endMillis, gap.endMillis()) - Math.max(startMillis, gap.startMillis()));
+      }
+    }
+    return sumMillis;
+  }
+
+  /**
+   * Returns the latest time that is {@code ageMillis} old without the gaps up to {@code maxCause}.
+   */
+  long subtractAge(long nowMillis, long ageMillis, Cause maxCause) {
+    long timeMillis = nowMillis - ageMillis;
+    for (Gap gap : gaps.reversed()) {
+      long endMillis = Math.min(nowMillis, gap.endMillis());
+      if (gap.isExcludedBy(maxCause) && endMillis > Math.max(timeMillis, gap.startMillis())) {
+        timeMillis -= endMillis - gap.startMillis();
+      }
+    }
+    return timeMillis;
+  }
+
+  /** Appends the part of a gap that follows all others. Only the latest of each cause are kept. */
+  public TimeGaps withGap(long startMillis, long endMillis, Cause cause) {
+    long firstMillis = Math.max(startMillis, gaps.isEmpty() ? 0 : gaps.getLast().endMillis());
+    if (endMillis <= firstMillis) {
+      return this;
+    }
+    List<Gap> extended = new ArrayList<>(gaps);
+    List<Gap> ofCause = gaps.stream().filter(gap -> gap.cause() == cause).toList();
+    if (ofCause.size() >= MAX_COUNT_PER_CAUSE) {
+      extended.remove(ofCause.getFirst());
+    }
+    extended.add(new Gap(firstMillis, endMillis, cause));
+    return new TimeGaps(List.copyOf(extended));
+  }
+
+  /**
+   * Returns the gaps after cluster time has stepped back from {@code fromMillis} to {@code
+   * toMillis}. That undoes the forward steps which it crosses, and no gap remains in the future.
+   */
+  public TimeGaps withBackwardStep(long fromMillis, long toMillis) {
+    TimeGaps remaining = NONE;
+    for (Gap gap : gaps) {
+      long endMillis = gap.endMillis();
+      if (endMillis > toMillis && gap.cause() == Cause.STEP) {
+        endMillis -= fromMillis - toMillis;
+      }
+      remaining = remaining.withGap(gap.startMillis(), Math.min(endMillis, toMillis), gap.cause());
+    }
+    return remaining;
+  }
+}

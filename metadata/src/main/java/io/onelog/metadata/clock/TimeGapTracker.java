@@ -1,0 +1,94 @@
+package io.onelog.metadata.clock;
+
+import io.onelog.core.time.TimeGaps;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Maintains a node's {@link AgreementHistory}. A gap is one of the whole cluster: a node that has
+ * missed some time takes the history of a peer, and adds only what that peer has missed too.
+ */
+final class TimeGapTracker {
+  private static final Comparator<ClockSample> BY_CONFIDENCE =
+      Comparator.comparing(ClockSample::getState)
+          .thenComparingLong(sample -> sample.response().history().endMillis());
+
+  private final ClockConfig config;
+  private final long startMonotonicMillis;
+  private AgreementHistory history;
+  private ClockState state = ClockState.UNSYNCHRONIZED;
+  private long offsetMillis;
+
+  TimeGapTracker(ClockConfig config, AgreementHistory saved, long startMonotonicMillis) {
+    this.config = config;
+    this.history = saved;
+    this.startMonotonicMillis = startMonotonicMillis;
+  }
+
+  AgreementHistory getHistory() {
+    return history;
+  }
+
+  /** Before an agreement, the downtime ends at this process's start by {@code minOffsetMillis}. */
+  TimeGaps getGaps(long minOffsetMillis) {
+    return (state == ClockState.UNSYNCHRONIZED ? addRestart(minOffsetMillis) : history).gaps();
+  }
+
+  /** Records that the node has chosen {@code newState} and {@code newOffsetMillis}. */
+  void updateHistory(
+      ClockSample own, Collection<ClockSample> peers, ClockState newState, long newOffsetMillis) {
+    long nowMillis = own.receivedAtMillis() + newOffsetMillis;
+    Optional<AgreementHistory> peerHistory =
+        peers.stream()
+            .filter(peer -> peer.getState() != ClockState.UNSYNCHRONIZED)
+            .filter(peer -> isWithinSkew(peer.getClusterOffset(), newOffsetMillis))
+            .max(BY_CONFIDENCE)
+            .map(peer -> peer.response().history());
+    if (state == ClockState.UNSYNCHRONIZED) {
+      history = peerHistory.orElseGet(() -> findLatestHistory(peers));
+      if (peerHistory.isEmpty()
+          && newState != ClockState.UNSYNCHRONIZED
+          && Stream.concat(Stream.of(own), peers.stream())
+              .noneMatch(sample -> provesDowntime(sample, newOffsetMillis))) {
+        history = addRestart(newOffsetMillis);
+      }
+    } else if (Math.abs(newOffsetMillis - offsetMillis) > config.maxSkew().toMillis()) {
+      history =
+          peerHistory.orElse(history.withStep(own.receivedAtMillis() + offsetMillis, nowMillis));
+    } else if (nowMillis - history.endMillis() > config.getSampleTimeoutMillis()) {
+      history =
+          peerHistory.filter(other -> other.endMillis() > history.endMillis()).orElse(history);
+    }
+    if (newState == ClockState.AGREED) {
+      history = history.withAgreement(nowMillis, config.getSampleTimeoutMillis());
+    }
+    state = newState;
+    offsetMillis = newOffsetMillis;
+  }
+
+  private AgreementHistory findLatestHistory(Collection<ClockSample> peers) {
+    return Stream.concat(Stream.of(history), peers.stream().map(peer -> peer.response().history()))
+        .max(Comparator.comparingLong(AgreementHistory::endMillis))
+        .orElseThrow();
+  }
+
+  /**
+   * Data without a saved time gets no gap, which would restart the retention of all its records.
+   */
+  private AgreementHistory addRestart(long newOffsetMillis) {
+    return history.endMillis() == 0
+        ? history
+        : history.withGapUntil(startMonotonicMillis + newOffsetMillis, TimeGaps.Cause.RESTART);
+  }
+
+  private boolean provesDowntime(ClockSample sample, long newOffsetMillis) {
+    return sample.response().isContinuous()
+        && isWithinSkew(sample.getHostOffset(), newOffsetMillis);
+  }
+
+  private boolean isWithinSkew(OffsetRange range, long otherOffsetMillis) {
+    return range.computeDistance(otherOffsetMillis) <= config.maxSkew().toMillis();
+  }
+}
