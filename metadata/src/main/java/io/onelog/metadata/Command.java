@@ -16,6 +16,10 @@ public sealed interface Command {
   @TypeId(1)
   record Barrier() implements Command {}
 
+  /** Replaces a command whose deadline has passed. It changes nothing, and fails with a timeout. */
+  @TypeId(70)
+  record Expired() implements Command {}
+
   /**
    * Changes ISRs of shards that the sender leads. Each change is accepted or refused by itself, and
    * the status is {@code CONFLICT} if any was refused. After any definite result the local image

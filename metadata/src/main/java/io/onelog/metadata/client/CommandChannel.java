@@ -60,6 +60,8 @@ final class CommandChannel {
   private long queuedBytes;
   private long sequence;
   private long lastSendNanos;
+  private long leaderTerm;
+  private long leaderOffsetNanos;
 
   private static final class Submission {
     final Command command;
@@ -106,6 +108,12 @@ final class CommandChannel {
     this.sendTimer = new CoalescingTimer(loop, Duration.ZERO, this::sendNextBatch);
     this.timeouts = environment.metrics().counter("onelog.metadata.commands.timeouts");
     this.refusals = environment.metrics().counter("onelog.metadata.commands.refused");
+  }
+
+  /** {@code offsetNanos} is a lower bound of the leader's monotonic time minus this node's. */
+  void setLeaderClock(long term, long offsetNanos) {
+    leaderTerm = term;
+    leaderOffsetNanos = offsetNanos;
   }
 
   /** Starts to send the queued commands. Until then, only a registration is sent. */
@@ -179,8 +187,16 @@ final class CommandChannel {
       sender.accept(
           new CommandRequest(
               new CommandBatch(
-                  nodeId, bootId, lane, sequence, inFlight.getFirst().metadataVersion, commands)));
+                  nodeId, bootId, lane, sequence, inFlight.getFirst().metadataVersion, commands),
+              leaderTerm,
+              inFlight.stream().map(this::computeLeaderDeadlineNanos).toList()));
     }
+  }
+
+  private long computeLeaderDeadlineNanos(Submission submission) {
+    return submission.deadlineNanos == Long.MAX_VALUE
+        ? Long.MAX_VALUE
+        : submission.deadlineNanos + leaderOffsetNanos;
   }
 
   /** Repeats an unanswered batch and reports the commands whose deadline has passed. */

@@ -355,6 +355,8 @@ public final class ControllerClient implements MetadataClient {
     controllerId = sender.nodeId();
     version = update.version();
     lastUpdateNanos = loop.getMonotonicNanos();
+    clusterChannel.setLeaderClock(controllerTerm, update.sentAtNanos() - lastUpdateNanos);
+    groupChannel.setLeaderClock(controllerTerm, update.sentAtNanos() - lastUpdateNanos);
     confirmedHeartbeatNanos = update.heartbeatSentAtNanos();
     needsSnapshot = false;
     applyUpdate(update, parts, isSnapshot);

@@ -14,13 +14,13 @@ import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.consensus.ConsensusLog;
 import io.onelog.metadata.placement.MovePlanner;
+import io.onelog.metadata.protocol.CommandRequest;
 import io.onelog.metadata.protocol.CommandResponse;
 import io.onelog.metadata.protocol.Heartbeat;
 import io.onelog.metadata.protocol.MetadataDelta;
 import io.onelog.metadata.protocol.UpdatePart;
 import io.onelog.metadata.state.ControllerEntry;
 import io.onelog.metadata.state.ControllerRecord;
-import io.onelog.metadata.state.ControllerRecord.CommandBatch;
 import io.onelog.metadata.state.ControllerRecord.SetLiveness;
 import io.onelog.metadata.state.ControllerStateMachine;
 import java.time.Duration;
@@ -149,9 +149,9 @@ final class ActiveController {
     }
   }
 
-  void onCommandBatch(CommandBatch batch) {
-    if (stateMachine.isInitialized()) {
-      proposals.proposeBatch(batch);
+  void onCommandRequest(CommandRequest request, long nowNanos) {
+    if (request.term() == publisher.getTerm() && stateMachine.isInitialized()) {
+      proposals.proposeBatch(request.replaceExpiredCommands(nowNanos));
     }
   }
 

@@ -93,7 +93,10 @@ public final class Controller implements ConsensusLog.Listener {
     messenger.register(Heartbeat.class, this::onHeartbeat);
     messenger.register(
         CommandRequest.class,
-        (_, request) -> runIfLeader(leader -> leader.onCommandBatch(request.batch())));
+        (_, request) ->
+            runIfLeader(
+                leader ->
+                    leader.onCommandRequest(request, environment.loop().getMonotonicNanos())));
     messenger.register(
         UpdatePart.Ack.class,
         (sender, ack) -> runIfLeader(leader -> leader.onUpdateAck(sender.nodeId(), ack)));

@@ -177,7 +177,8 @@ final class ImageSubscription {
                     : running.metadataDelta.withStreams(part.streams()),
                 target.groups() == sent.groups() ? null : part.groups(),
                 running.partCount,
-                running.heartbeatSentAtNanos));
+                running.heartbeatSentAtNanos,
+                context.loop().getMonotonicNanos()));
     sent = target;
     transfer = null;
     sendDueResponses();

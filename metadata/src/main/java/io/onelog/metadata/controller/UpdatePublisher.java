@@ -70,6 +70,10 @@ final class UpdatePublisher {
     }
   }
 
+  long getTerm() {
+    return context.term();
+  }
+
   void onAck(int nodeId, UpdatePart.Ack ack) {
     ImageSubscription subscription = subscriptions.get(nodeId);
     if (subscription != null) {

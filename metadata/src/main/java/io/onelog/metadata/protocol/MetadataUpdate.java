@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups null if no group changed
  * @param partCount the number of {@link UpdatePart}s that hold the rest of the two deltas
  * @param heartbeatSentAtNanos from the latest {@link Heartbeat} that preceded the update
+ * @param sentAtNanos the sender's monotonic time, for the deadlines of a {@link CommandRequest}
  */
 @TypeId(101)
 public record MetadataUpdate(
@@ -24,5 +25,6 @@ public record MetadataUpdate(
     @Nullable MetadataDelta metadata,
     @Nullable GroupDelta groups,
     int partCount,
-    long heartbeatSentAtNanos)
+    long heartbeatSentAtNanos,
+    long sentAtNanos)
     implements Message {}

@@ -154,6 +154,10 @@ public final class ControllerStateMachine {
     }
     return switch (command) {
       case Command.Barrier _ -> CommandResult.OK;
+      case Command.Expired _ ->
+          CommandResult.createFailure(
+              CommandResult.Status.TIMEOUT,
+              "the command did not reach the controller before its deadline");
       case Command.MembershipCommand change -> MembershipRules.applyCommand(state, nodeId, change);
       case Command.RegisterNode register -> NodeRules.registerNode(state, batch.bootId(), register);
       case Command.ChangeIsr change -> ShardRules.changeIsrs(state, nodeId, change);

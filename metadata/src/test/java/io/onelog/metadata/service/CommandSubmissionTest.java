@@ -1,6 +1,5 @@
 package io.onelog.metadata.service;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -140,8 +139,7 @@ class CommandSubmissionTest extends ClusterTestBase {
       }
     }
 
-    expectFailure(
-        "sent-command-applies-after-timeout", () -> assertThat(deletingMarginsMs).isEmpty());
+    assertThat(deletingMarginsMs).isEmpty();
   }
 
   /**
