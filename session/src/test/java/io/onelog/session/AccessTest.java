@@ -3,7 +3,6 @@ package io.onelog.session;
 import static io.onelog.metadata.access.AccessOperation.READ;
 import static io.onelog.metadata.access.AccessOperation.WRITE;
 import static io.onelog.session.testing.SessionCluster.createMessage;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.access.AccessChange;
@@ -264,8 +263,7 @@ class AccessTest {
     cluster.runForSeconds(5);
 
     List<String> wills = cluster.getStreams().getPublishedWills();
-    expectFailure(
-        "stale-metadata-discards-will", () -> assertThat(wills).containsExactly("offline"));
+    assertThat(wills).containsExactly("offline");
   }
 
   private Device createDevice(String clientId) {

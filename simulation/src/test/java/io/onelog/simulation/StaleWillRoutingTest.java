@@ -1,6 +1,5 @@
 package io.onelog.simulation;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,7 +50,7 @@ class StaleWillRoutingTest {
                     .getNetwork()
                     .blockLink("node" + controllerId, "node" + getSessionLeaderId(clientId)));
 
-    expectFailure("stale-metadata-misroutes-will", () -> assertThat(storedCount).isOne());
+    assertThat(storedCount).isOne();
   }
 
   /** Runs {@code fault} before the creation, and returns the new stream's final end offset. */

@@ -9,6 +9,7 @@ import io.onelog.security.Permissions;
 import io.onelog.security.Principal;
 import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
+import io.onelog.session.Will;
 import io.onelog.session.server.state.Credential;
 import io.onelog.session.server.state.Session;
 import io.onelog.stream.mapping.TopicResolver;
@@ -72,9 +73,16 @@ public final class SessionAccess {
         return CloseReason.SERVER_BUSY;
       }
     }
-    return session == null || canTakeOver(principal, session.getPrincipal())
-        ? null
-        : CloseReason.FOREIGN_CLIENT_ID;
+    if (session != null && !canTakeOver(principal, session.getPrincipal())) {
+      return CloseReason.FOREIGN_CLIENT_ID;
+    }
+    return session != null && isWillDeniedByStaleRules(session) ? CloseReason.SERVER_BUSY : null;
+  }
+
+  /** Returns whether the will of {@code session} may be neither published nor discarded yet. */
+  public boolean isWillDeniedByStaleRules(Session session) {
+    Will will = session.getWill();
+    return will != null && !isUpToDate() && !canPublish(session, will.message().topic());
   }
 
   public boolean canSubscribe(Session session, String filter) {

@@ -11,8 +11,10 @@ import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ public final class SessionLifecycle {
   private final long graceTickCount;
   private final SessionDeadlines deadlines;
   private final DisconnectTimes disconnectTimes;
+  private final SequencedSet<Session> sessionsAwaitingRules = new LinkedHashSet<>();
   private final Queue<GracePeriod> gracePeriods = new ArrayDeque<>();
   private Iterator<Runnable> dueChecks = List.<Runnable>of().iterator();
 
@@ -201,6 +204,20 @@ public final class SessionLifecycle {
       dueChecks.next().run();
       return true;
     }
+    if (remainingCheckCount > 0
+        && !sessionsAwaitingRules.isEmpty()
+        && context.access().isUpToDate()) {
+      remainingCheckCount--;
+      Session waiting = sessionsAwaitingRules.removeFirst();
+      if (!hasEnded(waiting) && !waiting.isConnected()) {
+        checkDeadline(waiting);
+      }
+      return true;
+    }
+    if (remainingCheckCount > 0 && wills.resumeNextWill()) {
+      remainingCheckCount--;
+      return true;
+    }
     Session session = remainingDeadlineCount > 0 ? deadlines.findDueSession() : null;
     if (session != null) {
       remainingDeadlineCount--;
@@ -277,7 +294,9 @@ public final class SessionLifecycle {
       return;
     }
     deadlines.removeSession(session);
-    if (session.getWill() != null) {
+    if (context.access().isWillDeniedByStaleRules(session)) {
+      sessionsAwaitingRules.add(session);
+    } else if (session.getWill() != null) {
       wills.triggerWill(session);
       checkDeadline(session);
     } else {

@@ -1,6 +1,7 @@
 package io.onelog.session.server.shard.connection;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.session.protocol.ClientKeys;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
@@ -14,12 +15,15 @@ import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.PublishListener;
 import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.Publication;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes due wills, once each. A will is committed as due, published, and cleared. It is
@@ -38,6 +42,7 @@ public final class WillPublisher {
   private final ClientTaskQueue tasks;
   private final Publication publication = new Publication();
   private final Map<String, WillTask> runningTasksByClientId = new HashMap<>();
+  private final Queue<WillTask> tasksAwaitingMetadata = new ArrayDeque<>();
   private boolean closed;
 
   public WillPublisher(
@@ -76,6 +81,21 @@ public final class WillPublisher {
             new SessionOperation.TriggerWill(session.getSessionId()),
             new SessionOperation.SkipEpoch()));
     startWill(Objects.requireNonNull(state.getDueWills().get(session.getConnectionEpoch())));
+  }
+
+  /** Continues one will that has waited for up-to-date metadata, and returns whether it did. */
+  boolean resumeNextWill() {
+    if (tasksAwaitingMetadata.isEmpty() || !context.access().isUpToDate()) {
+      return false;
+    }
+    tasksAwaitingMetadata.remove().publishWill();
+    return true;
+  }
+
+  private boolean mayBelongToUnknownStream(@Nullable ShardId shard) {
+    StreamInfo stream =
+        shard == null ? null : context.metadataView().getMetadata().getStream(shard.streamId());
+    return stream == null || stream.config().template().isCatchAll();
   }
 
   public void close() {
@@ -173,7 +193,9 @@ public final class WillPublisher {
       ShardId shard = client.resolve(publication.setMessage(will.message()));
       long epoch = will.connectionEpoch();
       long willId = SessionIds.getWillId(epoch);
-      if (shard == null) {
+      if (!context.access().isUpToDate() && mayBelongToUnknownStream(shard)) {
+        tasksAwaitingMetadata.add(this);
+      } else if (shard == null) {
         handleOutcome(false);
       } else if (!client.hasCapacity(shard)) {
         client.awaitCapacity(shard, this::publishWill);
