@@ -1,6 +1,5 @@
 package io.onelog.stream;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,13 +9,16 @@ import io.onelog.core.time.ClusterClock;
 import io.onelog.stream.record.Compression;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.server.retained.RetainedSource;
+import io.onelog.stream.server.shard.StreamSubscribers;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Set;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The time from which a retained message expires, when the clock of its timestamp is wrong. */
@@ -73,11 +75,34 @@ class AppendTimeTest {
     SimpleRecord command =
         new SimpleRecord(clock.getTimeMillis() - HOUR_MILLIS, new byte[1], new byte[1], headers);
 
-    ProduceError error = produceRecords(command);
+    StreamSubscribers subscribers = getSubscribers();
 
-    expectFailure(
-        "slow-producer-clock-expires-commands",
-        () -> assertThat(error).isNotEqualTo(ProduceError.NONE));
+    assertThat(produceRecords(command)).isEqualTo(ProduceError.NOT_ENOUGH_REPLICAS);
+    subscribers.setStreams(Set.of(), Integer.MAX_VALUE);
+    assertThat(produceRecords(command)).isEqualTo(ProduceError.NONE);
+    subscribers.addStream(cluster.shard.streamId());
+    assertThat(produceRecords(command)).isEqualTo(ProduceError.INVALID_TIMESTAMP);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"other, INVALID_TIMESTAMP", "onelog.backfill, NONE"})
+  void shouldStoreExpiredRetainedCommandOnlyAsBackfill(String headerName, ProduceError expected) {
+    getSubscribers().setStreams(Set.of(), Integer.MAX_VALUE);
+    Header[] headers = {
+      new RecordHeader("mqtt.message-expiry", "900".getBytes(UTF_8)),
+      new RecordHeader("mqtt.retain", "1".getBytes(UTF_8)),
+      new RecordHeader(headerName, new byte[0])
+    };
+
+    assertThat(
+            produceRecords(
+                new SimpleRecord(
+                    clock.getTimeMillis() - HOUR_MILLIS, new byte[1], new byte[1], headers)))
+        .isEqualTo(expected);
+  }
+
+  private StreamSubscribers getSubscribers() {
+    return StreamSubscribers.getShared(cluster.metadata.getNode(leaderId).getEnvironment());
   }
 
   private static SimpleRecord createRecord(String key, long timestamp) {

@@ -1,6 +1,7 @@
 package io.onelog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.onelog.systemtests.client.KafkaClients;
@@ -18,6 +19,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -79,9 +81,15 @@ class StreamSettingsIT {
     long slowMillis = Instant.now().minus(Duration.ofHours(6)).toEpochMilli();
     try (RawClient subscriber = connectClient("63", true);
         KafkaProducer<String, String> producer = kafka.createProducer("none")) {
+      producer.send(new ProducerRecord<>("c", 0, slowMillis, "k", "unsubscribed")).get();
       exchangePackets(subscriber, "82 08 0001 0003 632f6b 00", "9003000100");
 
-      producer.send(new ProducerRecord<>("c", 0, slowMillis, "k", "1")).get();
+      assertThatThrownBy(
+              () -> producer.send(new ProducerRecord<>("c", 0, slowMillis, "k", "0")).get())
+          .hasCauseInstanceOf(InvalidTimestampException.class);
+      var backfill = new ProducerRecord<>("c", 0, slowMillis, "k", "1");
+      backfill.headers().add("onelog.backfill", new byte[0]);
+      producer.send(backfill).get();
       producer.send(new ProducerRecord<>("c", "k", "2")).get();
 
       assertThat(HexFormat.of().formatHex(subscriber.readShortPacket()))

@@ -21,6 +21,7 @@ final class EffectiveHeaders {
   private final RecordReader record;
   private List<String> copiedHashes = List.of();
   private int originIndex = -1;
+  private boolean isPublishCopy;
   private int nextIndex;
   private @Nullable MqttHeader header;
 
@@ -42,7 +43,13 @@ final class EffectiveHeaders {
 
     if (origin != null) {
       String key = KeyEncoding.forTemplate(template).encode(record.getKey());
-      copiedHashes = listCopiedHashes(origin, template.formatTopic(key, subtopic));
+      List<String> hashes =
+          List.of(origin.split(String.valueOf(OriginHeader.SEPARATOR), MAX_HASH_COUNT));
+      int topicHash =
+          OriginHeader.hashTopic(
+              new Slice().wrap(template.formatTopic(key, subtopic).getBytes(UTF_8)));
+      isPublishCopy = hashes.getFirst().equals(Integer.toString(topicHash));
+      copiedHashes = isPublishCopy ? List.of() : hashes.subList(1, hashes.size());
     }
   }
 
@@ -63,19 +70,15 @@ final class EffectiveHeaders {
     return header;
   }
 
+  /** Returns whether {@code mqtt.origin} names the record's own topic, as in a mirrored publish. */
+  boolean isPublishCopy() {
+    return isPublishCopy;
+  }
+
   private boolean isListedInOrigin() {
     return header != null
         && !copiedHashes.isEmpty()
         && copiedHashes.contains(
             Integer.toString(OriginHeader.hashHeader(header, record.getHeaderValue())));
-  }
-
-  private static List<String> listCopiedHashes(String origin, String topic) {
-    List<String> hashes =
-        List.of(origin.split(String.valueOf(OriginHeader.SEPARATOR), MAX_HASH_COUNT));
-    int topicHash = OriginHeader.hashTopic(new Slice().wrap(topic.getBytes(UTF_8)));
-    return hashes.getFirst().equals(Integer.toString(topicHash))
-        ? List.of()
-        : hashes.subList(1, hashes.size());
   }
 }

@@ -1,5 +1,6 @@
 package io.onelog.stream.mapping;
 
+import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.record.InvalidBatchException;
@@ -8,11 +9,17 @@ import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.Slice;
 import io.onelog.stream.record.SparseBatchWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 
 /** Refuses a record from a Kafka producer that one shard could not deliver over MQTT as asked. */
 public final class ProducedRecordCheck implements Consumer<RecordReader> {
 
+  /** Marks a record that is to be stored even if its message expiry has passed. */
+  public static final String BACKFILL_HEADER = "onelog.backfill";
+
+  private static final byte[] BACKFILL_HEADER_BYTES =
+      BACKFILL_HEADER.getBytes(StandardCharsets.US_ASCII);
   private static final int MAX_TOPIC_LEVELS = 128;
 
   /** Every replica decodes them in one task. A default batch of librdkafka has as many records. */
@@ -23,7 +30,10 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   private final TopicTemplate template;
   private final int shardCount;
   private final int shardIndex;
+  private final long defaultExpirySeconds;
   private boolean isCompacted;
+  private long deadlineMillis;
+  private long retainedDeadlineMillis;
   private int retainedRecordCount;
   private long minTimestamp;
   private long fingerprint;
@@ -34,6 +44,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     this.template = stream.config().template();
     this.shardCount = stream.getShardCount();
     this.shardIndex = shardIndex;
+    this.defaultExpirySeconds = stream.config().messageExpirySeconds();
   }
 
   /** Precedes the records of each batch. */
@@ -41,6 +52,8 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     isCompacted = isStreamCompacted;
     retainedRecordCount = 0;
     minTimestamp = Long.MAX_VALUE;
+    deadlineMillis = Long.MAX_VALUE;
+    retainedDeadlineMillis = Long.MAX_VALUE;
     fingerprint = MessageFingerprint.UNKNOWN;
   }
 
@@ -67,12 +80,32 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
       checkLevelCount(key);
     }
     EffectiveHeaders headers = new EffectiveHeaders(template, record);
+    long expirySeconds = defaultExpirySeconds;
+    int previousRetainedCount = retainedRecordCount;
+    boolean isBackfill = headers.isPublishCopy();
     while (headers.nextHeader()) {
       MqttHeader header = headers.getHeader();
-      if (header != null) {
+      if (header == null) {
+        isBackfill |= record.getHeaderName().hasContent(BACKFILL_HEADER_BYTES);
+      } else {
         checkHeader(header, record);
       }
+      if (header == MqttHeader.MESSAGE_EXPIRY) {
+        expirySeconds = MqttHeader.parseNumber(record.getHeaderValue());
+      }
     }
+    if (!isBackfill && expirySeconds != StreamConfig.UNLIMITED && record.getTimestamp() >= 0) {
+      long expiryMillis = record.getTimestamp() + expirySeconds * 1000;
+      deadlineMillis = Math.min(deadlineMillis, expiryMillis);
+      if (retainedRecordCount > previousRetainedCount && record.getValue().getLength() > 0) {
+        retainedDeadlineMillis = Math.min(retainedDeadlineMillis, expiryMillis);
+      }
+    }
+  }
+
+  /** Returns the deadlines of the current batch, by the timestamps as sent. */
+  public CommandDeadlines getDeadlines() {
+    return new CommandDeadlines(deadlineMillis, retainedDeadlineMillis);
   }
 
   /** Returns the lowest record timestamp of the current batch. */

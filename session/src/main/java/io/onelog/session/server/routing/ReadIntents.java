@@ -3,6 +3,8 @@ package io.onelog.session.server.routing;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.VoterSet;
 import io.onelog.session.server.protocol.ReadIntent;
 import io.onelog.transport.Endpoint;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.stream.Stream;
 
 /**
  * Repeats each {@link ReadIntent} of this loop's session shards until a majority of voters has it.
@@ -65,7 +68,14 @@ final class ReadIntents {
   }
 
   private void sendIntent(Pending pending) {
-    getVoters().getNodeIds().forEach(id -> messenger.send(Endpoint.ofNode(id), pending.intent()));
+    // The other storage nodes need it to refuse expired commands.
+    Stream.concat(
+            getVoters().getNodeIds().stream(),
+            metadataView.getMetadata().getNodes().stream()
+                .filter(node -> node.hasRole(NodeRole.STORAGE))
+                .map(NodeInfo::id))
+        .distinct()
+        .forEach(id -> messenger.send(Endpoint.ofNode(id), pending.intent()));
   }
 
   private void handleReply(Endpoint sender, ReadIntent.Reply reply) {

@@ -48,6 +48,27 @@ final class LastKnownOffsets {
         && voterSetVersion == metadata.getMembership().voters().version();
   }
 
+  /** Returns the id from which the shard has answered for no stream. */
+  int getNextStreamId() {
+    return confirmedReply == null ? 0 : confirmedReply.nextStreamId();
+  }
+
+  /** Returns the streams that the shard is known to read, or to be about to read. */
+  Set<Integer> listUsedStreamIds(ClusterMetadata metadata) {
+    Set<Integer> usedIds = new HashSet<>(intentRoundNumbers.keySet());
+    if (confirmedReply != null) {
+      usedIds.addAll(confirmedReply.pendingStreamIds());
+      confirmedReply.offsets().keySet().forEach(source -> usedIds.add(source.streamId()));
+    }
+    if (metadata.getDeletedBuiltInStreamIds().stream().anyMatch(usedIds::contains)) {
+      // Their subscriptions go on in the catch-all stream, without an intent.
+      metadata.getStreams().stream()
+          .filter(stream -> stream.config().template().isCatchAll())
+          .forEach(stream -> usedIds.add(stream.id()));
+    }
+    return usedIds;
+  }
+
   /**
    * Returns the streams that the shard cannot be reading, unless this node has missed an intent.
    */
@@ -56,15 +77,7 @@ final class LastKnownOffsets {
     if (reply == null || voterSetVersion != expectedVoterSetVersion) {
       return List.of();
     }
-    Set<Integer> usedIds = new HashSet<>(intentRoundNumbers.keySet());
-    usedIds.addAll(reply.pendingStreamIds());
-    reply.offsets().keySet().forEach(source -> usedIds.add(source.streamId()));
-    if (metadata.getDeletedBuiltInStreamIds().stream().anyMatch(usedIds::contains)) {
-      // Their subscriptions go on in the catch-all stream, without an intent.
-      metadata.getStreams().stream()
-          .filter(stream -> stream.config().template().isCatchAll())
-          .forEach(stream -> usedIds.add(stream.id()));
-    }
+    Set<Integer> usedIds = listUsedStreamIds(metadata);
     // Templates are disjoint, so a later stream takes its topics from the catch-all or a deleted
     // one.
     boolean areLaterStreamsUnused =

@@ -13,6 +13,7 @@ import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.ClientIdPartitioner;
 import io.onelog.session.server.protocol.ReadIntent;
 import io.onelog.session.server.protocol.UnreadOffsetsQuery;
+import io.onelog.stream.server.shard.StreamSubscribers;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.time.Duration;
@@ -64,6 +65,7 @@ public final class UnreadRecordGuard implements RetentionGuard {
   private final Counter queryTimeouts;
   private final Map<Integer, LastKnownOffsets> lastKnownBySessionShard = new HashMap<>();
   private final Map<ShardId, List<RetentionGuard.Reader>> readersBySource = new HashMap<>();
+  private final StreamSubscribers subscribers;
   private Map<ShardId, Candidate> waitingCandidates = new TreeMap<>();
   private @Nullable Round round;
   private long roundNumber;
@@ -82,6 +84,8 @@ public final class UnreadRecordGuard implements RetentionGuard {
     this.loop = environment.loop();
     this.messenger = messenger;
     this.metadataView = metadataView;
+    subscribers = StreamSubscribers.getShared(environment);
+    publishSubscribers();
     timeoutTickCount = timeouts.requestTimeout().dividedBy(timeouts.tickInterval());
     limitedDeletions = environment.metrics().counter("onelog.session.retention.limited");
     queryTimeouts = environment.metrics().counter("onelog.session.retention.timeouts");
@@ -118,6 +122,7 @@ public final class UnreadRecordGuard implements RetentionGuard {
 
   private void handleIntent(Endpoint sender, ReadIntent intent) {
     getLastKnownOffsets(intent.sessionShardIndex()).recordIntent(intent.streamId(), roundNumber);
+    subscribers.addStream(intent.streamId());
     messenger.send(sender, new ReadIntent.Reply(intent, getVoters().version()));
   }
 
@@ -251,6 +256,7 @@ public final class UnreadRecordGuard implements RetentionGuard {
 
   private void finishRound(Round finished) {
     round = null;
+    publishSubscribers();
     readersBySource.clear();
     finished
         .candidates()
@@ -270,6 +276,19 @@ public final class UnreadRecordGuard implements RetentionGuard {
               }
               candidate.callback().accept(Math.min(unreadOffset, candidate.offset()));
             });
+  }
+
+  private void publishSubscribers() {
+    Set<Integer> usedIds = new HashSet<>();
+    lastKnownBySessionShard
+        .values()
+        .forEach(known -> usedIds.addAll(known.listUsedStreamIds(metadataView.getMetadata())));
+    subscribers.setStreams(
+        usedIds,
+        lastKnownBySessionShard.values().stream()
+            .mapToInt(LastKnownOffsets::getNextStreamId)
+            .min()
+            .orElse(0));
   }
 
   private long findUnreadOffset(Round finished, ShardId source) {

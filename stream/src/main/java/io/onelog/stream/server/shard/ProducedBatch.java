@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.stream.mapping.CommandDeadlines;
 import io.onelog.stream.record.InvalidBatchException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public record ProducedBatch(
     long maxTimestamp,
     long fingerprint,
     boolean hasRetainedRecord,
+    CommandDeadlines deadlines,
     @Nullable InvalidBatchException error,
     @Nullable InvalidBatchException duplicateError,
     long workUnits) {
@@ -46,6 +48,7 @@ public record ProducedBatch(
         maxTimestamp,
         fingerprint,
         hasRetainedRecord,
+        deadlines,
         error,
         duplicateError,
         workUnits);

@@ -84,6 +84,7 @@ public final class ProducedBatchValidator {
         maxTimestamp,
         recordCheck.getFingerprint(),
         recordCheck.hasRetainedRecord(),
+        recordCheck.getDeadlines(),
         error,
         duplicateError,
         validator.takeWorkUnits(sent.remaining()));

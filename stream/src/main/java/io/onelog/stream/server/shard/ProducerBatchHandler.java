@@ -4,12 +4,15 @@ import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
+import io.onelog.stream.mapping.CommandDeadlines;
+import io.onelog.stream.mapping.ProducedRecordCheck;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.retained.RetainedQuota;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
+import io.onelog.stream.server.shard.StreamSubscribers.Presence;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -139,6 +142,7 @@ final class ProducerBatchHandler {
       if (!isDuplicate) {
         stored = convertNewBatch(produced, config.get().batches(), nowMillis);
         checkProducer(lookup, produced.maxTimestamp());
+        checkDeadlines(produced.deadlines());
       }
     } catch (InvalidBatchException e) {
       refuseInvalidBatch(e, callback);
@@ -210,6 +214,27 @@ final class ProducerBatchHandler {
               + " may have expired, and its batch with maxTimestamp="
               + sentMaxTimestamp
               + " may already be in the log; only a new producer can append it");
+    }
+  }
+
+  /** Throws {@link InvalidBatchException} if a device would miss a command that has expired. */
+  private void checkDeadlines(CommandDeadlines deadlines) {
+    long nowMillis = context.loop().getClock().getEarliestMillis();
+    if (batch.hasLogAppendTime() || deadlines.earliestMillis() >= nowMillis) {
+      return;
+    }
+    Presence presence =
+        deadlines.earliestRetainedMillis() < nowMillis
+            ? Presence.PRESENT
+            : context.subscribers().getPresence(replica.getShardId().streamId());
+    if (presence != Presence.ABSENT) {
+      throw new InvalidBatchException(
+          presence == Presence.UNKNOWN
+              ? ProduceError.NOT_ENOUGH_REPLICAS
+              : ProduceError.INVALID_TIMESTAMP,
+          "by its timestamp, a record's MQTT message expiry passed %d ms ago; check the producer's clock, or add the header %s to store the record undelivered"
+              .formatted(
+                  nowMillis - deadlines.earliestMillis(), ProducedRecordCheck.BACKFILL_HEADER));
     }
   }
 

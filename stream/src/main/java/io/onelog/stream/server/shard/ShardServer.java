@@ -79,6 +79,7 @@ public final class ShardServer {
             new BatchWriter(),
             resolver,
             new MisroutedPublishDetector(environment.loop(), view, resolver),
+            StreamSubscribers.getShared(environment),
             messenger,
             responses,
             compactor,

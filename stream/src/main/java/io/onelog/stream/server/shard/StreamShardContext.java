@@ -30,6 +30,7 @@ record StreamShardContext(
     BatchWriter scratchBatch,
     TopicResolver resolver,
     MisroutedPublishDetector misroutedPublishes,
+    StreamSubscribers subscribers,
     Messenger messenger,
     WriteFrameBatcher responses,
     Compactor compactor,
