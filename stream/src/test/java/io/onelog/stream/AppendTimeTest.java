@@ -6,10 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.time.Calibration;
 import io.onelog.core.time.ClusterClock;
+import io.onelog.stream.client.PublishClient;
+import io.onelog.stream.client.PublishOutcome;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.record.Compression;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.shard.StreamSubscribers;
+import io.onelog.testkit.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Set;
@@ -99,6 +105,45 @@ class AppendTimeTest {
                 new SimpleRecord(
                     clock.getTimeMillis() - HOUR_MILLIS, new byte[1], new byte[1], headers)))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600000, 0", "0, 10"})
+  void shouldStampPublishOfResumedGatewayWithTrueTime(long suspendedMillis, int partitionSeconds) {
+    long trueMillis = clock.getTimeMillis();
+    SimulatedProcess gateway = cluster.getProcess(StreamCluster.FIRST_GATEWAY);
+    long offsetMillis = trueMillis - suspendedMillis - gateway.getClock().getMonotonicMillis();
+    gateway.getClock().setCalibration(new Calibration(offsetMillis, 0, 0, 0, 1, 0, true, false));
+    cluster
+        .simulator
+        .getNetwork()
+        .blockLink(gateway.getHost().getName(), cluster.getProcess(leaderId).getHost().getName());
+    cluster.simulator.schedule(
+        Duration.ofSeconds(partitionSeconds), cluster.simulator.getNetwork()::heal);
+
+    assertThat(publishRetained()).isEqualTo(PublishOutcome.COMMITTED);
+
+    assertThat(getPublishTime(0)).isBetween(trueMillis - 100, trueMillis + 100);
+  }
+
+  private PublishOutcome publishRetained() {
+    PublishClient client = cluster.getClient(StreamCluster.FIRST_GATEWAY);
+    Publication publication =
+        new Publication()
+            .setMessage(
+                new MqttMessage(
+                    "devices/d1/readings", 1, true, new byte[1], MessageProperties.NONE));
+    assertThat(client.resolve(publication)).isEqualTo(cluster.shard);
+    return cluster.waitForResult(
+        done ->
+            client.publish(
+                cluster.shard,
+                publication,
+                PublishClient.NO_SESSION,
+                0,
+                PublishClient.NO_PACKET_ID,
+                (_, outcome) -> done.accept(outcome),
+                0));
   }
 
   private StreamSubscribers getSubscribers() {

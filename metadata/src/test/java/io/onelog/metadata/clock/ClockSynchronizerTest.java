@@ -291,21 +291,6 @@ class ClockSynchronizerTest {
         () -> assertThat(errorMillis).isLessThan(MAX_ERROR_MILLIS));
   }
 
-  @Test
-  void shouldNotStampEarlyAfterSuspensionOfHost() {
-    nodes[GATEWAY_ID].process().pause();
-    getHost(GATEWAY_ID).setClockRate(0);
-    simulator.runFor(Duration.ofMinutes(10));
-    getHost(GATEWAY_ID).setClockRate(1);
-    nodes[GATEWAY_ID].process().resume();
-
-    long errorMillis = getClock(GATEWAY_ID).getTimeMillis() - getHost(0).getTrueTimeMillis();
-
-    expectFailure(
-        "resumed-host-stamps-early",
-        () -> assertThat(errorMillis).isGreaterThan(-MAX_ERROR_MILLIS));
-  }
-
   /** Returns the error of cluster time once node 0's clock has moved by {@code step}. */
   private long restartTwoSourcesAfterPowerLoss(Duration step) {
     NODE_IDS.forEach(id -> getHost(id).losePower());

@@ -51,7 +51,7 @@ public sealed interface Query {
 
   /** Answered with {@link QueryResult.Appended} by the shard's leader. */
   @TypeId(5)
-  record AppendBatch(ShardId shardId, byte[] batch) implements Query {}
+  record AppendBatch(ShardId shardId, byte[] batch, long sentAtMillis) implements Query {}
 
   /** Answered with {@link QueryResult.Completed} by the leader of all {@code targets}. */
   @TypeId(40)

@@ -16,6 +16,7 @@ import io.onelog.metadata.service.MetadataService;
 import io.onelog.replication.Replica;
 import io.onelog.session.server.shard.SessionAdministration;
 import io.onelog.session.server.shard.SessionShard;
+import io.onelog.stream.protocol.ShardBatch;
 import io.onelog.stream.server.shard.ProduceResult;
 import io.onelog.transport.Messenger;
 import java.nio.ByteBuffer;
@@ -109,6 +110,11 @@ public final class QueryServer {
           storage.executeOnOwner(
               action.shardId(), owner -> applySessionAction(owner, action, loopCallback));
       case Query.RemoveRetained remove -> RetainedRemoval.removeMessages(storage, remove, callback);
+      case Query.AppendBatch append
+          when append.sentAtMillis()
+              < loop.getClock().getEarliestMillis() - ShardBatch.MAX_CLOCK_LAG_MILLIS ->
+          callback.accept(
+              new QueryResult.Unavailable("the request was delayed, or its node's time is behind"));
       case Query.AppendBatch append ->
           storage.executeOnOwner(
               append.shardId(), owner -> appendBatch(owner, append, loopCallback));

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Asks other nodes on behalf of a request. Every method blocks. Thread-safe. */
@@ -106,13 +107,19 @@ public final class ClusterQueries {
    */
   <T extends QueryResult> T queryLeader(
       ShardId shardId, Query query, boolean isIdempotent, Class<T> answerType) {
+    return queryLeader(shardId, () -> query, isIdempotent, answerType);
+  }
+
+  /** As above, with a new query for each attempt. */
+  <T extends QueryResult> T queryLeader(
+      ShardId shardId, Supplier<Query> queryFactory, boolean isIdempotent, Class<T> answerType) {
     long startNanos = System.nanoTime();
     while (true) {
       int leaderId = mainLoop.getMetadata().getLeaderId(shardId);
       QueryResult answer =
           leaderId == ShardInfo.NO_NODE
               ? new QueryResult.Unavailable("the shard has no leader")
-              : queryNode(leaderId, query, QUERY_TIMEOUT);
+              : queryNode(leaderId, queryFactory.get(), QUERY_TIMEOUT);
       if (answerType.isInstance(answer)) {
         return answerType.cast(answer);
       }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.StreamInfo;
@@ -83,20 +84,31 @@ public final class PublishRoutes {
       request.checkPermission(Permission.WRITE_STREAM, name);
       shardId = encodeRecord(StreamNames.requireStream(metadata, name), message, body);
     }
-    BatchWriter batch = new BatchWriter();
-    batch.reset(0, 0);
-    batch.appendRecord(
-        context.mainLoop().getClock().getTimeMillis(), new Slice().wrap(body.toByteArray()));
-    ByteBuffer encoded = batch.finish();
-    byte[] bytes = new byte[encoded.remaining()];
-    encoded.get(bytes);
+    long arrivalMillis = context.mainLoop().getClock().getMonotonicMillis();
     QueryResult.Appended appended =
         context
             .queries()
             .queryLeader(
-                shardId, new Query.AppendBatch(shardId, bytes), false, QueryResult.Appended.class);
+                shardId,
+                () -> createQuery(shardId, body, arrivalMillis),
+                false,
+                QueryResult.Appended.class);
     return new Receipt(
         StreamNames.getName(metadata, shardId.streamId()), shardId.index(), appended.offset());
+  }
+
+  /** {@code arrivalMillis} is monotonic, so a retry follows a correction of this node's time. */
+  private Query createQuery(ShardId shardId, WireWriter body, long arrivalMillis) {
+    ClusterClock clock = context.mainLoop().getClock();
+    long ageMillis = clock.getMonotonicMillis() - arrivalMillis;
+    long nowMillis = clock.getTimeMillis();
+    BatchWriter batch = new BatchWriter();
+    batch.reset(0, 0);
+    batch.appendRecord(nowMillis - ageMillis, new Slice().wrap(body.toByteArray()));
+    ByteBuffer encoded = batch.finish();
+    byte[] bytes = new byte[encoded.remaining()];
+    encoded.get(bytes);
+    return new Query.AppendBatch(shardId, bytes, nowMillis);
   }
 
   private ShardId encodeMqttMessage(

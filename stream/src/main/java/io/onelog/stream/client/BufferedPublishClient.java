@@ -25,7 +25,7 @@ final class BufferedPublishClient implements PublishClient {
   private final Counter capacityWaits;
   private final BatchingDelays delays;
   private long timestampCycleNanos = -1;
-  private long timestampMillis;
+  private long monotonicMillis;
 
   BufferedPublishClient(
       Environment environment,
@@ -96,7 +96,7 @@ final class BufferedPublishClient implements PublishClient {
     WriteOperation.writeHeader(output, type, sessionId, connectionEpoch, packetId);
     WriteOperation.writeIdentity(output, publication, packetId);
     WriteOperation.writeSender(output, publication, connectionEpoch);
-    int bodyStart = WriteOperation.startBody(output, getTimestampMillis());
+    int bodyStart = WriteOperation.startBody(output, getMonotonicMillis());
     encoder.writeBody(publication, output);
     if (WriteOperation.finishBody(output, bodyStart) > maxRecordBytes) {
       output.truncate(operationStart);
@@ -109,13 +109,13 @@ final class BufferedPublishClient implements PublishClient {
   }
 
   /** Reads the clock once per cycle. */
-  private long getTimestampMillis() {
+  private long getMonotonicMillis() {
     long cycleNanos = loop.getCycleNanos();
     if (cycleNanos != timestampCycleNanos) {
       timestampCycleNanos = cycleNanos;
-      timestampMillis = loop.getClock().getTimeMillis();
+      monotonicMillis = loop.getClock().getMonotonicMillis();
     }
-    return timestampMillis;
+    return monotonicMillis;
   }
 
   @Override

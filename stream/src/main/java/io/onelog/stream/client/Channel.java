@@ -35,6 +35,7 @@ final class Channel extends OperationQueue {
   private final Writer writer;
   private final int streamId;
   private final int shardIndex;
+  private final ChannelClock clock = new ChannelClock();
 
   /** Null until the shard first has no capacity. */
   private @Nullable Queue<Runnable> capacityWaiters;
@@ -105,6 +106,11 @@ final class Channel extends OperationQueue {
       int runBytes = measureUnsentRun(Math.min(limitBytes, getConfig().frameBytes()));
       WireWriter output = leaderFrame.startItem();
       ChannelHeader.writeChannel(output, streamId, shardIndex, writer.getId(), writer.getEpoch());
+      clock.writeClock(
+          output,
+          dispatcher.getLoop().getClock(),
+          windowBytes == 0 ? getSendSequence() + 1 : getEndSequence(),
+          getEndSequence());
       ShardBatch.writeHeader(
           output,
           attempt,
@@ -217,8 +223,9 @@ final class Channel extends OperationQueue {
     return result.getFenced().contains(sequence) ? PublishOutcome.FENCED : PublishOutcome.COMMITTED;
   }
 
-  void onRefused(long refusedAttempt) {
-    if (refusedAttempt == attempt) {
+  void onRefused(ShardBatchResult refusal) {
+    clock.onRefused(refusal, dispatcher.getLoop().getClock());
+    if (refusal.getAttempt() == attempt) {
       retryAfterBackoff(ResendReason.REFUSAL);
     }
   }

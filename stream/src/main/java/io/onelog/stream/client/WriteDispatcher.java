@@ -231,7 +231,7 @@ public final class WriteDispatcher {
       if (channel != null && result.isCommitted()) {
         channel.onCommitted(result, nowNanos);
       } else if (channel != null) {
-        channel.onRefused(result.getAttempt());
+        channel.onRefused(result);
       }
     }
   }

@@ -10,11 +10,14 @@ import java.nio.ByteBuffer;
  * operations of one channel.
  *
  * <pre>
- * ChannelHeader, unsigned varints: attempt, deletedStreamCount, completedSequence, firstSequence,
- * length; operations
+ * ChannelHeader, varints: clockOffsetMillis, sentAtMillis; unsigned varints: unconfirmedEndSequence,
+ * attempt, deletedStreamCount, completedSequence, firstSequence, length; operations
  * </pre>
  */
 public final class ShardBatch extends ChannelHeader {
+  /** A leader questions a writer's clock that seems to be further behind its own. */
+  public static final long MAX_CLOCK_LAG_MILLIS = 2000;
+
   private static final WireReader NO_INPUT = new WireReader(new byte[0]);
 
   private final WriteOperation operation = new WriteOperation();
@@ -22,12 +25,29 @@ public final class ShardBatch extends ChannelHeader {
   private WireReader input = NO_INPUT;
   private int startPosition;
   private int endPosition;
+  private long clockOffsetMillis;
+  private long sentAtMillis;
+  private long unconfirmedEndSequence;
   private long attempt;
   private long deletedStreamCount;
   private long completedSequence;
   private long firstSequence;
 
-  /** Continues {@link #writeChannel}. The caller appends {@code length} bytes of operations. */
+  /**
+   * Continues {@link #writeChannel}.
+   *
+   * @param clockOffsetMillis cluster time minus the writer's monotonic time
+   * @param unconfirmedEndSequence what a refusal confirms; 0 if one has confirmed the offset
+   */
+  public static void writeClock(
+      WireWriter output, long clockOffsetMillis, long sentAtMillis, long unconfirmedEndSequence) {
+    output
+        .writeVarint(clockOffsetMillis)
+        .writeVarint(sentAtMillis)
+        .writeUnsignedVarint(unconfirmedEndSequence);
+  }
+
+  /** Continues {@link #writeClock}. The caller appends {@code length} bytes of operations. */
   public static void writeHeader(
       WireWriter output,
       long attempt,
@@ -64,6 +84,9 @@ public final class ShardBatch extends ChannelHeader {
     }
     startPosition = endPosition;
     readChannel(input);
+    clockOffsetMillis = input.readVarint();
+    sentAtMillis = input.readVarint();
+    unconfirmedEndSequence = input.readUnsignedVarint();
     attempt = input.readUnsignedVarint();
     deletedStreamCount = input.readUnsignedVarint();
     completedSequence = input.readUnsignedVarint();
@@ -105,6 +128,20 @@ public final class ShardBatch extends ChannelHeader {
    */
   long getAttempt() {
     return attempt;
+  }
+
+  /** Returns the cluster time of the publish that {@link #readOperation} has just returned. */
+  public long getRecordTimestamp() {
+    return operation.getMonotonicMillis() + clockOffsetMillis;
+  }
+
+  /** Returns whether the writer's clock may be far behind {@code leaderTimeMillis}. */
+  public boolean mayHaveSlowClock(long leaderTimeMillis) {
+    return unconfirmedEndSequence != 0 && sentAtMillis < leaderTimeMillis - MAX_CLOCK_LAG_MILLIS;
+  }
+
+  long getUnconfirmedEndSequence() {
+    return unconfirmedEndSequence;
   }
 
   /** Returns the number of deleted streams in the writer's metadata. */

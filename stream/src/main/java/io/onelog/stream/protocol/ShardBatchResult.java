@@ -9,13 +9,14 @@ import io.onelog.core.codec.WireWriter;
  * <pre>
  * ChannelHeader, int8 isCommitted
  * committed: unsigned varint endSequence, sequence list fenced, sequence list refused
- * refused:   unsigned varint attempt
+ * refused:   unsigned varints attempt and endSequence, varint leaderTimeMillis
  * </pre>
  */
 public final class ShardBatchResult extends ChannelHeader {
   private boolean isCommitted;
   private long attempt;
   private long endSequence;
+  private long leaderTimeMillis;
   private SequenceList fenced = SequenceList.EMPTY;
   private SequenceList refused = SequenceList.EMPTY;
 
@@ -37,9 +38,17 @@ public final class ShardBatchResult extends ChannelHeader {
     refused.write(output);
   }
 
-  /** Writes the result of a {@code batch} that was not accepted, or whose outcome is unknown. */
-  public static void writeRefusal(WireWriter output, ShardBatch batch) {
-    batch.copyChannel(output).writeBoolean(false).writeUnsignedVarint(batch.getAttempt());
+  /**
+   * Writes the result of a {@code batch} that was not accepted, or whose outcome is unknown. A
+   * {@code leaderTimeMillis} of 0 confirms no clock.
+   */
+  public static void writeRefusal(WireWriter output, ShardBatch batch, long leaderTimeMillis) {
+    batch
+        .copyChannel(output)
+        .writeBoolean(false)
+        .writeUnsignedVarint(batch.getAttempt())
+        .writeUnsignedVarint(leaderTimeMillis == 0 ? 0 : batch.getUnconfirmedEndSequence())
+        .writeVarint(leaderTimeMillis);
   }
 
   /** Views the next result of {@code input} and advances past it. */
@@ -52,6 +61,8 @@ public final class ShardBatchResult extends ChannelHeader {
       refused = SequenceList.read(input);
     } else {
       attempt = input.readUnsignedVarint();
+      endSequence = input.readUnsignedVarint();
+      leaderTimeMillis = input.readVarint();
     }
   }
 
@@ -61,6 +72,10 @@ public final class ShardBatchResult extends ChannelHeader {
 
   public long getAttempt() {
     return attempt;
+  }
+
+  public long getLeaderTimeMillis() {
+    return leaderTimeMillis;
   }
 
   public long getEndSequence() {

@@ -12,7 +12,7 @@ import io.onelog.stream.record.Slice;
  * int8 type, unsigned varints: sessionId, connectionEpoch, packetId
  * publishes and probes with a packetId: int64 fingerprint, int8 DUP flag
  * publishes only: int64 clientKey, unsigned varint (ownershipEpoch - connectionEpoch),
- *                 int64 timestamp, int32 bodyLength, Kafka record body (key, value, headers)
+ *                 int64 monotonicMillis, int32 bodyLength, Kafka record body (key, value, headers)
  * </pre>
  *
  * <p>The body is already in its stored form, so the leader copies it without parsing it.
@@ -27,7 +27,7 @@ public final class WriteOperation {
   private boolean isResent;
   private long clientKey;
   private long ownershipEpoch;
-  private long timestamp;
+  private long monotonicMillis;
 
   /** Writes the fields that all types have. */
   public static void writeHeader(
@@ -58,8 +58,8 @@ public final class WriteOperation {
   }
 
   /** Returns the index at which the caller appends the body before {@link #finishBody}. */
-  public static int startBody(WireWriter output, long timestamp) {
-    return output.writeLong(timestamp).writeInt(0).getSize();
+  public static int startBody(WireWriter output, long monotonicMillis) {
+    return output.writeLong(monotonicMillis).writeInt(0).getSize();
   }
 
   /** Records and returns the length of the body that starts at {@code bodyStart}. */
@@ -82,7 +82,7 @@ public final class WriteOperation {
     if (type.isPublish()) {
       clientKey = input.readLong();
       ownershipEpoch = connectionEpoch + input.readUnsignedVarint();
-      timestamp = input.readLong();
+      monotonicMillis = input.readLong();
       int bodyLength = input.readInt();
       body.wrap(input.getBuffer(), input.skip(bodyLength), bodyLength);
     }
@@ -124,8 +124,8 @@ public final class WriteOperation {
     return ownershipEpoch;
   }
 
-  public long getTimestamp() {
-    return timestamp;
+  public long getMonotonicMillis() {
+    return monotonicMillis;
   }
 
   public Slice getBody() {

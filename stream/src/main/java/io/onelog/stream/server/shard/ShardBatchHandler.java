@@ -71,6 +71,8 @@ final class ShardBatchHandler {
       context.refuseShardBatch(response, batch, ShardBatchRefusal.SEQUENCE_GAP);
     } else if (!replica.isWritable()) {
       context.refuseShardBatch(response, batch, ShardBatchRefusal.NOT_WRITABLE);
+    } else if (batch.mayHaveSlowClock(context.loop().getClock().getEarliestMillis())) {
+      context.refuseShardBatch(response, batch, ShardBatchRefusal.SLOW_CLOCK);
     } else if (transfers.isCatchAll()
         && batch.getDeletedStreamCount() > context.view().getMetadata().getDeletedStreamCount()) {
       // The batch may have topics of a stream whose deletion must be logged before them.
@@ -206,10 +208,10 @@ final class ShardBatchHandler {
   }
 
   private boolean reserveRetainedSpace(
-      WriteOperation operation, EntryBuffer entry, ChannelHeader channel) {
+      WriteOperation operation, EntryBuffer entry, ShardBatch channel) {
     BatchWriter batch = context.scratchBatch();
     batch.reset(0, 0);
-    batch.appendRecord(operation.getTimestamp(), operation.getBody());
+    batch.appendRecord(channel.getRecordTimestamp(), operation.getBody());
     ByteBuffer records = batch.finish();
     if (channel.isFromSessionShard()
         && retainedQuota.isWillDeferred(context.recordReader().wrap(records.duplicate()))) {
@@ -300,8 +302,7 @@ final class ShardBatchHandler {
     return false;
   }
 
-  private void appendUnlessHeld(
-      WriteOperation operation, EntryBuffer entry, ChannelHeader channel) {
+  private void appendUnlessHeld(WriteOperation operation, EntryBuffer entry, ShardBatch channel) {
     if (isResend(operation, channel)) {
       context.metrics().duplicatePacketIds.increment();
       return;
@@ -315,6 +316,6 @@ final class ShardBatchHandler {
               operation.getFingerprint(),
               entry.changes());
     }
-    entry.batches().appendRecord(operation.getTimestamp(), operation.getBody());
+    entry.batches().appendRecord(channel.getRecordTimestamp(), operation.getBody());
   }
 }

@@ -33,6 +33,7 @@ final class ShardMetrics {
     NOT_WRITABLE,
     STALE_WRITER,
     STALE_METADATA,
+    SLOW_CLOCK,
     SEQUENCE_GAP
   }
 

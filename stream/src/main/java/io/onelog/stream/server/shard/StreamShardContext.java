@@ -40,7 +40,10 @@ record StreamShardContext(
   void refuseShardBatch(
       WriteFrameBatcher.Frame response, ShardBatch shardBatch, ShardBatchRefusal reason) {
     metrics.countRefusal(reason);
-    ShardBatchResult.writeRefusal(response.startItem(), shardBatch);
+    ShardBatchResult.writeRefusal(
+        response.startItem(),
+        shardBatch,
+        reason == ShardBatchRefusal.SLOW_CLOCK ? loop.getClock().getEarliestMillis() : 0);
   }
 
   void refuseBatch(ProduceCallback callback, ProduceError error, @Nullable String message) {
