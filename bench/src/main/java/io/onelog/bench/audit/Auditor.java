@@ -108,13 +108,16 @@ public final class Auditor {
   private Reader checkReader(String scope, Flow flow, List<ReceiveLedger> ledgers) {
     long readCount = 0;
     long allowedDuplicateCount = 0;
+    // The subscriber is owed nothing after its session has ended, which is a finding of its own.
+    boolean hasEndedEarly =
+        scope.equals(Findings.SUBSCRIBER) && findings.hasFinding(scope, FindingKind.SESSION_LOST);
     for (ReceiveLedger ledger : ledgers) {
       for (int index = 0; index < ledger.devices().getSize(); index++) {
         int device = ledger.devices().start() + index;
         int next = ledger.nextSequences()[index];
         readCount += next;
         reportRange(scope, FindingKind.CORRUPTED, device, flow.sent().sentCounts()[device], next);
-        if (!flow.allowsLoss().test(device)) {
+        if (!hasEndedEarly && !flow.allowsLoss().test(device)) {
           reportRange(
               scope, FindingKind.LOST, device, next, flow.sent().acknowledgedCounts()[device]);
         }

@@ -33,6 +33,10 @@ public final class Findings {
     others.forEach(other -> add(other.scope(), other.fault(), other.count(), other.example()));
   }
 
+  synchronized boolean hasFinding(String scope, FindingKind fault) {
+    return findings.containsKey(new Key(scope, fault));
+  }
+
   public synchronized List<Finding> toList() {
     return List.copyOf(findings.values());
   }

@@ -1,6 +1,5 @@
 package io.onelog.bench.device;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.bench.TestPlans;
@@ -50,9 +49,10 @@ class SubscriberTaskTest {
     var findings =
         Auditor.audit(plan, ledgers, new long[] {10}, List.of(), context.findings()).findings();
 
-    expectFailure(
-        "bench-subscriber-reports-false-loss",
-        () -> assertThat(findings).extracting(Finding::fault).doesNotContain(FindingKind.LOST));
+    assertThat(findings)
+        .extracting(Finding::fault)
+        .contains(FindingKind.SESSION_LOST)
+        .doesNotContain(FindingKind.LOST);
   }
 
   private static void waitUntil(BooleanSupplier condition) throws InterruptedException {

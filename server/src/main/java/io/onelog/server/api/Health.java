@@ -115,7 +115,7 @@ public record Health(
         problems,
         Status.DEGRADED,
         "nodes_dead",
-        "declared dead",
+        "declared dead (drain a node that will not return, to rebuild its replicas)",
         selectNodes(snapshot, NodeView.State.DEAD));
     addProblem(
         problems,

@@ -1,6 +1,5 @@
 package io.onelog.server.api;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.HostPort;
@@ -53,9 +52,6 @@ class HealthTest {
             new ClusterSnapshot(0, true, DiskStatus.EMPTY, builder.build(), Map.of()));
 
     assertThat(health.problems()).anyMatch(problem -> problem.code().equals("nodes_dead"));
-    expectFailure(
-        "health-omits-drain-of-dead-node",
-        () ->
-            assertThat(health.problems()).anyMatch(problem -> problem.message().contains("drain")));
+    assertThat(health.problems()).anyMatch(problem -> problem.message().contains("drain"));
   }
 }
