@@ -1,10 +1,7 @@
-# Open: wrong clocks still expire messages and sessions early
+# Wrong clocks expired messages and sessions early
 
 **Found by:** reviewers of cluster time (models); see [34](34-cluster-time.md) and [45](45-regression-evidence.md).
 
-No further fix has been attempted. Each case has a test that is expected to fail: `slow-producer-clock-expires-commands` in
-`AppendTimeTest`, `forward-clock-step-expires-early` in `UnsynchronizedClockTest`, and `rebooted-slow-clock-trusted`,
-`fast-clock-stamps-after-restart` and `resumed-host-stamps-early` in `ClockSynchronizerTest`.
-
-Directions: refuse a command that has expired on arrival, while backfills keep working; count a session's absence in agreed
-uptime, as for groups; save the host's boot id beside the agreed time.
+Each case has its own entry: [a forward step or downtime](500-forward-clock-step-expires-early.md),
+[a rebooted slow clock](501-rebooted-slow-clock-trusted.md), [a producer's slow clock](505-slow-producer-clock-expires-commands.md),
+[a resumed host](506-resumed-host-stamps-early.md) and [a fast clock after a restart](509-fast-clock-stamps-after-restart.md).

@@ -89,7 +89,8 @@ class UnsynchronizedClockTest {
             true,
             false,
             Long.MAX_VALUE,
-            gaps));
+            gaps,
+            false));
     cluster.runForSeconds(10);
 
     assertThat(cluster.getCount("onelog.session.expired")).isZero();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.time.Calibration;
 import io.onelog.core.time.ClusterClock;
+import io.onelog.core.time.TimeGaps;
 import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.MessageProperties;
@@ -18,6 +19,7 @@ import io.onelog.stream.server.shard.StreamSubscribers;
 import io.onelog.testkit.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -121,6 +123,37 @@ class AppendTimeTest {
     cluster.simulator.schedule(
         Duration.ofSeconds(partitionSeconds), cluster.simulator.getNetwork()::heal);
 
+    assertThat(publishRetained()).isEqualTo(PublishOutcome.COMMITTED);
+
+    assertThat(getPublishTime(0)).isBetween(trueMillis - 100, trueMillis + 100);
+  }
+
+  @Test
+  void shouldStampNothingWhileTimeIsAmbiguous() {
+    long trueMillis = clock.getTimeMillis();
+    for (ClusterClock each :
+        List.of(clock, cluster.getProcess(StreamCluster.FIRST_GATEWAY).getClock())) {
+      long offsetMillis = trueMillis - each.getMonotonicMillis();
+      each.setCalibration(
+          new Calibration(
+              offsetMillis + HOUR_MILLIS,
+              0,
+              HOUR_MILLIS,
+              0,
+              0,
+              0,
+              true,
+              false,
+              0,
+              TimeGaps.NONE,
+              true));
+      cluster.simulator.schedule(
+          Duration.ofSeconds(5),
+          () -> each.setCalibration(new Calibration(offsetMillis, 0, 0, 0, 1, 0, true, false)));
+    }
+
+    assertThat(produceRecords(createRecord("a", trueMillis)))
+        .isEqualTo(ProduceError.NOT_ENOUGH_REPLICAS);
     assertThat(publishRetained()).isEqualTo(PublishOutcome.COMMITTED);
 
     assertThat(getPublishTime(0)).isBetween(trueMillis - 100, trueMillis + 100);

@@ -14,6 +14,7 @@ package io.onelog.core.time;
  * @param isInHoldover whether the time continues from an agreement that no majority confirms now
  * @param reachedMillis a time that a majority of clocks has reached, even if they disagree
  * @param gaps the intervals of cluster time that ages exclude
+ * @param isAmbiguous see {@link ClusterClock#isAmbiguous}
  */
 public record Calibration(
     long offsetMillis,
@@ -25,7 +26,8 @@ public record Calibration(
     boolean hasBounds,
     boolean isInHoldover,
     long reachedMillis,
-    TimeGaps gaps) {
+    TimeGaps gaps,
+    boolean isAmbiguous) {
   /**
    * Creates a calibration without gaps, whose {@code reachedMillis} is {@code agreedUntilMillis}.
    */
@@ -48,6 +50,7 @@ public record Calibration(
         hasBounds,
         isInHoldover,
         agreedUntilMillis,
-        TimeGaps.NONE);
+        TimeGaps.NONE,
+        false);
   }
 }

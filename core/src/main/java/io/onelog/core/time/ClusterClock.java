@@ -117,6 +117,14 @@ public final class ClusterClock {
     return calibration.isInHoldover();
   }
 
+  /**
+   * Returns whether restarted clocks disagree, and only an absent source or a correction can show
+   * which is right. No record may be stamped meanwhile.
+   */
+  public boolean isAmbiguous() {
+    return calibration.isAmbiguous();
+  }
+
   /** Returns the host's wall clock, which may be wrong by any amount and must decide nothing. */
   public long getHostMillis() {
     return hostMillis.getAsLong();

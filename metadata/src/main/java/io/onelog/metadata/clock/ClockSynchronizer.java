@@ -38,7 +38,7 @@ public final class ClockSynchronizer implements PeerListener {
   private final AgreedTimeFile.Contents saved;
   private final Map<Integer, ClockSample> samples = new TreeMap<>();
   private TimeSources sources = new TimeSources(List.of(), false);
-  private volatile ClockReport report = new ClockReport(ClockState.UNSYNCHRONIZED, 0, false);
+  private volatile ClockReport report = new ClockReport(ClockState.UNSYNCHRONIZED, 0, false, false);
 
   /**
    * Marks the loop's clock as unsynchronized and reads the saved time, which blocks.
@@ -165,7 +165,7 @@ public final class ClockSynchronizer implements PeerListener {
     ClockState state = estimator.getState();
     long skewMillis = clock.getHostMillis() - clock.getTimeMillis();
     boolean isSkewed = Math.abs(skewMillis) > config.maxSkew().toMillis();
-    report = new ClockReport(state, skewMillis, isSkewed);
+    report = new ClockReport(state, skewMillis, isSkewed, clock.isAmbiguous());
     if (isSkewed && !previous.isSkewed()) {
       LOGGER.warn("This host's clock differs from cluster time: skewMillis={}", skewMillis);
     }

@@ -32,6 +32,8 @@ final class TimeEstimator {
   private long stepDueMillis = NO_STEP;
 
   private boolean hasSampledPeer;
+  private boolean hasSampledAllSources;
+  private boolean isAmbiguous;
 
   /**
    * The earliest, the chosen and the latest clock of the unsynchronized state. They are kept,
@@ -101,6 +103,13 @@ final class TimeEstimator {
         .ifPresent(
             offset -> reachedMillis = own.receivedAtMillis() + Math.min(offset, bounds.getMin()));
     gapTracker.updateHistory(own, peers, state, offsetMillis);
+    hasSampledAllSources |= sources.isComplete() && votes.size() == sources.nodeIds().size();
+    isAmbiguous =
+        state == ClockState.UNSYNCHRONIZED
+            && !hasSampledAllSources
+            && getHistory().endMillis() != 0
+            && bounds.getMax() - bounds.getMin() > maxSkewMillis
+            && candidates.stream().noneMatch(sample -> sample.response().isContinuous());
     boolean isStep = Math.abs(offsetMillis - previousOffsetMillis) > maxSkewMillis;
     publishCalibration(
         bounds,
@@ -208,6 +217,7 @@ final class TimeEstimator {
             hasBounds,
             state == ClockState.HOLDOVER,
             reachedMillis,
-            gapTracker.getGaps(bounds.getMin())));
+            gapTracker.getGaps(bounds.getMin()),
+            isAmbiguous));
   }
 }

@@ -1,6 +1,5 @@
 package io.onelog.metadata.clock;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -284,11 +283,16 @@ class ClockSynchronizerTest {
 
   @Test
   void shouldNotStampByOneClockThatIsAheadAfterPowerLoss() {
-    long errorMillis = restartTwoSourcesAfterPowerLoss(Duration.ofDays(40));
+    restartTwoSourcesAfterPowerLoss(Duration.ofDays(40));
+    startNode(GATEWAY_ID);
+    simulator.runFor(Duration.ofSeconds(1));
+    assertThat(listRunningNodes()).allMatch(node -> node.process().getClock().isAmbiguous());
 
-    expectFailure(
-        "fast-clock-stamps-after-restart",
-        () -> assertThat(errorMillis).isLessThan(MAX_ERROR_MILLIS));
+    getHost(0).correctClock();
+    simulator.runFor(Duration.ofSeconds(2));
+
+    assertThat(listRunningNodes()).noneMatch(node -> node.process().getClock().isAmbiguous());
+    assertTrueTimeFor(1, MAX_ERROR_MILLIS);
   }
 
   /** Returns the error of cluster time once node 0's clock has moved by {@code step}. */

@@ -185,6 +185,12 @@ public record Health(
         "clock_disagreement",
         "session expiry is paused and retention may be, because no majority of clocks agrees, on",
         selectReports(snapshot, report -> report.clock().state() != ClockState.AGREED));
+    addProblem(
+        problems,
+        Status.UNAVAILABLE,
+        "clock_ambiguous",
+        "writes wait until the clocks are corrected or another voter starts, on",
+        selectReports(snapshot, report -> report.clock().isAmbiguous()));
   }
 
   private static List<String> selectNodes(ClusterSnapshot snapshot, NodeView.State state) {

@@ -104,7 +104,7 @@ final class BufferedPublishClient implements PublishClient {
       return false;
     }
     delays.recordGap(publication.getGapNanos());
-    channel.finishOperation(listener, token);
+    channel.finishPublish(listener, token);
     return true;
   }
 

@@ -47,6 +47,7 @@ final class Channel extends OperationQueue {
   private int streamShardCount;
   private int leaderEpoch;
   private long attempt;
+  private long publishEndSequence;
   private long lastProgressNanos;
   private int windowBytes;
   private long backoffNanos;
@@ -68,6 +69,12 @@ final class Channel extends OperationQueue {
     dispatcher.sendStage.startStage(this, getEndSequence());
     addOperation(listener, token);
     requestSend();
+  }
+
+  /** As {@link #finishOperation}, for an operation that needs a timestamp. */
+  void finishPublish(PublishListener listener, int token) {
+    finishOperation(listener, token);
+    publishEndSequence = getEndSequence();
   }
 
   /** An empty channel has capacity, so a waiter is always followed by a completion. */
@@ -96,6 +103,10 @@ final class Channel extends OperationQueue {
       applyMetadata(metadata);
     }
     if (isClosed || leaderFrame == null || backoffTimer != null || isEmpty() || isBatchTooSmall()) {
+      return;
+    }
+    if (getSendSequence() < publishEndSequence && dispatcher.getLoop().getClock().isAmbiguous()) {
+      backoffTimer = dispatcher.getLoop().schedule(getConfig().maxRetryBackoff(), this::endBackoff);
       return;
     }
     if (getSentBytes() == 0) {

@@ -157,6 +157,11 @@ final class ProducerBatchHandler {
       long endOffset = state.getProducers().getOldestOffset(batch.getProducerId());
       answerDuplicate(
           endOffset - 1, new OriginalBatchSearch(context, replica, produced, endOffset, callback));
+    } else if (context.loop().getClock().isAmbiguous()) {
+      context.refuseBatch(
+          callback,
+          ProduceError.NOT_ENOUGH_REPLICAS,
+          "the restarted nodes' clocks disagree; correct them or start another voter");
     } else if (replica.isWritable()) {
       appendBatch(stored, produced, nowMillis, callback);
     } else {
