@@ -1,4 +1,9 @@
 package io.onelog.transport;
 
 /** A record with a {@link io.onelog.core.codec.TypeId} that a {@link Messenger} can carry. */
-public interface Message {}
+public interface Message {
+  /** With {@link #CLOCK_RESPONSE_TYPE}, all that is taken from a node that may have expired. */
+  int CLOCK_REQUEST_TYPE = 180;
+
+  int CLOCK_RESPONSE_TYPE = 181;
+}

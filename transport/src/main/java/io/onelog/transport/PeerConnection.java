@@ -28,6 +28,7 @@ final class PeerConnection implements ConnectionHandler {
   private int silentIntervalCount;
   private boolean wroteInInterval;
   private boolean aborted;
+  private boolean hasDroppedFrame;
   private boolean readEnabled = true;
 
   /** {@code link} is null for an accepted connection, whose first frame names the peer. */
@@ -82,6 +83,11 @@ final class PeerConnection implements ConnectionHandler {
   @Override
   public void onData(ByteBuffer data) {
     silentIntervalCount = 0;
+    boolean isProvisional = connection.isPeerProvisional();
+    if (hasDroppedFrame && !isProvisional) {
+      // Only a disconnect tells the endpoints that messages were lost.
+      abort();
+    }
     while (!aborted && readEnabled) {
       ByteBuffer frame;
       PeerLink messageLink;
@@ -99,10 +105,22 @@ final class PeerConnection implements ConnectionHandler {
         abort();
         return;
       }
-      if (messageLink != null) {
+      if (messageLink != null && isProvisional && !isClockFrame(frame)) {
+        hasDroppedFrame = true;
+        messenger.countEvent("provisional_drops");
+        messenger.logRefusal(
+            connection,
+            messageLink.getNodeId(),
+            "its certificate has expired by this host's clock");
+      } else if (messageLink != null) {
         messenger.routeFrame(this, messageLink.getNodeId(), frame);
       }
     }
+  }
+
+  private static boolean isClockFrame(ByteBuffer frame) {
+    int typeId = Frames.getTypeId(frame);
+    return typeId == Message.CLOCK_REQUEST_TYPE || typeId == Message.CLOCK_RESPONSE_TYPE;
   }
 
   /** Returns null after handling a control frame, and the link of any other frame. */

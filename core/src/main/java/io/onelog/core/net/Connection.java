@@ -84,6 +84,14 @@ public interface Connection {
   }
 
   /**
+   * Returns whether the peer's certificate has expired by this host's clock, and no majority of
+   * clocks has shown it to be valid.
+   */
+  default boolean isPeerProvisional() {
+    return false;
+  }
+
+  /**
    * Says that the protocol has accepted the peer, anonymously or not. Until then an accepted
    * connection counts toward its listener's limit of unauthenticated connections, and is closed at
    * the listener's authentication timeout. Further calls do nothing.

@@ -8,5 +8,5 @@ import io.onelog.transport.Message;
  *
  * @param bootId identifies the process whose monotonic clock gave {@code sentAtMillis}
  */
-@TypeId(180)
+@TypeId(Message.CLOCK_REQUEST_TYPE)
 public record ClockRequest(long bootId, long sentAtMillis) implements Message {}

@@ -11,7 +11,7 @@ import io.onelog.transport.Message;
  *     since then, so that the host has neither rebooted nor stepped its clock
  * @param hasSeenAgreement whether the process has agreed itself, and not only copied a peer's time
  */
-@TypeId(181)
+@TypeId(Message.CLOCK_RESPONSE_TYPE)
 public record ClockResponse(
     ClockRequest request,
     long hostMillis,

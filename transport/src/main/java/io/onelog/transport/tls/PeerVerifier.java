@@ -89,15 +89,21 @@ final class PeerVerifier {
   }
 
   /**
-   * Returns whether the connection of {@code peer} may stay open. A node's certificate need only
-   * have been valid at the handshake, so that a missed renewal does not stop replication. A CA file
-   * without any usable certificate is taken for an accident: it refuses only new connections.
+   * Returns whether the connection of {@code peer} may stay open. A step of cluster time does not
+   * close a node's connection, which its correction needs. A CA file without any usable certificate
+   * is taken for an accident: it refuses only new connections.
    */
   boolean isStillTrusted(VerifiedPeer peer) {
     long ageMillis = acceptsOnlyNodes ? clock.getMonotonicMillis() - peer.verifiedAtMillis() : 0;
-    boolean isExpired =
-        clock.hasBounds() && clock.getEarliestMillis() - ageMillis > peer.notAfterMillis();
+    long nowMillis = clock.getDeliveryReference().subtractAge(ageMillis) + ageMillis;
+    boolean isExpired = clock.hasBounds() && nowMillis > peer.notAfterMillis();
     return !isExpired && (authorities.isEmpty() || authorityKeys.containsAll(peer.authorityKeys()));
+  }
+
+  /** See {@link io.onelog.core.net.Connection#isPeerProvisional}. */
+  boolean isProvisional(VerifiedPeer peer) {
+    return clock.getHostMillis() > peer.notAfterMillis()
+        && !(clock.hasSeenAgreement() && isStillTrusted(peer));
   }
 
   /**

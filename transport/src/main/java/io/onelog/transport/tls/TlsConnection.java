@@ -291,6 +291,11 @@ final class TlsConnection implements Connection, ConnectionHandler {
     return peer == null ? null : peer.identity();
   }
 
+  @Override
+  public boolean isPeerProvisional() {
+    return peer != null && requireNonNull(endpoint).getVerifier().isProvisional(peer);
+  }
+
   boolean isPeerTrusted() {
     return requireNonNull(endpoint).getVerifier().isStillTrusted(requireNonNull(peer));
   }

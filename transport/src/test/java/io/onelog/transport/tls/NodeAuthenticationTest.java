@@ -211,9 +211,10 @@ class NodeAuthenticationTest {
     TlsEndpoint expired = openEndpoint(1, CA.issueCertificate(Kind.NODE, "1", List.of(), past));
 
     sendNote(startNode(1, expired), 2, startNode(2, 2).address(), "note");
-    waitUntil(() -> !received.isEmpty() || fixture.getCount("onelog.tls.refusals") > 0);
+    waitUntil(
+        () -> !received.isEmpty() || fixture.getCount("onelog.transport.provisional_drops") > 0);
 
-    expectFailure("expired-node-accepted-at-start", () -> assertThat(received).isEmpty());
+    assertThat(received).isEmpty();
   }
 
   @Test
@@ -231,9 +232,7 @@ class NodeAuthenticationTest {
 
     fixture.setClusterTime(age, true);
 
-    expectFailure(
-        "node-connection-outlives-certificate",
-        () -> assertThat(verifier.isStillTrusted(agedPeer)).isFalse());
+    assertThat(verifier.isStillTrusted(agedPeer)).isFalse();
   }
 
   @Test
