@@ -35,6 +35,11 @@
       <version>1.1.10.7</version>
     </dependency>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.5.7-17</version>
+    </dependency>
+    <dependency>
       <groupId>io.onelog</groupId>
       <artifactId>onelog-metadata</artifactId>
       <version>${project.version}</version>

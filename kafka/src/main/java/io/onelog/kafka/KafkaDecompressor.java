@@ -14,7 +14,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /** Decompresses record batches in every codec of the protocol. Confined to one thread. */
 public final class KafkaDecompressor implements Decompressor {
-  private static final int GZIP_BUFFER_BYTES = 8 << 10;
+  static final int GZIP_BUFFER_BYTES = 8 << 10;
 
   /** Reuses block buffers, whose size LZ4 takes from the frame header: at most 4 MiB. */
   private final BufferSupplier buffers = BufferSupplier.create();

@@ -2,9 +2,11 @@ package io.onelog.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.onelog.stream.record.Compression;
+import io.onelog.stream.record.Decompressor;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,7 +26,7 @@ import org.xerial.snappy.Snappy;
 class KafkaDecompressorTest {
   private static final byte[] TEXT = "reading 42;".repeat(20_000).getBytes(UTF_8);
 
-  private final KafkaDecompressor decompressor = new KafkaDecompressor();
+  private Decompressor decompressor = new KafkaDecompressor();
 
   @Test
   void shouldReadBareSnappyBlock() throws IOException {
@@ -70,6 +72,29 @@ class KafkaDecompressorTest {
 
     assertThat(failureCount).isPositive();
     assertThat(decompress(compression, valid)).isEqualTo(TEXT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(value = Compression.class, names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  void shouldRefuseProducedBytesAfterLastFrame(Compression compression) throws IOException {
+    byte[] frame = compress(compression);
+    decompressor = new StrictDecompressor();
+
+    assertThat(decompress(compression, frame)).isEqualTo(TEXT);
+    assertThatException()
+        .isThrownBy(() -> decompress(compression, Arrays.copyOf(frame, frame.length + 2)));
+  }
+
+  @Test
+  void shouldReadSecondGzipMemberOnlyInStoredBatch() throws IOException {
+    byte[] member = compress(Compression.GZIP);
+    byte[] members = ByteBuffer.allocate(2 * member.length).put(member).put(member).array();
+    assertThat(decompress(Compression.GZIP, members)).hasSize(2 * TEXT.length);
+
+    decompressor = new StrictDecompressor();
+
+    assertThatThrownBy(() -> decompress(Compression.GZIP, members))
+        .hasMessageContaining("expected one compressed frame");
   }
 
   private static byte[] compress(Compression compression) throws IOException {

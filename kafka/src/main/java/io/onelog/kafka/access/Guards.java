@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.utils.internals.ImplicitLinkedHashCollection;
 
 /** Registers the guards of all APIs, and holds what they share. */
 public final class Guards {
@@ -53,7 +54,19 @@ public final class Guards {
   /** Removes and returns the items that are not allowed. */
   static <T> List<T> removeDenied(Collection<T> items, Predicate<T> isAllowed) {
     List<T> denied = new ArrayList<>();
-    items.removeIf(item -> !isAllowed.test(item) && denied.add(item));
+    List<T> allowed = new ArrayList<>();
+    items.forEach(item -> (isAllowed.test(item) ? allowed : denied).add(item));
+    if (!denied.isEmpty()) {
+      // Each removal from one of the codec's hash tables would rehash the colliding items.
+      items.clear();
+      for (T item : allowed) {
+        if (item instanceof ImplicitLinkedHashCollection.Element element) {
+          element.setPrev(ImplicitLinkedHashCollection.INVALID_INDEX);
+          element.setNext(ImplicitLinkedHashCollection.INVALID_INDEX);
+        }
+        items.add(item);
+      }
+    }
     return denied;
   }
 

@@ -336,8 +336,9 @@ final class ClassicGroup implements CoordinatedGroup {
   private void joinWithoutId(JoinAttempt attempt, @Nullable Member replaced) {
     String prefix = requireNonNullElse(attempt.body().groupInstanceId(), attempt.clientId());
     RandomGenerator random = environment.loop().getRandom();
+    int[] codePoints = prefix.codePoints().limit(MAX_MEMBER_ID_PREFIX_LENGTH).toArray();
     String memberId =
-        prefix.substring(0, Math.min(prefix.length(), MAX_MEMBER_ID_PREFIX_LENGTH))
+        new String(codePoints, 0, codePoints.length)
             + "-"
             + new UUID(random.nextLong(), random.nextLong());
     if (replaced != null) {

@@ -6,7 +6,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.WorkBudget;
 import io.onelog.kafka.KafkaCompressor;
-import io.onelog.kafka.KafkaDecompressor;
+import io.onelog.kafka.StrictDecompressor;
 import io.onelog.kafka.protocol.RequestScheduler;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.stream.record.BatchConverter;
@@ -47,7 +47,7 @@ final class BatchValidation {
       EventLoop loop, Executor workers, BatchProducer producer, ExpensiveBatches expensiveBatches) {
     this.loop = loop;
     this.expensiveBatches = expensiveBatches;
-    Decompressor decompressor = new KafkaDecompressor();
+    Decompressor decompressor = new StrictDecompressor();
     Compressor compressor = new KafkaCompressor();
     inlineValidator = producer.createValidator(decompressor, compressor, MAX_INLINE_BYTES);
     inlineConverter =
@@ -57,7 +57,7 @@ final class BatchValidation {
         new ValidationQueue(
             loop,
             workers,
-            producer.createValidator(new KafkaDecompressor(), compressor, maxWorkerBytes),
+            producer.createValidator(new StrictDecompressor(), compressor, maxWorkerBytes),
             (_, _) -> Duration.ZERO);
   }
 

@@ -5,7 +5,7 @@ import io.onelog.core.Environment;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.WorkBudget;
 import io.onelog.kafka.KafkaCompressor;
-import io.onelog.kafka.KafkaDecompressor;
+import io.onelog.kafka.StrictDecompressor;
 import io.onelog.kafka.protocol.RequestScheduler;
 import io.onelog.stream.record.BatchCost;
 import io.onelog.stream.server.BatchProducer;
@@ -39,7 +39,8 @@ final class ExpensiveBatches {
   ExpensiveBatches(Environment main, Executor workers, BatchProducer producer) {
     mainLoop = main.loop();
     ProducedBatchValidator validator =
-        producer.createValidator(new KafkaDecompressor(), new KafkaCompressor(), Integer.MAX_VALUE);
+        producer.createValidator(
+            new StrictDecompressor(), new KafkaCompressor(), Integer.MAX_VALUE);
     queue = new ValidationQueue(mainLoop, workers, validator, this::computePause);
     expensiveOperations = RequestScheduler.getExpensiveCounter(main);
   }

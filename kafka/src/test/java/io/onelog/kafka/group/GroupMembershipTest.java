@@ -21,6 +21,13 @@ class GroupMembershipTest {
   private final GroupClient second = new GroupClient(cluster, null);
 
   @Test
+  void shouldNotSplitSurrogatePairInMemberId() {
+    GroupClient member = new GroupClient(cluster, "x".repeat(127) + Character.toString(0x1F50C));
+
+    assertThat(member.join().memberId()).contains(Character.toString(0x1F50C));
+  }
+
+  @Test
   void shouldGatherInitialMembersInOneGenerationWithCommonProtocol() {
     first.setProtocols("sticky", "range");
     first.startJoin();
