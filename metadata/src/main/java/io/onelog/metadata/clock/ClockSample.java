@@ -18,6 +18,10 @@ record ClockSample(ClockResponse response, long receivedAtMillis) {
     return computeOffset(response.clusterMillis());
   }
 
+  OffsetRange getContinuedOffset() {
+    return computeOffset(response.continuedMillis());
+  }
+
   /** Returns an offset that the sender's own wall clock or monotonic clock has reached. */
   long getReachedOffset() {
     return response.hasSeenAgreement()

@@ -121,15 +121,18 @@ public final class ClockSynchronizer implements PeerListener {
   private ClockResponse createResponse(ClockRequest request) {
     long hostMillis = clock.getHostMillis();
     long continuedMillis =
-        saved.history().endMillis() + clock.getMonotonicMillis() - saved.monotonicMillis();
+        saved.hostBootId().equals(clock.getHostBootId())
+            ? saved.history().endMillis() + clock.getMonotonicMillis() - saved.monotonicMillis()
+            : 0;
     return new ClockResponse(
         request,
         hostMillis,
         clock.getTimeMillis(),
         estimator.getState(),
         saved.history().endMillis(),
-        saved.hostBootId().equals(clock.getHostBootId())
+        continuedMillis != 0
             && Math.abs(hostMillis - continuedMillis) <= config.maxSkew().toMillis(),
+        continuedMillis,
         clock.hasSeenAgreement(),
         estimator.getHistory());
   }

@@ -4,6 +4,7 @@ import io.onelog.core.time.TimeGaps;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -48,11 +49,8 @@ final class TimeGapTracker {
             .map(peer -> peer.response().history());
     if (state == ClockState.UNSYNCHRONIZED) {
       history = peerHistory.orElseGet(() -> findLatestHistory(peers));
-      if (peerHistory.isEmpty()
-          && newState != ClockState.UNSYNCHRONIZED
-          && Stream.concat(Stream.of(own), peers.stream())
-              .noneMatch(sample -> provesDowntime(sample, newOffsetMillis))) {
-        history = addRestart(newOffsetMillis);
+      if (peerHistory.isEmpty() && newState != ClockState.UNSYNCHRONIZED) {
+        history = addDowntime(Stream.concat(Stream.of(own), peers.stream()), newOffsetMillis);
       }
     } else if (Math.abs(newOffsetMillis - offsetMillis) > config.maxSkew().toMillis()) {
       history =
@@ -83,9 +81,28 @@ final class TimeGapTracker {
         : history.withGapUntil(startMonotonicMillis + newOffsetMillis, TimeGaps.Cause.RESTART);
   }
 
-  private boolean provesDowntime(ClockSample sample, long newOffsetMillis) {
-    return sample.response().isContinuous()
-        && isWithinSkew(sample.getHostOffset(), newOffsetMillis);
+  /** A host that has not rebooted shows how much of the downtime was a step of the wall clocks. */
+  private AgreementHistory addDowntime(Stream<ClockSample> samples, long newOffsetMillis) {
+    long lastStepMillis =
+        history.gaps().gaps().stream()
+            .filter(gap -> gap.cause() != TimeGaps.Cause.OUTAGE)
+            .mapToLong(TimeGaps.Gap::endMillis)
+            .max()
+            .orElse(0);
+    OptionalLong continuedOffset =
+        samples
+            .filter(sample -> sample.response().continuedMillis() != 0)
+            .filter(sample -> sample.response().savedMillis() >= lastStepMillis)
+            .mapToLong(sample -> sample.getContinuedOffset().clampOffset(newOffsetMillis))
+            .max();
+    if (continuedOffset.isEmpty()) {
+      return addRestart(newOffsetMillis);
+    }
+    return newOffsetMillis - continuedOffset.getAsLong() <= config.maxSkew().toMillis()
+        ? history
+        : history.withStep(
+            startMonotonicMillis + continuedOffset.getAsLong(),
+            startMonotonicMillis + newOffsetMillis);
   }
 
   private boolean isWithinSkew(OffsetRange range, long otherOffsetMillis) {

@@ -272,6 +272,17 @@ class ClockSynchronizerTest {
   }
 
   @Test
+  void shouldExcludeForwardStepDuringDowntimeWithoutReboot() {
+    long startMillis = getClock(0).getTimeMillis();
+    NODE_IDS.forEach(this::stopNode);
+    NODE_IDS.forEach(id -> getHost(id).adjustClock(Duration.ofDays(40)));
+    simulator.runFor(Duration.ofSeconds(100));
+    startCluster();
+
+    assertAgeSeconds(startMillis, 102, 102, 2);
+  }
+
+  @Test
   void shouldReadSavedTimeOfVersion0() throws IOException {
     FileSystem fileSystem = nodes[GATEWAY_ID].process().getFileSystem();
     byte[] payload = ByteBuffer.allocate(16).putLong(1_700_000_000_000L).putLong(5).array();
