@@ -17,10 +17,14 @@ public record AgreementHistory(long endMillis, TimeGaps gaps) {
         Math.max(endMillis, timeMillis), gaps.withGap(endMillis, timeMillis, cause));
   }
 
-  /** Adds an agreement, after an outage if the last is more than {@code timeoutMillis} older. */
+  /**
+   * Adds an agreement, after an outage if the last is more than {@code timeoutMillis} older. A
+   * sample counts for that long, so the outage may have begun as much earlier.
+   */
   AgreementHistory withAgreement(long timeMillis, long timeoutMillis) {
     return timeMillis - endMillis > timeoutMillis
-        ? withGapUntil(timeMillis, TimeGaps.Cause.OUTAGE)
+        ? new AgreementHistory(
+            timeMillis, gaps.withGap(endMillis - timeoutMillis, timeMillis, TimeGaps.Cause.OUTAGE))
         : new AgreementHistory(
             timeMillis,
             timeMillis < endMillis ? gaps.withBackwardStep(endMillis, timeMillis) : gaps);

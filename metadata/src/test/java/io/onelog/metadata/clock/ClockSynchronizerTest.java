@@ -260,7 +260,7 @@ class ClockSynchronizerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 110", "2, 13"})
+  @CsvSource({"1, 110", "2, 10"})
   void shouldExcludeOnlyOutageOfMajorityFromSessionAge(int stoppedCount, long sessionAgeSeconds) {
     long startMillis = getClock(0).getTimeMillis();
     NODE_IDS.subList(0, stoppedCount).forEach(this::stopNode);
