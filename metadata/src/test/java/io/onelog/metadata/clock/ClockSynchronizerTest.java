@@ -1,5 +1,6 @@
 package io.onelog.metadata.clock;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -280,6 +281,34 @@ class ClockSynchronizerTest {
     startCluster();
 
     assertAgeSeconds(startMillis, 102, 102, 2);
+  }
+
+  @Test
+  void shouldNotAgeMessageByStepDuringRebootOfAllHosts() {
+    long startMillis = getClock(0).getTimeMillis();
+    NODE_IDS.forEach(id -> getHost(id).losePower());
+    NODE_IDS.forEach(id -> getHost(id).adjustClock(Duration.ofDays(1)));
+    startCluster();
+
+    long ageMillis = getClock(0).getDeliveryReference().computeAgeMillis(startMillis);
+    expectFailure(
+        "step-during-reboot-expires-commands", () -> assertThat(ageMillis).isLessThan(3000));
+  }
+
+  @Test
+  void shouldAgeMessageBySuspensionOfAllHosts() {
+    long startMillis = getClock(0).getTimeMillis();
+    NODE_IDS.forEach(id -> nodes[id].process().pause());
+    NODE_IDS.forEach(id -> getHost(id).setClockRate(0));
+    simulator.runFor(Duration.ofHours(1));
+    NODE_IDS.forEach(id -> getHost(id).correctClock());
+    NODE_IDS.forEach(id -> nodes[id].process().resume());
+    simulator.runFor(Duration.ofSeconds(10));
+    assertTrueTimeFor(1, MAX_ERROR_MILLIS);
+
+    long ageMillis = getClock(0).getDeliveryReference().computeAgeMillis(startMillis);
+    expectFailure(
+        "suspended-cluster-extends-expiry", () -> assertThat(ageMillis).isGreaterThan(3_600_000));
   }
 
   @Test
