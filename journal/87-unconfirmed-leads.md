@@ -15,7 +15,6 @@ Testers (models) noted these and had no time for them. They are from reading the
 ## Possible hangs
 
 - `ReplicaRemover` compares only a moved log's last entry. After an accepted loss, an uncommitted last entry would isolate the node.
-- With syncs of 1.2 s on all nodes, a cold start had no controller after 90 s (two runs, before the fix of journal 395).
 - A survivor with an uncommitted chunk index may fail reads of a compacted topic.
 - `ExpirySweeper` took about 60 s for 300 offline sessions (one run), so a fleet might delay retention for hours.
 - A paused gateway whose id was taken over still held its MQTT client 60 s after it resumed (one run).

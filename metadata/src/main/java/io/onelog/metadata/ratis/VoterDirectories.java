@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -23,9 +24,12 @@ final class VoterDirectories {
     this.root = root;
   }
 
-  /** Makes a file's contents or a directory's entries durable. */
+  /**
+   * Makes a file's contents or a directory's entries durable. Ratis interrupts its threads at a
+   * timeout, which would close a {@link FileChannel} and discard the result of every slow sync.
+   */
   static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+    try (var channel = AsynchronousFileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }
   }
