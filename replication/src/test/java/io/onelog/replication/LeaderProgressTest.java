@@ -61,6 +61,22 @@ class LeaderProgressTest {
   }
 
   @Test
+  void shouldHandOverToOnlyLiveFollowerWhileReadIsStalled() {
+    cluster.writeBatches(COLD_BATCH_COUNT);
+    cluster.crashNode(followerIds.getFirst());
+    cluster.runFor(Duration.ofSeconds(5));
+    setDiskLatency(leaderId, Duration.ofMinutes(2));
+    leader.findOffsetByTimestamp(0, _ -> {});
+    cluster.runFor(Duration.ofMillis(1));
+    setDiskLatency(leaderId, Duration.ofMillis(1));
+
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getLeaderId()).isEqualTo(followerIds.getLast());
+    assertFollowerServesColdRecords();
+  }
+
+  @Test
   void shouldResignWhenDiskStallsAndOneLiveFollowerIsUnreachable() {
     cluster.partitionNode(leaderId, List.of(followerIds.getFirst()));
     cluster.writeBatches(COLD_BATCH_COUNT);

@@ -86,6 +86,10 @@ final class LeaderTransfer {
         beginHandover(link, delay);
       }
     }
+    // This node still acknowledges writes, so one follower suffices, unlike for a resignation.
+    if (context.hasStalledRead() && context.isResponseOverdue(handoverChangedAtNanos)) {
+      handOverToAnyFollower();
+    }
     diskLagTracker.recordProgress(log.getDurableIndex(), log.getCommitIndex());
     if (!isIsolated() && !isDiskBlocked(hasDiskSpace)) {
       healthyAtNanos = context.getTickNanos();
