@@ -4,7 +4,6 @@ Testers (models) noted these and had no time for them. They are from reading the
 
 ## Possible losses and wrong answers
 
-- `CommittedEntryGuard` checks only appends, so a Raft snapshot may overwrite a returning voter's lost entries.
 - Three voters that all start without their volumes would form a new cluster and acknowledge writes.
 - In three runs with partitions, librdkafka reported deliveries without an offset. The seven records that were checked were stored once.
 - A cut-off node may answer with a stale 404 for a stream or group, or describe a group as `Dead`.

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class ChecksumFrame {
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  public static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private ChecksumFrame() {}
 

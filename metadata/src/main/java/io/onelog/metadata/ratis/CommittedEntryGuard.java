@@ -26,7 +26,7 @@ record CommittedEntryGuard(long minimumIndex) {
   void checkRequest(RaftServer.Division division, AppendEntriesRequestProto request)
       throws DivergedLogException {
     RaftLog log = division.getRaftLog();
-    long committedIndex = Math.max(minimumIndex, log.getLastCommittedIndex());
+    long committedIndex = getCommittedIndex(log);
     // A deposed leader may lack later commits, and Ratis refuses its request.
     if (request.getLeaderTerm() < division.getInfo().getCurrentTerm()) {
       return;
@@ -37,6 +37,24 @@ record CommittedEntryGuard(long minimumIndex) {
     for (LogEntryProto entry : request.getEntriesList()) {
       checkEntry(log, committedIndex, TermIndex.valueOf(entry));
     }
+  }
+
+  /** A snapshot replaces the local log, and has no entries to compare it with. */
+  void checkSnapshot(RaftServer.Division division, TermGaps leaderGaps)
+      throws DivergedLogException {
+    RaftLog log = division.getRaftLog();
+    long committedIndex = getCommittedIndex(log);
+    TermIndex committed = committedIndex > 0 ? log.getTermIndex(committedIndex) : null;
+    if (committed == null) {
+      committed = division.getStateMachine().getLastAppliedTermIndex();
+    }
+    if (leaderGaps.excludesEntry(committed)) {
+      throw new DivergedLogException(committed.getIndex());
+    }
+  }
+
+  private long getCommittedIndex(RaftLog log) {
+    return Math.max(minimumIndex, log.getLastCommittedIndex());
   }
 
   /** Index 0 is exempt, because a {@code minimumIndex} of 0 says that nothing was applied. */

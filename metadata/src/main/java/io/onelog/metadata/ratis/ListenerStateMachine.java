@@ -10,7 +10,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -62,6 +64,7 @@ final class ListenerStateMachine extends BaseStateMachine {
   private volatile @Nullable LogEntryProto configurationEntry;
 
   private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
+  private volatile TermGaps termGaps = TermGaps.NONE;
 
   /** Changes of the voter's role. Each runs on the main loop, in order with the entries. */
   interface Events {
@@ -141,6 +144,19 @@ final class ListenerStateMachine extends BaseStateMachine {
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
+  /** Ratis calls this for configuration entries, with one of which each term starts. */
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    synchronized (applyLock) {
+      termGaps = termGaps.withEntry(getLastAppliedTermIndex(), term);
+      super.notifyTermIndexUpdated(term, index);
+    }
+  }
+
+  TermGaps getTermGaps() {
+    return termGaps;
+  }
+
   /** Takes a new snapshot if the file of the latest one is unreadable or damaged. Blocks. */
   synchronized void replaceDamagedSnapshot() throws IOException {
     FileInfo file = requireNonNull(latestSnapshot).getFile();
@@ -158,8 +174,10 @@ final class ListenerStateMachine extends BaseStateMachine {
   @Override
   public synchronized long takeSnapshot() throws IOException {
     TermIndex applied;
+    TermGaps appliedGaps;
     CompletableFuture<Supplier<byte[]>> capture = new CompletableFuture<>();
     synchronized (applyLock) {
+      appliedGaps = termGaps;
       applied = getLastAppliedTermIndex();
       executor.execute(() -> capture.complete(listener.captureSnapshot()));
     }
@@ -172,6 +190,7 @@ final class ListenerStateMachine extends BaseStateMachine {
     Path path = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
     Path temporaryPath = path.resolveSibling("pending-snapshot");
     Files.write(temporaryPath, ChecksumFrame.wrap(snapshot).array());
+    Files.write(temporaryPath, appliedGaps.encodeFrame(), StandardOpenOption.APPEND);
     VoterDirectories.syncPath(temporaryPath);
     Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(path.toFile());
@@ -230,11 +249,19 @@ final class ListenerStateMachine extends BaseStateMachine {
       return;
     }
     Path path = info.getFile().getPath();
-    byte[] snapshot = ChecksumFrame.unwrap(Files.readAllBytes(path));
-    if (snapshot == null) {
+    byte[] contents = Files.readAllBytes(path);
+    byte[] snapshot = ChecksumFrame.unwrap(contents);
+    TermGaps storedGaps =
+        snapshot == null
+            ? null
+            : TermGaps.decodeFrame(
+                Arrays.copyOfRange(
+                    contents, ChecksumFrame.HEADER_BYTES + snapshot.length, contents.length));
+    if (snapshot == null || storedGaps == null) {
       throw new IOException("checksum mismatch in " + path);
     }
     voterStorage.syncSnapshots();
+    termGaps = storedGaps;
     setLastAppliedTermIndex(info.getTermIndex());
     executor.execute(listener.decodeSnapshot(info.getIndex(), snapshot));
   }

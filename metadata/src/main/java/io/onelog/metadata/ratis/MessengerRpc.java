@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -38,6 +39,7 @@ final class MessengerRpc implements RaftServerRpc {
   private final RpcChannel channel;
   private final VoterStorage storage;
   private final CommittedEntryGuard guard;
+  private final Supplier<TermGaps> termGaps;
   private final VoteHandler voteHandler = new VoteHandler();
 
   /**
@@ -51,7 +53,12 @@ final class MessengerRpc implements RaftServerRpc {
   private volatile BooleanSupplier isSuspended = () -> false;
   private volatile CompletableFuture<?> pendingWrite = new CompletableFuture<>();
 
-  MessengerRpc(RpcChannel channel, VoterStorage storage, CommittedEntryGuard guard) {
+  MessengerRpc(
+      RpcChannel channel,
+      VoterStorage storage,
+      CommittedEntryGuard guard,
+      Supplier<TermGaps> termGaps) {
+    this.termGaps = termGaps;
     this.guard = guard;
     this.storage = storage;
     this.channel = channel;
@@ -80,7 +87,8 @@ final class MessengerRpc implements RaftServerRpc {
             yield appendEntries(server, append);
           }
           case INSTALL_SNAPSHOT ->
-              installSnapshot(server, InstallSnapshotRequestProto.parseFrom(body));
+              installSnapshot(
+                  server, InstallSnapshotRequestProto.parseFrom(body), request.termGaps());
           case START_LEADER_ELECTION ->
               server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(body));
         };
@@ -179,7 +187,8 @@ final class MessengerRpc implements RaftServerRpc {
   }
 
   private InstallSnapshotReplyProto installSnapshot(
-      RaftServer server, InstallSnapshotRequestProto request) throws IOException {
+      RaftServer server, InstallSnapshotRequestProto request, TermGaps leaderGaps)
+      throws IOException {
     if (request.getLeaderTerm()
         < getDivision(server, request.getServerRequest()).getInfo().getCurrentTerm()) {
       // Ratis refuses a deposed leader's chunk, but would still adopt its configuration.
@@ -187,6 +196,7 @@ final class MessengerRpc implements RaftServerRpc {
           request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
     }
     if (request.getSnapshotChunk().getRequestIndex() == 0) {
+      guard.checkSnapshot(getDivision(server, request.getServerRequest()), leaderGaps);
       storage.deleteIncompleteTransfers();
       truncateConflictingEntries(server, request);
     }
@@ -268,6 +278,7 @@ final class MessengerRpc implements RaftServerRpc {
               target.toString(),
               method,
               request.toByteArray(),
+              termGaps.get(),
               multiplier);
       long durationNanos = System.nanoTime() - startNanos;
       if (hasEntries || (request instanceof RequestVoteRequestProto vote && !vote.getPreVote())) {

@@ -35,7 +35,6 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +74,7 @@ final class RatisVoter {
       LogExpectation expectation,
       CorruptionPolicy corruptionPolicy,
       RpcChannel channel,
-      StateMachine stateMachine)
+      ListenerStateMachine stateMachine)
       throws IOException {
     RaftPeer self = PeerIds.createPeer(nodeId, membership.voterId());
     List<RaftPeer> founders =
@@ -84,7 +83,11 @@ final class RatisVoter {
             .toList();
     RaftGroupId groupId = storage.getGroupId();
     MessengerRpc rpc =
-        new MessengerRpc(channel, storage, new CommittedEntryGuard(expectation.appliedIndex()));
+        new MessengerRpc(
+            channel,
+            storage,
+            new CommittedEntryGuard(expectation.appliedIndex()),
+            stateMachine::getTermGaps);
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(self.getId())

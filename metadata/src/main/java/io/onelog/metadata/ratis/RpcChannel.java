@@ -31,9 +31,13 @@ final class RpcChannel implements PeerListener {
     START_LEADER_ELECTION
   }
 
-  /** {@code body} is Ratis's protobuf for {@code method}. */
+  /**
+   * {@code body} is Ratis's protobuf for {@code method}. {@code termGaps} are those of the sender's
+   * log.
+   */
   @TypeId(150)
-  record Request(long callId, String targetPeerId, Method method, byte[] body) implements Message {}
+  record Request(long callId, String targetPeerId, Method method, byte[] body, TermGaps termGaps)
+      implements Message {}
 
   /** {@code body} is null if the call failed with {@code error}. */
   @TypeId(151)
@@ -85,14 +89,22 @@ final class RpcChannel implements PeerListener {
    * Sends a request and blocks until its response, for at most {@code timeoutMultiplier} timeouts.
    * Must not run on the main loop.
    */
-  byte[] call(int nodeId, String targetPeerId, Method method, byte[] body, int timeoutMultiplier)
+  byte[] call(
+      int nodeId,
+      String targetPeerId,
+      Method method,
+      byte[] body,
+      TermGaps termGaps,
+      int timeoutMultiplier)
       throws IOException {
     long callId = nextCallId.incrementAndGet();
     Call call = new Call(Endpoint.ofNode(nodeId), new CompletableFuture<>());
     calls.put(callId, call);
     try {
       loop.execute(
-          () -> messenger.send(call.target(), new Request(callId, targetPeerId, method, body)));
+          () ->
+              messenger.send(
+                  call.target(), new Request(callId, targetPeerId, method, body, termGaps)));
       return Futures.awaitResult(
           call.reply(), timeout.multipliedBy(timeoutMultiplier), method + " to " + targetPeerId);
     } finally {

@@ -57,8 +57,9 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
     assertThat(voter.maxCycleEntryCount).hasValue(1);
   }
 
-  @Test
-  void shouldKeepCommittedEntriesThatNewLeaderLacks() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldKeepCommittedEntriesThatNewLeaderLacks(boolean isLogPurged) throws IOException {
     commitEntries(1);
     waitForConvergence();
     stopVoter(2);
@@ -79,6 +80,9 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
     for (Map.Entry<Path, byte[]> segment : olderSegments.entrySet()) {
       Files.write(segment.getKey(), segment.getValue());
     }
+    if (isLogPurged) {
+      purgeLogAfterAcceptedLoss();
+    }
     startVoter(1, 11, 0);
     startVoter(2, 12, 0);
     commitEntries(1);
@@ -96,6 +100,35 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
         Assertions::fail);
     assertThat(storedEntries.stream().distinct()).isEqualTo(heldState.entries());
     assertThat(holder.isDiverged).isTrue();
+  }
+
+  @Test
+  void shouldInstallSnapshotAfterAcceptedLossThatLostNothing() throws IOException {
+    commitEntries(3);
+    waitForConvergence();
+    long appliedIndex = stopVoter(0).state.index();
+    stopVoter(1);
+    stopVoter(2);
+    purgeLogAfterAcceptedLoss();
+    startVoter(1, 11, 0);
+
+    TestVoter returned = startVoter(0, 10, appliedIndex);
+
+    waitForConvergence();
+    assertThat(returned.hasLoadedSnapshot).isTrue();
+    assertThat(returned.isDiverged).isFalse();
+  }
+
+  /** Starts voters 1 and 2, and stops them again. */
+  private void purgeLogAfterAcceptedLoss() throws IOException {
+    startVoter(1, 11, 0, 1L << 40);
+    startVoter(2, 12, 0, 1L << 40);
+    commitEntries(70);
+    List<Path> purgeableSegments = new ArrayList<>(listFiles(1, "log_0-"));
+    purgeableSegments.addAll(listFiles(2, "log_0-"));
+    waitUntil(() -> purgeableSegments.stream().noneMatch(Files::exists));
+    stopVoter(1);
+    stopVoter(2);
   }
 
   @Test

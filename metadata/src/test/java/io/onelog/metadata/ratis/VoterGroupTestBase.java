@@ -62,12 +62,16 @@ abstract class VoterGroupTestBase {
   }
 
   TestVoter startVoter(int nodeId, long voterId, long minimumIndex) {
+    return startVoter(nodeId, voterId, minimumIndex, 0);
+  }
+
+  TestVoter startVoter(int nodeId, long voterId, long minimumIndex, long minimumTerm) {
     TestVoter voter =
         new TestVoter(
             nodeId,
             addresses,
             directory.resolve(Integer.toString(nodeId)),
-            new ConsensusLog.Membership(7, voterId, FOUNDERS, minimumIndex, 0));
+            new ConsensusLog.Membership(7, voterId, FOUNDERS, minimumIndex, minimumTerm));
     voters.put(nodeId, voter);
     return voter;
   }
