@@ -17,6 +17,14 @@ public interface RetentionGuard {
    */
   void limitLogStart(ShardId shardId, long candidateOffset, LongConsumer callback);
 
+  /**
+   * Gives {@code callback} the least offset of {@code shardId} from which no reader has passed or
+   * refers to any record. The callback runs as that of {@link #limitLogStart} does.
+   */
+  default void findReferencedEndOffset(ShardId shardId, LongConsumer callback) {
+    callback.accept(0);
+  }
+
   /** Returns the slowest readers of {@code shardId} in the last answer, if the guard knows them. */
   default List<Reader> listReaders(ShardId shardId) {
     return List.of();

@@ -106,6 +106,13 @@ public interface ShardStateMachine {
     return Long.MAX_VALUE;
   }
 
+  /**
+   * Returns the record bytes of an entry that covers {@code offsetCount} offsets with no record.
+   */
+  default ByteBuffer encodeEmptyBatch(long baseOffset, int offsetCount, int leaderEpoch) {
+    return ByteBuffer.allocate(0);
+  }
+
   /** Returns the records of {@code log}, preceded by the copies that compaction has kept. */
   default RecordSource extendRecords(Replica log) {
     return log;

@@ -2,10 +2,15 @@ package io.onelog.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.ShardId;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After an operator has accepted a loss, a gateway can be ahead of its session shard. */
 class AcceptedLossTest {
@@ -49,5 +54,39 @@ class AcceptedLossTest {
     cluster.runForSeconds(1);
 
     assertThat(new Device(cluster, "d1").connect(0).session.sessionId()).isGreaterThan(lostId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldReportOffsetsThatStreamShardHasLost(boolean isSubscribed) {
+    Device device = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
+    device.acknowledging = isSubscribed;
+    ShardId source = cluster.getStreams().resolveShard(SessionCluster.createMessage(TOPIC, 1, ""));
+    int entryCount = cluster.getShard(source).getEntryCount();
+    cluster.publish(TOPIC, 1, "first");
+    cluster.publish(TOPIC, 1, "second");
+    cluster.settle();
+    if (!isSubscribed) {
+      device.handle.unsubscribe(List.of(TOPIC), _ -> {});
+    }
+    cluster.runForSeconds(3);
+    cluster.acceptLoss(cluster.getShard(source), entryCount);
+    cluster.runForSeconds(3);
+
+    assertThat(findReferencedEndOffsets(source)).containsExactly(2L);
+  }
+
+  @Test
+  void shouldReportNoEndOffsetWithoutEverySessionShard() {
+    cluster.isolateNode(1);
+
+    assertThat(findReferencedEndOffsets(new ShardId(SessionCluster.COMMANDS, 0))).isEmpty();
+  }
+
+  private List<Long> findReferencedEndOffsets(ShardId source) {
+    List<Long> answers = new ArrayList<>();
+    cluster.getRetentionGuard().findReferencedEndOffset(source, answers::add);
+    cluster.runForSeconds(9);
+    return answers;
   }
 }

@@ -4,7 +4,7 @@ package io.onelog.storage;
 public enum EntryType {
   /** State changes and record batches for the shard's state machine. */
   DATA(1),
-  /** The first entry of a leader epoch. */
+  /** The first entry of a leader epoch. It is repeated once after an accepted loss. */
   EPOCH_START(2),
   /** Advances the replicated log start offset. */
   LOG_START(3);

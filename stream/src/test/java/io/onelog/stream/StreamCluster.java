@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterSettings;
+import io.onelog.metadata.Command;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.testing.SimulatedMetadataCluster;
 import io.onelog.metadata.testing.SimulatedMetadataCluster.Node;
@@ -41,6 +42,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Three storage nodes and two gateways, on the real controller, replication and storage, with small
@@ -66,6 +68,9 @@ final class StreamCluster {
 
   /** Each sends one dropped {@link WriteResponse}. */
   final List<Runnable> droppedResponses = new ArrayList<>();
+
+  /** The answers, if any, to each {@link RetentionGuard#findReferencedEndOffset}. */
+  List<Long> referencedEndOffsets = List.of(0L);
 
   private final PublishConfig gatewayConfig;
   private final ShardConfig shardConfig;
@@ -117,7 +122,20 @@ final class StreamCluster {
             (compression, _) -> {
               throw new AssertionError("no stream prescribes compression=" + compression);
             });
-    node.replication().start(service, RetentionGuard.NONE);
+    node.replication()
+        .start(
+            service,
+            new RetentionGuard() {
+              @Override
+              public void limitLogStart(ShardId shardId, long offset, LongConsumer callback) {
+                callback.accept(offset);
+              }
+
+              @Override
+              public void findReferencedEndOffset(ShardId shardId, LongConsumer callback) {
+                referencedEndOffsets.forEach(callback::accept);
+              }
+            });
     services.put(node.id(), service);
   }
 
@@ -204,6 +222,25 @@ final class StreamCluster {
       getProcess(nodeId).getHost().losePower();
     }
     metadata.startVoters();
+  }
+
+  /** Erases the disks of nodes 1 and 2, and continues from that of node 0. */
+  void acceptLossOfTwoReplicas() {
+    Duration settleDuration = Duration.ofSeconds(10);
+    simulator.runFor(settleDuration);
+    for (int nodeId : List.of(1, 2)) {
+      var process = getProcess(nodeId);
+      process.crash();
+      process.getHost().getDisk().erase();
+    }
+    List.of(1, 2).forEach(storage::startNode);
+    simulator.runFor(settleDuration);
+    for (int attempt = 0; attempt < 20; attempt++) {
+      metadata.getNode(0).getClient().stopWaitingFor(List.of(1, 2));
+      simulator.runFor(Duration.ofMillis(500));
+    }
+    metadata.executeCommand(0, new Command.AcceptDataLoss(List.of(1, 2)));
+    simulator.runFor(settleDuration);
   }
 
   void openSession(long sessionId, long connectionEpoch, int sessionLeaderEpoch) {

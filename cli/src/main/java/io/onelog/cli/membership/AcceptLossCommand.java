@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
       "Ends the wait for nodes that will not return, or that run with an older or damaged data"
           + " directory. This can lose acknowledged data.",
       "The running nodes continue from what they have. Messages, sessions, group offsets and"
-          + " settings that only the given nodes hold are lost, and their offsets are used again."
+          + " settings that only the given nodes hold are lost, and their offsets may be reused."
           + " The command lists what may be lost before it asks for confirmation."
     })
 final class AcceptLossCommand extends ApiCommand {

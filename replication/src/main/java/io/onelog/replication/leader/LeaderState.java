@@ -6,6 +6,7 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.RemovedRecords;
 import io.onelog.replication.ResultCallback;
+import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
@@ -23,7 +24,8 @@ import org.agrona.collections.LongArrayQueue;
 
 /**
  * One epoch in which this node leads a shard. It begins with an epoch-start entry, and is
- * <em>ready</em> once that entry is committed and the state machine has reached it.
+ * <em>ready</em> once that entry is committed and the state machine has reached it. After an
+ * accepted loss, the same holds for the entries that end the {@link LostOffsetSearch}.
  */
 public final class LeaderState {
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0).asReadOnlyBuffer();
@@ -40,6 +42,7 @@ public final class LeaderState {
   private final List<FollowerLink> links = new ArrayList<>();
   private final InSyncSet inSyncSet;
   private final LeaderTransfer leaderTransfer;
+  private final LostOffsetSearch lostOffsetSearch;
   private final WaiterQueue confirmations = new WaiterQueue();
   private final WaiterQueue commitWaiters = new WaiterQueue();
   private final Entry encodedEntry = new Entry();
@@ -67,7 +70,11 @@ public final class LeaderState {
 
   /** Starts to lead in {@code shard.leaderEpoch()}. */
   public LeaderState(
-      ReplicationContext context, GroupCommit groupCommit, ReplicaLog log, ShardInfo shard) {
+      ReplicationContext context,
+      GroupCommit groupCommit,
+      ReplicaLog log,
+      ShardInfo shard,
+      RetentionGuard guard) {
     this.context = context;
     this.groupCommit = groupCommit;
     this.roundClock = context.getSharedState().getRoundClock();
@@ -80,6 +87,7 @@ public final class LeaderState {
     updateLinks(shard);
     this.inSyncSet = new InSyncSet(context, storedLog, links, shard);
     this.leaderTransfer = new LeaderTransfer(context, storedLog, links, inSyncSet);
+    this.lostOffsetSearch = new LostOffsetSearch(context, this, guard);
     links.forEach(FollowerLink::restartProbing);
   }
 
@@ -180,6 +188,22 @@ public final class LeaderState {
         });
   }
 
+  /**
+   * Raises the log end to at least {@code endOffset} without records. A second epoch-start entry
+   * then tells later leaders that this is done, also if no offset was skipped.
+   */
+  void skipOffsets(long endOffset) {
+    while (storedLog.getEndOffset() < endOffset) {
+      int offsetCount = (int) Math.min(endOffset - storedLog.getEndOffset(), Integer.MAX_VALUE);
+      ByteBuffer batch =
+          stateMachine.encodeEmptyBatch(storedLog.getEndOffset(), offsetCount, epoch);
+      log.appendAndApply(
+          encodeEntry(EntryType.DATA, NO_BYTES, batch, offsetCount, Entry.NO_TIMESTAMP));
+      replicateEncodedEntry();
+    }
+    appendControlEntry(EntryType.EPOCH_START, NO_BYTES);
+  }
+
   UnreadDeletionCounter getUnreadDeletions() {
     return unreadDeletions;
   }
@@ -252,6 +276,7 @@ public final class LeaderState {
   public void onTick() {
     links.forEach(FollowerLink::onTick);
     inSyncSet.proposeChange();
+    lostOffsetSearch.onTick();
     leaderTransfer.onTick(hasDiskSpace());
     advanceCommit();
     int failedCount = confirmations.failExpired(context::isResponseOverdue);
@@ -304,9 +329,12 @@ public final class LeaderState {
     commitWaiters.completeUpTo(quorumIndex);
   }
 
-  /** Becomes ready if the epoch start is committed and the state machine has reached it. */
+  /** Becomes ready if the whole log is committed and the state machine has reached its end. */
   public void checkReadiness() {
-    if (!ready && log.getCommitIndex() >= epochStartIndex && log.getDriver().isCurrent()) {
+    if (!ready
+        && !lostOffsetSearch.isPending()
+        && log.getCommitIndex() == log.getLastIndex()
+        && log.getDriver().isCurrent()) {
       ready = true;
       writeRefused = false;
       context.countEvent(ReplicationEvent.LEADERSHIPS_ACQUIRED);
@@ -319,6 +347,7 @@ public final class LeaderState {
     boolean wasReady = ready;
     flushStateMachine();
     ready = false;
+    lostOffsetSearch.close();
     links.forEach(FollowerLink::close);
     if (wasReady) {
       stateMachine.onLeadershipLost();

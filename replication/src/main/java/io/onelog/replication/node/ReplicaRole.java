@@ -224,7 +224,8 @@ final class ReplicaRole {
       return;
     }
     leaderId = context.getNodeId();
-    leaderState = new LeaderState(context, services.groupCommit(), log, shard);
+    leaderState =
+        new LeaderState(context, services.groupCommit(), log, shard, services.retentionGuard());
     retentionEnforcer = new RetentionEnforcer(context, leaderState, services.retentionGuard());
   }
 

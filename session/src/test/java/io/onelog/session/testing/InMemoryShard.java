@@ -1,6 +1,7 @@
 package io.onelog.session.testing;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
@@ -125,7 +126,9 @@ public final class InMemoryShard {
     replicas.get(leaderId).resignLeadership();
     entries.subList(entryCount, entries.size()).clear();
     commitIndex = 0;
-    replicas.values().forEach(replica -> replica.restoreSnapshot(null));
+    if (shardId.streamId() == StreamInfo.SESSION_STREAM_ID) {
+      replicas.values().forEach(replica -> replica.restoreSnapshot(null));
+    }
     commitIndex = entryCount;
   }
 

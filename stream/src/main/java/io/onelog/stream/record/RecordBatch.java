@@ -66,6 +66,16 @@ public final class RecordBatch {
     return this;
   }
 
+  /** Returns a batch without records, which moves a consumer past {@code offsetCount} offsets. */
+  public static ByteBuffer encodeEmptyBatch(long baseOffset, int offsetCount, int leaderEpoch) {
+    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES);
+    RecordBatch batch = new RecordBatch().writeHeader(bytes, 0, HEADER_BYTES, 0, NO_TIMESTAMP);
+    batch.setLastOffsetDelta(offsetCount - 1);
+    batch.assignPosition(baseOffset, leaderEpoch);
+    batch.seal(NO_TIMESTAMP);
+    return bytes;
+  }
+
   /**
    * Fills in the header of an uncompressed batch with no producer, whose records already follow it
    * up to the absolute index {@code end}, and views that batch.

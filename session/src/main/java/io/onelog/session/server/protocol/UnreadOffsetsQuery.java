@@ -28,6 +28,8 @@ public record UnreadOffsetsQuery(
    * @param nextStreamId the answer says nothing about streams from this id on
    * @param pendingStreamIds the streams that the shard may be about to read
    * @param offsets the lowest unread offset of each stream shard that has a reader
+   * @param endOffsets for each stream shard of the query, the greatest position that the shard has
+   *     or may start at, or the offset after its last reference if that is greater
    * @param readers the slowest readers of the stream shards that have some below their candidate
    *     offsets
    */
@@ -39,6 +41,7 @@ public record UnreadOffsetsQuery(
       int nextStreamId,
       List<Integer> pendingStreamIds,
       Map<ShardId, Long> offsets,
+      Map<ShardId, Long> endOffsets,
       Map<ShardId, List<RetentionGuard.Reader>> readers)
       implements Message {
     /** The most readers that are named per stream shard. */

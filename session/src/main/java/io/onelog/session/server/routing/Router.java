@@ -177,6 +177,13 @@ public final class Router {
     }
   }
 
+  /**
+   * Returns the offset at which routing starts if {@code source} is unavailable, or a negative one.
+   */
+  public long getAnnouncedOffset(ShardId source) {
+    return announcedOffsets.getLatestOffset(source);
+  }
+
   /** Repeats the polls that have timed out, and the read intents. */
   public void onTick() {
     readIntents.onTick();

@@ -30,6 +30,14 @@ final class ForwardingRetentionGuard implements RetentionGuard {
   }
 
   @Override
+  public void findReferencedEndOffset(ShardId shardId, LongConsumer callback) {
+    mainLoop.execute(
+        () ->
+            mainGuard.findReferencedEndOffset(
+                shardId, offset -> loop.execute(() -> callback.accept(offset))));
+  }
+
+  @Override
   public List<Reader> listReaders(ShardId shardId) {
     return readersBySource.getOrDefault(shardId, List.of());
   }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
@@ -44,7 +45,7 @@ public final class UnreadRecordGuard implements RetentionGuard {
 
   private static final int TICKS_PER_RETRY = 3;
 
-  private record Candidate(long offset, LongConsumer callback) {}
+  private record Candidate(long offset, Consumer<Round> callback) {}
 
   private record Round(
       long queryId,
@@ -112,7 +113,29 @@ public final class UnreadRecordGuard implements RetentionGuard {
 
   @Override
   public void limitLogStart(ShardId shardId, long candidateOffset, LongConsumer callback) {
-    waitingCandidates.put(shardId, new Candidate(candidateOffset, callback));
+    waitingCandidates.put(
+        shardId,
+        new Candidate(
+            candidateOffset,
+            finished -> callback.accept(limitCandidate(finished, shardId, candidateOffset))));
+  }
+
+  /**
+   * Answers only if the leader of every session shard does, since older state is no upper bound.
+   */
+  @Override
+  public void findReferencedEndOffset(ShardId shardId, LongConsumer callback) {
+    Consumer<Round> onFinished =
+        finished -> {
+          if (finished.unansweredShards().isEmpty()) {
+            callback.accept(
+                finished.replies().stream()
+                    .filter(UnreadOffsetsQuery.Reply::isConfirmed)
+                    .mapToLong(reply -> reply.endOffsets().getOrDefault(shardId, 0L))
+                    .reduce(0, Math::max));
+          }
+        };
+    waitingCandidates.put(shardId, new Candidate(0, onFinished));
   }
 
   @Override
@@ -258,24 +281,23 @@ public final class UnreadRecordGuard implements RetentionGuard {
     round = null;
     publishSubscribers();
     readersBySource.clear();
-    finished
-        .candidates()
-        .forEach(
-            (source, candidate) -> {
-              long unreadOffset = findUnreadOffset(finished, source);
-              if (unreadOffset < candidate.offset()) {
-                limitedDeletions.increment();
-                readersBySource.put(
-                    source,
-                    finished.replies().stream()
-                        .flatMap(reply -> reply.readers().getOrDefault(source, List.of()).stream())
-                        .distinct()
-                        .sorted(Comparator.comparingLong(RetentionGuard.Reader::offset))
-                        .limit(UnreadOffsetsQuery.Reply.MAX_READER_COUNT)
-                        .toList());
-              }
-              candidate.callback().accept(Math.min(unreadOffset, candidate.offset()));
-            });
+    finished.candidates().values().forEach(candidate -> candidate.callback().accept(finished));
+  }
+
+  private long limitCandidate(Round finished, ShardId source, long candidateOffset) {
+    long unreadOffset = findUnreadOffset(finished, source);
+    if (unreadOffset < candidateOffset) {
+      limitedDeletions.increment();
+      readersBySource.put(
+          source,
+          finished.replies().stream()
+              .flatMap(reply -> reply.readers().getOrDefault(source, List.of()).stream())
+              .distinct()
+              .sorted(Comparator.comparingLong(RetentionGuard.Reader::offset))
+              .limit(UnreadOffsetsQuery.Reply.MAX_READER_COUNT)
+              .toList());
+    }
+    return Math.min(unreadOffset, candidateOffset);
   }
 
   private void publishSubscribers() {

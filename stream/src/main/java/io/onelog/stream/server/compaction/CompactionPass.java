@@ -71,6 +71,13 @@ final class CompactionPass {
   private boolean isReadingChunk;
   private Phase phase = Phase.READ_NEW_KEYS;
   private long nextOffset;
+
+  /**
+   * The end of this phase's last read of the log, which may follow its last record after an
+   * accepted loss.
+   */
+  private long batchesEndOffset;
+
   private int oldRecordIndex;
   private int writabilityPollCount;
 
@@ -131,6 +138,10 @@ final class CompactionPass {
         return;
       }
       if (!reader.next()) {
+        if (nextOffset < batchesEndOffset) {
+          nextOffset = batchesEndOffset;
+          continue;
+        }
         readBatches();
         return;
       }
@@ -138,6 +149,10 @@ final class CompactionPass {
         nextOffset = previous.endOffset();
         reader.wrap(ByteBuffer.allocate(0));
         continue;
+      }
+      if (reader.getOffset() >= endOffset) {
+        endPhase();
+        return;
       }
       processedBytes += reader.getBody().getLength();
       nextOffset = reader.getOffset() + 1;
@@ -204,6 +219,7 @@ final class CompactionPass {
   private void startPhase(Phase newPhase) {
     phase = newPhase;
     nextOffset = phase == Phase.READ_NEW_KEYS ? previous.endOffset() : 0;
+    batchesEndOffset = 0;
     oldRecordIndex = 0;
     reader.wrap(ByteBuffer.allocate(0));
     environment.loop().execute(this::processRecords);
@@ -263,6 +279,7 @@ final class CompactionPass {
 
           @Override
           public void onReadCompleted(long readEndOffset) {
+            batchesEndOffset = readEndOffset;
             resumeWith(batches);
           }
 

@@ -10,6 +10,7 @@ import io.onelog.replication.Replica;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.SlicedTask;
 import io.onelog.storage.Entry;
+import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
 import io.onelog.stream.server.compaction.CompactedRecords;
 import io.onelog.stream.server.retained.RetainedQuota;
@@ -245,6 +246,11 @@ final class StreamShard
                 replica,
                 new ChunkAppender(replica, state, leadership.appender(), this::getConfig),
                 config);
+  }
+
+  @Override
+  public ByteBuffer encodeEmptyBatch(long baseOffset, int offsetCount, int leaderEpoch) {
+    return RecordBatch.encodeEmptyBatch(baseOffset, offsetCount, leaderEpoch);
   }
 
   @Override

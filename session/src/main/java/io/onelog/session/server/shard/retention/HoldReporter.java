@@ -95,7 +95,11 @@ public final class HoldReporter {
 
   private UnreadOffsetsQuery.Reply createReply(UnreadOffsetsQuery query, Batch batch) {
     Map<ShardId, List<RetentionGuard.Reader>> readers = new TreeMap<>();
+    Map<ShardId, Long> endOffsets = new TreeMap<>();
     for (ShardId source : query.candidateOffsets().keySet()) {
+      endOffsets.put(
+          source,
+          Math.max(batch.scan().getEndOffset(source), context.router().getAnnouncedOffset(source)));
       List<RetentionGuard.Reader> slowest =
           batch.scan().listHolds(source).stream()
               .map(HoldReporter::describeHold)
@@ -114,6 +118,7 @@ public final class HoldReporter {
         batch.nextStreamId(),
         batch.pendingStreamIds(),
         batch.scan().getUnreadOffsets(),
+        endOffsets,
         readers);
   }
 

@@ -10,6 +10,7 @@ import io.onelog.session.server.state.SessionShardState;
 import io.onelog.session.server.state.ShareGroupMember;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class HoldScan {
   private final Map<ShardId, Long> candidateOffsets;
   private final WorkBudget budget;
   private final Map<ShardId, Long> unreadOffsets = new TreeMap<>();
+  private final Map<ShardId, Long> referenceEndOffsets = new HashMap<>();
   private final Map<ShardId, Queue<Hold>> holdsBySource = new TreeMap<>();
   private String lastFilter = "";
   private @Nullable Iterator<Session> remainingSessions;
@@ -50,6 +52,7 @@ public final class HoldScan {
             (streamId, offsets) -> {
               for (int index = 0; index < offsets.length; index++) {
                 unreadOffsets.put(new ShardId(streamId, index), offsets[index]);
+                referenceEndOffsets.put(new ShardId(streamId, index), offsets[index]);
               }
             });
   }
@@ -78,6 +81,11 @@ public final class HoldScan {
     return unreadOffsets;
   }
 
+  /** Returns the least offset of {@code source} that follows its cursor and all references. */
+  long getEndOffset(ShardId source) {
+    return referenceEndOffsets.getOrDefault(source, 0L);
+  }
+
   Map<ShardId, Long> getCandidateOffsets() {
     return candidateOffsets;
   }
@@ -92,6 +100,7 @@ public final class HoldScan {
     lastFilter = queue.getFilter();
     Session reader = queue.findSlowestReader();
     for (ShardId source : queue.getSources()) {
+      addReference(source, queue.getRecords(source).getLast().offset());
       addHold(
           source,
           new Hold.OfQueue(queue.getRecords(source).getFirst().offset(), lastFilter, reader));
@@ -107,17 +116,23 @@ public final class HoldScan {
       InboxEntry entry = inbox.getEntry(sequence);
       if (entry != null && !entry.received()) {
         offsets.merge(entry.source(), entry.offset(), Math::min);
+        addReference(entry.source(), entry.offset());
       }
     }
     for (ShareGroupMember member : state.getShares().getMembers(session).values()) {
-      member
-          .getLeases()
-          .values()
-          .forEach(lease -> offsets.merge(lease.source(), lease.offset(), Math::min));
+      for (var lease : member.getLeases().values()) {
+        offsets.merge(lease.source(), lease.offset(), Math::min);
+        addReference(lease.source(), lease.offset());
+      }
       entryCount += member.getLeases().size();
     }
     budget.charge(entryCount / ENTRIES_PER_WORK_UNIT);
     offsets.forEach((source, offset) -> addHold(source, new Hold.OfSession(offset, session)));
+  }
+
+  /** A reference may outlast the cursors of its stream, or come from another session shard. */
+  private void addReference(ShardId source, long offset) {
+    referenceEndOffsets.merge(source, offset + 1, Math::max);
   }
 
   private void addHold(ShardId source, Hold hold) {
