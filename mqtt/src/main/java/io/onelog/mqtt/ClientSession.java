@@ -153,6 +153,9 @@ final class ClientSession implements SessionListener {
    * @param deferredDisconnect a DISCONNECT that was read and is still waiting for its turn
    */
   void detach(CloseCause cause, @Nullable ByteBuffer deferredDisconnect) {
+    if (cause == CloseCause.PUBLISH_FENCED) {
+      handle.reopenShards();
+    }
     boolean isAccepted = publisher != null;
     if (isAccepted && deferredDisconnect != null && !cause.isCausedByPacket()) {
       try {

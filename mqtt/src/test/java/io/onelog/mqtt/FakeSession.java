@@ -102,6 +102,11 @@ final class FakeSession implements SessionHandle {
   }
 
   @Override
+  public void reopenShards() {
+    calls.add("reopenShards");
+  }
+
+  @Override
   public void acknowledge(int packetId) {
     calls.add("acknowledge " + packetId);
   }

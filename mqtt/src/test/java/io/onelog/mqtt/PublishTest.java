@@ -153,6 +153,16 @@ class PublishTest {
   }
 
   @Test
+  void shouldReopenShardsBeforeFencedConnectionEnds() {
+    fixture.connectDurably(MQTT_5).publish("a", 1, 1);
+
+    writes.getFirst().complete(PublishOutcome.FENCED);
+
+    assertThat(fixture.getSession().calls)
+        .containsExactly("reopenShards", "disconnect will=true expiry=-1");
+  }
+
+  @Test
   void shouldNotAcknowledgeAnythingAfterFencedWrite() {
     TestClient client = fixture.connectDurably(MQTT_5);
     client.publish("a", 1, 1);

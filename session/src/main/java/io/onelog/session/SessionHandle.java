@@ -45,6 +45,12 @@ public interface SessionHandle {
    */
   void useShard(ShardId shard, Runnable callback);
 
+  /**
+   * Opens the session again in its used shards, for its later connections. It follows a fenced
+   * write, because a shard that has lost entries may no longer know the session.
+   */
+  void reopenShards();
+
   /** Reports a PUBACK. */
   void acknowledge(int packetId);
 

@@ -83,6 +83,24 @@ class AcceptedLossTest {
     assertThat(findReferencedEndOffsets(new ShardId(SessionCluster.COMMANDS, 0))).isEmpty();
   }
 
+  @Test
+  void shouldReopenSessionThatStreamShardHasLost() {
+    Device device = new Device(cluster, "d1").connect(0);
+    device.handle.useShard(new ShardId(SessionCluster.READINGS, 0), () -> {});
+    cluster.settle();
+    cluster.getStreams().getOpenSessions().clear();
+
+    device.handle.reopenShards();
+    device.dropConnection();
+    cluster.settle();
+
+    assertThat(cluster.getStreams().getOpenSessions()).hasSize(1);
+    device.cleanStart = true;
+    device.connect(0);
+    cluster.settle();
+    assertThat(cluster.getStreams().getOpenSessions()).isEmpty();
+  }
+
   private List<Long> findReferencedEndOffsets(ShardId source) {
     List<Long> answers = new ArrayList<>();
     cluster.getRetentionGuard().findReferencedEndOffset(source, answers::add);

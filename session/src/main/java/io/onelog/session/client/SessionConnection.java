@@ -135,6 +135,13 @@ final class SessionConnection implements SessionHandle {
   }
 
   @Override
+  public void reopenShards() {
+    if (listener != null) {
+      channel.sendRequest(new SessionRequest.ReopenShards(connectionId));
+    }
+  }
+
+  @Override
   public void acknowledge(int packetId) {
     endExchange(packetId, Step.PUBACK);
   }

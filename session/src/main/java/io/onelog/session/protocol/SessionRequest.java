@@ -80,6 +80,10 @@ public sealed interface SessionRequest {
   @TypeId(6)
   record UseShard(long connectionId, ShardId shard) implements SessionRequest {}
 
+  /** See {@link io.onelog.session.SessionHandle#reopenShards}. It is not answered. */
+  @TypeId(50)
+  record ReopenShards(long connectionId) implements SessionRequest {}
+
   /** Reports a PUBREC. Answered by {@link SessionEvent.Release}. */
   @TypeId(7)
   record MarkReceived(long connectionId, long sequence) implements SessionRequest {}

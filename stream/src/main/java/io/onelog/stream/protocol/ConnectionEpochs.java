@@ -35,4 +35,9 @@ public final class ConnectionEpochs {
   public static int getSessionShardIndex(long epoch) {
     return (int) (epoch & ((1 << SHARD_INDEX_BITS) - 1));
   }
+
+  /** Returns the fence that excludes {@code connectionEpoch} and no later connection. */
+  public static long getExcludingFence(long connectionEpoch) {
+    return connectionEpoch + 1;
+  }
 }

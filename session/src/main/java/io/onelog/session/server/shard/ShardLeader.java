@@ -393,6 +393,7 @@ public final class ShardLeader {
           subscribes.handleUnsubscribe(attachment, unsubscribe);
       case SessionRequest.AwaitPredecessors _ -> connects.resumeAfterPredecessors(attachment);
       case SessionRequest.AllowTakeover _ -> attachment.isPreparingTakeover = false;
+      case SessionRequest.ReopenShards _ -> usedShards.reopenShards(attachment.session);
       case SessionRequest.UseShard use -> handleUseShard(attachment, use.shard());
       default -> throw new IllegalArgumentException("request=" + request + " needs no attachment");
     }

@@ -37,11 +37,6 @@ final class ClientFences {
   private Long2LongHashMap olderFencesByClientKey = new Long2LongHashMap(NO_FENCE);
   private Long2LongHashMap newerFencesByClientKey = new Long2LongHashMap(NO_FENCE);
 
-  /** Returns the fence that excludes {@code connectionEpoch} and no later connection. */
-  static long getExcludingFence(long connectionEpoch) {
-    return connectionEpoch + 1;
-  }
-
   Verdict checkPublish(long clientKey, long connectionEpoch, long ownershipEpoch) {
     int row = floorsBySessionShard.findRow(ConnectionEpochs.getSessionShardIndex(connectionEpoch));
     if (row == LongRowTable.NO_ROW) {
@@ -50,7 +45,7 @@ final class ClientFences {
     long floorEpoch = floorsBySessionShard.getValue(row, FLOOR);
     long minEpoch =
         Math.max(olderFencesByClientKey.get(clientKey), newerFencesByClientKey.get(clientKey));
-    if (minEpoch > getExcludingFence(connectionEpoch)) {
+    if (minEpoch > ConnectionEpochs.getExcludingFence(connectionEpoch)) {
       return Verdict.SUPERSEDED;
     }
     if (minEpoch > connectionEpoch || ownershipEpoch < floorEpoch) {

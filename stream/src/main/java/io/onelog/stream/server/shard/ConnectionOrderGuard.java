@@ -3,6 +3,7 @@ package io.onelog.stream.server.shard;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.protocol.ConnectionEpochs;
 import io.onelog.stream.protocol.WriteOperation;
 import io.onelog.stream.server.shard.ClientFences.Verdict;
 import java.time.Duration;
@@ -88,7 +89,7 @@ final class ConnectionOrderGuard {
       raiseFence(clientKey, epoch, epoch, log);
     } else if (verdict == Verdict.OWNERSHIP_EXPIRED) {
       // The next publish may have a later ownership epoch, and would leave a hole.
-      raiseFence(clientKey, ClientFences.getExcludingFence(epoch), epoch, log);
+      raiseFence(clientKey, ConnectionEpochs.getExcludingFence(epoch), epoch, log);
     }
     return verdict;
   }
@@ -104,7 +105,7 @@ final class ConnectionOrderGuard {
   /** Logs a fence that refuses the later publishes of the connection of {@code publish}. */
   void excludeConnection(WriteOperation publish, long floorEpoch, WireWriter log) {
     if (publish.getClientKey() != Publication.NO_CLIENT) {
-      long minEpoch = ClientFences.getExcludingFence(publish.getConnectionEpoch());
+      long minEpoch = ConnectionEpochs.getExcludingFence(publish.getConnectionEpoch());
       raiseFence(publish.getClientKey(), minEpoch, floorEpoch, log);
     }
   }

@@ -3,6 +3,7 @@ package io.onelog.stream.server.shard;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.stream.protocol.ChannelHeader;
+import io.onelog.stream.protocol.ConnectionEpochs;
 import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.protocol.ShardBatch;
 import io.onelog.stream.protocol.WriteFrameBatcher.Frame;
@@ -296,7 +297,7 @@ final class ShardBatchHandler {
         .getMutator()
         .raiseSessionEpoch(
             operation.getSessionId(),
-            ClientFences.getExcludingFence(operation.getConnectionEpoch()),
+            ConnectionEpochs.getExcludingFence(operation.getConnectionEpoch()),
             entry.changes());
     newlyRefused.addLong(sequence);
     return false;

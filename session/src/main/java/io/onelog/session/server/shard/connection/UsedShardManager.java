@@ -8,6 +8,7 @@ import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.stream.client.FenceClient;
+import io.onelog.stream.protocol.ConnectionEpochs;
 import java.util.List;
 
 /**
@@ -38,6 +39,14 @@ public final class UsedShardManager {
         () ->
             fences.openSession(
                 shard, session.getSessionId(), epoch, () -> markShardOpen(attachment, shard)));
+  }
+
+  /** The current connection stays fenced, so that none of its writes follows a refused one. */
+  public void reopenShards(Session session) {
+    long fence = ConnectionEpochs.getExcludingFence(session.getConnectionEpoch());
+    for (ShardId shard : session.getOpenShards()) {
+      fences.openSession(shard, session.getSessionId(), fence, () -> {});
+    }
   }
 
   /** Finishes the work that an earlier leader left. */
