@@ -7,4 +7,4 @@ counted and each pre-vote began another. `ElectionBackoff` grows only with terms
 
 **Fix.** `VoterDirectories.syncPath` uses an `AsynchronousFileChannel`, whose `force` blocks but ignores interrupts.
 
-**Test.** `DirectorySyncerTest`.
+**Test.** `DirectorySyncerTest`. The tester's script then got a controller, in a run of 84 s.

@@ -11,3 +11,4 @@ in all its shards, with a fence that excludes that connection. The device is dis
 leave packet ids unreleased in a shard that had lost nothing.
 
 **Tests.** `AcceptedLossTest.shouldReopenSessionThatStreamShardHasLost` and `PublishTest.shouldReopenShardsBeforeFencedConnectionEnds`.
+On real processes, all 40 devices then published.

@@ -61,6 +61,7 @@ class LostOffsetsTest {
     for (int index = 0; index < newRecordCount; index++) {
       produceRecord("new");
     }
+    commitOffset(100 + newRecordCount);
 
     StreamConfig config = cluster.getReadings().config();
     CleanupConfig cleanup = new CleanupConfig(CleanupConfig.Policy.COMPACT, 1000, 0, 1000, 0.5);
