@@ -52,7 +52,11 @@ public final class ConfigHandler {
     if (resource.resourceType() == TOPIC_RESOURCE) {
       StreamInfo stream = cluster.findStream(resource.resourceName());
       if (stream == null) {
-        outcome = AdminResult.createUnknownTopic();
+        outcome =
+            cluster.mayLackStream()
+                ? new AdminResult(
+                    Errors.LEADER_NOT_AVAILABLE, "the metadata of this node may be stale")
+                : AdminResult.createUnknownTopic();
       } else {
         result.setConfigs(describeSettings(stream, resource.configurationKeys()));
       }

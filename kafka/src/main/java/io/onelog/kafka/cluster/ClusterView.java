@@ -1,6 +1,7 @@
 package io.onelog.kafka.cluster;
 
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.Command;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeInfo;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -119,6 +121,23 @@ public final class ClusterView extends TopicDirectory {
     return !client.isControllerReachable()
         && (!isRegistered()
             || loop.getMonotonicNanos() - lastContactNanos.get() >= isolationTimeoutNanos);
+  }
+
+  /**
+   * Passes to {@code callback} whether the local images include every change that was committed
+   * before this call. An isolated node passes false at once.
+   */
+  public void synchronizeMetadata(Consumer<Boolean> callback) {
+    if (isIsolated()) {
+      callback.accept(false);
+    } else {
+      client.submit(new Command.Barrier(), result -> callback.accept(result.isOk()));
+    }
+  }
+
+  /** Returns whether another node may have confirmed a new stream that the local image lacks. */
+  public boolean mayLackStream() {
+    return isIsolated() || !client.isUpToDate();
   }
 
   /** Returns the live storage nodes, or all of them while this node cannot tell which are live. */

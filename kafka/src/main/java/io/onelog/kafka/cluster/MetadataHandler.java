@@ -159,7 +159,7 @@ public final class MetadataHandler {
     return new MetadataResponseTopic()
         .setName(needsName ? "" : topic.name())
         .setTopicId(topic.topicId())
-        .setErrorCode((cluster.isIsolated() ? Errors.LEADER_NOT_AVAILABLE : unknown).code());
+        .setErrorCode((cluster.mayLackStream() ? Errors.LEADER_NOT_AVAILABLE : unknown).code());
   }
 
   /**

@@ -170,14 +170,20 @@ final class ConsumerGroupHandler {
   }
 
   private void handleDescribe(KafkaRequest request, ConsumerGroupDescribeRequestData body) {
-    request.respond(
-        new ConsumerGroupDescribeResponseData()
-            .setGroups(body.groupIds().stream().distinct().map(this::describeGroup).toList()));
+    cluster.synchronizeMetadata(
+        isCurrent ->
+            request.respond(
+                new ConsumerGroupDescribeResponseData()
+                    .setGroups(
+                        body.groupIds().stream()
+                            .distinct()
+                            .map(groupId -> describeGroup(groupId, isCurrent))
+                            .toList())));
   }
 
-  private DescribedGroup describeGroup(String groupId) {
+  private DescribedGroup describeGroup(String groupId, boolean isCurrent) {
     DescribedGroup result = new DescribedGroup().setGroupId(groupId);
-    Errors error = coordinator.checkReadable(groupId);
+    Errors error = coordinator.checkCoordinator(groupId, isCurrent);
     if (error != Errors.NONE) {
       return result.setErrorCode(errors.recordError(error));
     }

@@ -63,14 +63,20 @@ final class GroupAdminHandler {
   }
 
   private void handleDescribeGroups(KafkaRequest request, DescribeGroupsRequestData body) {
-    request.respond(
-        new DescribeGroupsResponseData()
-            .setGroups(body.groups().stream().distinct().map(this::describeGroup).toList()));
+    cluster.synchronizeMetadata(
+        isCurrent ->
+            request.respond(
+                new DescribeGroupsResponseData()
+                    .setGroups(
+                        body.groups().stream()
+                            .distinct()
+                            .map(groupId -> describeGroup(groupId, isCurrent))
+                            .toList())));
   }
 
-  private DescribedGroup describeGroup(String groupId) {
+  private DescribedGroup describeGroup(String groupId, boolean isCurrent) {
     DescribedGroup result = new DescribedGroup().setGroupId(groupId);
-    Errors error = coordinator.checkReadable(groupId);
+    Errors error = coordinator.checkCoordinator(groupId, isCurrent);
     if (error != Errors.NONE) {
       return result.setErrorCode(errors.recordError(error));
     }
@@ -98,8 +104,12 @@ final class GroupAdminHandler {
   }
 
   private void handleListGroups(KafkaRequest request, ListGroupsRequestData body) {
+    cluster.synchronizeMetadata(isCurrent -> listGroups(request, body, isCurrent));
+  }
+
+  private void listGroups(KafkaRequest request, ListGroupsRequestData body, boolean isCurrent) {
     ListGroupsResponseData response = new ListGroupsResponseData();
-    if (!cluster.isRegistered()) {
+    if (!isCurrent) {
       request.respond(response.setErrorCode(errors.recordError(Errors.COORDINATOR_NOT_AVAILABLE)));
       return;
     }
@@ -130,6 +140,10 @@ final class GroupAdminHandler {
   }
 
   private void handleDeleteGroups(KafkaRequest request, DeleteGroupsRequestData body) {
+    confirmAbsentGroups(body.groupsNames(), isCurrent -> deleteGroups(request, body, isCurrent));
+  }
+
+  private void deleteGroups(KafkaRequest request, DeleteGroupsRequestData body, boolean isCurrent) {
     // A client may wait exactly a session timeout for the last member to expire.
     coordinator.checkTimeouts();
     DeleteGroupsResponseData response = new DeleteGroupsResponseData();
@@ -137,7 +151,7 @@ final class GroupAdminHandler {
     for (String groupId : new LinkedHashSet<>(body.groupsNames())) {
       DeletableGroupResult result = new DeletableGroupResult().setGroupId(groupId);
       response.results().add(result);
-      Errors error = checkExistingGroup(groupId);
+      Errors error = checkExistingGroup(groupId, isCurrent);
       if (error == Errors.NONE && coordinator.loadGroup(groupId).getState() != GroupState.EMPTY) {
         error = Errors.NON_EMPTY_GROUP;
       }
@@ -150,8 +164,14 @@ final class GroupAdminHandler {
   }
 
   private void handleDeleteOffsets(KafkaRequest request, OffsetDeleteRequestData body) {
+    confirmAbsentGroups(
+        List.of(body.groupId()), isCurrent -> deleteOffsets(request, body, isCurrent));
+  }
+
+  private void deleteOffsets(
+      KafkaRequest request, OffsetDeleteRequestData body, boolean isCurrent) {
     OffsetDeleteResponseData response = new OffsetDeleteResponseData();
-    Errors groupError = checkExistingGroup(body.groupId());
+    Errors groupError = checkExistingGroup(body.groupId(), isCurrent);
     Set<String> subscribedTopics =
         groupError == Errors.NONE
             ? coordinator.loadGroup(body.groupId()).listSubscribedTopics()
@@ -195,8 +215,17 @@ final class GroupAdminHandler {
     completion.seal();
   }
 
-  private Errors checkExistingGroup(String groupId) {
-    Errors error = coordinator.checkWritable(groupId);
+  /** Known groups need no barrier, because the controller validates the command that follows. */
+  private void confirmAbsentGroups(List<String> groupIds, Consumer<Boolean> callback) {
+    if (groupIds.stream().allMatch(coordinator::hasGroup)) {
+      callback.accept(true);
+    } else {
+      cluster.synchronizeMetadata(callback);
+    }
+  }
+
+  private Errors checkExistingGroup(String groupId, boolean isCurrent) {
+    Errors error = coordinator.checkCoordinator(groupId, isCurrent && !coordinator.isIsolated());
     return error == Errors.NONE && !coordinator.hasGroup(groupId)
         ? Errors.GROUP_ID_NOT_FOUND
         : error;

@@ -148,8 +148,13 @@ public final class GroupCoordinator {
   }
 
   /** Checks that this node may answer a request that changes nothing. */
-  Errors checkReadable(String groupId) {
-    if (!cluster.isRegistered()) {
+  private Errors checkReadable(String groupId) {
+    return checkCoordinator(groupId, cluster.isRegistered());
+  }
+
+  /** Checks that this node coordinates the group, and refuses unless {@code isMetadataCurrent}. */
+  Errors checkCoordinator(String groupId, boolean isMetadataCurrent) {
+    if (!isMetadataCurrent) {
       recordRefusal(groupId);
       return Errors.COORDINATOR_NOT_AVAILABLE;
     }

@@ -78,7 +78,11 @@ final class OffsetCommitHandler {
         ShardId shardId = cluster.findShardId(topic.name(), partition.partitionIndex());
         String metadata = requireNonNullElse(partition.committedMetadata(), "");
         if (shardId == null) {
-          result.setErrorCode(errors.recordError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
+          result.setErrorCode(
+              errors.recordError(
+                  cluster.mayLackStream()
+                      ? Errors.COORDINATOR_LOAD_IN_PROGRESS
+                      : Errors.UNKNOWN_TOPIC_OR_PARTITION));
         } else if (metadata.length() > config.maxOffsetMetadataLength()) {
           result.setErrorCode(errors.recordError(Errors.OFFSET_METADATA_TOO_LARGE));
         } else {

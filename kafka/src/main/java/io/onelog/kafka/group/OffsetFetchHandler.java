@@ -7,7 +7,6 @@ import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
-import io.onelog.metadata.Command;
 import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.StreamInfo;
@@ -56,13 +55,7 @@ final class OffsetFetchHandler {
   }
 
   private void handleFetch(KafkaRequest request, OffsetFetchRequestData body) {
-    if (cluster.isIsolated()) {
-      respond(request, body, false);
-    } else {
-      cluster
-          .getClient()
-          .submit(new Command.Barrier(), result -> respond(request, body, result.isOk()));
-    }
+    cluster.synchronizeMetadata(isCurrent -> respond(request, body, isCurrent));
   }
 
   private void respond(KafkaRequest request, OffsetFetchRequestData body, boolean isCurrent) {

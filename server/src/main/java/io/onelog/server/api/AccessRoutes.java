@@ -51,7 +51,7 @@ final class AccessRoutes {
   }
 
   private UserDocument.Listing listUsers() {
-    AccessControl access = mainLoop.getMetadata().getAccessControl();
+    AccessControl access = context.fetchCurrentMetadata().getAccessControl();
     return new UserDocument.Listing(
         access.version(), access.users().values().stream().map(UserDocument::of).toList());
   }
@@ -128,7 +128,7 @@ final class AccessRoutes {
   }
 
   private RuleDocument.Listing listRules() {
-    AccessControl access = mainLoop.getMetadata().getAccessControl();
+    AccessControl access = context.fetchCurrentMetadata().getAccessControl();
     return new RuleDocument.Listing(
         access.version(), access.rules().stream().map(RuleDocument::of).toList());
   }
@@ -168,7 +168,7 @@ final class AccessRoutes {
 
   private RuleDocument.Verdict checkRules(ApiRequest request) {
     RuleDocument.Query query = request.readBody(RuleDocument.Query.class);
-    ClusterMetadata metadata = mainLoop.getMetadata();
+    ClusterMetadata metadata = context.fetchCurrentMetadata();
     MutableMetadataView view = new MutableMetadataView();
     view.publish(metadata);
     Subject subject = Subject.parse(query.subject());

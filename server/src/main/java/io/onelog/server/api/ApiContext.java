@@ -1,10 +1,15 @@
 package io.onelog.server.api;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
 import io.onelog.server.Node;
 import io.onelog.server.config.NodeConfig;
+import io.onelog.server.http.ApiException;
 import io.onelog.server.http.Logins;
 import io.onelog.server.http.MainLoop;
+import io.onelog.server.http.Routes;
+import java.time.Duration;
 
 /**
  * What route handlers work with.
@@ -18,6 +23,50 @@ public record ApiContext(
     ClusterQueries queries,
     PrometheusMeterRegistry metrics,
     Logins logins) {
+  /** Longer than an election of the controller's leader. */
+  private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Returns an image that includes every change committed before this call, or throws. */
+  ClusterMetadata fetchCurrentMetadata() {
+    if (!synchronizeMetadata()) {
+      throw new ApiException(
+          ApiException.Code.UNAVAILABLE,
+          "node %d cannot reach the controller, so its metadata may be stale"
+              .formatted(config.nodeId()));
+    }
+    return mainLoop.getMetadata();
+  }
+
+  /** Returns whether the controller has committed a barrier within {@link #BARRIER_TIMEOUT}. */
+  boolean synchronizeMetadata() {
+    return mainLoop.<Boolean>awaitResult(
+        callback ->
+            node.getMetadataService()
+                .getClient()
+                .submit(new Command.Barrier(), result -> callback.accept(result.isOk())),
+        BARRIER_TIMEOUT,
+        false);
+  }
+
+  /**
+   * Returns a handler that repeats {@code handler} on current metadata if it throws {@code
+   * NOT_FOUND}, which must precede its side effects. A request for a known resource therefore needs
+   * no controller.
+   */
+  Routes.Handler confirmAbsence(Routes.Handler handler) {
+    return request -> {
+      try {
+        return handler.handleRequest(request);
+      } catch (ApiException e) {
+        if (e.getCode() != ApiException.Code.NOT_FOUND) {
+          throw e;
+        }
+      }
+      fetchCurrentMetadata();
+      return handler.handleRequest(request);
+    };
+  }
+
   boolean isControllerReachable() {
     return mainLoop.runTask(node.getMetadataService().getClient()::isControllerReachable);
   }

@@ -67,7 +67,11 @@ public final class PublishRoutes {
   }
 
   void addRoutes(Routes routes) {
-    routes.addUnloggedRoute("POST", "/v1/messages", Permission.AUTHENTICATED, this::publishMessage);
+    routes.addUnloggedRoute(
+        "POST",
+        "/v1/messages",
+        Permission.AUTHENTICATED,
+        context.confirmAbsence(this::publishMessage));
   }
 
   private Receipt publishMessage(ApiRequest request) {

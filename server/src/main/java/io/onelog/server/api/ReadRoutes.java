@@ -79,7 +79,10 @@ public final class ReadRoutes {
 
   void addRoutes(Routes routes) {
     routes.addUnloggedRoute(
-        "POST", "/v1/streams/{name}/read", Permission.AUTHENTICATED, this::readPage);
+        "POST",
+        "/v1/streams/{name}/read",
+        Permission.AUTHENTICATED,
+        context.confirmAbsence(this::readPage));
   }
 
   private Page readPage(ApiRequest request) {

@@ -26,13 +26,18 @@ final class StreamRoutes {
 
   void addRoutes(Routes routes) {
     routes.addRoute("GET", "/v1/streams", DESCRIBE_CLUSTER, _ -> listStreams());
-    routes.addRoute("GET", "/v1/streams/{name}", DESCRIBE_CLUSTER, this::describeStream);
+    routes.addRoute(
+        "GET",
+        "/v1/streams/{name}",
+        DESCRIBE_CLUSTER,
+        context.confirmAbsence(this::describeStream));
     routes.addRoute("POST", "/v1/streams/{name}", AUTHENTICATED, this::createStream);
     routes.addRoute("PUT", "/v1/streams/{name}/settings", AUTHENTICATED, this::alterStream);
     routes.addRoute("DELETE", "/v1/streams/{name}", AUTHENTICATED, this::deleteStream);
   }
 
   private StreamView.Listing listStreams() {
+    context.fetchCurrentMetadata();
     ClusterSnapshot snapshot = context.queries().takeSnapshot();
     StreamNames.requireSessionStream(snapshot.getMetadata());
     return new StreamView.Listing(

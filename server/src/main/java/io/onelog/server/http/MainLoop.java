@@ -60,6 +60,15 @@ public final class MainLoop {
     }
   }
 
+  /** As {@link #awaitResult(Consumer)}, but returns {@code timeoutResult} after {@code maxWait}. */
+  public <T> T awaitResult(Consumer<Consumer<T>> operation, Duration maxWait, T timeoutResult) {
+    return awaitResult(
+        callback -> {
+          loop.schedule(maxWait, () -> callback.accept(timeoutResult));
+          operation.accept(callback);
+        });
+  }
+
   public ClusterClock getClock() {
     return loop.getClock();
   }
