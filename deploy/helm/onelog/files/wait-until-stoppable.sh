@@ -18,7 +18,7 @@ unserved_polls=0
 uninstalled_polls=0
 while ((unserved_polls < MAX_UNSERVED_POLLS && uninstalled_polls < MAX_UNINSTALLED_POLLS)); do
   # The node's certificate does not name the loopback address.
-  case $(curl --silent --insecure --max-time 2 "$node_url/health/stoppable" || true) in
+  case $(curl --silent --insecure --max-time 15 "$node_url/health/stoppable" || true) in
     stoppable) exit 0 ;;
     "not stoppable") unserved_polls=0 ;;
     *) unserved_polls=$((unserved_polls + 1)) ;;

@@ -11,6 +11,7 @@ import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.identity.DiskIdentity;
 import io.onelog.metadata.identity.IdentityManager;
 import io.onelog.metadata.service.MetadataService;
+import io.onelog.server.admin.LogProbe;
 import io.onelog.server.admin.RetentionMonitor;
 import io.onelog.server.admin.ShardLoopAccess;
 import io.onelog.server.admin.StorageAccess;
@@ -107,7 +108,8 @@ final class StorageRole {
                         new ShardLoopAccess(
                             shards.getLoop(), shards.replication(), shards.streams()))
                 .toList(),
-            messenger::getShardLoopIndex);
+            messenger::getShardLoopIndex,
+            new LogProbe(mainLoop, store));
     retentionMonitor =
         new RetentionMonitor(
             environment, metadata.getClient(), access, modules.storage().minFreeBytes());

@@ -135,6 +135,11 @@ public final class IdentityManager {
     return writer.getDurableIdentity();
   }
 
+  /** Returns whether the disk has blocked the identity file's write for a command timeout. */
+  public boolean isWriteOverdue() {
+    return writer.isWriteOverdue(config.commandTimeout());
+  }
+
   /** Returns the disk id, or 0 while the directory is new, a known older copy, or diverged. */
   public long getUnrefutedDiskId() {
     return isDiverged()

@@ -8,6 +8,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +105,11 @@ final class IdentityWriter {
   /** Returns whether the node has run for a whole vouching window since its durable generation. */
   boolean isStalled() {
     return isStarted && lastDurableNanos < getWindowStartNanos();
+  }
+
+  /** Returns whether no periodic write has completed within {@code timeout}. */
+  boolean isWriteOverdue(Duration timeout) {
+    return isStarted && loop.getMonotonicNanos() - lastDurableNanos > timeout.toNanos();
   }
 
   private long getWindowStartNanos() {

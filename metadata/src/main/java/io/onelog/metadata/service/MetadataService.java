@@ -153,9 +153,14 @@ public final class MetadataService {
     return controller == null ? 0 : controller.getAppliedVersion();
   }
 
-  /** Returns whether this node has a voter that is behind the controller's leader. */
+  /**
+   * Returns whether this node has a voter that is behind the controller's leader, or whose disk
+   * hangs.
+   */
   public boolean isVoterLagging() {
-    return lagMonitor != null && isVoter() && lagMonitor.isLagging();
+    return lagMonitor != null
+        && isVoter()
+        && (lagMonitor.isLagging() || getIdentityManager().isWriteOverdue());
   }
 
   /**

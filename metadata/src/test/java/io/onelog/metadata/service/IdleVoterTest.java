@@ -1,6 +1,5 @@
 package io.onelog.metadata.service;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -17,7 +16,6 @@ class IdleVoterTest extends ClusterTestBase {
     getDisk(followerId).setLatency(Duration.ofHours(1), Duration.ofHours(1));
     simulator.runFor(Duration.ofSeconds(30));
 
-    boolean isLagging = cluster.getNode(followerId).service().isVoterLagging();
-    expectFailure("idle-hung-disk-passes-stop-check", () -> assertThat(isLagging).isTrue());
+    assertThat(cluster.getNode(followerId).service().isVoterLagging()).isTrue();
   }
 }

@@ -129,6 +129,11 @@ public final class ReplicationService implements ReadableReplicas {
     commitDispatcher.addListener(listener);
   }
 
+  /** See {@link ReplicationContext#hasStalledRead}. */
+  public boolean hasStalledRead() {
+    return context.hasStalledRead();
+  }
+
   /** Returns the readers that hold back retention in the shards that this loop leads. */
   public List<RetentionHold> getRetentionHolds() {
     return replicas.getReplicas().stream()

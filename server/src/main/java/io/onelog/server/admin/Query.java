@@ -20,10 +20,13 @@ public sealed interface Query {
 
   /**
    * Answered with {@link QueryResult.Groups} by a storage node. A null {@code groupId} asks for a
-   * page of the groups whose ids exceed {@code afterGroupId}.
+   * page of the groups whose ids exceed {@code afterGroupId}. Unless {@code allowsStaleGroups}, a
+   * controller barrier precedes the answer.
    */
   @TypeId(2)
-  record ListGroups(@Nullable String groupId, @Nullable String afterGroupId) implements Query {}
+  record ListGroups(
+      @Nullable String groupId, @Nullable String afterGroupId, boolean allowsStaleGroups)
+      implements Query {}
 
   /**
    * Answered with {@link QueryResult.SessionResult} by the leader of the client's session shard.
@@ -52,6 +55,10 @@ public sealed interface Query {
   /** Answered with {@link QueryResult.Appended} by the shard's leader. */
   @TypeId(5)
   record AppendBatch(ShardId shardId, byte[] batch, long sentAtMillis) implements Query {}
+
+  /** Answered with {@link QueryResult.Completed} by a storage node, after a sync of its log. */
+  @TypeId(6)
+  record ProbeLog() implements Query {}
 
   /** Answered with {@link QueryResult.Completed} by the leader of all {@code targets}. */
   @TypeId(40)

@@ -31,6 +31,7 @@ public sealed interface QueryResult {
   record NodeReport(
       boolean isControllerReachable,
       boolean isVoterLagging,
+      boolean hasStalledRead,
       long voterVersion,
       DiskStatus disks,
       ClockReport clock,

@@ -6,6 +6,7 @@ import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.Command;
 import io.onelog.metadata.ControllerSizes;
 import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.GroupInfo;
@@ -39,6 +40,8 @@ public final class QueryServer {
   private static final int MAX_WAITING_REPORTS = 4096;
 
   private static final RecordCodec<QueryResult> CODEC = RecordCodec.of(QueryResult.class);
+  private static final QueryResult NO_CONTROLLER =
+      new QueryResult.Unavailable("the controller did not answer");
   private static final QueryResult NOT_LEADER =
       new QueryResult.Unavailable("the shard's leader is changing");
 
@@ -105,10 +108,17 @@ public final class QueryServer {
       StorageAccess storage, Query query, Consumer<QueryResult> callback) {
     Consumer<QueryResult> loopCallback = result -> loop.execute(() -> callback.accept(result));
     switch (query) {
-      case Query.ListGroups list -> callback.accept(listGroups(list));
+      case Query.ListGroups list when list.allowsStaleGroups() -> callback.accept(listGroups(list));
+      case Query.ListGroups list ->
+          metadata
+              .getClient()
+              .submit(
+                  new Command.Barrier(),
+                  result -> callback.accept(result.isOk() ? listGroups(list) : NO_CONTROLLER));
       case Query.ApplySessionAction action ->
           storage.executeOnOwner(
               action.shardId(), owner -> applySessionAction(owner, action, loopCallback));
+      case Query.ProbeLog _ -> storage.logProbe().probeLog(callback);
       case Query.RemoveRetained remove -> RetainedRemoval.removeMessages(storage, remove, callback);
       case Query.AppendBatch append
           when append.sentAtMillis()
@@ -148,20 +158,28 @@ public final class QueryServer {
 
   private void sampleStorage(LoadSample load) {
     if (storage == null) {
-      sendReport(List.of(), RetentionReport.EMPTY, load);
+      sendReport(List.of(), RetentionReport.EMPTY, load, false);
     } else {
       storage.takeSample(
           sample ->
-              sendReport(sample.replicas(), requireNonNull(retention).createReport(sample), load));
+              sendReport(
+                  sample.replicas(),
+                  requireNonNull(retention).createReport(sample),
+                  load,
+                  sample.hasStalledRead()));
     }
   }
 
   private void sendReport(
-      List<QueryResult.ReplicaReport> replicas, RetentionReport retentionReport, LoadSample load) {
+      List<QueryResult.ReplicaReport> replicas,
+      RetentionReport retentionReport,
+      LoadSample load,
+      boolean hasStalledRead) {
     QueryResult report =
         new QueryResult.NodeReport(
             metadata.getClient().isControllerReachable(),
             metadata.isVoterLagging(),
+            hasStalledRead,
             metadata.getVoterVersion(),
             metadata.getClient().getDiskStatus(),
             clock.getReport(),

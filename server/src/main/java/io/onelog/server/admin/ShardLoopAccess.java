@@ -21,7 +21,8 @@ public record ShardLoopAccess(EventLoop loop, ReplicationService replicas, Batch
     return new StorageSample(
         replicas.getReplicas().stream().map(ShardLoopAccess::describeReplica).toList(),
         replicas.getRetentionHolds(),
-        replicas.listUnreadDeletions());
+        replicas.listUnreadDeletions(),
+        replicas.hasStalledRead());
   }
 
   private static QueryResult.ReplicaReport describeReplica(Replica replica) {

@@ -9,7 +9,10 @@ import java.util.function.ToIntFunction;
 
 /** Reaches a node's {@code shardLoops} from its {@code mainLoop}. Thread-safe. */
 public record StorageAccess(
-    EventLoop mainLoop, List<ShardLoopAccess> shardLoops, ToIntFunction<ShardId> loopIndexOfShard) {
+    EventLoop mainLoop,
+    List<ShardLoopAccess> shardLoops,
+    ToIntFunction<ShardId> loopIndexOfShard,
+    LogProbe logProbe) {
   ShardLoopAccess getOwner(ShardId shardId) {
     return shardLoops.get(loopIndexOfShard.applyAsInt(shardId));
   }

@@ -12,7 +12,8 @@ import java.util.Map;
 record StorageSample(
     List<QueryResult.ReplicaReport> replicas,
     List<RetentionHold> holds,
-    List<UnreadRecords> deletions) {
+    List<UnreadRecords> deletions,
+    boolean hasStalledRead) {
   /** Combines the {@code samples} of all loops, with one total per reader and stream. */
   static StorageSample mergeSamples(List<StorageSample> samples) {
     record Reader(String holder, int streamId) {}
@@ -35,6 +36,7 @@ record StorageSample(
             .sorted(Comparator.comparing(QueryResult.ReplicaReport::shardId))
             .toList(),
         samples.stream().flatMap(sample -> sample.holds().stream()).toList(),
-        deletions);
+        deletions,
+        samples.stream().anyMatch(StorageSample::hasStalledRead));
   }
 }

@@ -81,12 +81,14 @@ public final class ClusterQueries {
   }
 
   /** Returns the consumer groups from a node of {@code snapshot}, or null if none has them. */
-  @Nullable List<GroupView> fetchGroups(ClusterSnapshot snapshot, @Nullable String groupId) {
+  @Nullable List<GroupView> fetchGroups(
+      ClusterSnapshot snapshot, @Nullable String groupId, boolean allowsStaleGroups) {
     List<GroupView> groups = new ArrayList<>();
     for (int nodeId : snapshot.listStorageNodesByPreference()) {
       while (queryNode(
               nodeId,
-              new Query.ListGroups(groupId, groups.isEmpty() ? null : groups.getLast().id()),
+              new Query.ListGroups(
+                  groupId, groups.isEmpty() ? null : groups.getLast().id(), allowsStaleGroups),
               REPORT_TIMEOUT)
           instanceof QueryResult.Groups page) {
         page.groups()

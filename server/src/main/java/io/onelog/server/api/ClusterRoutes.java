@@ -49,7 +49,8 @@ final class ClusterRoutes {
         DESCRIBE_CLUSTER,
         _ -> Health.evaluateSnapshot(queries.takeSnapshot()));
     routes.addRoute("GET", "/v1/nodes", DESCRIBE_CLUSTER, _ -> listNodes());
-    routes.addRoute("GET", "/v1/shards", DESCRIBE_CLUSTER, this::listShards);
+    routes.addRoute(
+        "GET", "/v1/shards", DESCRIBE_CLUSTER, context.confirmAbsence(this::listShards));
     routes.addRoute("GET", "/v1/overview", DESCRIBE_CLUSTER, _ -> getOverview());
   }
 
@@ -89,7 +90,7 @@ final class ClusterRoutes {
     ClusterSnapshot snapshot = queries.takeSnapshot();
     List<ShardView> shards = ShardView.describeShards(snapshot);
     List<CatchUp> catchUp = estimator.estimateProgress(shards, System.nanoTime());
-    List<GroupView> groups = queries.fetchGroups(snapshot, null);
+    List<GroupView> groups = queries.fetchGroups(snapshot, null, true);
     return new Overview(
         Health.evaluateSnapshot(snapshot),
         NodeView.describeNodes(snapshot),

@@ -71,9 +71,10 @@ final class GroupRoutes {
   }
 
   private List<GroupView> fetchGroups(ClusterSnapshot snapshot, @Nullable String groupId) {
-    List<GroupView> groups = context.queries().fetchGroups(snapshot, groupId);
+    List<GroupView> groups = context.queries().fetchGroups(snapshot, groupId, false);
     if (groups == null) {
-      throw new ApiException(Code.UNAVAILABLE, "no storage node answered");
+      throw new ApiException(
+          Code.UNAVAILABLE, "no storage node that reaches the controller answered");
     }
     return groups;
   }

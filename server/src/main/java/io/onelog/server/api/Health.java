@@ -1,5 +1,7 @@
 package io.onelog.server.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.clock.ClockState;
@@ -33,6 +35,11 @@ public record Health(
     List<Problem> warnings,
     @Nullable Long secondsUntilDiskFull) {
   private static final int MAX_NAMED_ITEMS = 5;
+
+  public Health {
+    // The response of release 0.1.0 has no warnings.
+    warnings = requireNonNullElse(warnings, List.of());
+  }
 
   /** In ascending order of severity. */
   public enum Status {
@@ -129,6 +136,12 @@ public record Health(
         "disks_full",
         "disk full",
         selectReports(snapshot, report -> report.load().isDiskFull()));
+    addProblem(
+        problems,
+        Status.DEGRADED,
+        "disks_stalled",
+        "a disk read hangs",
+        selectReports(snapshot, QueryResult.NodeReport::hasStalledRead));
     addProblem(
         problems,
         Status.DEGRADED,

@@ -70,7 +70,9 @@ final class MembershipRoutes {
           ApiException.Code.NOT_FOUND, "node " + nodeId + " is not part of the cluster");
     }
     List<String> reasons =
-        NodeConditions.awaitVoters(context, ClusterQueries.REPORT_TIMEOUT).findStopBlockers(nodeId);
+        NodeConditions.awaitVoters(context, ClusterQueries.REPORT_TIMEOUT)
+            .probeLogs(context.queries())
+            .findStopBlockers(nodeId);
     return new MembershipStatus.StopVerdict(reasons.isEmpty(), reasons);
   }
 
@@ -123,7 +125,7 @@ final class MembershipRoutes {
   private Command createMove(ApiRequest request) {
     String name = request.getPathParameter("name");
     int index = request.getIntPathParameter("index");
-    ClusterMetadata metadata = context.mainLoop().getMetadata();
+    ClusterMetadata metadata = context.fetchCurrentMetadata();
     StreamInfo stream =
         metadata.getStreams().stream()
             .filter(candidate -> candidate.name().equals(name) && index < candidate.getShardCount())

@@ -4,23 +4,29 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.placement.StopCheck;
+import io.onelog.server.admin.Query;
+import io.onelog.server.admin.QueryResult;
 import io.onelog.server.admin.QueryResult.NodeReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * What the live voters and storage nodes say of themselves. Their heartbeats continue although a
  * voter or a disk has stopped working, so the metadata alone does not show that.
  *
  * @param minVoterVersion a voter that has not applied this entry counts as lagging
+ * @param unsyncedNodeIds the storage nodes that have failed {@link #probeLogs}
  */
 record NodeConditions(
     ClusterMetadata metadata,
     List<Integer> nodeIds,
     Map<Integer, NodeReport> reports,
-    long minVoterVersion) {
+    long minVoterVersion,
+    Set<Integer> unsyncedNodeIds) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** Waits until every voter has applied what this node has received, or {@code timeout} ends. */
@@ -56,24 +62,37 @@ record NodeConditions(
             .map(NodeInfo::id)
             .toList();
     return new NodeConditions(
-        metadata, nodeIds, context.queries().fetchReports(nodeIds, timeout), minVoterVersion);
+        metadata,
+        nodeIds,
+        context.queries().fetchReports(nodeIds, timeout),
+        minVoterVersion,
+        Set.of());
+  }
+
+  /** Has each answering storage node sync its log, which an idle node otherwise never does. */
+  NodeConditions probeLogs(ClusterQueries queries) {
+    Map<Integer, Query> probes = new TreeMap<>();
+    metadata.getNodes().stream()
+        .filter(node -> node.hasRole(NodeRole.STORAGE) && reports.containsKey(node.id()))
+        .forEach(node -> probes.put(node.id(), new Query.ProbeLog()));
+    Map<Integer, QueryResult> failures = new TreeMap<>(queries.queryNodes(probes));
+    failures.values().removeIf(QueryResult.Completed.class::isInstance);
+    return new NodeConditions(metadata, nodeIds, reports, minVoterVersion, failures.keySet());
   }
 
   /** Returns the reasons not to stop {@code nodeId} now; none if it may stop. */
   List<String> findStopBlockers(int nodeId) {
-    // A node with a full disk takes part in no commit, and must be able to stop for a larger one.
     List<String> blockers =
         new ArrayList<>(
-            StopCheck.findBlockers(
-                metadata,
-                nodeId,
-                this::canVote,
-                id -> reports.containsKey(id) && (!isDiskFull(id) || isDiskFull(nodeId))));
+            StopCheck.findBlockers(metadata, nodeId, this::canVote, id -> canReplace(id, nodeId)));
     if (!blockers.isEmpty()) {
       blockers.addAll(listImpairedNodes());
       nodeIds.stream()
           .filter(this::isDiskFull)
           .forEach(id -> blockers.add("node %d has a full disk".formatted(id)));
+      nodeIds.stream()
+          .filter(id -> unsyncedNodeIds.contains(id) || hasStalledRead(id))
+          .forEach(id -> blockers.add("node %d has a stalled disk".formatted(id)));
     }
     return blockers;
   }
@@ -88,6 +107,22 @@ record NodeConditions(
                     + id
                     + (reports.containsKey(id) ? " has a voter that lags" : " does not answer"))
         .toList();
+  }
+
+  /** A node with a full or stalled disk must be able to stop for its repair beside another one. */
+  private boolean canReplace(int nodeId, int stoppingNodeId) {
+    return reports.containsKey(nodeId)
+        && (canWrite(nodeId) || !canWrite(stoppingNodeId))
+        && (!hasStalledRead(nodeId) || hasStalledRead(stoppingNodeId) || !canWrite(stoppingNodeId));
+  }
+
+  private boolean canWrite(int nodeId) {
+    return !isDiskFull(nodeId) && !unsyncedNodeIds.contains(nodeId);
+  }
+
+  private boolean hasStalledRead(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report != null && report.hasStalledRead();
   }
 
   private boolean canVote(int nodeId) {

@@ -42,7 +42,12 @@ final class ProbeRoutes {
         Permission.NONE,
         _ -> createVerdict(waitForAllShards(), "writable"));
     routes.addRoute("GET", "/health/synced", Permission.NONE, _ -> getSynchronization());
-    routes.addRoute("GET", "/health/stoppable", Permission.NONE, _ -> getStoppability());
+    StopProbe stopProbe = new StopProbe(context);
+    routes.addRoute(
+        "GET",
+        "/health/stoppable",
+        Permission.NONE,
+        _ -> stopProbe.fetchVerdict(System.nanoTime()));
     routes.addRoute("GET", "/metrics", Permission.READ_METRICS, _ -> getMetrics());
   }
 
@@ -89,18 +94,6 @@ final class ProbeRoutes {
             && node.alive()
             && NodeSummary.summarizeNode(metadata, node).outOfSyncCount() == 0,
         "synced");
-  }
-
-  /** Needs no credentials, so it names no shard and causes no work in the controller. */
-  private ApiResponse getStoppability() {
-    if (!context.isControllerReachable()) {
-      return ApiResponse.createText(HTTP_UNAVAILABLE, "not stoppable: no controller\n");
-    }
-    return createVerdict(
-        NodeConditions.fetchConditions(context, MAX_WAIT)
-            .findStopBlockers(context.config().nodeId())
-            .isEmpty(),
-        "stoppable");
   }
 
   /**

@@ -9,6 +9,8 @@ import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import io.onelog.server.http.Json;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,30 @@ class HealthTest {
             health.warnings().stream()
                 .anyMatch(warning -> warning.code().equals("voters_share_rack")))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void shouldReportNodeWhoseReadsHang() {
+    var metadata = new ClusterMetadataBuilder().addNodes(3).addInitialStreams(1).build();
+    var reports = Map.of(1, NodeReports.createReport(1, List.of(), 0, true));
+
+    Health health =
+        Health.evaluateSnapshot(new ClusterSnapshot(0, true, DiskStatus.EMPTY, metadata, reports));
+
+    assertThat(health.problems())
+        .contains(
+            new Health.Problem(
+                Health.Status.DEGRADED, "disks_stalled", "a disk read hangs: node 1"));
+  }
+
+  @Test
+  void shouldDecodeResponseWithoutWarnings() throws IOException {
+    String response =
+        """
+        {"status": "healthy", "cluster_id": "c", "answered_by": 0, "problems": []}
+        """;
+
+    assertThat(Json.MAPPER.readValue(response, Health.class).warnings()).isEmpty();
   }
 
   @Test

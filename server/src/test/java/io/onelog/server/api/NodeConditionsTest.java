@@ -9,31 +9,42 @@ import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.server.admin.QueryResult.NodeReport;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NodeConditionsTest {
   private static final long BARRIER_VERSION = 10;
 
-  @Test
-  void shouldNotCountVoterThatHasNotAppliedTheBarrier() {
+  @ParameterizedTest
+  @CsvSource({
+    "1, false, false, node 2 has a voter that lags",
+    "0, true, false, node 2 has a stalled disk",
+    "0, false, true, node 2 has a stalled disk"
+  })
+  void shouldNotCountImpairedNode(
+      int voterLag, boolean hasStalledSync, boolean hasStalledRead, String expectedBlocker) {
     HostPort address = new HostPort("localhost", 7070);
     VoterSet voters = VoterSet.createConfigured(Map.of(0, address, 1, address, 2, address));
     ClusterMetadata metadata =
         new ClusterMetadataBuilder()
             .addNodes(3)
+            .addInitialStreams(1)
             .updateMembership(membership -> membership.withVoters(voters))
             .build();
     NodeReport current = NodeReports.createReport(BARRIER_VERSION, List.of(), 0);
-    NodeReport stalled = NodeReports.createReport(BARRIER_VERSION - 1, List.of(), 0);
+    NodeReport stalled =
+        NodeReports.createReport(BARRIER_VERSION - voterLag, List.of(), 0, hasStalledRead);
 
     NodeConditions conditions =
         new NodeConditions(
             metadata,
             List.of(0, 1, 2),
             Map.of(0, current, 1, current, 2, stalled),
-            BARRIER_VERSION);
+            BARRIER_VERSION,
+            hasStalledSync ? Set.of(2) : Set.of());
 
-    assertThat(conditions.findStopBlockers(0)).contains("node 2 has a voter that lags");
+    assertThat(conditions.findStopBlockers(0)).contains(expectedBlocker);
     assertThat(conditions.findStopBlockers(2)).isEmpty();
   }
 }

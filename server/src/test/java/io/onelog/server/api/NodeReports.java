@@ -17,6 +17,11 @@ final class NodeReports {
 
   static QueryResult.NodeReport createReport(
       long voterVersion, List<RetentionHold> holds, long writableBytes) {
+    return createReport(voterVersion, holds, writableBytes, false);
+  }
+
+  static QueryResult.NodeReport createReport(
+      long voterVersion, List<RetentionHold> holds, long writableBytes, boolean hasStalledRead) {
     LoadSample load =
         new LoadSample(
             "",
@@ -39,6 +44,7 @@ final class NodeReports {
     return new QueryResult.NodeReport(
         true,
         false,
+        hasStalledRead,
         voterVersion,
         DiskStatus.EMPTY,
         RecordCodec.of(ClockReport.class).decode(new byte[64]),

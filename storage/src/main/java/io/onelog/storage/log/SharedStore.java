@@ -144,6 +144,19 @@ public final class SharedStore implements AutoCloseable {
     return wal.getDurablePosition();
   }
 
+  /**
+   * Starts a sync, even if the store is idle, and returns the {@link #getDurablePosition} that it
+   * will reach. A full store adds no frame for it, because it cannot free the ring.
+   */
+  public long startProbeSync() {
+    if (getWriteCapacity() == WriteCapacity.NORMAL) {
+      wal.appendEmptyFrame();
+    }
+    long position = wal.getHead();
+    wal.sync(position);
+    return position;
+  }
+
   /** See {@link LogStore#getWriteCapacity}. */
   public WriteCapacity getWriteCapacity() {
     long freeBytes = wal.getFreeBytes() - checkpointer.getWithheldBytes();

@@ -13,6 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -36,6 +39,28 @@ class VerdictsIT {
 
     assertThat(cli.runCommand(1, "node", "wait", "--wait-timeout=0").errors())
         .contains("not complete");
+  }
+
+  @Test
+  void shouldReportNothingAsAbsentWithoutQuorum() throws Exception {
+    Map<String, String> lookups =
+        Map.of(
+            "GET /v1/streams/orders", "",
+            "GET /v1/groups/billing", "",
+            "GET /v1/shards?stream=orders", "",
+            "POST /v1/streams/orders/read", "{}",
+            "POST /v1/messages", "{'stream': 'orders', 'value': {'text': 'x'}}");
+    Map<String, String> listings =
+        Map.of(
+            "GET /v1/streams", "", "GET /v1/groups", "", "GET /v1/users", "", "GET /v1/rules", "");
+    assertStatuses(lookups, 404);
+    assertStatuses(listings, 200);
+
+    List.of(1, 2).parallelStream().map(CLUSTER::getNode).forEach(ClusterNode::kill);
+
+    assertStatuses(lookups, 503);
+    assertStatuses(listings, 503);
+    assertStatuses(Map.of("GET /v1/streams/readings", "", "GET /v1/overview", ""), 200);
   }
 
   @Test
@@ -127,6 +152,23 @@ class VerdictsIT {
     int exitCode = runPreStopHook(1);
 
     expectFailure("two-pods-pass-pre-stop", () -> assertThat(exitCode).isNotZero());
+  }
+
+  private void assertStatuses(Map<String, String> bodiesByRequest, int expectedStatus) {
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Map<String, Future<Api.Reply>> replies = new TreeMap<>();
+      bodiesByRequest.forEach(
+          (request, body) ->
+              replies.put(request, executor.submit(() -> api.sendRequest(request, body))));
+      assertThat(replies)
+          .allSatisfy(
+              (request, reply) ->
+                  assertThat(reply)
+                      .as(request)
+                      .succeedsWithin(LocalCluster.TIMEOUT)
+                      .extracting(Api.Reply::status)
+                      .isEqualTo(expectedStatus));
+    }
   }
 
   private static int runPreStopHook(int nodeId) throws Exception {

@@ -1,0 +1,50 @@
+package io.onelog.server.api;
+
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import io.onelog.server.http.ApiResponse;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers {@code /health/stoppable}. A check writes to every node's disk and needs no credentials,
+ * so it names no shard, concurrent requests share it, and its rate is limited. Thread-safe.
+ */
+final class StopProbe {
+  private static final Duration MIN_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  private final ApiContext context;
+  private long checkStartNanos = System.nanoTime();
+  private @Nullable String refusal;
+
+  StopProbe(ApiContext context) {
+    this.context = context;
+  }
+
+  /** Returns the verdict of a check that has started after {@code arrivalNanos}. */
+  synchronized ApiResponse fetchVerdict(long arrivalNanos) {
+    if (checkStartNanos - arrivalNanos <= 0) {
+      ClusterQueries.waitFor(MIN_CHECK_INTERVAL.minusNanos(System.nanoTime() - checkStartNanos));
+      long startNanos = System.nanoTime();
+      refusal = findRefusal();
+      checkStartNanos = startNanos;
+    }
+    return refusal == null
+        ? ApiResponse.createText(HTTP_OK, "stoppable\n")
+        : ApiResponse.createText(HTTP_UNAVAILABLE, refusal);
+  }
+
+  private @Nullable String findRefusal() {
+    if (!context.isControllerReachable()) {
+      return "not stoppable: no controller\n";
+    }
+    boolean isStoppable =
+        context.synchronizeMetadata()
+            && NodeConditions.awaitVoters(context, ClusterQueries.REPORT_TIMEOUT)
+                .probeLogs(context.queries())
+                .findStopBlockers(context.config().nodeId())
+                .isEmpty();
+    return isStoppable ? null : "not stoppable\n";
+  }
+}
