@@ -8,4 +8,7 @@
 
 **Fix:** An uncompressed record is copied as it is, since it already fitted an entry.
 
+The tester of clients (a model) found the same with `compression.type=lz4`, where the leader compresses the publish. A compressed record
+may now stay as large as the batch that held it.
+
 **Test:** `ChunkWriterTest`.

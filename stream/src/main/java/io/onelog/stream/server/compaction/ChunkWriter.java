@@ -39,8 +39,8 @@ final class ChunkWriter {
   /** Copies the current record of {@code reader}, or returns false if no entry can hold it. */
   boolean tryAddRecord(RecordReader reader) {
     Compression sent = reader.getBatch().getCompression();
-    // Such a record was written before the stream became compacted. An uncompressed one fitted an
-    // entry as it is.
+    // Such a record is an MQTT publish, or was written before the stream became compacted. An
+    // uncompressed one fitted an entry as it is.
     boolean needsCompression =
         sent != Compression.NONE
             && reader.getBody().getLength() > SparseBatchWriter.MAX_RECORD_BYTES;
@@ -56,11 +56,15 @@ final class ChunkWriter {
 
     ByteBuffer batch = writer.finish();
     CompressionType preferred = CompressionType.valueOf(sent.name());
+    // The stored batch fitted an entry, and exceeds the limit of Produce if it is an MQTT publish.
+    int maxChunkBytes =
+        Math.max(SparseBatchWriter.MAX_RECORD_BYTES, reader.getBatch().getSizeBytes())
+            + config.chunkBytes();
     // The producer may have used a higher level of its codec.
     for (CompressionType codec : List.of(preferred, CompressionType.ZSTD)) {
       ByteBuffer compressed =
           converter.convertBatches(batch, BatchConfig.DEFAULT.withCompression(codec), 0);
-      if (compressed.remaining() <= SparseBatchWriter.MAX_RECORD_BYTES + config.chunkBytes()) {
+      if (compressed.remaining() <= maxChunkBytes) {
         appendChunk(compressed);
         return true;
       }

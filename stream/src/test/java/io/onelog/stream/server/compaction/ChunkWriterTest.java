@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.stream.KafkaBatches;
 import io.onelog.stream.record.BatchConverter;
 import io.onelog.stream.record.Compression;
+import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.testkit.Simulator;
 import java.lang.reflect.Proxy;
@@ -13,7 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ChunkWriterTest {
   private final List<ByteBuffer> chunks = new ArrayList<>();
@@ -28,12 +30,14 @@ class ChunkWriterTest {
                 return (long) chunks.size();
               });
 
-  @Test
-  void shouldCopyIncompressibleRecordAboveTwoMebibytes() {
+  @ParameterizedTest
+  @EnumSource(Compression.class)
+  void shouldCopyIncompressibleRecordAboveTwoMebibytes(Compression stored) {
     byte[] value = new byte[3 << 20];
     new Random(1).nextBytes(value);
     RecordReader reader = new RecordReader(KafkaBatches.DECOMPRESSOR);
-    reader.wrap(KafkaBatches.createBatch(Compression.NONE, new SimpleRecord(new byte[1], value)));
+    SimpleRecord record = new SimpleRecord(new byte[1], value);
+    reader.wrap(KafkaBatches.createBatch(stored, record));
     assertThat(reader.next()).isTrue();
     ChunkWriter writer =
         new ChunkWriter(
@@ -43,7 +47,9 @@ class ChunkWriterTest {
             new BatchConverter(
                 KafkaBatches.DECOMPRESSOR,
                 (compression, _) -> {
-                  throw new AssertionError("the record does not need compression=" + compression);
+                  assertThat(compression).isEqualTo(stored);
+                  return KafkaBatches.createBatch(compression, record)
+                      .position(RecordBatch.HEADER_BYTES);
                 }));
 
     assertThat(writer.tryAddRecord(reader)).isTrue();
