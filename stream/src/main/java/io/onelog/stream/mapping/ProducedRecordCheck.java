@@ -35,6 +35,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   private long deadlineMillis;
   private long retainedDeadlineMillis;
   private int retainedRecordCount;
+  private boolean hasWindowedRetain;
   private long minTimestamp;
   private long fingerprint;
 
@@ -51,6 +52,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   public void startBatch(boolean isStreamCompacted) {
     isCompacted = isStreamCompacted;
     retainedRecordCount = 0;
+    hasWindowedRetain = false;
     minTimestamp = Long.MAX_VALUE;
     deadlineMillis = Long.MAX_VALUE;
     retainedDeadlineMillis = Long.MAX_VALUE;
@@ -127,6 +129,9 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     if (!header.isValidValue(record.getHeaderValue())) {
       throw createError("header " + record.getHeaderName() + " has an invalid value");
     }
+    if (template.equals(TopicTemplate.NONE)) {
+      return;
+    }
     if (header == MqttHeader.TOPIC && !template.hasWildcard()) {
       throw createError("template '" + template + "' has no levels for header mqtt.topic");
     }
@@ -134,16 +139,28 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
       checkLevelCount(record.getHeaderValue());
     }
     if (header == MqttHeader.RETAIN && MqttHeader.parseNumber(record.getHeaderValue()) == 1) {
-      if (++retainedRecordCount > MAX_RETAINED_RECORDS_PER_BATCH) {
-        throw new InvalidBatchException(
-            ProduceError.MESSAGE_TOO_LARGE,
-            "batch exceeds maxRetainedRecordCount=" + MAX_RETAINED_RECORDS_PER_BATCH);
+      if (WindowedKeys.isWindowedKey(record.getKey(), shardIndex, shardCount)) {
+        hasWindowedRetain = true;
+      } else {
+        checkRetainedRecord(record);
       }
-      int keyShardIndex = Partitioner.selectShard(record.getKey(), shardCount);
-      if (keyShardIndex != shardIndex) {
-        throw createError(
-            "a retained record belongs in partition " + keyShardIndex + ", not " + shardIndex);
+      // A shard applies RETAIN to either all records of a batch that have the header, or none.
+      if (hasWindowedRetain && hasRetainedRecord()) {
+        throw createError("a batch cannot have mqtt.retain on both windowed and other keys");
       }
+    }
+  }
+
+  private void checkRetainedRecord(RecordReader record) {
+    if (++retainedRecordCount > MAX_RETAINED_RECORDS_PER_BATCH) {
+      throw new InvalidBatchException(
+          ProduceError.MESSAGE_TOO_LARGE,
+          "batch exceeds maxRetainedRecordCount=" + MAX_RETAINED_RECORDS_PER_BATCH);
+    }
+    int keyShardIndex = Partitioner.selectShard(record.getKey(), shardCount);
+    if (keyShardIndex != shardIndex) {
+      throw createError(
+          "a retained record belongs in partition " + keyShardIndex + ", not " + shardIndex);
     }
   }
 

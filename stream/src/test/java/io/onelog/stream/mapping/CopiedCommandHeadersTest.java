@@ -1,0 +1,102 @@
+package io.onelog.stream.mapping;
+
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import io.onelog.stream.KafkaBatches;
+import io.onelog.stream.record.Compression;
+import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.record.Slice;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Records that a stream processor derives from a Kafka producer's have no {@code mqtt.origin}. */
+class CopiedCommandHeadersTest {
+  private static final int SHARD_COUNT = 8;
+  private static final long WINDOW_START_MILLIS = 1_800_000_000_000L;
+  private static final byte[] KEY = "d42".getBytes(UTF_8);
+  private static final int KEY_SHARD_INDEX =
+      Partitioner.selectShard(new Slice().wrap(KEY), SHARD_COUNT);
+  private static final Header RETAIN = new RecordHeader("mqtt.retain", new byte[] {'1'});
+  private static final Header SUBTOPIC = new RecordHeader("mqtt.topic", "limit".getBytes(UTF_8));
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 12, 16})
+  void shouldAcceptWindowedKeysWithoutRetainingThem(int suffixBytes) {
+    ProducedRecordCheck check = createCheck("hourly/{key}/#", KEY_SHARD_INDEX);
+
+    for (int windowIndex = 0; windowIndex < 20; windowIndex++) {
+      check.accept(createRecord(createWindowedKey(windowIndex, suffixBytes), RETAIN));
+    }
+
+    assertThat(check.hasRetainedRecord()).isFalse();
+  }
+
+  @Test
+  void shouldRefuseBatchThatWouldRetainWindowedKey() {
+    ProducedRecordCheck check = createCheck("hourly/{key}/#", KEY_SHARD_INDEX);
+    check.accept(createRecord(KEY, RETAIN));
+
+    assertThatThrownBy(() -> check.accept(createRecord(createWindowedKey(0, 8), RETAIN)))
+        .hasMessageContaining("windowed");
+  }
+
+  @Test
+  void shouldIgnoreRetainAndSubtopicInStreamWithoutMqttTopics() {
+    ProducedRecordCheck check = createCheck("none", KEY_SHARD_INDEX ^ 1);
+
+    check.accept(createRecord(KEY, RETAIN, SUBTOPIC));
+
+    assertThat(check.hasRetainedRecord()).isFalse();
+  }
+
+  @Test
+  void shouldAcceptCopiedSubtopicInTemplateWithoutWildcard() {
+    ProducedRecordCheck check = createCheck("totals/{key}", KEY_SHARD_INDEX);
+    RecordReader derived = createRecord(KEY, SUBTOPIC);
+
+    expectFailure(
+        "copied-command-headers-apply",
+        () -> assertThatCode(() -> check.accept(derived)).doesNotThrowAnyException());
+  }
+
+  private static byte[] createWindowedKey(int windowIndex, int suffixBytes) {
+    return ByteBuffer.allocate(KEY.length + suffixBytes)
+        .put(KEY)
+        .putLong(WINDOW_START_MILLIS + windowIndex * 3_600_000L)
+        .array();
+  }
+
+  private static ProducedRecordCheck createCheck(String template, int shardIndex) {
+    MutableMetadataView view = new MutableMetadataView();
+    view.publish(
+        new ClusterMetadataBuilder()
+            .addNodes(3)
+            .addInitialStreams(SHARD_COUNT)
+            .addStream(4, "output", template, SHARD_COUNT)
+            .build());
+    return new ProducedRecordCheck(
+        new TopicResolver(view),
+        requireNonNull(view.getMetadata().getStreamByName("output")),
+        shardIndex);
+  }
+
+  private static RecordReader createRecord(byte[] key, Header... headers) {
+    RecordReader reader = new RecordReader(KafkaBatches.DECOMPRESSOR);
+    reader.wrap(
+        KafkaBatches.createBatch(Compression.NONE, new SimpleRecord(0, key, new byte[1], headers)));
+    assertThat(reader.next()).isTrue();
+    return reader;
+  }
+}
