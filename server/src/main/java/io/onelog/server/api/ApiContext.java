@@ -9,7 +9,6 @@ import io.onelog.server.http.ApiException;
 import io.onelog.server.http.Logins;
 import io.onelog.server.http.MainLoop;
 import io.onelog.server.http.Routes;
-import java.time.Duration;
 
 /**
  * What route handlers work with.
@@ -23,8 +22,6 @@ public record ApiContext(
     ClusterQueries queries,
     PrometheusMeterRegistry metrics,
     Logins logins) {
-  /** Longer than an election of the controller's leader. */
-  private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(5);
 
   /** Returns an image that includes every change committed before this call, or throws. */
   ClusterMetadata fetchCurrentMetadata() {
@@ -37,14 +34,14 @@ public record ApiContext(
     return mainLoop.getMetadata();
   }
 
-  /** Returns whether the controller has committed a barrier within {@link #BARRIER_TIMEOUT}. */
+  /** Returns whether the controller has committed a barrier before its timeout. */
   boolean synchronizeMetadata() {
     return mainLoop.<Boolean>awaitResult(
         callback ->
             node.getMetadataService()
                 .getClient()
                 .submit(new Command.Barrier(), result -> callback.accept(result.isOk())),
-        BARRIER_TIMEOUT,
+        ClusterQueries.selectBarrierTimeout(isControllerReachable()),
         false);
   }
 

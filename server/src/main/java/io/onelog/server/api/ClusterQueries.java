@@ -89,7 +89,7 @@ public final class ClusterQueries {
               nodeId,
               new Query.ListGroups(
                   groupId, groups.isEmpty() ? null : groups.getLast().id(), allowsStaleGroups),
-              REPORT_TIMEOUT)
+              selectBarrierTimeout(snapshot.isControllerReachable()))
           instanceof QueryResult.Groups page) {
         page.groups()
             .forEach(
@@ -161,6 +161,11 @@ public final class ClusterQueries {
           }
         });
     return reports;
+  }
+
+  /** Without a reachable controller, a request waits only for an election that is under way. */
+  static Duration selectBarrierTimeout(boolean isControllerReachable) {
+    return Duration.ofSeconds(isControllerReachable ? 5 : 1);
   }
 
   /** Blocks the request's thread for {@code delay}. */

@@ -45,11 +45,11 @@ class VerdictsIT {
   void shouldReportNothingAsAbsentWithoutQuorum() throws Exception {
     Map<String, String> lookups =
         Map.of(
-            "GET /v1/streams/orders", "",
-            "GET /v1/groups/billing", "",
-            "GET /v1/shards?stream=orders", "",
-            "POST /v1/streams/orders/read", "{}",
-            "POST /v1/messages", "{'stream': 'orders', 'value': {'text': 'x'}}");
+            "GET /v1/streams/absent", "",
+            "GET /v1/groups/absent", "",
+            "GET /v1/shards?stream=absent", "",
+            "POST /v1/streams/absent/read", "{}",
+            "POST /v1/messages", "{'stream': 'absent', 'value': {'text': 'x'}}");
     Map<String, String> listings =
         Map.of(
             "GET /v1/streams", "", "GET /v1/groups", "", "GET /v1/users", "", "GET /v1/rules", "");
