@@ -1,6 +1,6 @@
 # Open: Kafka requests that need opposite answers
 
-A model reasoned these pairs of histories. In each pair, the deciding node has seen the same input. No fix was built.
+A model reasoned these pairs of histories. In each pair, the deciding node has seen the same input. [649](649-offsets-above-deleted-topic.md) and [650](650-deleted-records-on-isolated-node.md) record attempts at the last two.
 
 | Bug | One history | The other |
 |---|---|---|
