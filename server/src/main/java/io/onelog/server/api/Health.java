@@ -122,7 +122,7 @@ public record Health(
         problems,
         Status.DEGRADED,
         "nodes_dead",
-        "declared dead (drain a node that will not return, to rebuild its replicas)",
+        "only a drain rebuilds the replicas of a node that is declared dead",
         selectNodes(snapshot, NodeView.State.DEAD));
     addProblem(
         problems,
