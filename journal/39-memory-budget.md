@@ -226,7 +226,7 @@ connection, so CONNACK waits as before above 8 wills or 100% of the share.
 | `SessionMemoryTest.shouldRouteCommandsWhileBacklogCursorsExceedTheBudgetAndLoseNothing` | The other device got no command. |
 | `shouldRefuseOnlyNewWideFiltersWhenTheCursorReserveIsFull`, `shouldReserveCursorsInStreamsCreatedAfterTheSubscription` | Every filter was granted. |
 | `shouldChargeADueWillOnce` | A new session got `MEMORY_LIMIT`. |
-| `WillTest.shouldDeliverCommandsAndHoldPublishesWhilePreviousWillIsBlocked` | The device got no command. |
+| `WillTest.shouldDeliverCommandsAndHoldOnlyShardOfBlockedWill` | The device got no command. |
 
 These cases remain:
 

@@ -3,6 +3,7 @@ package io.onelog.mqtt;
 import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.mqtt.codec.PacketType;
+import io.onelog.mqtt.codec.ProtocolViolationException;
 import io.onelog.mqtt.codec.ReasonCode;
 
 /**
@@ -31,12 +32,28 @@ final class AcknowledgmentQueue {
   private int size;
   private int pubAckCount;
 
+  /** The QoS of the first publish that needs an acknowledgment, or 0 before it. */
+  private byte firstQos;
+
   int getSize() {
     return size;
   }
 
-  int getPubAckCount() {
-    return pubAckCount;
+  /**
+   * Throws if a new publish, the pending PUBACKs and {@code qos2Count} exceed {@code
+   * receiveMaximum}. A Mosquitto bridge begins with a QoS 1 state message that it does not charge
+   * to its send quota, and credits the PUBACK, so it may have one more unfinished publish from then
+   * on.
+   */
+  void checkReceiveMaximum(int qos, int qos2Count, int receiveMaximum) {
+    if (firstQos == 0) {
+      firstQos = (byte) qos;
+    }
+    if (pubAckCount + qos2Count >= receiveMaximum + (firstQos == 1 ? 1 : 0)) {
+      throw new ProtocolViolationException(
+          ReasonCode.RECEIVE_MAXIMUM_EXCEEDED,
+          "unfinished publishes exceed receiveMaximum=" + receiveMaximum);
+    }
   }
 
   /** Returns the token that the next {@link #add} assigns. */

@@ -3,6 +3,7 @@ package io.onelog.mqtt;
 import static io.onelog.mqtt.codec.ReasonCode.SUCCESS;
 import static io.onelog.stream.client.PublishClient.NO_PACKET_ID;
 import static io.onelog.stream.client.PublishClient.NO_SESSION;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
@@ -82,9 +83,6 @@ final class InboundPublisher implements PublishListener {
 
   /** Some pending write may have been routed without knowledge of the streams from this id on. */
   private int firstUnknownStreamId;
-
-  /** The QoS of the first publish that needs an acknowledgment, or 0 before it. */
-  private byte firstQos;
 
   private boolean isWaitingForPredecessors;
   private boolean isWaitingForShard;
@@ -180,8 +178,9 @@ final class InboundPublisher implements PublishListener {
         qos == 2 && heldPacketIds != null
             ? heldPacketIds.getFingerprint(packetId)
             : MessageFingerprint.ABSENT;
-    if (qos > 0 && heldFingerprint == MessageFingerprint.ABSENT) {
-      checkReceiveMaximum(qos);
+    if (qos > 0 && heldFingerprint == MessageFingerprint.ABSENT && output.isVersion5()) {
+      int qos2Count = heldPacketIds == null ? 0 : heldPacketIds.getSize();
+      acknowledgments.checkReceiveMaximum(qos, qos2Count, context.config.client().receiveMaximum());
     }
     if (!checkWindows(qos, packetBytes)) {
       return false;
@@ -202,7 +201,8 @@ final class InboundPublisher implements PublishListener {
     if (qos == 2 && isDurable && !isShardUsed(shard)) {
       return trySkipOrUseShard(shard, publication);
     }
-    if (!checkOrAwaitStaleWrites(shard)
+    if (!checkOrAwaitDueWills(shard)
+        || !checkOrAwaitStaleWrites(shard)
         || !context.capacityWaiters.checkOrAwaitCapacity(shard, packetBytes, connection)) {
       return false;
     }
@@ -241,6 +241,16 @@ final class InboundPublisher implements PublishListener {
 
   private boolean checkOrAwaitPredecessors() {
     isWaitingForPredecessors = session.arePublishesHeld();
+    return !isWaitingForPredecessors;
+  }
+
+  private boolean checkOrAwaitDueWills(ShardId shard) {
+    List<String> topics = session.getDueWillTopics();
+    for (int index = 0; index < topics.size(); index++) {
+      ByteBuffer topic = UTF_8.encode(topics.get(index));
+      Publication will = new Publication().setTopic(topic, 0, topic.limit());
+      isWaitingForPredecessors |= shard.equals(context.publishClient.resolve(will));
+    }
     return !isWaitingForPredecessors;
   }
 
@@ -389,24 +399,6 @@ final class InboundPublisher implements PublishListener {
       publication.setProperties(publication.getProperties().withPublisherId(sessionId));
     }
     return publication.setSender(clientKey, session.getOwnershipEpoch());
-  }
-
-  /**
-   * A Mosquitto bridge begins with a QoS 1 state message that it does not charge to its send quota,
-   * and credits the PUBACK, so it may have one more unfinished publish from then on.
-   */
-  private void checkReceiveMaximum(int qos) {
-    if (firstQos == 0) {
-      firstQos = (byte) qos;
-    }
-    int unfinishedCount =
-        acknowledgments.getPubAckCount() + (heldPacketIds == null ? 0 : heldPacketIds.getSize());
-    int receiveMaximum = context.config.client().receiveMaximum();
-    if (unfinishedCount >= receiveMaximum + (firstQos == 1 ? 1 : 0) && output.isVersion5()) {
-      throw new ProtocolViolationException(
-          ReasonCode.RECEIVE_MAXIMUM_EXCEEDED,
-          "unfinished publishes exceed receiveMaximum=" + receiveMaximum);
-    }
   }
 
   private boolean checkWindows(int qos, int packetBytes) {

@@ -31,6 +31,7 @@ final class FakeSession implements SessionHandle {
   boolean hasNoLocalSubscription;
   boolean hasOpenDelivery;
   boolean arePublishesHeld;
+  List<String> dueWillTopics = List.of();
   private boolean isDisconnected;
 
   FakeSession(ConnectOptions options, SessionListener listener) {
@@ -144,6 +145,11 @@ final class FakeSession implements SessionHandle {
   @Override
   public boolean arePublishesHeld() {
     return arePublishesHeld;
+  }
+
+  @Override
+  public List<String> getDueWillTopics() {
+    return dueWillTopics;
   }
 
   @Override

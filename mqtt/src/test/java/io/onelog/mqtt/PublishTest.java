@@ -230,6 +230,21 @@ class PublishTest {
   }
 
   @Test
+  void shouldHoldOnlyPublishesToShardOfDueWill() {
+    TestClient client = fixture.connect(MQTT_5);
+    FakeSession session = fixture.getSession();
+    session.dueWillTopics = List.of("a/status");
+
+    client.publish("b", 1, 1);
+    client.publish("a/other", 1, 2);
+    assertThat(fixture.publisher.getTopics()).containsExactly("b");
+    session.dueWillTopics = List.of();
+    session.listener.onPublishesResumed();
+
+    assertThat(fixture.publisher.getTopics()).containsExactly("b", "a/other");
+  }
+
+  @Test
   void shouldAllowOneMorePublishAfterInitialQos1Message() {
     TestClient client = fixture.connect(MQTT_5);
     client.publish("state", 1, 1);

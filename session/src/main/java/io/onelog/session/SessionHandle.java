@@ -90,6 +90,12 @@ public interface SessionHandle {
   boolean arePublishesHeld();
 
   /**
+   * Returns the topics of the earlier connections' wills that outlast {@link #arePublishesHeld}.
+   * Publishes to their shards must wait for {@link SessionListener#onPublishesResumed}.
+   */
+  List<String> getDueWillTopics();
+
+  /**
    * Ends the connection, or cancels it if it has not been established.
    *
    * @param publishWill false after a normal DISCONNECT, which discards the will

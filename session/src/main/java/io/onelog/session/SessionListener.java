@@ -15,7 +15,8 @@ public interface SessionListener {
   void onClosed(CloseReason reason);
 
   /**
-   * {@link SessionHandle#arePublishesHeld} has become false. It may follow the connection's end.
+   * {@link SessionHandle#arePublishesHeld} has become false, or {@link
+   * SessionHandle#getDueWillTopics} has changed. It may follow the connection's end.
    */
   void onPublishesResumed();
 

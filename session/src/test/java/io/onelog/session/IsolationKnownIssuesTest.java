@@ -72,22 +72,6 @@ class IsolationKnownIssuesTest {
   }
 
   @Test
-  void shouldNotHoldAllPublishesWhileShardOfPreviousWillIsUnavailable() {
-    cluster.getStreams().setWillsBlocked(true);
-    Device device = startConnects(IntStream.of(0)).getFirst();
-    device.dropConnection();
-    cluster.settle();
-
-    device.connect(1);
-    cluster.runForSeconds(20);
-
-    assertThat(device.closeReason).isNull();
-    expectFailure(
-        "blocked-will-holds-publishes",
-        () -> assertThat(device.handle.arePublishesHeld()).isFalse());
-  }
-
-  @Test
   void shouldAllowRetentionWithoutSubscribersAfterVotersRestartDuringSessionShardOutage() {
     cluster.runForSeconds(2);
     cluster.getSessionShard("d0").setAvailable(false, false);

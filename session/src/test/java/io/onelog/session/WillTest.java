@@ -128,7 +128,7 @@ class WillTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void shouldDeliverCommandsAndHoldPublishesWhilePreviousWillIsBlocked(boolean failsOver) {
+  void shouldDeliverCommandsAndHoldOnlyShardOfBlockedWill(boolean failsOver) {
     cluster.getStreams().setWillsBlocked(true);
     connectWithWill(0);
     device.subscribe("devices/d1/commands", 1).dropConnection();
@@ -143,10 +143,28 @@ class WillTest {
     cluster.runForSeconds(1);
 
     assertThat(device.payloads).containsExactly("stop");
-    assertThat(device.handle.arePublishesHeld()).isTrue();
+    assertThat(device.handle.arePublishesHeld()).isFalse();
+    assertThat(device.handle.getDueWillTopics()).containsExactly("status/d1");
+
     cluster.getStreams().setWillsBlocked(false);
-    cluster.runUntil(() -> !device.handle.arePublishesHeld());
+    cluster.runUntil(() -> device.handle.getDueWillTopics().isEmpty());
     assertThat(wills).hasSize(1);
+  }
+
+  @Test
+  void shouldHoldAllShardsDuringDrainThatPrecedesBlockedWill() {
+    cluster.getStreams().setWillsBlocked(true);
+    device.hasPendingPublishes = true;
+    connectWithWill(0);
+    Device successor = new Device(cluster, "d1").connect(1);
+    cluster.runForSeconds(2);
+    assertThat(successor.handle.arePublishesHeld()).isTrue();
+
+    device.hasPendingPublishes = false;
+    cluster.runForSeconds(1);
+
+    assertThat(successor.handle.arePublishesHeld()).isFalse();
+    assertThat(successor.handle.getDueWillTopics()).containsExactly("status/d1");
   }
 
   @ParameterizedTest

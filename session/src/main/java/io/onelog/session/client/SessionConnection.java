@@ -66,6 +66,7 @@ final class SessionConnection implements SessionHandle {
   private boolean needsPromptCompletion = true;
 
   private boolean arePublishesHeld;
+  private List<String> dueWillTopics = List.of();
 
   /** Set from a takeover until the leader has been told to discard the will. */
   private boolean canDiscardDueWill;
@@ -192,6 +193,11 @@ final class SessionConnection implements SessionHandle {
   }
 
   @Override
+  public List<String> getDueWillTopics() {
+    return dueWillTopics;
+  }
+
+  @Override
   public void disconnect(boolean publishWill, long expirySeconds) {
     if (listener == null) {
       if (canDiscardDueWill && !publishWill) {
@@ -247,7 +253,7 @@ final class SessionConnection implements SessionHandle {
   void handleEvent(SessionEvent event) {
     switch (event) {
       case SessionEvent.Closed closed -> handleClosed(closed.reason());
-      case SessionEvent.ResumePublishes _ -> resumePublishes();
+      case SessionEvent.ResumePublishes resume -> resumePublishes(resume.dueWillTopics());
       default -> notifyListener(event);
     }
   }
@@ -338,9 +344,14 @@ final class SessionConnection implements SessionHandle {
     }
   }
 
-  private void resumePublishes() {
+  private boolean isAwaitingPredecessors() {
+    return arePublishesHeld || !dueWillTopics.isEmpty();
+  }
+
+  private void resumePublishes(List<String> willTopics) {
     SessionListener receiver = listener == null ? drainingListener : listener;
-    if (arePublishesHeld && receiver != null) {
+    if (isAwaitingPredecessors() && receiver != null) {
+      dueWillTopics = willTopics;
       arePublishesHeld = false;
       receiver.onPublishesResumed();
     }
@@ -411,7 +422,7 @@ final class SessionConnection implements SessionHandle {
         channel.sendRequest(new SessionRequest.MarkReceived(connectionId, sequence));
       }
     }
-    if (arePublishesHeld) {
+    if (isAwaitingPredecessors()) {
       channel.sendRequest(new SessionRequest.AwaitPredecessors(connectionId));
     }
     if (!writable) {

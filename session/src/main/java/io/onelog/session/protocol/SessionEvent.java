@@ -90,9 +90,12 @@ public sealed interface SessionEvent {
   @TypeId(42)
   record PrepareTakeover(long connectionId) implements SessionEvent {}
 
-  /** The earlier connections of the client id have no publish or will left to wait for. */
+  /**
+   * The earlier connections of the client id have no publish left to wait for, and no will other
+   * than those on {@code dueWillTopics}. Unless that is empty, another such event follows.
+   */
   @TypeId(40)
-  record ResumePublishes(long connectionId) implements SessionEvent {}
+  record ResumePublishes(long connectionId, List<String> dueWillTopics) implements SessionEvent {}
 
   /**
    * Every connection of the channel that has had no {@link Closed} owned its session at {@code

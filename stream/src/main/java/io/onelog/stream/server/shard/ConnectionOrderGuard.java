@@ -83,8 +83,7 @@ final class ConnectionOrderGuard {
       return Verdict.ACCEPT;
     }
     long epoch = publish.getConnectionEpoch();
-    Verdict verdict =
-        state.getClientFences().checkPublish(clientKey, epoch, publish.getOwnershipEpoch());
+    Verdict verdict = checkPublish(publish);
     if (verdict == Verdict.ACCEPT_AND_RAISE_FENCE) {
       raiseFence(clientKey, epoch, epoch, log);
     } else if (verdict == Verdict.OWNERSHIP_EXPIRED) {
@@ -94,12 +93,21 @@ final class ConnectionOrderGuard {
     return verdict;
   }
 
-  /**
-   * Makes {@code will} the last message of its connection. A will needs no check, because the later
-   * connections of its client id publish nothing until it is committed.
-   */
+  /** Makes {@code will} the last message of its connection. */
   void admitWill(WriteOperation will, WireWriter log) {
     excludeConnection(will, will.getOwnershipEpoch(), log);
+  }
+
+  /** A later connection can precede a {@code will} whose topic has moved to this shard. */
+  boolean isSuperseded(WriteOperation will) {
+    return checkPublish(will) == Verdict.SUPERSEDED;
+  }
+
+  private Verdict checkPublish(WriteOperation publish) {
+    return state
+        .getClientFences()
+        .checkPublish(
+            publish.getClientKey(), publish.getConnectionEpoch(), publish.getOwnershipEpoch());
   }
 
   /** Logs a fence that refuses the later publishes of the connection of {@code publish}. */

@@ -254,7 +254,7 @@ final class ShardBatchHandler {
     }
     if (channel.isFromSessionShard()) {
       orderGuard.admitWill(operation, entry.changes());
-      return true;
+      return !orderGuard.isSuperseded(operation);
     }
     return switch (orderGuard.admitPublish(operation, entry.changes())) {
       case ACCEPT, ACCEPT_AND_RAISE_FENCE -> admitTopic(operation, entry, channel, sequence);

@@ -99,6 +99,16 @@ class ConnectionOrderGuardTest {
   }
 
   @Test
+  void shouldRecognizeWillThatNewerConnectionHasSuperseded() {
+    guard.admitWill(createPublish(7, 1, 2), log);
+    assertThat(guard.isSuperseded(createPublish(7, 1, 2))).isFalse();
+
+    admitPublish(7, 3, 3);
+
+    assertThat(guard.isSuperseded(createPublish(7, 1, 2))).isTrue();
+  }
+
+  @Test
   void shouldNotAgeFencesDuringOutage() {
     admitPublish(7, 5, 5);
 

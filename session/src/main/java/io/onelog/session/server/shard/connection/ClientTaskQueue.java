@@ -1,7 +1,9 @@
 package io.onelog.session.server.shard.connection;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -13,6 +15,7 @@ import java.util.function.Consumer;
 public final class ClientTaskQueue {
   private static final class Tasks {
     final Queue<Consumer<Runnable>> unstarted = new ArrayDeque<>(3);
+    final List<String> willTopics = new ArrayList<>(0);
     boolean isTaskRunning;
     boolean isStartingTasks;
   }
@@ -24,6 +27,27 @@ public final class ClientTaskQueue {
     Tasks tasks = tasksByClientId.computeIfAbsent(clientId, _ -> new Tasks());
     tasks.unstarted.add(task);
     startTasks(clientId, tasks);
+  }
+
+  /** As {@link #addTask}, for the publication of a will to {@code topic}. */
+  void addWillTask(String clientId, String topic, Consumer<Runnable> task) {
+    List<String> willTopics =
+        tasksByClientId.computeIfAbsent(clientId, _ -> new Tasks()).willTopics;
+    willTopics.add(topic);
+    addTask(
+        clientId,
+        onComplete ->
+            task.accept(
+                () -> {
+                  willTopics.removeFirst();
+                  onComplete.run();
+                }));
+  }
+
+  /** Returns the distinct topics of the incomplete will tasks of {@code clientId}. */
+  List<String> listWillTopics(String clientId) {
+    Tasks tasks = tasksByClientId.get(clientId);
+    return tasks == null ? List.of() : tasks.willTopics.stream().distinct().toList();
   }
 
   /** Returns the number of incomplete tasks of {@code clientId}. */

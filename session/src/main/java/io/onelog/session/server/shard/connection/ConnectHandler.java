@@ -19,12 +19,13 @@ import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which connection owns each session. */
 public final class ConnectHandler {
-  /** How long CONNACK waits for the due wills of its client id. */
+  /** How long CONNACK and publishes to other shards wait for the due wills of their client id. */
   private static final Duration WILL_TIMEOUT = Duration.ofMillis(300);
 
   /** Bounds the due wills of a reconnect loop. Each connection adds a wait and a will. */
@@ -135,7 +136,23 @@ public final class ConnectHandler {
 
   /** Lets the connection publish once its predecessors' publishes and wills are committed. */
   public void resumeAfterPredecessors(Attachment attachment) {
-    tasks.runAfterTasks(attachment.session.getClientId(), () -> resumeAfterCommit(attachment));
+    tasks.runAfterTasks(
+        attachment.session.getClientId(), () -> resumeAfterCommit(attachment, List.of()));
+    context.loop().schedule(WILL_TIMEOUT, () -> resumeShardsWithoutWill(attachment));
+  }
+
+  /** An unavailable shard of a will must not hold the connection's publishes to other shards. */
+  private void resumeShardsWithoutWill(Attachment attachment) {
+    String clientId = attachment.session.getClientId();
+    List<String> willTopics = tasks.listWillTopics(clientId);
+    if (!attachment.isActive() || willTopics.isEmpty()) {
+      return;
+    }
+    if (drains.hasDrain(clientId)) {
+      context.loop().schedule(WILL_TIMEOUT, () -> resumeShardsWithoutWill(attachment));
+    } else {
+      resumeAfterCommit(attachment, willTopics);
+    }
   }
 
   public void close() {
@@ -328,7 +345,7 @@ public final class ConnectHandler {
           () -> {
             timeout.cancel();
             if (isAnswered) {
-              resumeAfterCommit(attachment);
+              resumeAfterCommit(attachment, List.of());
             } else {
               sendConnectedAfterCommit(attachment, info, false);
             }
@@ -340,12 +357,13 @@ public final class ConnectHandler {
           && tasks.getTaskCount(attachment.session.getClientId()) <= MAX_TASKS_AT_CONNACK) {
         isAnswered = true;
         sendConnectedAfterCommit(attachment, info, true);
+        resumeShardsWithoutWill(attachment);
       }
     }
   }
 
-  private void resumeAfterCommit(Attachment attachment) {
-    SessionEvent resume = new SessionEvent.ResumePublishes(attachment.connectionId);
+  private void resumeAfterCommit(Attachment attachment, List<String> dueWillTopics) {
+    SessionEvent resume = new SessionEvent.ResumePublishes(attachment.connectionId, dueWillTopics);
     log.runAfterCommit(() -> attachment.channel.sendEvent(resume));
   }
 

@@ -144,7 +144,10 @@ public final class WillPublisher {
   }
 
   private void startWill(DueWill will) {
-    tasks.addTask(will.clientId(), new WillTask(will, state.getLastConnectionEpoch())::startTask);
+    tasks.addWillTask(
+        will.clientId(),
+        will.message().topic(),
+        new WillTask(will, state.getLastConnectionEpoch())::startTask);
   }
 
   private void clearWill(DueWill will, List<ShardId> openedShards) {
