@@ -255,12 +255,19 @@ final class StreamCluster {
     private final long sessionId;
     private final long epoch;
     private long clientKey = Publication.NO_CLIENT;
+    private long ownershipEpoch;
     private boolean isResent = true;
 
     Connection(int gatewayId, long sessionId, long epoch) {
       this.client = getClient(gatewayId);
       this.sessionId = sessionId;
       this.epoch = epoch;
+      this.ownershipEpoch = epoch;
+    }
+
+    Connection setOwnershipEpoch(long ownershipEpoch) {
+      this.ownershipEpoch = ownershipEpoch;
+      return this;
     }
 
     Connection setClientKey(long clientKey) {
@@ -276,7 +283,7 @@ final class StreamCluster {
 
     private Publication createPublication(String value, int packetId) {
       return new Publication()
-          .setSender(clientKey, epoch)
+          .setSender(clientKey, ownershipEpoch)
           .setResent(isResent)
           .setGapNanos(publishGap.toNanos())
           .setMessage(

@@ -9,6 +9,7 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.stream.protocol.ChannelHeader;
+import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.protocol.ShardBatch;
 import io.onelog.stream.protocol.ShardBatchResult;
 import io.onelog.stream.protocol.WriteFrameBatcher;
@@ -39,6 +40,9 @@ final class Channel extends OperationQueue {
 
   /** Null until the shard first has no capacity. */
   private @Nullable Queue<Runnable> capacityWaiters;
+
+  /** Null while it would be empty. */
+  private @Nullable RefusedConnections refusedConnections;
 
   /** Null while the shard has no leader. */
   private WriteFrameBatcher.@Nullable Frame leaderFrame;
@@ -128,6 +132,7 @@ final class Channel extends OperationQueue {
           metadata.getDeletedStreamCount(),
           getFirstSequence(),
           getSendSequence(),
+          refusedConnections == null ? SequenceList.EMPTY : refusedConnections.listEpochs(),
           runBytes);
       writeUnsentRun(runBytes, output);
       hasSentBatch = true;
@@ -208,9 +213,7 @@ final class Channel extends OperationQueue {
             getConfig().maxShardBufferBytes(), Math.max(2 * windowBytes, getConfig().frameBytes()));
     resetBackoff();
     int previousSentBytes = getSentBytes();
-    while (!isClosed && getFirstSequence() < endSequence) {
-      completeFirst(getFirstOutcome(result));
-    }
+    completeOperations(result);
     dispatcher.inFlightLimit.recordCommit(previousSentBytes - getSentBytes(), nowNanos);
     writer.resumeCapacityWaiters();
     while (capacityWaiters != null && !capacityWaiters.isEmpty() && hasCapacity()) {
@@ -218,6 +221,23 @@ final class Channel extends OperationQueue {
     }
     if (hasUnsentOperation()) {
       requestSend();
+    }
+  }
+
+  private void completeOperations(ShardBatchResult result) {
+    while (!isClosed && getFirstSequence() < result.getEndSequence()) {
+      PublishOutcome outcome = getFirstOutcome(result);
+      if (outcome == PublishOutcome.OWNERSHIP_EXPIRED) {
+        if (refusedConnections == null) {
+          refusedConnections = new RefusedConnections();
+        }
+        refusedConnections.addConnection(readFirstConnectionEpoch(), getEndSequence());
+      }
+      completeFirst(outcome);
+    }
+    if (refusedConnections != null) {
+      refusedConnections.removeCompleted(getFirstSequence());
+      refusedConnections = refusedConnections.isEmpty() ? null : refusedConnections;
     }
   }
 

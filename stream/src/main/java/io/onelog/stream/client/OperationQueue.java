@@ -122,6 +122,10 @@ class OperationQueue {
     return WriteOperationType.fromCode(store.getFirstByte(firstSlot));
   }
 
+  final long readFirstConnectionEpoch() {
+    return store.readConnectionEpoch(firstSlot);
+  }
+
   final long getFirstSequence() {
     return firstSequence;
   }

@@ -2,7 +2,9 @@ package io.onelog.stream.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.protocol.WriteOperation;
 import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +101,12 @@ final class OperationStore {
 
   byte getFirstByte(int slot) {
     return bytes.reserve(0).get(getStart(slot));
+  }
+
+  long readConnectionEpoch(int slot) {
+    WriteOperation operation = new WriteOperation();
+    operation.read(new WireReader(bytes.reserve(0).slice(getStart(slot), getLength(slot))));
+    return operation.getConnectionEpoch();
   }
 
   void copyOperation(int slot, WireWriter output) {

@@ -5,7 +5,8 @@ import io.onelog.core.codec.WireWriter;
 import java.util.Arrays;
 
 /**
- * An immutable ascending list of operation sequences, which is nearly always empty.
+ * An immutable ascending list of operation sequences or connection epochs, which is nearly always
+ * empty.
  *
  * <pre>
  * unsigned varints: count, then each sequence minus the one before it
@@ -45,6 +46,10 @@ public final class SequenceList {
 
   public boolean contains(long sequence) {
     return !isEmpty() && Arrays.binarySearch(sequences, sequence) >= 0;
+  }
+
+  public boolean containsAny(SequenceList other) {
+    return !isEmpty() && Arrays.stream(other.sequences).anyMatch(this::contains);
   }
 
   /** Returns this list followed by the ascending {@code later} sequences. */

@@ -11,7 +11,8 @@ import java.nio.ByteBuffer;
  *
  * <pre>
  * ChannelHeader, varints: clockOffsetMillis, sentAtMillis; unsigned varints: unconfirmedEndSequence,
- * attempt, deletedStreamCount, completedSequence, firstSequence, length; operations
+ * attempt, deletedStreamCount, completedSequence, firstSequence; SequenceList refusedEpochs,
+ * unsigned varint length, operations
  * </pre>
  */
 public final class ShardBatch extends ChannelHeader {
@@ -32,6 +33,7 @@ public final class ShardBatch extends ChannelHeader {
   private long deletedStreamCount;
   private long completedSequence;
   private long firstSequence;
+  private SequenceList refusedEpochs = SequenceList.EMPTY;
 
   /**
    * Continues {@link #writeChannel}.
@@ -54,13 +56,15 @@ public final class ShardBatch extends ChannelHeader {
       int deletedStreamCount,
       long completedSequence,
       long firstSequence,
+      SequenceList refusedEpochs,
       int length) {
     output
         .writeUnsignedVarint(attempt)
         .writeUnsignedVarint(deletedStreamCount)
         .writeUnsignedVarint(completedSequence)
-        .writeUnsignedVarint(firstSequence)
-        .writeUnsignedVarint(length);
+        .writeUnsignedVarint(firstSequence);
+    refusedEpochs.write(output);
+    output.writeUnsignedVarint(length);
   }
 
   /** Places the cursor before the first of the borrowed {@code shardBatches}. */
@@ -91,6 +95,7 @@ public final class ShardBatch extends ChannelHeader {
     deletedStreamCount = input.readUnsignedVarint();
     completedSequence = input.readUnsignedVarint();
     firstSequence = input.readUnsignedVarint();
+    refusedEpochs = SequenceList.read(input);
     int length = input.readLength();
     endPosition = input.getBuffer().position() + length;
     return true;
@@ -156,5 +161,10 @@ public final class ShardBatch extends ChannelHeader {
 
   public long getFirstSequence() {
     return firstSequence;
+  }
+
+  /** Returns whether the writer knows that an earlier publish of the connection was refused. */
+  public boolean isConnectionRefused(long connectionEpoch) {
+    return refusedEpochs.contains(connectionEpoch);
   }
 }

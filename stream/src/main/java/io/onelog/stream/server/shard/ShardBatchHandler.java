@@ -2,6 +2,7 @@ package io.onelog.stream.server.shard;
 
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
+import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.ChannelHeader;
 import io.onelog.stream.protocol.ConnectionEpochs;
 import io.onelog.stream.protocol.SequenceList;
@@ -16,6 +17,7 @@ import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
 import io.onelog.stream.server.shard.ShardMetrics.ShardBatchRefusal;
 import java.nio.ByteBuffer;
 import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Executes the operations of gateways and session shards on a leader, each once and in the order of
@@ -35,6 +37,7 @@ final class ShardBatchHandler {
   // Empty between shard batches.
   private final LongArrayList newlyFenced = new LongArrayList();
   private final LongArrayList newlyRefused = new LongArrayList();
+  private final LongHashSet newlyRefusedEpochs = new LongHashSet();
 
   ShardBatchHandler(
       StreamShardContext context,
@@ -106,6 +109,12 @@ final class ShardBatchHandler {
     long endSequence = firstNewSequence;
     SequenceList fenced = knownFenced.withoutBefore(batch.getCompletedSequence());
     SequenceList refused = knownRefused.withoutBefore(batch.getCompletedSequence());
+    if (batch.hasOperation() && fenced.containsAny(refused)) {
+      // Only a writer that knows of a refusal names the connection whose later publishes must be
+      // refused too. It learns of it by resending its oldest operation.
+      context.refuseShardBatch(response, batch, ShardBatchRefusal.SEQUENCE_GAP);
+      return;
+    }
     // A shard batch of duplicates also writes an entry, whose commit implies that of the originals.
     do {
       EntryBuffer entry = appender.getOpenEntry(maxDelayNanos);
@@ -134,6 +143,7 @@ final class ShardBatchHandler {
         appender.flush();
       }
     } while (batch.hasOperation());
+    newlyRefusedEpochs.clear();
   }
 
   private static SequenceList drainSequences(LongArrayList added, SequenceList known) {
@@ -158,6 +168,9 @@ final class ShardBatchHandler {
             && admitPacketId(operation, entry, sequence))) {
       context.metrics().fencedOperations.increment();
       newlyFenced.addLong(sequence);
+      if (!newlyRefused.isEmpty() && newlyRefused.getLong(newlyRefused.size() - 1) == sequence) {
+        newlyRefusedEpochs.add(operation.getConnectionEpoch());
+      }
       return false;
     }
     switch (type) {
@@ -255,6 +268,12 @@ final class ShardBatchHandler {
     if (channel.isFromSessionShard()) {
       orderGuard.admitWill(operation, entry.changes());
       return !orderGuard.isSuperseded(operation);
+    }
+    long epoch = operation.getConnectionEpoch();
+    if (operation.getClientKey() != Publication.NO_CLIENT
+        && (channel.isConnectionRefused(epoch) || newlyRefusedEpochs.contains(epoch))) {
+      newlyRefused.addLong(sequence);
+      return false;
     }
     return switch (orderGuard.admitPublish(operation, entry.changes())) {
       case ACCEPT, ACCEPT_AND_RAISE_FENCE -> admitTopic(operation, entry, channel, sequence);

@@ -171,19 +171,6 @@ class ConnectionOrderGuardTest {
   }
 
   @Test
-  void shouldLeaveNoHoleOnceFenceOfRefusedConnectionIsCollected() {
-    admitPublish(7, 5, 5);
-    advanceSeconds(120);
-    assertThat(admitPublish(8, 1, 4)).isEqualTo(OWNERSHIP_EXPIRED);
-    advanceSeconds(120);
-
-    Verdict verdict = admitPublish(8, 1, 5);
-
-    expectFailure(
-        "refused-publish-leaves-hole", () -> assertThat(verdict).isEqualTo(OWNERSHIP_EXPIRED));
-  }
-
-  @Test
   void shouldNotFenceOtherClientIdWithSameHash() {
     admitPublish(7, 5, 5);
     sessionShardIndex = 4;
