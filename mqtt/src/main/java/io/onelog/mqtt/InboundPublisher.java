@@ -56,6 +56,7 @@ final class InboundPublisher implements PublishListener {
   private final long sessionId;
   private final long connectionEpoch;
   private final long clientKey;
+  private final long keySuffix;
   private final boolean isDurable;
   private final AcknowledgmentQueue acknowledgments = new AcknowledgmentQueue();
 
@@ -106,6 +107,7 @@ final class InboundPublisher implements PublishListener {
       SessionInfo info,
       String clientId) {
     this.clientKey = ClientKeys.computeClientKey(clientId);
+    this.keySuffix = ClientKeys.computeKeySuffix(clientId);
     this.context = context;
     this.connection = connection;
     this.output = output;
@@ -398,7 +400,7 @@ final class InboundPublisher implements PublishListener {
     if (output.isVersion5() && session.hasNoLocalSubscription()) {
       publication.setProperties(publication.getProperties().withPublisherId(sessionId));
     }
-    return publication.setSender(clientKey, session.getOwnershipEpoch());
+    return publication.setSender(clientKey, keySuffix, session.getOwnershipEpoch());
   }
 
   private boolean checkWindows(int qos, int packetBytes) {

@@ -237,7 +237,7 @@ class RetainedQuotaTest {
     String topic = "devices/" + key + "/readings" + subtopic;
     Publication publication =
         new Publication()
-            .setSender(clientKey, 1)
+            .setSender(clientKey, 1, 1)
             .setResent(true)
             .setMessage(new MqttMessage(topic, 1, true, new byte[payloadBytes], properties));
     assertThat(client.resolve(publication)).isEqualTo(cluster.shard);

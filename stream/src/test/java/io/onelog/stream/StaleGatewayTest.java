@@ -93,7 +93,7 @@ class StaleGatewayTest {
   private Publication resolveToCatchAll(String topic) {
     Publication publication =
         new Publication()
-            .setSender(7, 1)
+            .setSender(7, 1, 1)
             .setMessage(new MqttMessage(topic, 1, false, new byte[1], MessageProperties.NONE));
     assertThat(cluster.getClient(FIRST_GATEWAY).resolve(publication)).isEqualTo(CATCH_ALL_SHARD);
     return publication;

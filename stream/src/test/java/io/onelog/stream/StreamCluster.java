@@ -283,7 +283,7 @@ final class StreamCluster {
 
     private Publication createPublication(String value, int packetId) {
       return new Publication()
-          .setSender(clientKey, ownershipEpoch)
+          .setSender(clientKey, 1, ownershipEpoch)
           .setResent(isResent)
           .setGapNanos(publishGap.toNanos())
           .setMessage(

@@ -161,8 +161,8 @@ class StreamMemoryTest {
   void shouldKeepRecentFencesWhileNewClientIdsExceedTheBudget() {
     int maxFenceCount = 2000;
     int laggingConnectCount = maxFenceCount / 3;
-    shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(maxFenceCount * 32L));
-    List<StreamCluster.Connection> connections = createConnections(2 * maxFenceCount);
+    shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(maxFenceCount * 48L));
+    List<StreamCluster.Connection> connections = createConnections(2 * maxFenceCount + 1);
 
     for (int index = 0; index < connections.size(); index++) {
       connections.get(index).submitPublish("first", PublishClient.NO_PACKET_ID, _ -> {});
@@ -177,7 +177,7 @@ class StreamMemoryTest {
 
   @Test
   void shouldKeepFencesOfABurstUpToTwiceTheBudget() {
-    shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(1000 * 32L));
+    shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(1000 * 48L));
     List<StreamCluster.Connection> connections = createConnections(3900);
 
     for (StreamCluster.Connection connection : connections) {
@@ -193,7 +193,7 @@ class StreamMemoryTest {
 
   @Test
   void shouldKeepHealthyConnectionDuringFloodOfClientIds() {
-    shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(1000 * 32L));
+    shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(1000 * 48L));
     List<StreamCluster.Connection> connections = createConnections(3900);
     for (StreamCluster.Connection connection : connections) {
       connection.submitPublish("first", PublishClient.NO_PACKET_ID, _ -> {});

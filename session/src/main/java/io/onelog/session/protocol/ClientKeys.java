@@ -13,4 +13,9 @@ public final class ClientKeys {
   public static long computeClientKey(String clientId) {
     return ByteBuffer.wrap(Sha256.hash(clientId.getBytes(UTF_8))).getLong();
   }
+
+  /** Returns 64 further bits of that hash, which separate the fences of ids with equal keys. */
+  public static long computeKeySuffix(String clientId) {
+    return ByteBuffer.wrap(Sha256.hash(clientId.getBytes(UTF_8))).getLong(Long.BYTES);
+  }
 }

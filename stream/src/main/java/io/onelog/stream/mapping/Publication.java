@@ -21,6 +21,7 @@ public final class Publication {
   private boolean retain;
   private boolean isResent;
   private long clientKey = NO_CLIENT;
+  private long keySuffix;
   private long ownershipEpoch;
   private long gapNanos;
   private MessageProperties properties = MessageProperties.NONE;
@@ -60,11 +61,13 @@ public final class Publication {
   /**
    * Identifies the sender, so that the shard keeps the connections of its client id in order.
    *
-   * @param clientKey a hash of the client id
+   * @param clientKey the first half of a 128-bit hash of the client id
+   * @param keySuffix the second half
    * @param ownershipEpoch a committed epoch of the session shard at which the connection still
    *     owned its session. For a will, an epoch at which it no longer did.
    */
-  public Publication setSender(long clientKey, long ownershipEpoch) {
+  public Publication setSender(long clientKey, long keySuffix, long ownershipEpoch) {
+    this.keySuffix = keySuffix;
     this.clientKey = clientKey;
     this.ownershipEpoch = ownershipEpoch;
     return this;
@@ -93,6 +96,10 @@ public final class Publication {
 
   public long getClientKey() {
     return clientKey;
+  }
+
+  public long getKeySuffix() {
+    return keySuffix;
   }
 
   public long getOwnershipEpoch() {

@@ -11,7 +11,7 @@ import io.onelog.stream.record.Slice;
  * <pre>
  * int8 type, unsigned varints: sessionId, connectionEpoch, packetId
  * publishes and probes with a packetId: int64 fingerprint, int8 DUP flag
- * publishes only: int64 clientKey, unsigned varint (ownershipEpoch - connectionEpoch),
+ * publishes only: int64 clientKey, int64 keySuffix, unsigned varint (ownershipEpoch - connectionEpoch),
  *                 int64 monotonicMillis, int32 bodyLength, Kafka record body (key, value, headers)
  * </pre>
  *
@@ -26,6 +26,7 @@ public final class WriteOperation {
   private long fingerprint;
   private boolean isResent;
   private long clientKey;
+  private long keySuffix;
   private long ownershipEpoch;
   private long monotonicMillis;
 
@@ -54,6 +55,7 @@ public final class WriteOperation {
   public static void writeSender(WireWriter output, Publication publication, long connectionEpoch) {
     output
         .writeLong(publication.getClientKey())
+        .writeLong(publication.getKeySuffix())
         .writeUnsignedVarint(Math.max(0, publication.getOwnershipEpoch() - connectionEpoch));
   }
 
@@ -81,6 +83,7 @@ public final class WriteOperation {
     }
     if (type.isPublish()) {
       clientKey = input.readLong();
+      keySuffix = input.readLong();
       ownershipEpoch = connectionEpoch + input.readUnsignedVarint();
       monotonicMillis = input.readLong();
       int bodyLength = input.readInt();
@@ -117,6 +120,10 @@ public final class WriteOperation {
 
   public long getClientKey() {
     return clientKey;
+  }
+
+  public long getKeySuffix() {
+    return keySuffix;
   }
 
   /** Returns the value of {@link Publication#setSender}, but at least the connection epoch. */

@@ -3,7 +3,6 @@ package io.onelog.stream.server.shard;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.protocol.ConnectionEpochs;
 import java.util.Arrays;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * The replicated state that keeps each client id's connections in order within one shard.
@@ -15,7 +14,6 @@ import org.agrona.collections.Long2LongHashMap;
  * Collection is therefore safe at any time.
  */
 final class ClientFences {
-  private static final long NO_FENCE = 0;
 
   enum Verdict {
     ACCEPT,
@@ -34,17 +32,17 @@ final class ClientFences {
   private static final int NEWER_FLOOR = 2;
 
   private final LongRowTable floorsBySessionShard = new LongRowTable(3);
-  private Long2LongHashMap olderFencesByClientKey = new Long2LongHashMap(NO_FENCE);
-  private Long2LongHashMap newerFencesByClientKey = new Long2LongHashMap(NO_FENCE);
+  private FenceGeneration older = new FenceGeneration();
+  private FenceGeneration newer = new FenceGeneration();
 
-  Verdict checkPublish(long clientKey, long connectionEpoch, long ownershipEpoch) {
+  Verdict checkPublish(long clientKey, long keySuffix, long connectionEpoch, long ownershipEpoch) {
     int row = floorsBySessionShard.findRow(ConnectionEpochs.getSessionShardIndex(connectionEpoch));
     if (row == LongRowTable.NO_ROW) {
       return Verdict.ACCEPT_AND_RAISE_FENCE;
     }
     long floorEpoch = floorsBySessionShard.getValue(row, FLOOR);
     long minEpoch =
-        Math.max(olderFencesByClientKey.get(clientKey), newerFencesByClientKey.get(clientKey));
+        Math.max(older.getMinEpoch(clientKey, keySuffix), newer.getMinEpoch(clientKey, keySuffix));
     if (minEpoch > ConnectionEpochs.getExcludingFence(connectionEpoch)) {
       return Verdict.SUPERSEDED;
     }
@@ -60,14 +58,12 @@ final class ClientFences {
    * Excludes the connections of {@code clientKey} below {@code minEpoch}. Once the fence is
    * collected, the floor of their session shard is at least {@code floorEpoch}.
    */
-  void raiseFence(long clientKey, long minEpoch, long floorEpoch) {
+  void raiseFence(long clientKey, long keySuffix, long minEpoch, long floorEpoch) {
     raiseFloor(
         floorsBySessionShard.addRow(ConnectionEpochs.getSessionShardIndex(floorEpoch)),
         NEWER_FLOOR,
         floorEpoch);
-    if (minEpoch > newerFencesByClientKey.get(clientKey)) {
-      newerFencesByClientKey.put(clientKey, minEpoch);
-    }
+    newer.raiseFence(clientKey, keySuffix, minEpoch);
   }
 
   void collectGeneration() {
@@ -78,16 +74,16 @@ final class ClientFences {
           row, OLDER_FLOOR, floorsBySessionShard.getValue(row, NEWER_FLOOR));
       floorsBySessionShard.setValue(row, NEWER_FLOOR, 0);
     }
-    olderFencesByClientKey = newerFencesByClientKey;
-    newerFencesByClientKey = new Long2LongHashMap(NO_FENCE);
+    older = newer;
+    newer = new FenceGeneration();
   }
 
   int getNewerFenceCount() {
-    return newerFencesByClientKey.size();
+    return newer.getFenceCount();
   }
 
   int getFenceCount() {
-    return olderFencesByClientKey.size() + newerFencesByClientKey.size();
+    return older.getFenceCount() + newer.getFenceCount();
   }
 
   /**
@@ -102,17 +98,9 @@ final class ClientFences {
     Arrays.sort(sessionShardIndexes);
     addFloors(snapshot, sessionShardIndexes, FLOOR, log);
     snapshot.addItem(() -> StateChanges.startChange(StateChanges.FENCES_COLLECTED, 0, log));
-    addFences(
-        snapshot,
-        olderFencesByClientKey,
-        addFloors(snapshot, sessionShardIndexes, OLDER_FLOOR, log),
-        log);
+    older.addToSnapshot(snapshot, addFloors(snapshot, sessionShardIndexes, OLDER_FLOOR, log), log);
     snapshot.addItem(() -> StateChanges.startChange(StateChanges.FENCES_COLLECTED, 0, log));
-    addFences(
-        snapshot,
-        newerFencesByClientKey,
-        addFloors(snapshot, sessionShardIndexes, NEWER_FLOOR, log),
-        log);
+    newer.addToSnapshot(snapshot, addFloors(snapshot, sessionShardIndexes, NEWER_FLOOR, log), log);
   }
 
   private void raiseFloor(int row, int column, long epoch) {
@@ -127,27 +115,13 @@ final class ClientFences {
     for (long index : sessionShardIndexes) {
       long floorEpoch = floorsBySessionShard.getValue(floorsBySessionShard.findRow(index), column);
       if (floorEpoch > 0) {
-        snapshot.addItem(() -> StateChanges.writeClientFence(0, NO_FENCE, floorEpoch, log));
+        snapshot.addItem(
+            () ->
+                StateChanges.writeClientFence(
+                    0, FenceGeneration.ANY_SUFFIX, FenceGeneration.NO_FENCE, floorEpoch, log));
         maxFloorEpoch = Math.max(maxFloorEpoch, floorEpoch);
       }
     }
     return maxFloorEpoch;
-  }
-
-  /** {@code floorEpoch} is one that the generation already has, so the fences change no floor. */
-  private static void addFences(
-      SnapshotEncoder snapshot, Long2LongHashMap fences, long floorEpoch, WireWriter log) {
-    long[] clientKeys = new long[fences.size()];
-    long[] minEpochs = new long[clientKeys.length];
-    Long2LongHashMap.EntryIterator entries = fences.entrySet().iterator();
-    for (int index = 0; index < clientKeys.length; index++) {
-      entries.next();
-      clientKeys[index] = entries.getLongKey();
-      minEpochs[index] = entries.getLongValue();
-    }
-    snapshot.addTableEntries(
-        clientKeys,
-        index ->
-            StateChanges.writeClientFence(clientKeys[index], minEpochs[index], floorEpoch, log));
   }
 }

@@ -17,7 +17,7 @@ final class ConnectionOrderGuard {
   /** Above the largest reconnect storm, even if all of its clients publish to one shard. */
   static final int MAX_GENERATION_FENCE_COUNT = 400_000;
 
-  static final int FENCE_BYTES = 32;
+  static final int FENCE_BYTES = 48;
 
   private static final int MIN_GENERATION_FENCE_COUNT = 256;
   private static final long NEWER_GENERATION_PERCENT = 50;
@@ -78,17 +78,16 @@ final class ConnectionOrderGuard {
 
   /** Returns the verdict on a gateway's {@code publish}, and logs the fence that it implies. */
   Verdict admitPublish(WriteOperation publish, WireWriter log) {
-    long clientKey = publish.getClientKey();
-    if (clientKey == Publication.NO_CLIENT) {
+    if (publish.getClientKey() == Publication.NO_CLIENT) {
       return Verdict.ACCEPT;
     }
     long epoch = publish.getConnectionEpoch();
     Verdict verdict = checkPublish(publish);
     if (verdict == Verdict.ACCEPT_AND_RAISE_FENCE) {
-      raiseFence(clientKey, epoch, epoch, log);
+      raiseFence(publish, epoch, epoch, log);
     } else if (verdict == Verdict.OWNERSHIP_EXPIRED) {
       // The next publish may have a later ownership epoch, and would leave a hole.
-      raiseFence(clientKey, ConnectionEpochs.getExcludingFence(epoch), epoch, log);
+      raiseFence(publish, ConnectionEpochs.getExcludingFence(epoch), epoch, log);
     }
     return verdict;
   }
@@ -107,23 +106,29 @@ final class ConnectionOrderGuard {
     return state
         .getClientFences()
         .checkPublish(
-            publish.getClientKey(), publish.getConnectionEpoch(), publish.getOwnershipEpoch());
+            publish.getClientKey(),
+            publish.getKeySuffix(),
+            publish.getConnectionEpoch(),
+            publish.getOwnershipEpoch());
   }
 
   /** Logs a fence that refuses the later publishes of the connection of {@code publish}. */
   void excludeConnection(WriteOperation publish, long floorEpoch, WireWriter log) {
     if (publish.getClientKey() != Publication.NO_CLIENT) {
       long minEpoch = ConnectionEpochs.getExcludingFence(publish.getConnectionEpoch());
-      raiseFence(publish.getClientKey(), minEpoch, floorEpoch, log);
+      raiseFence(publish, minEpoch, floorEpoch, log);
     }
   }
 
-  private void raiseFence(long clientKey, long minEpoch, long floorEpoch, WireWriter log) {
+  private void raiseFence(WriteOperation publish, long minEpoch, long floorEpoch, WireWriter log) {
     if (state.getClientFences().getNewerFenceCount()
         >= maxCountByAgeNanos.applyAsInt(generationAgeNanos)) {
       collectGeneration(log);
     }
-    state.getMutator().raiseClientFence(clientKey, minEpoch, floorEpoch, log);
+    state
+        .getMutator()
+        .raiseClientFence(
+            publish.getClientKey(), publish.getKeySuffix(), minEpoch, floorEpoch, log);
   }
 
   private void collectGeneration(WireWriter log) {

@@ -35,6 +35,7 @@ import java.nio.ByteBuffer;
  * 14 RESENDS_ENDED     sessionId (its current connection has appended a QoS 2 message)
  * 15 CLIENT_FENCE      floorEpoch, minEpoch, int64 clientKey
  * 16 FENCES_COLLECTED  0
+ * 17 SUFFIXED_CLIENT_FENCE as CLIENT_FENCE, then int64 keySuffix
  * 20 CHUNK            length, then record batches that compaction has kept (changes nothing)
  * 21 CHUNK_INDEX      0, then a CompactedChunkIndex (only in snapshots and the data of earlier releases)
  * 22 PASS_RESULT      logStartOffset, then a PassResult
@@ -73,6 +74,7 @@ final class StateChanges {
   static final byte RESENDS_ENDED = 14;
   static final byte CLIENT_FENCE = 15;
   static final byte FENCES_COLLECTED = 16;
+  static final byte SUFFIXED_CLIENT_FENCE = 17;
   static final byte CHUNK = 20;
   static final byte CHUNK_INDEX = 21;
   static final byte PASS_RESULT = 22;
@@ -164,10 +166,11 @@ final class StateChanges {
   }
 
   static WireWriter writeClientFence(
-      long clientKey, long minEpoch, long floorEpoch, WireWriter log) {
-    return startChange(CLIENT_FENCE, floorEpoch, log)
+      long clientKey, long keySuffix, long minEpoch, long floorEpoch, WireWriter log) {
+    return startChange(SUFFIXED_CLIENT_FENCE, floorEpoch, log)
         .writeUnsignedVarint(minEpoch)
-        .writeLong(clientKey);
+        .writeLong(clientKey)
+        .writeLong(keySuffix);
   }
 
   static WireWriter writeProducerBatch(ProducerTable.Batch batch, WireWriter log) {

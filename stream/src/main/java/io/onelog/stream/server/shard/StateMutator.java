@@ -66,9 +66,11 @@ final class StateMutator {
     }
   }
 
-  void raiseClientFence(long clientKey, long minEpoch, long floorEpoch, WireWriter log) {
+  void raiseClientFence(
+      long clientKey, long keySuffix, long minEpoch, long floorEpoch, WireWriter log) {
     logAndApply(
-        StateChanges.writeClientFence(clientKey, minEpoch, floorEpoch, scratch.clear()), log);
+        StateChanges.writeClientFence(clientKey, keySuffix, minEpoch, floorEpoch, scratch.clear()),
+        log);
   }
 
   void collectClientFences(WireWriter log) {

@@ -224,7 +224,8 @@ final class StreamShardState {
               .getExpiredProducers()
               .addRange(
                   new ExpiredProducers.Range(id, input.readUnsignedVarint(), input.readLong()));
-      case StateChanges.CLIENT_FENCE -> applyClientFence(id, input);
+      case StateChanges.CLIENT_FENCE -> applyClientFence(id, false, input);
+      case StateChanges.SUFFIXED_CLIENT_FENCE -> applyClientFence(id, true, input);
       case StateChanges.FENCES_COLLECTED -> clientFences.collectGeneration();
       case StateChanges.PRODUCER_ARCHIVED ->
           producers.getArchive().addNode(ProducerArchive.Node.CODEC.read(input));
@@ -322,12 +323,14 @@ final class StreamShardState {
     return snapshot;
   }
 
-  private void applyClientFence(long floorEpoch, WireReader input) {
+  private void applyClientFence(long floorEpoch, boolean hasKeySuffix, WireReader input) {
     if (floorEpoch <= 0) {
       throw new DecodeException("floorEpoch=" + floorEpoch + " is not positive");
     }
     long minEpoch = input.readUnsignedVarint();
-    clientFences.raiseFence(input.readLong(), minEpoch, floorEpoch);
+    long clientKey = input.readLong();
+    long keySuffix = hasKeySuffix ? input.readLong() : FenceGeneration.ANY_SUFFIX;
+    clientFences.raiseFence(clientKey, keySuffix, minEpoch, floorEpoch);
   }
 
   private static int readPacketId(WireReader input) {

@@ -4,7 +4,6 @@ import static io.onelog.stream.server.shard.ClientFences.Verdict.ACCEPT;
 import static io.onelog.stream.server.shard.ClientFences.Verdict.ACCEPT_AND_RAISE_FENCE;
 import static io.onelog.stream.server.shard.ClientFences.Verdict.OWNERSHIP_EXPIRED;
 import static io.onelog.stream.server.shard.ClientFences.Verdict.SUPERSEDED;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.codec.WireReader;
@@ -29,6 +28,7 @@ class ConnectionOrderGuardTest {
       new ConnectionOrderGuard(state, _ -> maxGenerationCount);
   private final WireWriter log = new WireWriter();
   private int sessionShardIndex = 3;
+  private long keySuffix = 1;
   private long nowNanos;
 
   private WriteOperation createPublish(
@@ -38,7 +38,7 @@ class ConnectionOrderGuardTest {
     WireWriter output = new WireWriter(48);
     WriteOperation.writeHeader(output, WriteOperationType.PUBLISH, epoch, epoch, 0);
     WriteOperation.writeSender(
-        output, new Publication().setSender(clientKey, ownershipEpoch), epoch);
+        output, new Publication().setSender(clientKey, keySuffix, ownershipEpoch), epoch);
     WriteOperation.startBody(output, 0);
     WriteOperation operation = new WriteOperation();
     operation.read(new WireReader(output.getView()));
@@ -162,23 +162,46 @@ class ConnectionOrderGuardTest {
       ClientFences fences = restored.getClientFences();
 
       assertThat(restored.takeSnapshot()).isEqualTo(state.takeSnapshot());
-      assertThat(fences.checkPublish(1, oldEpoch, oldEpoch)).isEqualTo(OWNERSHIP_EXPIRED);
-      assertThat(fences.checkPublish(2, oldEpoch, oldEpoch)).isEqualTo(SUPERSEDED);
+      assertThat(fences.checkPublish(1, keySuffix, oldEpoch, oldEpoch))
+          .isEqualTo(OWNERSHIP_EXPIRED);
+      assertThat(fences.checkPublish(2, keySuffix, oldEpoch, oldEpoch)).isEqualTo(SUPERSEDED);
       fences.collectGeneration();
-      assertThat(fences.checkPublish(2, oldEpoch, oldEpoch)).isEqualTo(OWNERSHIP_EXPIRED);
-      assertThat(fences.checkPublish(3, oldEpoch, oldEpoch)).isEqualTo(SUPERSEDED);
+      assertThat(fences.checkPublish(2, keySuffix, oldEpoch, oldEpoch))
+          .isEqualTo(OWNERSHIP_EXPIRED);
+      assertThat(fences.checkPublish(3, keySuffix, oldEpoch, oldEpoch)).isEqualTo(SUPERSEDED);
     }
   }
 
   @Test
-  void shouldNotFenceOtherClientIdWithSameHash() {
+  void shouldKeepSeparateFencesForClientIdsWithSameKey() {
     admitPublish(7, 5, 5);
-    sessionShardIndex = 4;
-    admitPublish(8, 1, 1);
+    keySuffix = 2;
 
-    Verdict verdict = admitPublish(7, 2, 2);
+    assertThat(admitPublish(7, 2, 2)).isEqualTo(ACCEPT_AND_RAISE_FENCE);
 
-    expectFailure(
-        "client-fence-keys-collide", () -> assertThat(verdict).isEqualTo(ACCEPT_AND_RAISE_FENCE));
+    for (byte[] changes : new byte[][] {log.toByteArray(), state.takeSnapshot()}) {
+      StreamShardState restored = new StreamShardState(TopicTemplate.NONE);
+      restored.apply(ByteBuffer.wrap(changes));
+      ClientFences fences = restored.getClientFences();
+      long epoch = 2 * EPOCH_STEP + sessionShardIndex;
+
+      assertThat(fences.checkPublish(7, 1, epoch, epoch)).isEqualTo(SUPERSEDED);
+      assertThat(fences.checkPublish(7, 2, epoch, epoch)).isEqualTo(ACCEPT);
+      assertThat(fences.checkPublish(7, 2, epoch - EPOCH_STEP, epoch)).isEqualTo(SUPERSEDED);
+    }
+  }
+
+  @Test
+  void shouldApplyFenceOfEarlierReleaseWithoutKeySuffix() {
+    long epoch = 5 * EPOCH_STEP + sessionShardIndex;
+    WireWriter change =
+        StateChanges.startChange(StateChanges.CLIENT_FENCE, epoch, new WireWriter())
+            .writeUnsignedVarint(epoch)
+            .writeLong(7);
+
+    state.apply(ByteBuffer.wrap(change.toByteArray()));
+
+    assertThat(admitPublish(7, 2, 2)).isEqualTo(SUPERSEDED);
+    assertThat(admitPublish(7, 5, 5)).isEqualTo(ACCEPT);
   }
 }

@@ -27,7 +27,7 @@ class StreamShardStateFuzzTest {
             1, 2, 9, SequenceList.EMPTY, SequenceList.EMPTY.withAppended(new long[] {3}), log);
     state.getMutator().raiseSessionEpoch(4, 5, log);
     state.getMutator().holdPacketId(4, 6, 7, log);
-    state.getMutator().raiseClientFence(-1, 5, 5, log);
+    state.getMutator().raiseClientFence(-1, 1, 5, 5, log);
     state.getMutator().collectClientFences(log);
     state.getMutator().addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 9, 6), log);
     state

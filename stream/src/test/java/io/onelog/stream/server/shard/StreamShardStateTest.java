@@ -87,7 +87,11 @@ class StreamShardStateTest {
           changing
               .getMutator()
               .raiseClientFence(
-                  random.nextInt(1, 9), random.nextInt(1, 99), random.nextInt(1, 3), log);
+                  random.nextInt(1, 9),
+                  random.nextInt(3),
+                  random.nextInt(1, 99),
+                  random.nextInt(1, 3),
+                  log);
           if (random.nextInt(8) == 0) {
             changing.getMutator().collectClientFences(log);
           }

@@ -212,7 +212,10 @@ public final class WillPublisher {
           publication.setProperties(
               publication.getProperties().withPublisherId(session.getSessionId()));
         }
-        publication.setSender(ClientKeys.computeClientKey(will.clientId()), endEpoch);
+        publication.setSender(
+            ClientKeys.computeClientKey(will.clientId()),
+            ClientKeys.computeKeySuffix(will.clientId()),
+            endEpoch);
         PublishListener listener =
             (_, outcome) -> {
               if (outcome == PublishOutcome.RETAINED_QUOTA_EXCEEDED) {
