@@ -14,6 +14,3 @@ reading sends the same CONNECT and PUBLISH. The first must yield one record and 
 
 **`retained-quota-blocks-mqtt311-device`.** MQTT 3.1.1 has no negative PUBACK, and requires PUBACKs in the order of their publishes. A later reading can thus be
 acknowledged only after the retained message is. Above any finite quota, that acknowledges a message that is not retained.
-
-**`client-id-flood-disconnects-devices`.** No proof applies. A shard could refuse new connections instead of collecting a young generation of fences, since
-[a refusal needs no fence](522-refused-publish-leaves-hole.md). That would also disconnect the devices of a reconnect storm on a small heap, and was not attempted.

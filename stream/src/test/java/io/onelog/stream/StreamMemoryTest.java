@@ -19,7 +19,6 @@ import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.server.StreamService;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.shard.ProduceResult;
-import io.onelog.testkit.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -182,7 +181,7 @@ class StreamMemoryTest {
 
     for (StreamCluster.Connection connection : connections) {
       connection.submitPublish("first", PublishClient.NO_PACKET_ID, _ -> {});
-      cluster.simulator.runFor(Duration.ofMillis(1));
+      cluster.simulator.runFor(Duration.ofMillis(2));
     }
 
     assertThat(connections.get(2400).publish("recent", PublishClient.NO_PACKET_ID))
@@ -194,17 +193,29 @@ class StreamMemoryTest {
   @Test
   void shouldKeepHealthyConnectionDuringFloodOfClientIds() {
     shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(1000 * 48L));
-    List<StreamCluster.Connection> connections = createConnections(3900);
-    for (StreamCluster.Connection connection : connections) {
-      connection.submitPublish("first", PublishClient.NO_PACKET_ID, _ -> {});
-      cluster.simulator.runFor(Duration.ofMillis(1));
+    int connectsPerSecond = 5000;
+    List<StreamCluster.Connection> connections = createConnections(6 * connectsPerSecond);
+    StreamCluster.Connection healthy = connections.getFirst();
+    List<PublishOutcome> healthyOutcomes = new ArrayList<>();
+    List<PublishOutcome> floodOutcomes = new ArrayList<>();
+
+    for (int index = 0; index < connections.size(); index++) {
+      connections.get(index).submitPublish("first", PublishClient.NO_PACKET_ID, floodOutcomes::add);
+      if (index % 100 == 0) {
+        // The ownership epoch is one heartbeat behind.
+        healthy.setOwnershipEpoch(
+            (index - connectsPerSecond) * ConnectionEpochs.getNextEpoch(0, 0));
+        healthy.submitPublish("next", PublishClient.NO_PACKET_ID, healthyOutcomes::add);
+      }
+      cluster.simulator.runFor(Duration.ofSeconds(1).dividedBy(connectsPerSecond));
     }
+    cluster.simulator.runFor(Duration.ofMillis(500));
 
-    PublishOutcome outcome = connections.getFirst().publish("next", PublishClient.NO_PACKET_ID);
-
-    ExpectedFailure.expectFailure(
-        "client-id-flood-disconnects-devices",
-        () -> assertThat(outcome).isEqualTo(PublishOutcome.COMMITTED));
+    assertThat(healthyOutcomes)
+        .hasSize(connections.size() / 100)
+        .containsOnly(PublishOutcome.COMMITTED);
+    assertThat(floodOutcomes)
+        .containsOnly(PublishOutcome.COMMITTED, PublishOutcome.OWNERSHIP_EXPIRED);
   }
 
   /** Returns connections of distinct client ids, whose ownership epochs never advance. */

@@ -31,6 +31,9 @@ final class ConnectionOrderGuard {
    */
   private static final long MIN_GENERATION_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** No younger generation is collected for the budget. New connections are refused instead. */
+  private static final long OWNERSHIP_RENEWAL_NANOS = Duration.ofMillis(1500).toNanos();
+
   /** A longer interval without writes may be an outage, in which no ownership epoch advances. */
   private static final long MAX_COUNTED_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -83,12 +86,15 @@ final class ConnectionOrderGuard {
     }
     long epoch = publish.getConnectionEpoch();
     Verdict verdict = checkPublish(publish);
-    if (verdict == Verdict.ACCEPT_AND_RAISE_FENCE) {
-      raiseFence(publish, epoch, epoch, log);
-    } else if (verdict == Verdict.OWNERSHIP_EXPIRED) {
-      // The next publish may have a later ownership epoch, and would leave a hole.
-      raiseFence(publish, ConnectionEpochs.getExcludingFence(epoch), epoch, log);
+    if (verdict == Verdict.ACCEPT || verdict == Verdict.SUPERSEDED) {
+      return verdict;
     }
+    if (!tryMakeRoom(log)) {
+      return Verdict.OWNERSHIP_EXPIRED;
+    }
+    long minEpoch =
+        verdict == Verdict.OWNERSHIP_EXPIRED ? ConnectionEpochs.getExcludingFence(epoch) : epoch;
+    raiseFence(publish, minEpoch, epoch, log);
     return verdict;
   }
 
@@ -116,19 +122,35 @@ final class ConnectionOrderGuard {
   void excludeConnection(WriteOperation publish, long floorEpoch, WireWriter log) {
     if (publish.getClientKey() != Publication.NO_CLIENT) {
       long minEpoch = ConnectionEpochs.getExcludingFence(publish.getConnectionEpoch());
+      // A will cannot be refused, so its fence may exceed the budget until the next collection.
+      tryMakeRoom(log);
       raiseFence(publish, minEpoch, floorEpoch, log);
     }
   }
 
   private void raiseFence(WriteOperation publish, long minEpoch, long floorEpoch, WireWriter log) {
-    if (state.getClientFences().getNewerFenceCount()
-        >= maxCountByAgeNanos.applyAsInt(generationAgeNanos)) {
-      collectGeneration(log);
-    }
+
     state
         .getMutator()
         .raiseClientFence(
             publish.getClientKey(), publish.getKeySuffix(), minEpoch, floorEpoch, log);
+  }
+
+  /** Returns whether another fence fits the budget, after a collection if one is due. */
+  private boolean tryMakeRoom(WireWriter log) {
+    ClientFences fences = state.getClientFences();
+    int newerCount = fences.getNewerFenceCount();
+    if (newerCount < maxCountByAgeNanos.applyAsInt(generationAgeNanos)) {
+      return true;
+    }
+    boolean raisesFloor = fences.getFenceCount() > newerCount;
+    if (raisesFloor
+        && generationAgeNanos < OWNERSHIP_RENEWAL_NANOS
+        && newerCount < MAX_GENERATION_FENCE_COUNT) {
+      return false;
+    }
+    collectGeneration(log);
+    return true;
   }
 
   private void collectGeneration(WireWriter log) {

@@ -141,6 +141,7 @@ class ConnectionOrderGuardTest {
 
     maxGenerationCount = 4;
     for (int counter = 100; counter < 110; counter++) {
+      advanceSeconds(1);
       admitPublish(counter, counter, counter);
     }
 
