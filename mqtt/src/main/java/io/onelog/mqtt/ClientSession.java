@@ -259,7 +259,7 @@ final class ClientSession implements SessionListener {
 
   @Override
   public boolean hasUnhandledSessionPackets() {
-    return connection.hasUnhandledSessionPackets();
+    return isAwaitingReply || connection.hasUnhandledSessionPackets();
   }
 
   @Override
@@ -328,7 +328,9 @@ final class ClientSession implements SessionListener {
    */
   private void subscribeAfterUnmarkedPublishes(SubscribePacket packet) {
     if (!handle.hasNoLocalSubscription()
-        && (handle.arePublishesHeld() || Objects.requireNonNull(publisher).hasWritesInFlight())
+        && (handle.arePublishesHeld()
+            || !handle.getDueWillTopics().isEmpty()
+            || Objects.requireNonNull(publisher).hasWritesInFlight())
         && packet.subscriptions().stream().anyMatch(Subscription::noLocal)) {
       context.loop.schedule(
           PUBLISH_POLL_INTERVAL,
