@@ -103,6 +103,37 @@ class TakeoverTest {
   }
 
   @Test
+  void shouldPublishWillOfCloseThatNewLeaderHearsAfterNextConnect() {
+    first.dropConnection();
+    cluster.getGateway(0).getProcess().pause();
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+
+    second.startConnect(1);
+    cluster.settle();
+    cluster.getGateway(0).getProcess().resume();
+    cluster.settle();
+
+    assertThat(wills).hasSize(1);
+  }
+
+  @Test
+  void shouldPublishWillOfConnectThatIsDisplacedAtOnce() {
+    first.disconnect();
+    cluster.getSessionShard("d1").setCommitsHeld(true);
+    first.startConnect(0);
+    cluster.settle();
+    second.startConnect(1);
+    cluster.settle();
+
+    cluster.getSessionShard("d1").setCommitsHeld(false);
+    cluster.settle();
+
+    assertThat(first.session).isNotNull();
+    assertThat(first.closeReason).isEqualTo(CloseReason.TAKEN_OVER);
+    assertThat(wills).hasSize(1);
+  }
+
+  @Test
   void shouldKeepOldConnectionIfWaitingConnectIsCanceled() {
     first.hasUnhandledSessionPackets = true;
     second.startConnect(1);

@@ -389,6 +389,44 @@ class WillTest {
     assertThat(wills).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"8, 3600, 0", "3600, 8, 0", "8, 3600, 15", "3600, 8, 15"})
+  void shouldCountDeadlinesFromDisconnectDuringOutage(
+      int delaySeconds, int expirySeconds, int queueSeconds) {
+    device.expirySeconds = expirySeconds;
+    connectWithWill(delaySeconds);
+    dropConnectionDuringOutage();
+    cluster.runForSeconds(4);
+
+    device.queueTime = Duration.ofSeconds(queueSeconds);
+    device.connect(1);
+    cluster.runForSeconds(20);
+
+    int offlineSeconds = 16 - queueSeconds;
+    assertThat(wills).hasSize(offlineSeconds > 8 ? 1 : 0);
+    assertThat(device.session.sessionPresent()).isEqualTo(offlineSeconds < expirySeconds);
+    assertThat(device.closeReason).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2", "8, 17"})
+  void shouldPublishWillOfDisconnectDuringOutage(int delaySeconds, int waitSeconds) {
+    connectWithWill(delaySeconds);
+
+    dropConnectionDuringOutage();
+    cluster.runForSeconds(waitSeconds);
+
+    assertThat(wills).hasSize(1);
+  }
+
+  private void dropConnectionDuringOutage() {
+    var leader = cluster.getNodeProcess(cluster.getSessionShard("d1").getLeaderId());
+    leader.pause();
+    device.dropConnection();
+    cluster.runForSeconds(12);
+    leader.resume();
+  }
+
   @Test
   void shouldDelayConnackInsteadOfRefusingReconnectsThatOutpaceDrains() {
     for (int count = 0; count < 40; count++) {

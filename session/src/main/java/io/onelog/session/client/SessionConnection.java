@@ -203,7 +203,8 @@ final class SessionConnection implements SessionHandle {
       if (canDiscardDueWill && !publishWill) {
         canDiscardDueWill = false;
         channel.sendRequest(
-            new SessionRequest.Disconnect(connectionId, options.clientId(), false, expirySeconds));
+            new SessionRequest.Disconnect(
+                connectionId, options.clientId(), false, expirySeconds, loop.getMonotonicNanos()));
       }
       return;
     }
@@ -212,7 +213,11 @@ final class SessionConnection implements SessionHandle {
     if (!channel.cancelUnsentConnect(this)) {
       disconnectRequest =
           new SessionRequest.Disconnect(
-              connectionId, options.clientId(), publishWill, expirySeconds);
+              connectionId,
+              options.clientId(),
+              publishWill,
+              expirySeconds,
+              loop.getMonotonicNanos());
       channel.sendRequest(disconnectRequest);
     }
   }

@@ -52,9 +52,18 @@ public sealed interface SessionRequest {
       long[] withheldSequences)
       implements SessionRequest {}
 
-  /** Ends a connection, established or not. Answered by {@link SessionEvent.Closed}. */
+  /**
+   * Ends a connection, established or not. Answered by {@link SessionEvent.Closed}.
+   *
+   * @param endedAtNanos in the gateway's monotonic time
+   */
   @TypeId(3)
-  record Disconnect(long connectionId, String clientId, boolean publishWill, long expirySeconds)
+  record Disconnect(
+      long connectionId,
+      String clientId,
+      boolean publishWill,
+      long expirySeconds,
+      long endedAtNanos)
       implements SessionRequest {}
 
   /**

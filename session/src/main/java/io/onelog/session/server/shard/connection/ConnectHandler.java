@@ -101,7 +101,7 @@ public final class ConnectHandler {
       Session resumed =
           session == null
               ? null
-              : takeOver(session, options.cleanStart(), getAgeMs(channel, request));
+              : takeOver(session, options.cleanStart(), getAgeMs(channel, request.arrivalNanos()));
       session = connectSession(resumed, channel, request);
     }
     Attachment attachment =
@@ -190,7 +190,8 @@ public final class ConnectHandler {
           request.expirySeconds() == SessionHandle.KEEP_EXPIRY
               ? session.getExpirySeconds()
               : limitExpiry(request.expirySeconds());
-      lifecycle.disconnectSession(session, request.publishWill(), expirySeconds);
+      lifecycle.disconnectSession(
+          session, request.publishWill(), expirySeconds, getAgeMs(channel, request.endedAtNanos()));
     } else {
       if (!request.publishWill()) {
         drains.discardWill(channel, request.connectionId());
@@ -254,10 +255,10 @@ public final class ConnectHandler {
     sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
   }
 
-  private long getAgeMs(GatewayChannel channel, SessionRequest.Connect request) {
-    long arrivalNanos = channel.getClock().toLeaderNanos(request.arrivalNanos());
+  private long getAgeMs(GatewayChannel channel, long gatewayNanos) {
+    long leaderNanos = channel.getClock().toLeaderNanos(gatewayNanos);
     return Math.max(
-        0, Duration.ofNanos(context.loop().getMonotonicNanos() - arrivalNanos).toMillis());
+        0, Duration.ofNanos(context.loop().getMonotonicNanos() - leaderNanos).toMillis());
   }
 
   /** Frees {@code session} for a new connection, and returns it unless that ended it. */

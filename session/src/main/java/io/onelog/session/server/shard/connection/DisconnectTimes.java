@@ -26,12 +26,12 @@ final class DisconnectTimes {
    * Returns the latest time that may be right, so that a leader which inherits it expires nothing
    * early.
    */
-  long recordDisconnect(Session session) {
+  long recordDisconnect(Session session, long ageMs) {
     if (!clock.hasSeenAgreement()) {
       unverifiedBySessionId.put(
-          session.getSessionId(), new Unverified(session, clock.getMonotonicMillis()));
+          session.getSessionId(), new Unverified(session, clock.getMonotonicMillis() - ageMs));
     }
-    return clock.getLatestMillis();
+    return clock.getLatestMillis() - ageMs;
   }
 
   /** Must be called when {@code session} resumes or ends. */

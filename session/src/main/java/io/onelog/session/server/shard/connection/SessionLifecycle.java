@@ -27,6 +27,9 @@ public final class SessionLifecycle {
   /** Spreads the work that follows the loss of many connections over several ticks. */
   private static final int MAX_SESSIONS_PER_TICK = 1024;
 
+  /** A disconnect that is reported sooner counts from its report, and needs no grace period. */
+  private static final long MIN_BACKDATED_AGE_MS = 1000;
+
   /** Checks that are listed and run from {@code endTick} on. */
   private record GracePeriod(long endTick, Supplier<Iterator<Runnable>> checks) {}
 
@@ -109,18 +112,25 @@ public final class SessionLifecycle {
 
   /** Ends the connection of {@code attachment} unless its device connects again in time. */
   void startGracePeriod(Attachment attachment) {
-    gracePeriods.add(
-        new GracePeriod(
-            tickCount + graceTickCount,
-            () -> List.<Runnable>of(() -> checkLostAttachment(attachment)).iterator()));
+    runAfterGracePeriod(() -> checkLostAttachment(attachment));
+  }
+
+  private void runAfterGracePeriod(Runnable check) {
+    gracePeriods.add(new GracePeriod(tickCount + graceTickCount, () -> List.of(check).iterator()));
   }
 
   /** Ends the connection of {@code session}, and its will and the session itself if due at once. */
   void disconnectSession(Session session, boolean keepWill, long expirySeconds) {
+    disconnectSession(session, keepWill, expirySeconds, 0);
+  }
+
+  /** The same for a connection that ended {@code reportAgeMs} ago. */
+  void disconnectSession(Session session, boolean keepWill, long expirySeconds, long reportAgeMs) {
+    long ageMs = reportAgeMs < MIN_BACKDATED_AGE_MS || expirySeconds == 0 ? 0 : reportAgeMs;
     Attachment attachment = attachments.detachSession(session);
     long startedSequence =
         attachment == null ? session.getInbox().getEndSequence() : attachment.sendSequence;
-    long nowMs = disconnectTimes.recordDisconnect(session);
+    long atMs = disconnectTimes.recordDisconnect(session, ageMs);
     countUnsentQos0Entries(session, attachment);
     context
         .loop()
@@ -130,9 +140,17 @@ public final class SessionLifecycle {
                 + session.getInbox().getEntryCount() / HoldScan.ENTRIES_PER_WORK_UNIT);
     log.appendOperation(
         new SessionOperation.Disconnect(
-            session.getSessionId(), nowMs, expirySeconds, keepWill, startedSequence));
+            session.getSessionId(), atMs, expirySeconds, keepWill, startedSequence));
     members.requestReports(session);
-    checkDeadline(session);
+    if (ageMs == 0) {
+      checkDeadline(session);
+      return;
+    }
+    if (session.getWill() != null && deadlines.isDue(session, ageMs)) {
+      wills.triggerWill(session);
+    }
+    // The same outage may have delayed a CONNECT that arrived before the next deadline.
+    runAfterGracePeriod(() -> checkInheritedSession(session));
   }
 
   /**

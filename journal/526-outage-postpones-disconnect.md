@@ -1,0 +1,13 @@
+# A disconnect during an outage was dated at the recovery
+
+**Found by** the tester of client histories (a model). Devices with deadlines of 8 s closed during an outage of 12 s, and returned 4 s after it.
+Only 4 of 20 wills were published, and 11 of 20 expired sessions resumed.
+
+**Cause.** The leader logged the time at which it handled the `Disconnect` request.
+
+**Fix.** The request carries the connection's end, and one that is over 1 s late is logged with that time. A CONNECT that arrived in time may be just as late,
+so the timers then wait for the grace period, like [those of a new leader](217-failover-cancels-due-will.md). A will without a delay is published at once.
+
+**Test.** `WillTest.shouldCountDeadlinesFromDisconnectDuringOutage` and `shouldPublishWillOfDisconnectDuringOutage`.
+
+**Cost.** Such a delayed will can be published up to 15 s after the recovery. A session now expires if an outage closes its connection and outlasts its interval.
