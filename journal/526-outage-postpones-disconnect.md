@@ -10,4 +10,7 @@ so the timers then wait for the grace period, like [those of a new leader](217-f
 
 **Test.** `WillTest.shouldCountDeadlinesFromDisconnectDuringOutage` and `shouldPublishWillOfDisconnectDuringOutage`.
 
-**Cost.** Such a delayed will can be published up to 15 s after the recovery. A session now expires if an outage closes its connection and outlasts its interval.
+**Cost.** Such a delayed will can be published up to 15 s after the recovery. A session now expires if an outage of only its shard closes its connection
+and outlasts its interval.
+
+**Result.** The tester's script gets 20 of 20 wills. All 20 sessions resume, because session expiry now [excludes time without a majority](../docs/time.md#steps-and-downtime).
