@@ -180,9 +180,8 @@ final class InboundPublisher implements PublishListener {
         qos == 2 && heldPacketIds != null
             ? heldPacketIds.getFingerprint(packetId)
             : MessageFingerprint.ABSENT;
-    if (qos > 0 && heldFingerprint == MessageFingerprint.ABSENT && output.isVersion5()) {
-      int qos2Count = heldPacketIds == null ? 0 : heldPacketIds.getSize();
-      acknowledgments.checkReceiveMaximum(qos, qos2Count, context.config.client().receiveMaximum());
+    if (heldFingerprint == MessageFingerprint.ABSENT) {
+      checkReceiveMaximum(qos);
     }
     if (!checkWindows(qos, packetBytes)) {
       return false;
@@ -401,6 +400,13 @@ final class InboundPublisher implements PublishListener {
       publication.setProperties(publication.getProperties().withPublisherId(sessionId));
     }
     return publication.setSender(clientKey, keySuffix, session.getOwnershipEpoch());
+  }
+
+  private void checkReceiveMaximum(int qos) {
+    if (qos > 0 && output.isVersion5()) {
+      int qos2Count = heldPacketIds == null ? 0 : heldPacketIds.getSize();
+      acknowledgments.checkReceiveMaximum(qos, qos2Count, context.config.client().receiveMaximum());
+    }
   }
 
   private boolean checkWindows(int qos, int packetBytes) {
