@@ -23,7 +23,9 @@ import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** The collaborators, clock and counters of one loop's replicas. */
 public final class ReplicationContext {
@@ -40,6 +42,7 @@ public final class ReplicationContext {
   private final MetadataClient metadataClient;
   private final ControllerBarrier controllerBarrier;
   private final Map<ReplicationEvent, Counter> counters = new EnumMap<>(ReplicationEvent.class);
+  private final Set<ShardId> restoringShards = new HashSet<>();
   private final UnreadRecordTotals unreadDeletions;
   private final LoopCounter appendedEntries;
   private final StageSampler syncStage;
@@ -173,6 +176,11 @@ public final class ReplicationContext {
   /** Returns whether a read of the local disk has run for longer than the transfer timeout. */
   public boolean hasStalledRead() {
     return getStore().hasReadOlderThan(getTimeouts().transferTimeout());
+  }
+
+  /** Returns the mutable set of this loop's shards whose state is being rebuilt from a snapshot. */
+  public Set<ShardId> getRestoringShards() {
+    return restoringShards;
   }
 
   public UnreadRecordTotals getUnreadDeletions() {

@@ -44,7 +44,7 @@ public final class AckSender {
    */
   public void sendFrames() {
     WriteCapacity capacity = context.getStore().getWriteCapacity();
-    boolean hasStalledRead = context.hasStalledRead();
+    boolean hasStalledRead = context.hasStalledRead() || !context.getRestoringShards().isEmpty();
     long incarnation = context.getMetadataClient().getIncarnation();
     for (Outbox outbox : outboxes) {
       if (!outbox.acks.isEmpty()

@@ -113,6 +113,7 @@ public final class StateMachineDriver {
   public void restoreState() {
     int startedAttempt = ++attempt;
     phase = Phase.UNLOADED;
+    context.getRestoringShards().add(log.getShardId());
     log.readSnapshot(
         stored -> {
           if (startedAttempt == attempt) {
@@ -140,6 +141,7 @@ public final class StateMachineDriver {
   private void loadSnapshot(ShardSnapshot snapshot) {
     int startedAttempt = ++attempt;
     phase = Phase.REPLAYING;
+    context.getRestoringShards().add(log.getShardId());
     SlicedTask restore = stateMachine.beginRestore(snapshot.getState());
     appliedIndex = snapshot.getIndex();
     appliedEpoch = snapshot.getEpoch();
@@ -231,6 +233,7 @@ public final class StateMachineDriver {
   void close() {
     attempt++;
     phase = Phase.UNLOADED;
+    context.getRestoringShards().remove(log.getShardId());
     stateMachine.close();
   }
 
@@ -280,6 +283,7 @@ public final class StateMachineDriver {
     } else {
       phase = Phase.FOLLOWING_LOG;
       stateLost = false;
+      context.getRestoringShards().remove(log.getShardId());
       progressListener.run();
     }
   }
@@ -288,6 +292,7 @@ public final class StateMachineDriver {
     phase = Phase.FAILED;
     failedAtNanos = context.getTickNanos();
     stateLost |= isPermanent;
+    context.getRestoringShards().remove(log.getShardId());
   }
 
   /** Applies entries that are borrowed for its first slice. Only their state bytes cost time. */

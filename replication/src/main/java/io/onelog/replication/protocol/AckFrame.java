@@ -10,7 +10,8 @@ import java.util.List;
  *
  * @param incarnation the sender's incarnation, which ISR proposals name
  * @param writeCapacity the room in the sender's store
- * @param hasStalledRead whether a read of the sender's disk is overdue
+ * @param hasStalledRead whether a read of the sender's disk is overdue, or its loop is still
+ *     replaying logs, so that it could not serve as a leader
  */
 @TypeId(201)
 public record AckFrame(
