@@ -28,7 +28,7 @@ class LostOffsetsTest {
     produceRecord("old");
     commitOffset(groupOffset);
 
-    cluster.acceptLossOfTwoReplicas();
+    cluster.acceptLossOfTwoReplicas(0, () -> {});
 
     assertThat(produceRecord("new")).isEqualTo(expectedOffset);
     cluster.restartAllAfterPowerLoss();
@@ -39,7 +39,7 @@ class LostOffsetsTest {
   void shouldWaitForSessionsAcrossElectionsAndOnlyOnce() {
     produceRecord("old");
     cluster.referencedEndOffsets = List.of();
-    cluster.acceptLossOfTwoReplicas();
+    cluster.acceptLossOfTwoReplicas(0, () -> {});
     cluster.restartAllAfterPowerLoss();
     cluster.simulator.runFor(Duration.ofSeconds(20));
     assertThat(List.of(0, 1, 2)).noneMatch(nodeId -> cluster.getReplica(nodeId).isLeader());
@@ -57,7 +57,7 @@ class LostOffsetsTest {
   void shouldCompactAcrossSkippedOffsets(int newRecordCount) {
     produceRecord("old");
     commitOffset(100);
-    cluster.acceptLossOfTwoReplicas();
+    cluster.acceptLossOfTwoReplicas(0, () -> {});
     for (int index = 0; index < newRecordCount; index++) {
       produceRecord("new");
     }

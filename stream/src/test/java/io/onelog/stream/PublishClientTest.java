@@ -79,6 +79,20 @@ class PublishClientTest {
   }
 
   @Test
+  void shouldContinueChannelWhoseCommittedOperationsAreLost() {
+    StreamCluster cluster = new StreamCluster(1);
+    Connection connection = cluster.new Connection(FIRST_GATEWAY, NO_SESSION, 0);
+    connection.publish("before", NO_PACKET_ID);
+
+    cluster.acceptLossOfTwoReplicas(
+        cluster.waitForLeader() == 2 ? 1 : 2, () -> connection.publish("lost", NO_PACKET_ID));
+
+    assertThat(cluster.readValues()).containsExactly("before");
+    assertThat(connection.publish("after", NO_PACKET_ID)).isEqualTo(COMMITTED);
+    assertThat(cluster.readValues()).containsExactly("before", "after");
+  }
+
+  @Test
   void shouldHoldPublishesAtNewLeaderInsteadOfRefusingThem() {
     StreamCluster cluster = new StreamCluster(1);
     Connection connection = cluster.new Connection(FIRST_GATEWAY, NO_SESSION, 0);

@@ -43,6 +43,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
  * Three storage nodes and two gateways, on the real controller, replication and storage, with small
@@ -224,22 +225,25 @@ final class StreamCluster {
     metadata.startVoters();
   }
 
-  /** Erases the disks of nodes 1 and 2, and continues from that of node 0. */
-  void acceptLossOfTwoReplicas() {
+  /** Continues from the disk of {@code survivorId} alone, which misses {@code lostWrites}. */
+  void acceptLossOfTwoReplicas(int survivorId, Runnable lostWrites) {
+    List<Integer> lostIds = Stream.of(0, 1, 2).filter(id -> id != survivorId).toList();
     Duration settleDuration = Duration.ofSeconds(10);
     simulator.runFor(settleDuration);
-    for (int nodeId : List.of(1, 2)) {
+    getProcess(survivorId).crash();
+    lostWrites.run();
+    for (int nodeId : lostIds) {
       var process = getProcess(nodeId);
       process.crash();
       process.getHost().getDisk().erase();
     }
-    List.of(1, 2).forEach(storage::startNode);
+    List.of(0, 1, 2).forEach(storage::startNode);
     simulator.runFor(settleDuration);
     for (int attempt = 0; attempt < 20; attempt++) {
-      metadata.getNode(0).getClient().stopWaitingFor(List.of(1, 2));
+      metadata.getNode(survivorId).getClient().stopWaitingFor(lostIds);
       simulator.runFor(Duration.ofMillis(500));
     }
-    metadata.executeCommand(0, new Command.AcceptDataLoss(List.of(1, 2)));
+    metadata.executeCommand(survivorId, new Command.AcceptDataLoss(lostIds));
     simulator.runFor(settleDuration);
   }
 

@@ -68,7 +68,9 @@ final class ShardBatchHandler {
     int row = writers.findRow(batch.getWriterId());
     boolean isNewEpoch =
         row == LongRowTable.NO_ROW || writers.getEpoch(row) < batch.getWriterEpoch();
-    long endSequence = isNewEpoch ? 0 : writers.getEndSequence(row);
+    // The writer knows of more commits only after a loss, and cannot resend those operations.
+    long endSequence =
+        Math.max(isNewEpoch ? 0 : writers.getEndSequence(row), batch.getCompletedSequence());
     if (!isNewEpoch && writers.getEpoch(row) > batch.getWriterEpoch()) {
       context.refuseShardBatch(response, batch, ShardBatchRefusal.STALE_WRITER);
     } else if (batch.getFirstSequence() > endSequence) {
